@@ -1,0 +1,86 @@
+//! All that a replica keeps on disk for consensus: one append-only sequence of [`Record`]s.
+//!
+//! Storage may drop a *prefix* of that sequence once a snapshot is durable, on two conditions:
+//! every dropped record's [`Record::index`] is *below* the snapshot's index, and the latest
+//! [`Record::Standing`] survives (repeating it at the head of each new segment does that).
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// One of a shard's 1, 3 or 5 places, counted from 0. Seat 0 is the preferred leader.
+pub type Seat = u8;
+
+/// A place in the log. Logs are ranked by their last positions: by term, then by index.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    /// The term of the leader that proposed the entry.
+    pub term: u64,
+    /// The entry's number, from 1.
+    pub index: u64,
+}
+
+/// One entry of the log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Where it stands.
+    pub position: Position,
+    /// What was proposed. Empty in the entries that consensus adds for its own sake.
+    pub data: Bytes,
+}
+
+/// One durable fact.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// An entry. It replaces any earlier one with the same or a higher index.
+    Entry(Entry),
+    /// Everything but the entries. It replaces the one before.
+    Standing(Standing),
+    /// The log was discarded for a snapshot at this position.
+    Reset(Position),
+    /// Entries up to this index are committed. A hint that shortens a restart; it only ever
+    /// rides along with other records.
+    Commit(u64),
+}
+
+impl Record {
+    /// The index that a snapshot must *exceed* before this record may be dropped.
+    pub fn index(&self) -> Option<u64> {
+        match self {
+            Self::Entry(Entry { position, .. }) | Self::Reset(position) => Some(position.index),
+            Self::Standing(_) | Self::Commit(_) => None,
+        }
+    }
+}
+
+/// A replica's vote, and what it knows of every seat's past. Opaque to storage.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub(crate) term: u64,
+    pub(crate) vote: Option<Seat>,
+    /// There was evidence against this disk, and it has not caught up since. Kept on disk,
+    /// because a second restart would otherwise find nothing wrong with it.
+    pub(crate) suspect: bool,
+    /// By seat, this one included.
+    pub(crate) seats: Vec<Known>,
+}
+
+/// The most that one seat is known to have reached. A disk that shows less is old.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Known {
+    pub(crate) generation: u32,
+    pub(crate) boots: u64,
+    pub(crate) term: u64,
+    /// An index up to which the seat had synced entries that are committed.
+    pub(crate) index: u64,
+}
+
+/// Records to append and sync, after those of every earlier write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    /// Counts from 1 in each process. Report it back once the records are on disk.
+    pub number: u64,
+    /// Never empty. A crash may keep any prefix of them.
+    pub records: Vec<Record>,
+}
