@@ -1,1 +1,34 @@
-//! The books of one shard.
+//! The books of one shard: balances, escrow, receipts and outcomes.
+//!
+//! [`Books`] is the replicated state machine. Its log holds [`Op`]s, each a fact that never needs
+//! undoing, and it checks every one of them itself: whatever a leader proposes, no unit is lost or
+//! made. It knows nothing of leaders, clocks, sockets or speculation.
+//!
+//! What the books have decided is written as [`Event`]s to an [`Archive`], so that their memory
+//! does not grow with history.
+
+mod access;
+mod archive;
+mod books;
+mod channel;
+mod cut;
+mod event;
+mod money;
+mod names;
+mod op;
+mod pages;
+mod transfer;
+mod wallets;
+
+pub use access::{Grant, Scope, TokenHash};
+pub use archive::{Archive, Mark, MemoryArchive};
+pub use books::{Books, Breach};
+pub use channel::{Channel, Escrowed, Head, Receipt, Refund, Report};
+pub use cut::{ChannelCut, Cut, Survey, Torn, Totals};
+pub use event::{Event, Fact, Step};
+pub use money::Amount;
+pub use names::{Attempt, BadName, Key, ShardId, Term, TransferId, WalletId};
+pub use op::{Batch, Op};
+pub use pages::{BadPage, Binder, PAGES};
+pub use transfer::{Kind, Reason, Status, Tier, Transfer};
+pub use wallets::Wallet;

@@ -1,0 +1,347 @@
+//! The replicated state machine.
+//!
+//! Money only ever moves between a balance and a receipt, or enters and leaves through `issued`.
+//! Each op is checked before it changes anything, so a leader that proposes nonsense achieves
+//! nothing: the op is a [`Breach`], and is skipped alike on every replica.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Kind, Mark, Op, Reason, Receipt, Refund,
+    Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId, Wallet, WalletId,
+    wallets::Wallets,
+};
+
+/// An op that the books would not apply. A correct leader never proposes one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Breach(pub &'static str);
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), Breach> {
+    if holds { Ok(()) } else { Err(Breach(otherwise)) }
+}
+
+/// One shard's balances, escrow and channels. Cloning is cheap, and freezes a copy.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Books {
+    pub(crate) wallets: Wallets,
+    pub(crate) front: Front,
+}
+
+/// Everything but the wallets.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Front {
+    pub shard: ShardId,
+    /// By peer. The shard's own stays empty.
+    pub channels: Vec<Channel>,
+    /// Issued less redeemed, here. Money issued elsewhere can take it below zero.
+    pub issued: i128,
+    pub last_event: u64,
+    pub clock_ms: u64,
+    pub checkpoint: u64,
+    pub secret: Option<[u8; 32]>,
+    pub grants: BTreeMap<TokenHash, Grant>,
+}
+
+impl Books {
+    /// The empty books of one of `shards` shards.
+    pub fn new(shard: ShardId, shards: u16) -> Self {
+        let channels = vec![Channel::default(); shards.into()];
+        Self { wallets: Wallets::default(), front: Front { shard, channels, ..Front::default() } }
+    }
+
+    /// Which shard this is.
+    pub fn shard(&self) -> ShardId {
+        self.front.shard
+    }
+
+    /// How many shards the cluster has.
+    pub fn shards(&self) -> u16 {
+        self.front.channels.len() as u16
+    }
+
+    /// The shard that `wallet` lives on, unless that is this one.
+    pub fn remote(&self, wallet: WalletId) -> Option<ShardId> {
+        Some(wallet.shard(self.shards())).filter(|&shard| shard != self.shard())
+    }
+
+    /// A wallet of this shard, open or closed.
+    pub fn wallet(&self, id: WalletId) -> Option<&Wallet> {
+        self.wallets.get(id)
+    }
+
+    /// How many wallets were ever opened here.
+    pub fn wallet_count(&self) -> u64 {
+        self.wallets.len() as u64
+    }
+
+    /// The channel to and from another shard.
+    pub fn channel(&self, peer: ShardId) -> &Channel {
+        &self.front.channels[usize::from(peer)]
+    }
+
+    /// The number of the last event.
+    pub fn last_event(&self) -> u64 {
+        self.front.last_event
+    }
+
+    /// The number of the last checkpoint cut here.
+    pub fn checkpoint(&self) -> u64 {
+        self.front.checkpoint
+    }
+
+    /// A random value that only this shard's replicas know, from its first term on.
+    pub fn secret(&self) -> Option<&[u8; 32]> {
+        self.front.secret.as_ref()
+    }
+
+    /// Every token's rights.
+    pub fn grants(&self) -> &BTreeMap<TokenHash, Grant> {
+        &self.front.grants
+    }
+
+    /// How much more this shard may issue. Each has an equal part of 64 bits, so that no balance
+    /// and no sum of balances can overflow.
+    pub fn issuable(&self) -> Amount {
+        let part = i128::from(u64::MAX / u64::from(self.shards()));
+        Amount(u64::try_from(part - self.front.issued).unwrap_or(u64::MAX))
+    }
+
+    /// Whether a receipt paid by `wallet` could still come back as a refund, given for each peer
+    /// the sequence number through which that is known not to be so.
+    pub fn has_escrow(&self, wallet: WalletId, known: impl Fn(ShardId) -> u64) -> bool {
+        (0..self.shards())
+            .flat_map(|peer| self.channel(peer).after(known(peer)))
+            .any(|escrowed| escrowed.receipt.transfer.id.wallet == wallet)
+    }
+
+    /// The transfer that has this ID, its status, and its receipt's sequence number if it has one.
+    pub fn outcome(
+        &self,
+        id: &TransferId,
+        archive: &impl Archive,
+    ) -> Option<(Transfer, Status, Option<u64>)> {
+        let (transfer, step) = self.marked(Mark::Decision, id, archive)?;
+        let (status, sequence) = match step {
+            Step::Rejected(reason) => (Status::Rejected(reason), None),
+            Step::Reverted(reason, cause) => (Status::Reverted { reason, cause }, None),
+            Step::Debited(sequence) => {
+                let peer = transfer.payee().and_then(|payee| self.remote(payee));
+                let settled = self.channel(peer.expect("escrow crosses shards")).settled();
+                let status = match self.marked(Mark::Refund, id, archive) {
+                    Some((_, Step::Refunded(reason))) => Status::Refunded(reason),
+                    _ if sequence <= settled => Status::Completed,
+                    _ => Status::Debited,
+                };
+                (status, Some(sequence))
+            }
+            _ => (Status::Completed, None),
+        };
+        Some((transfer, status, sequence))
+    }
+
+    fn find(&self, mark: Mark, id: &TransferId, archive: &impl Archive) -> Option<u64> {
+        archive.find(mark, id).filter(|&number| number <= self.front.last_event)
+    }
+
+    fn marked(
+        &self,
+        mark: Mark,
+        id: &TransferId,
+        archive: &impl Archive,
+    ) -> Option<(Transfer, Step)> {
+        match archive.read(self.find(mark, id, archive)?, 1).pop().map(|event| event.fact) {
+            Some(Fact::Transfer { transfer, step, .. }) if transfer.id == *id => {
+                Some((transfer, step))
+            }
+            other => panic!("the archive's index leads from {id} to {other:?}"),
+        }
+    }
+
+    /// Applies one op, proposed at `at_ms`, or changes nothing.
+    pub fn apply(&mut self, op: &Op, at_ms: u64, archive: &mut impl Archive) -> Result<(), Breach> {
+        self.front.clock_ms = self.front.clock_ms.max(at_ms);
+        match op {
+            Op::Post(transfer, attempt) => {
+                self.require_undecided(transfer, archive)?;
+                let step = self.post(transfer, *attempt)?;
+                self.record(transfer, step, archive);
+            }
+            Op::Reject(transfer, reason) => {
+                self.require_undecided(transfer, archive)?;
+                self.record(transfer, Step::Rejected(*reason), archive);
+            }
+            Op::Revert(transfer, reason, cause) => {
+                self.require_undecided(transfer, archive)?;
+                self.record(transfer, Step::Reverted(*reason, cause.clone()), archive);
+            }
+            Op::Credit { source, term, receipt } => {
+                self.credit(*source, *term, receipt, archive)?
+            }
+            Op::Settle(peer, report) => self.settle(*peer, report, archive)?,
+            Op::Open(ids) => {
+                require(ids.iter().all(|&id| self.remote(id).is_none()), "another shard's wallet")?;
+                ids.iter().for_each(|&id| self.wallets.add(id, Wallet::default()));
+            }
+            Op::Close(id) => {
+                require(!self.has_escrow(*id, |_| 0), "a refund could lose its home")?;
+                let wallet = self.open_wallet(*id)?;
+                require(wallet.balance.is_zero(), "closing would destroy money")?;
+                wallet.closed = true;
+            }
+            Op::Cut(number) => {
+                require(*number > self.front.checkpoint, "a checkpoint was cut twice")?;
+                self.front.checkpoint = *number;
+            }
+            Op::Begin(term, secret) => {
+                self.front.secret.get_or_insert(*secret);
+                self.emit(Fact::Term(*term), archive);
+            }
+            Op::Grant(grant) => {
+                let known = self.front.grants.entry(grant.token).or_insert_with(|| *grant.clone());
+                if !known.scopes.is_empty() {
+                    known.clone_from(grant);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn require_undecided(&self, transfer: &Transfer, archive: &impl Archive) -> Result<(), Breach> {
+        transfer.flaw().map_or(Ok(()), |flaw| Err(Breach(flaw)))?;
+        require(self.remote(transfer.id.wallet).is_none(), "another shard's transfer")?;
+        require(self.find(Mark::Decision, &transfer.id, archive).is_none(), "an ID decided twice")
+    }
+
+    fn open_wallet(&mut self, id: WalletId) -> Result<&mut Wallet, Breach> {
+        self.wallets
+            .get_mut(id)
+            .filter(|wallet| !wallet.closed)
+            .ok_or(Breach("no such open wallet"))
+    }
+
+    fn debit(&mut self, id: WalletId, amount: Amount) -> Result<(), Breach> {
+        let wallet = self.open_wallet(id)?;
+        wallet.balance = wallet.balance.checked_sub(amount).ok_or(Breach("an overdraft"))?;
+        Ok(())
+    }
+
+    fn deposit(&mut self, id: WalletId, amount: Amount) -> Result<(), Breach> {
+        let wallet = self.open_wallet(id)?;
+        wallet.balance = wallet.balance.checked_add(amount).ok_or(Breach("money from nowhere"))?;
+        Ok(())
+    }
+
+    fn post(&mut self, transfer: &Transfer, attempt: Option<Attempt>) -> Result<Step, Breach> {
+        let (wallet, amount) = (transfer.id.wallet, transfer.amount);
+        match transfer.kind {
+            Kind::Issue => {
+                require(amount <= self.issuable(), "an issue beyond the supply limit")?;
+                self.deposit(wallet, amount)?;
+                self.front.issued += i128::from(amount.0);
+            }
+            Kind::Redemption => {
+                self.debit(wallet, amount)?;
+                self.front.issued -= i128::from(amount.0);
+            }
+            Kind::Payment(payee) => {
+                if let Some(peer) = self.remote(payee) {
+                    self.debit(wallet, amount)?;
+                    let channel = &mut self.front.channels[usize::from(peer)];
+                    let sequence = channel.emit(transfer, attempt, None, self.front.clock_ms);
+                    return Ok(Step::Debited(sequence));
+                }
+                self.open_wallet(payee)?;
+                self.debit(wallet, amount)?;
+                self.deposit(payee, amount).expect("the payee is open, and the supply is limited");
+            }
+        }
+        Ok(Step::Completed)
+    }
+
+    fn credit(
+        &mut self,
+        source: ShardId,
+        term: Term,
+        receipt: &Receipt,
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        let (peer, transfer) = (usize::from(source), &receipt.transfer);
+        require(source < self.shards() && source != self.shard(), "no such channel")?;
+        require(receipt.follows(self.channel(source).received), "a receipt out of sequence")?;
+        let wallet = receipt.beneficiary().filter(|&wallet| self.remote(wallet).is_none());
+        let wallet = wallet.ok_or(Breach("a receipt for another shard"))?;
+
+        if let Some(Refund { of, reason }) = receipt.refund {
+            let slot = self.channel(source).slot(of).ok_or(Breach("a refund of no receipt"))?;
+            let sent = &self.channel(source).outbox[slot];
+            require(sent.receipt.transfer == *transfer && !sent.refunded, "a false refund")?;
+            self.deposit(wallet, transfer.amount)?;
+            self.front.channels[peer].outbox[slot].refunded = true;
+            self.record(transfer, Step::Refunded(reason), archive);
+        } else if let Some(reason) = unpayable(self.wallet(wallet)) {
+            let refund = Refund { of: receipt.head.sequence, reason };
+            self.front.channels[peer].emit(transfer, None, Some(refund), self.front.clock_ms);
+        } else {
+            self.deposit(wallet, transfer.amount)?;
+            self.record(transfer, Step::Credited, archive);
+        }
+        let channel = &mut self.front.channels[peer];
+        channel.received = receipt.head;
+        channel.peer_term = channel.peer_term.max(term);
+        Ok(())
+    }
+
+    fn settle(
+        &mut self,
+        peer: ShardId,
+        report: &Report,
+        archive: &mut impl Archive,
+    ) -> Result<(), Breach> {
+        require(peer < self.shards(), "no such channel")?;
+        let channel = self.channel(peer);
+        require(channel.holds(report.through), "a report of receipts that were not sent")?;
+        require(report.last_refund <= channel.received.sequence, "a settlement before a refund")?;
+        for _ in channel.settled()..report.through.sequence {
+            let outbox = &mut self.front.channels[usize::from(peer)].outbox;
+            let settled = outbox.pop_front().expect("the report was checked");
+            if settled.receipt.refund.is_none() && !settled.refunded {
+                self.record(&settled.receipt.transfer, Step::Settled, archive);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes a step into the feed, and into the history of each wallet here that it concerns.
+    fn record(&mut self, transfer: &Transfer, step: Step, archive: &mut impl Archive) {
+        let number = self.front.last_event + 1;
+        let mut link = |wallet: Option<WalletId>| {
+            let wallet = wallet.and_then(|id| self.wallets.get_mut(id));
+            wallet.map_or(0, |wallet| std::mem::replace(&mut wallet.last_event, number))
+        };
+        let owner = transfer.id.wallet;
+        let payer_earlier = link(step.concerns_payer().then_some(owner));
+        let payee_earlier =
+            link(transfer.payee().filter(|&id| step.concerns_payee() && id != owner));
+        let transfer = transfer.clone();
+        self.emit(Fact::Transfer { transfer, step, payer_earlier, payee_earlier }, archive);
+    }
+
+    fn emit(&mut self, fact: Fact, archive: &mut impl Archive) {
+        self.front.last_event += 1;
+        if self.front.last_event > archive.last() {
+            assert_eq!(self.front.last_event, archive.last() + 1, "the archive has a gap");
+            archive.append(Event { at_ms: self.front.clock_ms, fact });
+        }
+    }
+}
+
+/// Why a wallet cannot be credited.
+fn unpayable(wallet: Option<&Wallet>) -> Option<Reason> {
+    match wallet {
+        None => Some(Reason::UnknownPayee),
+        Some(wallet) => wallet.closed.then_some(Reason::PayeeClosed),
+    }
+}

@@ -1,0 +1,154 @@
+//! The stream of receipts between this shard and one other.
+//!
+//! Receipts are numbered, and the destination applies them in order, so one number for each source
+//! is all the deduplication there is. Both ends chain a hash over them, and a receipt that does not
+//! continue the destination's chain is never applied.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Amount, Attempt, Reason, Transfer, WalletId};
+
+/// A place in a channel: a receipt's sequence number, and the hash of all receipts up to it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The sequence number, from 1.
+    pub sequence: u64,
+    /// The running hash.
+    #[serde(with = "postcard::fixint::le")]
+    pub hash: u64,
+}
+
+impl Head {
+    /// The place of the receipt that follows this one.
+    pub fn then(self, transfer: &Transfer, refund: Option<Refund>) -> Self {
+        let mut buffer = [0; 128];
+        let bytes = postcard::to_slice(&(transfer, refund), &mut buffer).expect("keys are short");
+        Self { sequence: self.sequence + 1, hash: xxh3_64_with_seed(bytes, self.hash) }
+    }
+}
+
+/// Money in escrow, on its way to another shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Its place in the channel.
+    pub head: Head,
+    /// The transfer that it carries.
+    pub transfer: Transfer,
+    /// The attempt that was offered ahead of it, if one was.
+    pub attempt: Option<Attempt>,
+    /// Set if the money is on its way back to the payer.
+    pub refund: Option<Refund>,
+}
+
+impl Receipt {
+    /// The wallet that gets the money.
+    pub fn beneficiary(&self) -> Option<WalletId> {
+        if self.refund.is_some() { self.transfer.payer() } else { self.transfer.payee() }
+    }
+
+    /// Whether this is the very receipt that comes after `head`.
+    pub fn follows(&self, head: Head) -> bool {
+        self.head == head.then(&self.transfer, self.refund)
+    }
+}
+
+/// Which receipt is being returned, and why.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refund {
+    /// Its sequence number on the opposite channel.
+    pub of: u64,
+    /// Why it could not be credited.
+    pub reason: Reason,
+}
+
+/// A destination's word on how far it has committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The last receipt that it has applied.
+    pub through: Head,
+    /// Its last refund on the opposite channel. Until the source has committed that one, the
+    /// report cannot tell it which receipts completed.
+    pub last_refund: u64,
+}
+
+/// A receipt in the outbox.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Escrowed {
+    /// The receipt.
+    pub receipt: Receipt,
+    /// When it was written, in Unix time.
+    pub since_ms: u64,
+    /// Whether its refund has been applied here.
+    pub refunded: bool,
+}
+
+/// Both directions between this shard and one other.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Channel {
+    /// The last receipt written for the peer.
+    pub sent: Head,
+    /// The receipts that are not yet settled, in order, ending with `sent`.
+    pub outbox: VecDeque<Escrowed>,
+    /// The last receipt applied from the peer.
+    pub received: Head,
+    /// The sequence number of the last refund written for the peer.
+    pub last_refund: u64,
+    /// The highest term of the peer that has delivered a receipt.
+    pub peer_term: u64,
+}
+
+impl Channel {
+    /// The sequence number through which receipts have been dropped.
+    pub fn settled(&self) -> u64 {
+        self.sent.sequence - self.outbox.len() as u64
+    }
+
+    /// The unsettled receipts after this sequence number.
+    pub fn after(&self, sequence: u64) -> impl Iterator<Item = &Escrowed> {
+        let skipped = sequence.saturating_sub(self.settled()).min(self.outbox.len() as u64);
+        self.outbox.range(skipped as usize..)
+    }
+
+    /// Whether `head` is the place of an unsettled receipt, hash and all.
+    pub fn holds(&self, head: Head) -> bool {
+        self.slot(head.sequence).is_some_and(|slot| self.outbox[slot].receipt.head == head)
+    }
+
+    /// What to tell the peer.
+    pub fn report(&self) -> Report {
+        Report { through: self.received, last_refund: self.last_refund }
+    }
+
+    /// The money in the outbox. Some of it may have been credited, and not yet reported.
+    pub fn unsettled(&self) -> u128 {
+        self.amounts().map(|amount| u128::from(amount.0)).sum()
+    }
+
+    pub(crate) fn amounts(&self) -> impl Iterator<Item = Amount> {
+        self.outbox.iter().map(|escrowed| escrowed.receipt.transfer.amount)
+    }
+
+    pub(crate) fn slot(&self, sequence: u64) -> Option<usize> {
+        let slot = sequence.checked_sub(self.settled() + 1)?;
+        (sequence <= self.sent.sequence).then_some(slot as usize)
+    }
+
+    pub(crate) fn emit(
+        &mut self,
+        transfer: &Transfer,
+        attempt: Option<Attempt>,
+        refund: Option<Refund>,
+        since_ms: u64,
+    ) -> u64 {
+        self.sent = self.sent.then(transfer, refund);
+        if refund.is_some() {
+            self.last_refund = self.sent.sequence;
+        }
+        let receipt = Receipt { head: self.sent, transfer: transfer.clone(), attempt, refund };
+        self.outbox.push_back(Escrowed { receipt, since_ms, refunded: false });
+        self.sent.sequence
+    }
+}

@@ -1,0 +1,141 @@
+//! Checkpoints: each shard's cut, and the sum over all of them.
+//!
+//! Nothing here is a running counter. A cut adds up the real balances and lists the real receipts,
+//! so the equation can fail.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Amount, Books, ShardId, wallets::BUCKETS};
+
+/// One shard's side of a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    /// The checkpoint's number.
+    pub number: u64,
+    /// When it was cut, in Unix time.
+    pub at_ms: u64,
+    /// Issued less redeemed on this shard.
+    pub issued: i128,
+    /// The sum of its wallets' balances.
+    pub balances: u128,
+    /// The number of its last event.
+    pub last_event: u64,
+    /// By peer.
+    pub channels: Vec<ChannelCut>,
+    /// A hash of the whole books, equal on all replicas unless one has diverged.
+    pub digest: u64,
+}
+
+/// One channel at a cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelCut {
+    /// The sequence number through which receipts for the peer had been dropped.
+    pub settled: u64,
+    /// The amounts of the receipts after that.
+    pub outbox: Vec<Amount>,
+    /// The sequence number of the last receipt applied from the peer.
+    pub received: u64,
+}
+
+/// Adds up frozen books a little at a time, so that the shard never waits for it.
+#[derive(Debug)]
+pub struct Survey {
+    books: Books,
+    buckets_done: usize,
+    balances: u128,
+    digest: u64,
+}
+
+impl Survey {
+    /// Starts on books that have just been cut.
+    pub fn new(books: Books) -> Self {
+        Self { books, buckets_done: 0, balances: 0, digest: 0 }
+    }
+
+    /// The frozen books.
+    pub fn books(&self) -> &Books {
+        &self.books
+    }
+
+    /// Goes through about this many more wallets, and gives the cut once there are none left.
+    pub fn advance(&mut self, wallets: usize) -> Option<Cut> {
+        let mut seen = 0;
+        while self.buckets_done < BUCKETS {
+            if seen >= wallets {
+                return None;
+            }
+            for (id, wallet) in self.books.wallets.bucket(self.buckets_done) {
+                let words = [id.get(), wallet.balance.0, wallet.last_event, wallet.closed.into()];
+                let hash = xxh3_64(words.map(u64::to_le_bytes).as_flattened());
+                self.digest = self.digest.wrapping_add(hash);
+                self.balances += u128::from(wallet.balance.0);
+                seen += 1;
+            }
+            self.buckets_done += 1;
+        }
+        let front = &self.books.front;
+        let channels = front.channels.iter().map(|channel| ChannelCut {
+            settled: channel.settled(),
+            outbox: channel.amounts().collect(),
+            received: channel.received.sequence,
+        });
+        Some(Cut {
+            number: front.checkpoint,
+            at_ms: front.clock_ms,
+            issued: front.issued,
+            balances: self.balances,
+            last_event: front.last_event,
+            channels: channels.collect(),
+            digest: self.digest ^ xxh3_64(&self.books.page(0)),
+        })
+    }
+}
+
+/// The whole cluster at one checkpoint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Issued less redeemed.
+    pub issued: i128,
+    /// The sum of all final balances.
+    pub balances: u128,
+    /// The sum of the receipts that had been written and not applied.
+    pub escrow: u128,
+    /// How many such receipts there were.
+    pub receipts: u64,
+}
+
+/// Two cuts that cannot both be true: one end of a channel has lost what the other has seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("shards {from} and {to} disagree on the receipts between them")]
+pub struct Torn {
+    /// The channel's source.
+    pub from: ShardId,
+    /// Its destination.
+    pub to: ShardId,
+}
+
+impl Totals {
+    /// Sums every shard's cut of one checkpoint, given in the order of shards.
+    pub fn of(cuts: &[Cut]) -> Result<Self, Torn> {
+        let mut totals = Self::default();
+        for (from, source) in cuts.iter().enumerate() {
+            totals.issued += source.issued;
+            totals.balances += source.balances;
+            for (to, channel) in source.channels.iter().enumerate() {
+                let in_flight = (cuts.get(to).and_then(|cut| cut.channels.get(from)))
+                    .and_then(|theirs| theirs.received.checked_sub(channel.settled))
+                    .and_then(|applied| channel.outbox.get(applied as usize..))
+                    .ok_or(Torn { from: from as ShardId, to: to as ShardId })?;
+                totals.escrow += in_flight.iter().map(|amount| u128::from(amount.0)).sum::<u128>();
+                totals.receipts += in_flight.len() as u64;
+            }
+        }
+        Ok(totals)
+    }
+
+    /// Whether final balances and escrow add up to what was issued.
+    pub fn is_balanced(&self) -> bool {
+        u128::try_from(self.issued) == Ok(self.balances + self.escrow)
+    }
+}

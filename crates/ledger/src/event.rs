@@ -1,0 +1,91 @@
+//! What the books have decided, in order.
+//!
+//! A shard's events are numbered from 1 and are the same on all of its replicas. They are at once
+//! the feed, the memory of every ID, and each wallet's history: an event points back to its
+//! wallets' previous ones, so history needs no index.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Mark, Reason, Term, Transfer, TransferId, WalletId};
+
+/// One committed fact.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    /// The leader's clock when it proposed the fact, in Unix time. Never goes back.
+    pub at_ms: u64,
+    /// What happened.
+    pub fact: Fact,
+}
+
+/// What an event says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// A transfer took a step.
+    Transfer {
+        /// Which.
+        transfer: Transfer,
+        /// The step.
+        step: Step,
+        /// The payer's previous event on this shard, or 0.
+        payer_earlier: u64,
+        /// The payee's previous event on this shard, or 0.
+        payee_earlier: u64,
+    },
+    /// A new leader took office. Every attempt of an earlier term that has no event by now is lost.
+    Term(Term),
+}
+
+/// A step in a transfer's life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    /// Debit and credit at once: within one shard, or an issue or a redemption.
+    Completed,
+    /// The amount went into escrow, as the receipt with this sequence number.
+    Debited(u64),
+    /// On the payee's shard: the receipt was credited.
+    Credited,
+    /// Back on the payer's shard: the credit was reported, and the receipt dropped.
+    Settled,
+    /// The money came back.
+    Refunded(Reason),
+    /// An attempt was undone, perhaps because this other transfer was.
+    Reverted(Reason, Option<Box<TransferId>>),
+    /// It was never accepted.
+    Rejected(Reason),
+}
+
+impl Step {
+    /// Whether the step belongs in the payer's history.
+    pub fn concerns_payer(&self) -> bool {
+        *self != Self::Credited
+    }
+
+    /// Whether the step belongs in the payee's history.
+    pub fn concerns_payee(&self) -> bool {
+        matches!(self, Self::Completed | Self::Credited)
+    }
+}
+
+impl Event {
+    /// Under what an archive must be able to find this event. No two events share a mark and ID.
+    pub fn mark(&self) -> Option<(Mark, &TransferId)> {
+        let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
+        match step {
+            Step::Credited | Step::Settled => None,
+            Step::Refunded(_) => Some((Mark::Refund, &transfer.id)),
+            _ => Some((Mark::Decision, &transfer.id)),
+        }
+    }
+
+    /// If this event is in `wallet`'s history, the number of the one before it there, or 0.
+    pub fn earlier(&self, wallet: WalletId) -> Option<u64> {
+        let Fact::Transfer { transfer, step, payer_earlier, payee_earlier } = &self.fact else {
+            return None;
+        };
+        if step.concerns_payer() && transfer.id.wallet == wallet {
+            Some(*payer_earlier)
+        } else {
+            (step.concerns_payee() && transfer.payee() == Some(wallet)).then_some(*payee_earlier)
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! What a shard's log holds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Attempt, Grant, Reason, Receipt, Report, ShardId, Term, Transfer, TransferId, WalletId,
+};
+
+/// One log entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// The leader's clock, in Unix time.
+    pub at_ms: u64,
+    /// Applied in order.
+    pub ops: Vec<Op>,
+}
+
+/// One change to the books. None is conditional, and none is ever undone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    /// Carries a transfer out, as far as this shard can. The attempt goes on its receipt.
+    Post(Transfer, Option<Attempt>),
+    /// Records that a transfer was never accepted.
+    Reject(Transfer, Reason),
+    /// Records that a transfer was undone, perhaps because of this other one.
+    Revert(Transfer, Reason, Option<Box<TransferId>>),
+    /// Credits the next receipt from another shard, or returns it.
+    Credit {
+        /// The shard that wrote it.
+        source: ShardId,
+        /// The term of the leader that delivered it.
+        term: Term,
+        /// The receipt.
+        receipt: Receipt,
+    },
+    /// Drops the receipts that this shard has reported.
+    Settle(ShardId, Report),
+    /// Opens those of these wallets that never existed.
+    Open(Vec<WalletId>),
+    /// Closes an empty wallet for good.
+    Close(WalletId),
+    /// Marks this shard's side of the checkpoint with this number, and of any that it skipped.
+    Cut(u64),
+    /// Starts a term. The first one gives the shard its secret.
+    Begin(Term, [u8; 32]),
+    /// Gives, changes or revokes a token's rights.
+    Grant(Box<Grant>),
+}

@@ -1,0 +1,207 @@
+//! A transfer, and what can become of it.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Amount, BadName, TransferId, WalletId};
+
+/// One movement of money. Two with the same ID are the same transfer only if they are equal.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Its name.
+    pub id: TransferId,
+    /// Where the money goes.
+    pub kind: Kind,
+    /// How much.
+    pub amount: Amount,
+}
+
+/// Where a transfer's money goes, seen from the wallet in its ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// To this other wallet.
+    Payment(WalletId),
+    /// New money, into the wallet.
+    Issue,
+    /// Out of the ledger.
+    Redemption,
+}
+
+impl Transfer {
+    /// The wallet that is debited. An issue has none.
+    pub fn payer(&self) -> Option<WalletId> {
+        (self.kind != Kind::Issue).then_some(self.id.wallet)
+    }
+
+    /// The wallet that is credited. A redemption has none.
+    pub fn payee(&self) -> Option<WalletId> {
+        match self.kind {
+            Kind::Payment(payee) => Some(payee),
+            Kind::Issue => Some(self.id.wallet),
+            Kind::Redemption => None,
+        }
+    }
+
+    /// What makes this no transfer at all, whatever the books hold.
+    pub fn flaw(&self) -> Option<&'static str> {
+        if self.amount.is_zero() {
+            Some("the amount must be at least 1")
+        } else if self.payer() == self.payee() {
+            Some("a wallet cannot pay itself")
+        } else {
+            None
+        }
+    }
+}
+
+/// How much certainty a client waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tier {
+    /// Accepted by the payer's leader. It may be reverted.
+    Instant,
+    /// The debit is committed.
+    Fast,
+    /// Debit and credit are committed.
+    Safe,
+}
+
+impl Tier {
+    /// Every tier, quickest first.
+    pub const ALL: [Self; 3] = [Self::Instant, Self::Fast, Self::Safe];
+
+    /// The word that users see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Instant => "instant",
+            Self::Fast => "fast",
+            Self::Safe => "safe",
+        }
+    }
+}
+
+impl FromStr for Tier {
+    type Err = BadName;
+
+    fn from_str(text: &str) -> Result<Self, BadName> {
+        Self::ALL.into_iter().find(|tier| tier.name() == text).ok_or(BadName::Tier)
+    }
+}
+
+impl fmt::Display for Tier {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+/// How far a transfer has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    /// Accepted by the payer's leader, and not yet in the books.
+    Tentative,
+    /// The debit is committed. It will complete or be refunded.
+    Debited,
+    /// Debit and credit are committed.
+    Completed,
+    /// The debit was committed, and the money has come back.
+    Refunded(Reason),
+    /// Undone before its debit committed.
+    Reverted {
+        /// Why.
+        reason: Reason,
+        /// The transfer whose pending value it had spent, if that is why.
+        cause: Option<Box<TransferId>>,
+    },
+    /// Never accepted.
+    Rejected(Reason),
+}
+
+impl Status {
+    /// Whether the status will never change.
+    pub fn is_terminal(&self) -> bool {
+        self.satisfies(Tier::Safe)
+    }
+
+    /// Whether a client that waits at `tier` has its answer.
+    pub fn satisfies(&self, tier: Tier) -> bool {
+        match self {
+            Self::Tentative => tier == Tier::Instant,
+            Self::Debited => tier <= Tier::Fast,
+            _ => true,
+        }
+    }
+
+    /// Why the transfer did not go through.
+    pub fn reason(&self) -> Option<Reason> {
+        match *self {
+            Self::Refunded(reason) | Self::Reverted { reason, .. } | Self::Rejected(reason) => {
+                Some(reason)
+            }
+            Self::Tentative | Self::Debited | Self::Completed => None,
+        }
+    }
+
+    /// The word that users see.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Tentative => "tentative",
+            Self::Debited => "debited",
+            Self::Completed => "completed",
+            Self::Refunded(_) => "refunded",
+            Self::Reverted { .. } => "reverted",
+            Self::Rejected(_) => "rejected",
+        }
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name())?;
+        match (self, self.reason()) {
+            (Self::Reverted { cause: Some(cause), .. }, _) => write!(f, ", because of {cause}"),
+            (_, Some(reason)) => write!(f, ", {}", reason.name()),
+            (_, None) => Ok(()),
+        }
+    }
+}
+
+/// Why a transfer was rejected, refunded or reverted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Reason {
+    /// The payer has too little.
+    InsufficientFunds,
+    /// The payer's wallet was never opened.
+    UnknownPayer,
+    /// The payer's wallet is closed.
+    PayerClosed,
+    /// The payee's wallet was never opened.
+    UnknownPayee,
+    /// The payee's wallet is closed.
+    PayeeClosed,
+    /// The issue would take the money in existence beyond 64 bits.
+    SupplyLimit,
+    /// The leader that accepted it lost office before committing it.
+    LeaderLost,
+    /// Pending value that it had spent was withdrawn.
+    FundsWithdrawn,
+    /// The attempt was lost, and its ID has since gone to another payee or amount.
+    Superseded,
+}
+
+impl Reason {
+    /// The word that users see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::InsufficientFunds => "insufficient_funds",
+            Self::UnknownPayer => "unknown_payer",
+            Self::PayerClosed => "payer_closed",
+            Self::UnknownPayee => "unknown_payee",
+            Self::PayeeClosed => "payee_closed",
+            Self::SupplyLimit => "supply_limit",
+            Self::LeaderLost => "leader_lost",
+            Self::FundsWithdrawn => "funds_withdrawn",
+            Self::Superseded => "superseded",
+        }
+    }
+}
