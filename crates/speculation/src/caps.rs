@@ -1,0 +1,80 @@
+//! The limits on what a revert can take back.
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::Amount;
+
+/// Each shard's limits on instant transfers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Caps {
+    /// The largest instant transfer.
+    pub amount: Amount,
+    /// The most that a shard may have acknowledged as instant and not committed.
+    pub total: Amount,
+    /// The most such transfers.
+    pub count: u32,
+    /// Nothing more goes instant once a proposed debit has waited this long to commit.
+    pub age_ms: u64,
+    /// The longest chain of transfers, each spending the pending value of the one before.
+    pub depth: u8,
+    /// The most pending value that a shard shows from other shards, which share it as allowances.
+    pub incoming: Amount,
+}
+
+impl Default for Caps {
+    fn default() -> Self {
+        Self {
+            amount: Amount(1_000),
+            total: Amount(1_000_000),
+            count: 20_000,
+            age_ms: 250,
+            depth: 8,
+            incoming: Amount(4_000_000),
+        }
+    }
+}
+
+/// Which limit kept a transfer from going instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Cap {
+    /// [`Caps::amount`].
+    Amount,
+    /// [`Caps::total`].
+    Total,
+    /// [`Caps::count`].
+    Count,
+    /// [`Caps::age_ms`].
+    Age,
+    /// [`Caps::depth`].
+    Depth,
+    /// This shard's part of the payee's shard's [`Caps::incoming`]. With no live link it has none.
+    Allowance,
+    /// The leader is about to hand over, and has stopped speculating.
+    Handover,
+}
+
+impl Cap {
+    /// Every cap.
+    pub const ALL: [Self; 7] = [
+        Self::Amount,
+        Self::Total,
+        Self::Count,
+        Self::Age,
+        Self::Depth,
+        Self::Allowance,
+        Self::Handover,
+    ];
+
+    /// The word that users see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Amount => "amount",
+            Self::Total => "total",
+            Self::Count => "count",
+            Self::Age => "age",
+            Self::Depth => "depth",
+            Self::Allowance => "allowance",
+            Self::Handover => "handover",
+        }
+    }
+}

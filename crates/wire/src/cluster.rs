@@ -1,0 +1,184 @@
+//! The cluster file: which replica runs where. It holds no secret, and every machine has a copy.
+
+use std::{collections::BTreeSet, fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{ShardId, TokenHash};
+
+use crate::Settings;
+
+/// A replica's place within its shard, from zero. Seat 0 leads whenever it can.
+pub type Seat = u8;
+
+/// Names a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Node {
+    /// Its shard.
+    pub shard: ShardId,
+    /// Its seat there.
+    pub seat: Seat,
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.shard, self.seat)
+    }
+}
+
+/// A whole cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    /// Random, so that nothing of another cluster is mistaken for this one's.
+    pub id: String,
+    /// Goes up with each change. The highest wins.
+    pub revision: u64,
+    /// A dev cluster is open, listens on loopback only, and takes faults.
+    #[serde(default)]
+    pub dev: bool,
+    /// The hash, in hex, of the token that has every scope until it is revoked. A cluster with
+    /// none has neither tokens nor TLS.
+    pub root_token_hash: Option<String>,
+    /// What can be tuned.
+    #[serde(default)]
+    pub settings: Settings,
+    /// The machines.
+    pub machines: Vec<Machine>,
+    /// The shards, in order.
+    pub shards: Vec<Shard>,
+}
+
+/// A machine that runs replicas and a gateway.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    /// Its name in this file.
+    pub name: String,
+    /// The name or address at which others reach it.
+    pub host: String,
+    /// Machines that may fail together share a zone.
+    pub zone: String,
+    /// The port of its gateway.
+    pub gateway_port: u16,
+}
+
+/// One shard's replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Shard {
+    /// By seat.
+    pub seats: Vec<Placement>,
+}
+
+/// Where one replica runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    /// The machine's name.
+    pub machine: String,
+    /// The port for peers and clients alike.
+    pub port: u16,
+    /// Goes up each time the seat moves, which fences out its earlier holders.
+    #[serde(default)]
+    pub generation: u32,
+}
+
+/// What is wrong with a cluster file.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the cluster file is wrong: {0}")]
+pub struct BadCluster(pub String);
+
+impl Cluster {
+    /// The most shards that a cluster can have.
+    pub const SHARDS_MAX: usize = 1024;
+
+    /// How many shards there are.
+    pub fn shard_count(&self) -> u16 {
+        self.shards.len() as u16
+    }
+
+    /// How many replicas each shard has.
+    pub fn seat_count(&self) -> u8 {
+        self.shards[0].seats.len() as u8
+    }
+
+    /// Every replica.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        let seats = self.seat_count();
+        (0..self.shard_count())
+            .flat_map(move |shard| (0..seats).map(move |seat| Node { shard, seat }))
+    }
+
+    /// Where a replica runs, if there is such a replica.
+    pub fn placement(&self, node: Node) -> Option<&Placement> {
+        self.shards.get(usize::from(node.shard))?.seats.get(usize::from(node.seat))
+    }
+
+    /// The machine with this name.
+    pub fn machine(&self, name: &str) -> Option<&Machine> {
+        self.machines.iter().find(|machine| machine.name == name)
+    }
+
+    /// A replica's host and port, if there is such a replica.
+    pub fn address(&self, node: Node) -> Option<(&str, u16)> {
+        let placement = self.placement(node)?;
+        Some((&self.machine(&placement.machine)?.host, placement.port))
+    }
+
+    /// The hash of the root token, if the cluster has tokens and TLS.
+    pub fn root_token(&self) -> Option<TokenHash> {
+        let hash = blake3::Hash::from_hex(self.root_token_hash.as_ref()?);
+        Some(hash.expect("the cluster file was checked").into())
+    }
+
+    /// Finds what would keep the cluster from working. Call it on any that came from outside.
+    pub fn check(&self) -> Result<(), BadCluster> {
+        let wrong = |flaw: String| Err(BadCluster(flaw));
+        if !(1..=Self::SHARDS_MAX).contains(&self.shards.len()) {
+            return wrong(format!("there must be 1 to {} shards", Self::SHARDS_MAX));
+        }
+        let seats = self.shards[0].seats.len();
+        if ![1, 3, 5].contains(&seats) || self.shards.iter().any(|each| each.seats.len() != seats) {
+            return wrong("all shards must have the same number of replicas: 1, 3 or 5".into());
+        }
+        if self.root_token_hash.as_ref().is_some_and(|hex| blake3::Hash::from_hex(hex).is_err()) {
+            return wrong("root_token_hash must be 64 hex digits".into());
+        }
+        let names: BTreeSet<_> = self.machines.iter().map(|machine| &machine.name).collect();
+        if names.len() < self.machines.len() {
+            return wrong("two machines have the same name".into());
+        }
+        let mut taken: BTreeSet<_> =
+            self.machines.iter().map(|each| (each.host.as_str(), each.gateway_port)).collect();
+        for node in self.nodes() {
+            let Some((host, port)) = self.address(node) else {
+                return wrong(format!("replica {node} is on a machine that is not listed"));
+            };
+            if !taken.insert((host, port)) {
+                return wrong(format!("{host}:{port} is used twice"));
+            }
+            if self.dev && !host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback()) {
+                return wrong(format!("a dev cluster runs on loopback only, not on {host}"));
+            }
+        }
+        if !self.dev && self.settings.simulated_rtt_us > 0 {
+            return wrong("simulated_rtt_us is for dev clusters only".into());
+        }
+        self.settings.flaw().map_or(Ok(()), |flaw| wrong(flaw.into()))
+    }
+}
+
+impl FromStr for Cluster {
+    type Err = BadCluster;
+
+    fn from_str(text: &str) -> Result<Self, BadCluster> {
+        let cluster: Self = toml::from_str(text).map_err(|error| BadCluster(error.to_string()))?;
+        cluster.check().map(|()| cluster)
+    }
+}
+
+impl fmt::Display for Cluster {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&toml::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}

@@ -1,0 +1,72 @@
+//! Frames on a byte stream: a little-endian `u32` length, then one message in postcard.
+//!
+//! The side that connects sends a [`Hello`], and need not wait before sending more. The other
+//! answers with a [`Welcome`]. After that a client sends [`Call`](crate::Call)s and gets
+//! [`Response`](crate::Response)s, and replicas exchange their own messages both ways.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::Node;
+
+/// Changes whenever any message does.
+pub const VERSION: u32 = 1;
+
+/// The largest frame that a replica takes from a client.
+pub const CALL_BYTES_MAX: usize = 256 << 10;
+
+/// The largest frame that anyone takes from a replica.
+pub const FRAME_BYTES_MAX: usize = 32 << 20;
+
+const HEADER_BYTES: usize = size_of::<u32>();
+
+/// The first frame on every connection. The version stays first, whatever else changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The sender's [`VERSION`].
+    pub version: u32,
+    /// The ID of the cluster that it means to reach. A client that has only an address has none.
+    pub cluster: Option<String>,
+    /// The replica that it means to reach, if it knows.
+    pub to: Option<Node>,
+    /// Which replica it is. A client is none.
+    pub from: Option<Node>,
+    /// The revision of its cluster file, or 0.
+    pub revision: u64,
+}
+
+/// The answer to a [`Hello`]: the revision of the replica's cluster file, or why it will hang up.
+pub type Welcome = Result<u64, String>;
+
+/// Bytes that are not a frame. The connection cannot go on.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum BadFrame {
+    #[error("a frame of {0} bytes is too large")]
+    TooLarge(usize),
+    #[error("a frame cannot be read")]
+    Malformed,
+}
+
+/// Appends `message` to `buffer` as one frame.
+pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
+    let start = buffer.len();
+    buffer.extend([0; HEADER_BYTES]);
+    postcard::to_io(message, &mut *buffer).expect("messages can be encoded");
+    let length = u32::try_from(buffer.len() - start - HEADER_BYTES).expect("frames are bounded");
+    buffer[start..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
+}
+
+/// Takes the first frame off the front of `bytes`, if it is all there.
+pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8], limit: usize) -> Result<Option<T>, BadFrame> {
+    let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*header) as usize;
+    if length > limit {
+        return Err(BadFrame::TooLarge(length));
+    }
+    let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    let Ok((message, [])) = postcard::take_from_bytes(frame) else {
+        return Err(BadFrame::Malformed);
+    };
+    *bytes = rest;
+    Ok(Some(message))
+}

@@ -1,0 +1,23 @@
+//! What clients and replicas say to each other, how it is framed, and the cluster file.
+//!
+//! What replicas say among themselves is defined where it is understood, in the replica crate.
+
+mod cluster;
+pub mod frame;
+mod reply;
+mod request;
+mod settings;
+mod status;
+mod ticket;
+mod token;
+
+pub use cluster::{BadCluster, Cluster, Machine, Node, Placement, Seat, Shard};
+pub use reply::{
+    Answer, Balance, Feed, FeedItem, Leadership, Lot, Notice, Refusal, Reply, Response,
+};
+pub use request::{BATCH_MAX, Call, Cursor, Fault, Request};
+pub use settings::Settings;
+pub use status::{Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role};
+pub use ticket::{BadTicket, Seal, Ticket};
+pub use token::Token;
+pub use tollgate_speculation::{Cap, Caps};

@@ -1,0 +1,170 @@
+//! What a replica answers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{
+    Amount, Attempt, Cut, Event, Grant, Scope, Status, Term, Transfer, TransferId,
+};
+
+use crate::{Cap, Cluster, Cursor, ReplicaStatus, Seal, Seat};
+
+/// One frame from a replica to a client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Response {
+    /// The number of the request.
+    pub request: u64,
+    /// The result. A refusal is always the last response to its request.
+    pub result: Result<Reply, Refusal>,
+}
+
+/// The answer to a [`Request`](crate::Request), which says which one it gives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "documented with the requests")]
+pub enum Reply {
+    Answer(Answer),
+    Done,
+    /// All are open now, except these, which had been closed.
+    Opened {
+        closed: Vec<tollgate_ledger::WalletId>,
+    },
+    /// In the order asked; none for a wallet that was never opened.
+    Balances(Vec<Option<Balance>>),
+    /// Numbered events, and where the next page starts.
+    History {
+        events: Vec<(u64, Event)>,
+        next: Option<u64>,
+    },
+    Feed(Feed),
+    Cut(Box<Cut>),
+    /// At least one page.
+    Pages(Vec<Bytes>),
+    Lots(Vec<Lot>),
+    Grants(Vec<Grant>),
+    Leadership(Leadership),
+    Status(Box<ReplicaStatus>),
+    Cluster(Box<Cluster>),
+}
+
+/// How far a transfer has got.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// Its status.
+    pub status: Status,
+    /// The cap that moved it from instant to fast.
+    pub downgraded: Option<Cap>,
+    /// With the transfer, the ticket. Present whenever the status is tentative.
+    pub seal: Option<Seal>,
+    /// While it is tentative: the transfers whose pending value it spent.
+    pub depends_on: Vec<TransferId>,
+    /// The transfer itself, in the answer to a lookup.
+    pub transfer: Option<Box<Transfer>>,
+}
+
+impl From<Status> for Answer {
+    fn from(status: Status) -> Self {
+        Self { status, downgraded: None, seal: None, depends_on: Vec::new(), transfer: None }
+    }
+}
+
+/// A wallet, as its leader sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Balance {
+    /// The committed balance.
+    pub r#final: Amount,
+    /// The part of it that is promised to debits that have not committed.
+    pub reserved: Amount,
+    /// Incoming value that is neither final nor spent onward.
+    pub pending: Amount,
+    /// The transfers behind the pending value; the oldest, if there are very many.
+    pub depends_on: Vec<TransferId>,
+    /// Whether the wallet is closed.
+    pub closed: bool,
+}
+
+/// Pending value from one tentative transfer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lot {
+    /// The transfer that must back it.
+    pub transfer: Transfer,
+    /// Which attempt at it.
+    pub attempt: Attempt,
+    /// The part that has not been spent onward.
+    pub unspent: Amount,
+}
+
+/// A stretch of one shard's feed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Feed {
+    /// In order.
+    pub items: Vec<FeedItem>,
+    /// Where to go on.
+    pub cursor: Cursor,
+}
+
+/// Something that happened on a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FeedItem {
+    /// A committed event and its number. None is ever skipped.
+    Event(u64, Event),
+    /// News of speculation, for readers who are there at the time. A new term voids it.
+    Notice(Notice, Transfer),
+}
+
+/// What a leader has done with a transfer ahead of the books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// For the payer: it was acknowledged as instant.
+    Tentative,
+    /// For the payee: it is shown as pending.
+    Pending,
+    /// For the payee: it is shown no longer.
+    Withdrawn,
+}
+
+/// Who a replica believes leads its shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leadership {
+    /// Its own term. The higher of two opinions is the better.
+    pub term: Term,
+    /// The leader, if it knows of one.
+    pub leader: Option<Seat>,
+}
+
+/// Why a request was not answered.
+///
+/// Except for [`Deposed`](Self::Deposed) and [`Undecided`](Self::Undecided), a refusal means that
+/// this sending of the request changed nothing. It says nothing of other sendings.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Refusal {
+    #[error("this replica does not lead its shard")]
+    NotLeader(Leadership),
+    #[error("the leader lost office before it could answer")]
+    Deposed(Leadership),
+    #[error("the outcome is not known yet; ask again")]
+    Undecided,
+    #[error("the shard has too much to do; try again shortly")]
+    Overloaded,
+    #[error("too many transfers are waiting for the payee's shard; try again shortly")]
+    WindowFull,
+    #[error("the funds are reserved by an instant transfer that is not decided; try again shortly")]
+    FundsReserved,
+    #[error("the instant tier's {} cap is reached; allow a downgrade or ask for fast", .0.name())]
+    Capped(Cap),
+    #[error("that ID belongs to a transfer with another payee or amount; use a new key")]
+    Conflict,
+    #[error("there is no such transfer or wallet")]
+    NotFound,
+    #[error("the wallet still has a balance, or transfers under way")]
+    NotEmpty,
+    #[error("that checkpoint is no longer kept; the latest is {0}")]
+    CheckpointGone(u64),
+    #[error("that ticket was not given for this transfer by this cluster")]
+    ForgedTicket,
+    #[error("{0}")]
+    Invalid(String),
+    #[error("a valid token is needed")]
+    Unauthenticated,
+    #[error("the token lacks the {} scope", .0.name())]
+    Forbidden(Scope),
+}

@@ -1,0 +1,146 @@
+//! What a client may ask of a replica.
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Grant, Kind, Scope, Term, Tier, Transfer, TransferId, WalletId};
+
+use crate::{Cluster, Seat, Ticket, Token};
+
+/// The most wallets in one request, and the most items in one page of an answer.
+pub const BATCH_MAX: usize = 10_000;
+
+/// One frame from a client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Call {
+    /// A request, under a number that its responses repeat.
+    Request(u64, Request),
+    /// The token for the requests that follow on this connection.
+    Token(Option<Token>),
+}
+
+/// A request. Each is safe to send again, and only a shard's leader answers unless it says otherwise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Makes a transfer. The first `Answer` is the acknowledgment; more follow under the same number
+    /// until one is terminal, or a refusal says that the client must ask again.
+    Submit {
+        /// The transfer.
+        transfer: Transfer,
+        /// What to wait for. Issues and redemptions are always safe.
+        tier: Tier,
+        /// Whether an instant transfer beyond a cap becomes fast, or is refused.
+        downgrade: bool,
+    },
+    /// Gives one `Answer` once the transfer's status satisfies `wait`, or `NotFound`.
+    Lookup {
+        /// Which transfer.
+        id: TransferId,
+        /// With its ticket, an attempt that was lost is reverted instead of not found.
+        ticket: Option<Box<Ticket>>,
+        /// `Instant` takes any status.
+        wait: Tier,
+    },
+    /// Opens wallets of this shard. Gives `Opened`.
+    Open(Vec<WalletId>),
+    /// Closes an empty wallet. Gives `Done`.
+    Close(WalletId),
+    /// Reads wallets of this shard, linearizably. Gives `Balances`.
+    Balances(Vec<WalletId>),
+    /// Gives `History`: a wallet's events, newest first.
+    History {
+        /// Whose.
+        wallet: WalletId,
+        /// The event to start at, from an earlier page; none for the newest.
+        from: Option<u64>,
+        /// How many at most.
+        limit: u16,
+    },
+    /// Gives the next `Feed`, waiting up to a second for there to be something in it.
+    Feed {
+        /// Where the last one ended. None gives an empty feed at once, with the present end.
+        after: Option<Cursor>,
+        /// Only what concerns this wallet, and new terms.
+        wallet: Option<WalletId>,
+    },
+    /// Cuts the checkpoint with this number unless that was done, and gives the `Cut`.
+    Checkpoint(u64),
+    /// Gives `Pages` of the books as they were at a recent checkpoint.
+    Pages {
+        /// Which checkpoint.
+        checkpoint: u64,
+        /// The first page wanted.
+        from: u32,
+    },
+    /// Gives the `Lots` that the shard shows.
+    Lots,
+    /// Gives, changes or revokes a token's rights on this shard. Gives `Done`.
+    Grant(Box<Grant>),
+    /// Gives the shard's `Grants`.
+    Grants,
+    /// Drains speculation and passes leadership on. Gives `Done` once that has begun.
+    HandOver(Option<Seat>),
+    /// Any replica, no token: gives the `Leadership` that it knows of. Also the bare round trip.
+    Ping,
+    /// Any replica: gives its `Status`.
+    Status,
+    /// Any replica, no token: gives its `Cluster` file, which holds no secret.
+    Describe,
+    /// Any replica: takes a later revision of the cluster file, and spreads it. Gives `Done`.
+    Reconfigure(Box<Cluster>),
+    /// Any replica: overrides `strict`, and trusts its disk. Gives `Done`.
+    TrustDisk,
+    /// Any replica of a dev cluster. Gives `Done`.
+    Fault(Fault),
+}
+
+impl Request {
+    /// What a token needs in order to ask this.
+    pub fn scope(&self) -> Option<Scope> {
+        Some(match self {
+            Self::Ping | Self::Describe => return None,
+            Self::Submit { transfer, .. } => match transfer.kind {
+                Kind::Payment(_) => Scope::Transfer,
+                Kind::Issue | Kind::Redemption => Scope::Issue,
+            },
+            // A genuine ticket is its own authority: whoever may pay must be able to follow up.
+            Self::Lookup { ticket: Some(_), .. } | Self::Open(_) | Self::Close(_) => {
+                Scope::Transfer
+            }
+            Self::Lookup { .. }
+            | Self::Balances(_)
+            | Self::History { .. }
+            | Self::Feed { .. }
+            | Self::Lots
+            | Self::Status => Scope::Read,
+            Self::Checkpoint(_)
+            | Self::Pages { .. }
+            | Self::Grant(_)
+            | Self::Grants
+            | Self::HandOver(_)
+            | Self::Reconfigure(_)
+            | Self::TrustDisk
+            | Self::Fault(_) => Scope::Admin,
+        })
+    }
+}
+
+/// A place in one shard's feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The last committed event seen. This alone is enough to miss none.
+    pub event: u64,
+    /// The last notice seen, and the term that it was given in. Notices last one term.
+    pub notice: (Term, u64),
+}
+
+/// Trouble that a replica of a dev cluster makes for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// Drops all traffic with the rest of its own shard.
+    Isolate,
+    /// Neither campaigns nor steps down for this many milliseconds.
+    HoldElections(u64),
+    /// Makes each sync of the log take this many milliseconds longer.
+    SlowDisk(u64),
+    /// Ends all of the above.
+    Heal,
+}

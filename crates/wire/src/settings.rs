@@ -1,0 +1,115 @@
+//! Everything that an operator can tune. It is the `[settings]` table of the cluster file.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Caps;
+
+/// A cluster's settings. Replicas read them when they start.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// How often a leader with nothing to say shows that it is alive.
+    pub heartbeat_ms: u64,
+    /// The least silence after which a leader is replaced.
+    pub election_timeout_ms: u64,
+    /// Never trust a restarted replica's disk without its peers' word.
+    pub strict: bool,
+    /// How long a restarted replica waits for absent peers before it weighs trusting its disk.
+    pub rejoin_grace_ms: u64,
+    /// How long a lot is shown without its receipt.
+    pub pending_timeout_ms: u64,
+    /// How long a transfer waits for pending value to become final, or for room in a window.
+    pub funds_wait_ms: u64,
+    /// The most unreported receipts from one shard to another. Unset, it follows the shard count.
+    pub window: Option<u32>,
+    /// How often a checkpoint is cut.
+    pub checkpoint_interval_ms: u64,
+    /// How much log is written between two snapshots.
+    pub snapshot_bytes: u64,
+    /// How many log entries may be uncommitted at once.
+    pub rounds_in_flight: u8,
+    /// The least time between two log entries that no client is waiting for.
+    pub lazy_round_us: u64,
+    /// How many followers get each entry at once. It is raised to what a majority needs.
+    pub eager_followers: u8,
+    /// How often the other followers are fed.
+    pub lazy_feed_ms: u64,
+    /// How many frames a second a leader sends to other shards that no client is waiting for.
+    pub lazy_frames_per_s: u32,
+    /// How long news that nobody is waiting for may wait for other traffic to ride with.
+    pub ride_along_ms: u64,
+    /// On a dev cluster: the round trip to imitate.
+    pub simulated_rtt_us: u64,
+    /// The limits on instant transfers.
+    pub caps: Caps,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            heartbeat_ms: 50,
+            election_timeout_ms: 250,
+            strict: false,
+            rejoin_grace_ms: 2_000,
+            pending_timeout_ms: 5_000,
+            funds_wait_ms: 250,
+            window: None,
+            checkpoint_interval_ms: 60_000,
+            snapshot_bytes: 32 << 20,
+            rounds_in_flight: 2,
+            lazy_round_us: 10_000,
+            eager_followers: 3,
+            lazy_feed_ms: 25,
+            lazy_frames_per_s: 600,
+            ride_along_ms: 25,
+            simulated_rtt_us: 0,
+            caps: Caps::default(),
+        }
+    }
+}
+
+impl Settings {
+    /// The window of each channel. By default a shard's peers together have room for more than
+    /// four seconds of a merchant who takes 8,000 payments a second.
+    pub fn window(&self, shards: u16) -> u32 {
+        self.window.unwrap_or((65_536 / u32::from(shards)).max(2_048))
+    }
+
+    /// What is wrong with these settings.
+    pub fn flaw(&self) -> Option<&'static str> {
+        const DAY_MS: u64 = 86_400_000;
+        let times_ms = [
+            self.heartbeat_ms,
+            self.election_timeout_ms,
+            self.rejoin_grace_ms,
+            self.pending_timeout_ms,
+            self.funds_wait_ms,
+            self.checkpoint_interval_ms,
+            self.lazy_round_us / 1_000,
+            self.lazy_feed_ms,
+            self.ride_along_ms,
+            self.simulated_rtt_us / 1_000,
+            self.caps.age_ms,
+        ];
+        let rules = [
+            (times_ms.iter().all(|&time| time <= DAY_MS), "no time may be longer than a day"),
+            (self.heartbeat_ms > 0, "heartbeat_ms must be at least 1"),
+            (
+                self.election_timeout_ms / 3 >= self.heartbeat_ms,
+                "election_timeout_ms must be at least three times heartbeat_ms",
+            ),
+            (self.pending_timeout_ms > 0, "pending_timeout_ms must be at least 1"),
+            (matches!(self.window, None | Some(1..=100_000)), "window must be from 1 to 100000"),
+            (self.checkpoint_interval_ms >= 100, "checkpoint_interval_ms must be at least 100"),
+            (self.snapshot_bytes >= 1_024, "snapshot_bytes must be at least 1024"),
+            (self.rounds_in_flight > 0, "rounds_in_flight must be at least 1"),
+            (self.lazy_frames_per_s > 0, "lazy_frames_per_s must be at least 1"),
+            (self.caps.count <= 200_000, "caps.count must be at most 200000"),
+            (
+                self.caps.total.0.max(self.caps.incoming.0) < 1 << 60,
+                "caps.total and caps.incoming must be below 2^60",
+            ),
+        ];
+        rules.into_iter().find(|(holds, _)| !holds).map(|(_, flaw)| flaw)
+    }
+}

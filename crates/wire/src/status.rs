@@ -1,0 +1,149 @@
+//! What a replica says about itself, for people and for metrics.
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Amount, ShardId};
+
+use crate::{Cap, Leadership, Node};
+
+/// What part a replica plays.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Back from a restart, and not yet sure that it has all that it once had.
+    Rejoining,
+    /// Following, or waiting for a leader.
+    Follower,
+    /// Standing for election, or elected and not yet speaking.
+    Candidate,
+    /// Answering clients.
+    Leader,
+}
+
+/// One replica, now.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Which.
+    pub node: Node,
+    /// Its part.
+    pub role: Role,
+    /// Whom it follows.
+    pub leadership: Leadership,
+    /// The index of its last log entry.
+    pub last_index: u64,
+    /// The index of the last entry that it has applied.
+    pub applied_index: u64,
+    /// The number of its last event.
+    pub last_event: u64,
+    /// How many wallets were ever opened on its shard.
+    pub wallets: u64,
+    /// The last checkpoint that it has cut.
+    pub checkpoint: u64,
+    /// Whether most of its peers have other books than its own.
+    pub diverged: bool,
+    /// What only a leader knows.
+    pub leader: Option<LeaderStatus>,
+    /// Since it started.
+    pub counters: Counters,
+}
+
+/// A shard's speculation and escrow, now.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeaderStatus {
+    /// The value acknowledged as instant and not committed.
+    pub exposure: Amount,
+    /// The number of such transfers.
+    pub exposure_count: u32,
+    /// How many of them are held.
+    pub held: u32,
+    /// The value of the lots shown from other shards.
+    pub incoming: Amount,
+    /// The unspent part of all lots.
+    pub pending: Amount,
+    /// The value of the receipts not yet reported.
+    pub escrow: u128,
+    /// How many there are.
+    pub escrow_count: u64,
+    /// How many there are for the peer with the most.
+    pub escrow_count_max: u64,
+    /// The age of the oldest.
+    pub escrow_age_ms: u64,
+    /// The peers without a live link.
+    pub links_down: Vec<ShardId>,
+    /// The peers whose channel has halted because its ends disagree.
+    pub halted: Vec<ShardId>,
+}
+
+/// What a replica has done since it started. Only leaders count transfers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Counters {
+    /// From arrival to acknowledgment, by the tier given, in the order of `Tier::ALL`.
+    pub latency: [Latency; 3],
+    /// Instant requests downgraded, in the order of [`Cap::ALL`].
+    pub downgraded: [u64; Cap::ALL.len()],
+    /// Transfers refused, for any reason but leadership or rights.
+    pub refused: u64,
+    /// Transfers rejected.
+    pub rejected: u64,
+    /// Transfers refunded.
+    pub refunded: u64,
+    /// Transfers held.
+    pub held: u64,
+    /// Transfers reverted on a ticket, their leader having been lost.
+    pub reverted_roots: u64,
+    /// Transfers reverted because pending value was withdrawn.
+    pub reverted_dependents: u64,
+    /// The value of all those reverted.
+    pub reverted_value: u64,
+    /// Lots withdrawn.
+    pub lots_withdrawn: u64,
+    /// Those of them that had waited too long.
+    pub lots_expired: u64,
+    /// The highest that [`LeaderStatus::exposure`] has been.
+    pub exposure_peak: Amount,
+    /// The highest that [`LeaderStatus::exposure_count`] has been.
+    pub exposure_count_peak: u32,
+    /// The highest that [`LeaderStatus::incoming`] has been.
+    pub incoming_peak: Amount,
+    /// Frames sent to other shards.
+    pub link_frames: u64,
+    /// Those of them that opened a link or carried withdrawals.
+    pub withdrawal_frames: u64,
+    /// Log entries proposed.
+    pub rounds: u64,
+    /// Terms in which it led.
+    pub elections_won: u64,
+    /// When the first commit of its latest term as leader was applied, in Unix time.
+    pub leading_since_ms: u64,
+    /// When it last committed a revert, in Unix time.
+    pub last_revert_ms: u64,
+    /// Snapshots fetched from a peer.
+    pub snapshots_fetched: u64,
+}
+
+/// The upper bounds of [`Latency`]'s buckets. One more bucket has none.
+pub const LATENCY_BOUNDS_US: [u64; 13] = [
+    100, 250, 500, 1_000, 2_500, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 1_000_000,
+    5_000_000,
+];
+
+/// A histogram of waits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latency {
+    /// How many fell in each bucket.
+    pub buckets: [u64; LATENCY_BOUNDS_US.len() + 1],
+    /// Their sum.
+    pub sum_us: u64,
+}
+
+impl Latency {
+    /// Counts one wait.
+    pub fn record(&mut self, wait_us: u64) {
+        self.buckets[LATENCY_BOUNDS_US.partition_point(|&bound| bound < wait_us)] += 1;
+        self.sum_us += wait_us;
+    }
+
+    /// How many were counted.
+    pub fn count(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+}

@@ -1,0 +1,70 @@
+//! Tickets: how a client learns the fate of an instant transfer whose leader has died.
+
+use std::{fmt, str::FromStr};
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Term, Transfer};
+
+/// Proof that a leader acknowledged a transfer as tentative.
+///
+/// Shown one for an ID that the books have never seen, a later leader commits `reverted`. That
+/// uses the ID up, so a ticket is sealed with the shard's secret and cannot be made up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// What was acknowledged.
+    pub transfer: Transfer,
+    /// By whom.
+    pub seal: Seal,
+}
+
+/// The part of a ticket that the client does not already know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The term of the leader that acknowledged.
+    pub term: Term,
+    tag: [u8; 16],
+}
+
+impl Seal {
+    /// Seals `transfer` in `term`.
+    pub fn new(secret: &[u8; 32], term: Term, transfer: &Transfer) -> Self {
+        let mut buffer = [0; 128];
+        let bytes = postcard::to_slice(&(term, transfer), &mut buffer).expect("keys are short");
+        let hash = blake3::keyed_hash(secret, bytes);
+        Self { term, tag: *hash.as_bytes().first_chunk().expect("a hash is 32 bytes") }
+    }
+}
+
+impl Ticket {
+    /// Whether the shard with this secret made the ticket.
+    pub fn is_genuine(&self, secret: &[u8; 32]) -> bool {
+        let expected = Seal::new(secret, self.seal.term, &self.transfer);
+        // As one word, so that the time taken does not tell how many bytes were right.
+        u128::from_le_bytes(expected.tag) ^ u128::from_le_bytes(self.seal.tag) == 0
+    }
+}
+
+/// A text that is not a ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("that is not a ticket; pass it exactly as it was given")]
+pub struct BadTicket;
+
+impl fmt::Display for Ticket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        f.write_str(&BASE64_URL_SAFE_NO_PAD.encode(bytes))
+    }
+}
+
+impl FromStr for Ticket {
+    type Err = BadTicket;
+
+    fn from_str(text: &str) -> Result<Self, BadTicket> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).map_err(|_| BadTicket)?;
+        match postcard::take_from_bytes(&bytes) {
+            Ok((ticket, [])) => Ok(ticket),
+            _ => Err(BadTicket),
+        }
+    }
+}
