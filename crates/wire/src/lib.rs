@@ -8,7 +8,9 @@ mod reply;
 mod request;
 mod settings;
 mod status;
+pub mod tcp;
 mod ticket;
+pub mod tls;
 mod token;
 
 pub use cluster::{BadCluster, Cluster, Machine, Node, Placement, Seat, Shard};

@@ -1,0 +1,63 @@
+//! Tunes a TCP socket for thin streams between machines that may vanish.
+//!
+//! Most connections carry a few small frames a second. No later packet reveals a lost one, so plain
+//! TCP waits 200 ms to send it again, and doubles the wait for as long as a partition lasts. Linux
+//! lets both be shortened, fully from 6.15 on. Elsewhere the stream is as correct, and slower.
+
+use std::{io, os::fd::AsFd, time::Duration};
+
+use socket2::{SockRef, TcpKeepalive};
+
+/// How long a connection may be silent before the kernel asks whether the other end is there.
+const IDLE: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Tunes a socket, connected or not. On Linux, those that a tuned listener accepts inherit it all.
+pub fn tune(socket: &impl AsFd) -> io::Result<()> {
+    let socket = SockRef::from(socket);
+    socket.set_tcp_nodelay(true)?;
+    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE).with_interval(PROBE_INTERVAL))?;
+    #[cfg(target_os = "linux")]
+    linux::shorten_timers(&socket);
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+mod linux {
+    use std::{os::fd::AsRawFd, time::Duration};
+
+    use libc::c_int;
+    use socket2::Socket;
+
+    // From linux/tcp.h. Neither libc nor socket2 has them yet.
+    const TCP_RTO_MAX_MS: c_int = 44;
+    const TCP_RTO_MIN_US: c_int = 45;
+    const TCP_DELACK_MAX_US: c_int = 46;
+
+    /// The kernel refuses less than two of its ticks, which are 1 to 10 ms long.
+    const SHORT_TIMERS_US: [c_int; 2] = [5_000, 20_000];
+    /// The least that the kernel takes.
+    const BACKOFF_MAX_MS: c_int = 1_000;
+    /// How long data or probes may go unacknowledged before the connection counts as broken.
+    const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(5);
+
+    /// Sets what this kernel knows, and lets the rest be.
+    pub(super) fn shorten_timers(socket: &Socket) {
+        for option in [TCP_RTO_MIN_US, TCP_DELACK_MAX_US] {
+            SHORT_TIMERS_US.into_iter().find(|&time_us| set(socket, option, time_us));
+        }
+        set(socket, TCP_RTO_MAX_MS, BACKOFF_MAX_MS);
+        socket.set_tcp_thin_linear_timeouts(true).ok();
+        socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX)).ok();
+    }
+
+    /// Whether the kernel took it.
+    #[allow(unsafe_code, reason = "no library sets these options")]
+    fn set(socket: &Socket, option: c_int, value: c_int) -> bool {
+        let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
+        // SAFETY: the descriptor is open, and the kernel only reads `length` bytes of `value`.
+        unsafe {
+            libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, pointer, length) == 0
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Makes a cluster's keys, and keeps them in a folder from which each machine needs only its part:
+//!
+//! ```text
+//! ca.pem                        public: every machine and every client
+//! ca.key                        the operator alone, and only to add a machine
+//! machines/NAME/replica.pem     that machine alone: a certificate and its key
+//! machines/NAME/gateway.pem     likewise
+//! ```
+
+use std::{
+    fs::{self, DirBuilder, OpenOptions},
+    io::{self, Write},
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose as Purpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::{
+    ServerConfig,
+    client::{WebPkiServerVerifier, danger::ServerCertVerifier},
+    pki_types::UnixTime,
+};
+
+use super::{Identity, REPLICA, ReplicaTls, TlsError, provider, replica_name, roots};
+use crate::{Cluster, Machine};
+
+const CA: &str = "ca.pem";
+const CA_KEY: &str = "ca.key";
+const REPLICA_IDENTITY: &str = "replica.pem";
+const GATEWAY_IDENTITY: &str = "gateway.pem";
+
+/// Fresh keys and certificates, not yet on disk.
+pub struct Secrets {
+    files: Vec<(PathBuf, String)>,
+}
+
+impl Secrets {
+    /// Makes an authority for `cluster`, and certificates for each of its machines.
+    pub fn generate(cluster: &Cluster) -> Result<Self, TlsError> {
+        let key = KeyPair::generate()?;
+        let ca_pem = authority(cluster).self_signed(&key)?.pem();
+        let files = vec![(CA.into(), ca_pem), (CA_KEY.into(), key.serialize_pem())];
+        let (mut secrets, issuer) = (Self { files }, Issuer::new(authority(cluster), key));
+        cluster.machines.iter().try_for_each(|machine| secrets.issue(&issuer, machine))?;
+        Ok(secrets)
+    }
+
+    fn issue(&mut self, issuer: &Issuer<'_, KeyPair>, machine: &Machine) -> Result<(), TlsError> {
+        let Machine { name, host, .. } = machine;
+        // Such a host would let the gateway's certificate pass for a replica's.
+        if host.contains('*') || host.to_ascii_lowercase().contains(REPLICA) {
+            return Err(TlsError::BadName(host.clone()));
+        }
+        let names = [None, Some(name.as_str())].map(|each| replica_name(each).to_str().into());
+        let purposes = [Purpose::ServerAuth, Purpose::ClientAuth];
+        let replica = identity(issuer, &format!("replicas on {name}"), names.into(), &purposes)?;
+        let names = [host, "localhost", "127.0.0.1", "::1"].map(String::from);
+        let purposes = [Purpose::ServerAuth];
+        let gateway = identity(issuer, &format!("gateway on {name}"), names.into(), &purposes)?;
+        let folder = machine_folder(name)?;
+        self.files.push((folder.join(REPLICA_IDENTITY), replica));
+        self.files.push((folder.join(GATEWAY_IDENTITY), gateway));
+        Ok(())
+    }
+
+    /// Writes them under `dir`, for their owner's eyes only. It never overwrites a key.
+    pub fn write(&self, dir: &Path) -> Result<(), TlsError> {
+        self.files.iter().try_for_each(|(name, text)| {
+            let path = dir.join(name);
+            write_private(&path, text).map_err(|error| TlsError::Unwritable(path, error))
+        })
+    }
+}
+
+/// A folder of secrets, or the part of one that a machine was given.
+#[derive(Clone, Debug)]
+pub struct SecretsDir(PathBuf);
+
+impl SecretsDir {
+    /// Names the folder. Nothing is read yet.
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self(dir.into())
+    }
+
+    /// Where the authority's certificate is: all that a client needs besides its token.
+    pub fn ca_path(&self) -> PathBuf {
+        self.0.join(CA)
+    }
+
+    /// The authority's certificate.
+    pub fn ca_pem(&self) -> Result<Vec<u8>, TlsError> {
+        read(&self.ca_path())
+    }
+
+    /// For the replicas on `machine`. A certificate that their peers would refuse is an error here.
+    pub fn replica(&self, machine: &str) -> Result<ReplicaTls, TlsError> {
+        let path = self.0.join(machine_folder(machine)?).join(REPLICA_IDENTITY);
+        let (roots, identity) = (roots(&self.ca_pem()?)?, Identity::from_pem(&read(&path)?)?);
+        let verifier = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider())
+            .build()
+            .expect("there is a root, and no revocation list");
+        let own = identity.chain.first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        verifier
+            .verify_server_cert(own, &[], &replica_name(Some(machine)), &[], UnixTime::now())
+            .map_err(|error| TlsError::Foreign(path, error))?;
+        ReplicaTls::new(roots, identity)
+    }
+
+    /// For the gateway on `machine`. The caller adds the protocols that it speaks.
+    pub fn gateway(&self, machine: &str) -> Result<ServerConfig, TlsError> {
+        let path = self.0.join(machine_folder(machine)?).join(GATEWAY_IDENTITY);
+        let Identity { chain, key } = Identity::from_pem(&read(&path)?)?;
+        let builder = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?;
+        Ok(builder.with_no_client_auth().with_single_cert(chain, key)?)
+    }
+
+    /// For a client of the cluster.
+    pub fn client(&self) -> Result<Arc<rustls::ClientConfig>, TlsError> {
+        super::client_config(&self.ca_pem()?)
+    }
+
+    /// Gives a machine that joins later its certificates, unless it has them. Needs `ca.key`.
+    pub fn add_machine(&self, cluster: &Cluster, machine: &Machine) -> Result<(), TlsError> {
+        if !self.0.join(machine_folder(&machine.name)?).exists() {
+            let key = KeyPair::from_pem(&String::from_utf8_lossy(&read(&self.0.join(CA_KEY))?))?;
+            let mut secrets = Secrets { files: Vec::new() };
+            secrets.issue(&Issuer::new(authority(cluster), key), machine)?;
+            secrets.write(&self.0)?;
+        }
+        self.replica(&machine.name).map(drop)
+    }
+}
+
+/// The authority's certificate but for its key. It depends on the cluster's ID alone, so it need
+/// not be parsed back in order to issue more.
+fn authority(cluster: &Cluster) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, format!("Tollgate {}", cluster.id));
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+/// A new key and its certificate, in one PEM text.
+fn identity(
+    issuer: &Issuer<'_, KeyPair>,
+    subject: &str,
+    names: Vec<String>,
+    purposes: &[Purpose],
+) -> Result<String, TlsError> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, subject);
+    params.is_ca = IsCa::ExplicitNoCa;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = purposes.to_vec();
+    params.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate()?;
+    Ok(params.signed_by(&key, issuer)?.pem() + &key.serialize_pem())
+}
+
+fn machine_folder(name: &str) -> Result<PathBuf, TlsError> {
+    if Path::new(name).file_name() != Some(name.as_ref()) {
+        return Err(TlsError::BadName(name.to_owned()));
+    }
+    Ok(Path::new("machines").join(name))
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, TlsError> {
+    fs::read(path).map_err(|error| TlsError::Unreadable(path.to_owned(), error))
+}
+
+fn write_private(path: &Path, text: &str) -> io::Result<()> {
+    let folder = path.parent().expect("it was joined to one");
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
