@@ -1,22 +1,41 @@
-//! Raft for one shard, with safe rejoining after an old or lost disk. No I/O and no clock.
-#![allow(dead_code)] // Until the state machine that reads these types lands.
+//! Raft for one shard, with safe rejoining after an old or lost disk.
+//!
+//! [`Consensus`] is a pure state machine over opaque entries: messages, syncs and the time go in
+//! through `handle_*`, and [`Consensus::poll`] returns the work to do. It has no I/O and no clock,
+//! and its only randomness comes from its incarnation, so a simulator replays it exactly.
+//!
+//! TiKV's `raft` crate decides who is elected, which entries match and what is committed (`node`).
+//! Around it, this crate decides *when* things happen and *who may take part*:
+//!
+//! | module | its one idea |
+//! |---|---|
+//! | `rejoin` | every start is mute until it has shown that it forgot nothing that matters |
+//! | `roster` | which process holds each seat, and how far each seat is known to have got |
+//! | `election` | when to stand, so that failover is quick and votes rarely split |
+//! | `leadership`, `feed` | what a leader sends to whom, in as few packets as it can |
+//! | `writer`, `outbox` | no promise leaves before it is on disk |
+//!
+//! Left out on purpose: configuration changes (seats are fixed, and a replica moves by taking over
+//! its seat under a higher generation), leases on reads, and the bytes of snapshots.
 
+mod config;
+mod consensus;
+mod election;
+mod feed;
+mod leadership;
+mod log;
+mod message;
+mod node;
+mod outbox;
 mod record;
 mod recovered;
+mod rejoin;
+mod roster;
+mod writer;
 
-pub use record::{Entry, Known, Position, Record, Seat, Standing, Write};
+pub use config::{Config, Limits};
+pub use consensus::{Consensus, Output, Role};
+pub use message::Message;
+pub use record::{Entry, MAX_SEATS, Position, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};
-use serde::{Deserialize, Serialize};
-
-/// What a replica is to its shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Role {
-    /// Has not yet shown that it remembers all that its seat ever promised. Must not answer.
-    Mute,
-    /// Takes entries from a leader, and votes.
-    Follower,
-    /// Is asking for votes.
-    Candidate,
-    /// Takes proposals.
-    Leader,
-}
+pub use rejoin::Mute;

@@ -10,6 +10,12 @@ use serde::{Deserialize, Serialize};
 /// One of a shard's 1, 3 or 5 places, counted from 0. Seat 0 is the preferred leader.
 pub type Seat = u8;
 
+/// The most seats that a shard may have.
+pub const MAX_SEATS: usize = 5;
+
+/// One value for each seat. Places beyond the shard's seats keep their defaults.
+pub(crate) type BySeat<T> = [T; MAX_SEATS];
+
 /// A place in the log. Logs are ranked by their last positions: by term, then by index.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -28,6 +34,13 @@ pub struct Entry {
     pub position: Position,
     /// What was proposed. Empty in the entries that consensus adds for its own sake.
     pub data: Bytes,
+}
+
+impl Entry {
+    /// What it counts for against every limit in bytes, so that empty entries count too.
+    pub(crate) fn weight(&self) -> usize {
+        size_of::<Self>() + self.data.len()
+    }
 }
 
 /// One durable fact.
@@ -59,21 +72,33 @@ impl Record {
 pub struct Standing {
     pub(crate) term: u64,
     pub(crate) vote: Option<Seat>,
-    /// There was evidence against this disk, and it has not caught up since. Kept on disk,
-    /// because a second restart would otherwise find nothing wrong with it.
-    pub(crate) suspect: bool,
-    /// By seat, this one included.
-    pub(crate) seats: Vec<Known>,
+    /// The generation of the replica that wrote this.
+    pub(crate) generation: u32,
+    /// Kept on disk, because a second restart would find nothing wrong with the files.
+    pub(crate) doubt: Doubt,
+    pub(crate) seats: BySeat<Known>,
+}
+
+/// The evidence against a disk that has not caught up since, weakest first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Doubt {
+    #[default]
+    None,
+    /// It may have forgotten something.
+    Copied,
+    /// It has: it was empty or damaged, or a peer knows it to be old.
+    Forgot,
 }
 
 /// The most that one seat is known to have reached. A disk that shows less is old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Known {
-    pub(crate) generation: u32,
-    pub(crate) boots: u64,
-    pub(crate) term: u64,
-    /// An index up to which the seat had synced entries that are committed.
-    pub(crate) index: u64,
+pub(crate) struct Known {
+    pub generation: u32,
+    /// Counts only the starts that got as far as taking part, so that an old disk cannot make up
+    /// the difference by restarting alone.
+    pub boots: u64,
+    /// A committed entry that the seat had synced. No honest disk ever falls below it.
+    pub reached: Position,
 }
 
 /// Records to append and sync, after those of every earlier write.

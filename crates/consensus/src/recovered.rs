@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::record::Doubt;
 use crate::{Entry, Position, Record, Standing};
 
 /// What storage can tell about its own files.
@@ -23,21 +24,26 @@ pub enum Disk {
 /// The state read back from a disk.
 #[derive(Clone, Debug)]
 pub struct Recovered {
-    pub(crate) disk: Disk,
+    disk: Disk,
     pub(crate) snapshot: Position,
     pub(crate) standing: Option<Standing>,
-    pub(crate) commit: u64,
-    /// Consecutive entries after the snapshot.
-    pub(crate) entries: VecDeque<Entry>,
-    /// The position just before `entries`, as the records have it. The entries continue the
-    /// snapshot only if this is the snapshot's own position.
-    pub(crate) base: Position,
+    commit: u64,
+    /// Consecutive entries after `base`, all beyond the snapshot's index.
+    entries: VecDeque<Entry>,
+    /// The position just before `entries`, as the records have it.
+    base: Position,
+    /// Records are missing after `entries`, whatever the checksums say.
+    gap: bool,
 }
 
 impl Recovered {
     /// Starts from the durable snapshot, or from the default position if there is none.
+    ///
+    /// A shard founded with any state at all must give its snapshot an index above 0: that is how
+    /// an empty replica later finds out that the log alone is not enough.
     pub fn new(disk: Disk, snapshot: Position) -> Self {
-        Self { disk, snapshot, standing: None, commit: 0, entries: VecDeque::new(), base: snapshot }
+        let entries = VecDeque::new();
+        Self { disk, snapshot, standing: None, commit: 0, entries, base: snapshot, gap: false }
     }
 
     /// Takes the next record, in the order of writing.
@@ -55,18 +61,44 @@ impl Recovered {
 
     fn restart_at(&mut self, base: Position) {
         self.entries.clear();
-        self.base = base;
+        (self.base, self.commit, self.gap) = (base, 0, false);
     }
 
     fn append(&mut self, entry: Entry) {
-        let before = entry.position.index - 1;
-        match before.checked_sub(self.base.index) {
+        match (entry.position.index - 1).checked_sub(self.base.index) {
             Some(kept) if kept <= self.entries.len() as u64 => {
                 self.entries.truncate(kept as usize);
                 self.entries.push_back(entry);
             }
-            // Records are missing, whatever their checksums say.
-            _ => self.disk = Disk::Lost,
+            _ => self.gap = true,
         }
+    }
+
+    /// Storage's verdict, corrected by what the records themselves show.
+    pub(crate) fn disk(&self) -> Disk {
+        let incomplete = self.gap || self.base.index > self.snapshot.index;
+        match (self.disk, &self.standing) {
+            _ if incomplete => Disk::Lost,
+            (Disk::Founding, Some(_)) => Disk::Intact,
+            (Disk::Intact | Disk::Copied, None) => Disk::Lost,
+            (disk, _) => disk,
+        }
+    }
+
+    /// The evidence against the disk, found now or remembered.
+    pub(crate) fn doubt(&self) -> Doubt {
+        let found = match self.disk() {
+            Disk::Founding | Disk::Intact => Doubt::None,
+            Disk::Copied => Doubt::Copied,
+            Disk::Lost => Doubt::Forgot,
+        };
+        self.standing.as_ref().map_or(found, |standing| standing.doubt.max(found))
+    }
+
+    /// The entries after the snapshot, and an index known to be committed. `None` if the records
+    /// do not continue the snapshot, as after a crash just after saving one fetched from a peer.
+    pub(crate) fn into_log(self) -> Option<(VecDeque<Entry>, u64)> {
+        let last = self.snapshot.index + self.entries.len() as u64;
+        (self.base == self.snapshot && !self.gap).then(|| (self.entries, self.commit.min(last)))
     }
 }

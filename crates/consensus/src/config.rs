@@ -1,0 +1,79 @@
+//! A replica's settings, and the limits on what it holds and sends.
+
+use std::time::Duration;
+
+use crate::Seat;
+
+/// The settings of one replica.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The seat that this replica holds.
+    pub seat: Seat,
+    /// How many the shard has: 1, 3 or 5.
+    pub seats: u8,
+    /// By seat, how often its replica has been replaced. A seat left out has generation 0.
+    pub generations: Vec<u32>,
+    /// The longest that a leader leaves a follower without a message.
+    pub heartbeat: Duration,
+    /// The shortest silence after which a follower stands for election; the longest is half more.
+    pub election_timeout: Duration,
+    /// How many followers get each entry at once. Never fewer than a commit needs.
+    pub eager_followers: u8,
+    /// How often the others get theirs, in one batch. Never less often than `heartbeat`.
+    pub lazy_feed: Duration,
+    /// Never trust a disk on the mere absence of evidence against it.
+    pub strict: bool,
+    /// How long a restarted replica that hears from a majority looks for such evidence.
+    pub grace: Duration,
+}
+
+impl Config {
+    /// The default settings for one seat of a shard.
+    pub fn new(seat: Seat, seats: u8) -> Self {
+        Self {
+            seat,
+            seats,
+            generations: Vec::new(),
+            heartbeat: Duration::from_millis(50),
+            election_timeout: Duration::from_millis(250),
+            eager_followers: 2,
+            lazy_feed: Duration::from_millis(20),
+            strict: false,
+            grace: Duration::from_secs(2),
+        }
+    }
+
+    pub(crate) fn majority(&self) -> usize {
+        usize::from(self.seats) / 2 + 1
+    }
+
+    pub(crate) fn peers(&self) -> impl Iterator<Item = Seat> + use<> {
+        let own = self.seat;
+        (0..self.seats).filter(move |seat| *seat != own)
+    }
+}
+
+/// Limits in bytes of entries. All but `tail_bytes` let one entry through, however large it is.
+/// Tests shrink them to reach the rare paths.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Kept in memory from before the last snapshot, to spare a slow follower a snapshot.
+    pub tail_bytes: usize,
+    /// In one message.
+    pub append_bytes: usize,
+    /// Sent to one follower and not yet acknowledged.
+    pub flight_bytes: usize,
+    /// Handed out as committed by one poll.
+    pub apply_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            tail_bytes: 16 << 20,
+            append_bytes: 512 << 10,
+            flight_bytes: 4 << 20,
+            apply_bytes: 1 << 20,
+        }
+    }
+}

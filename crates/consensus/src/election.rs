@@ -1,0 +1,126 @@
+//! When to stand for election. Nothing here bears on safety.
+//!
+//! Followers notice a dead leader at nearly the same moment, so random timeouts alone often
+//! collide. Here they take turns by seat, counted from the leader's, with a little jitter. Whoever
+//! backs another's trial ballot holds back, but only once, so that a candidate who cannot win does
+//! not keep out one who can.
+
+use std::time::{Duration, Instant};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::{Config, Seat};
+
+/// Real ballots that come to nothing stretch the wait up to this many times, for slow disks.
+const MAX_BACKOFF: u32 = 4;
+
+pub(crate) struct Election {
+    seat: Seat,
+    seats: u8,
+    timeout: Duration,
+    rng: SmallRng,
+    due: Instant,
+    loyal_until: Instant,
+    held_until: Instant,
+    ballots: u32,
+    yielded: bool,
+    overslept: bool,
+}
+
+impl Election {
+    pub fn new(config: &Config, seed: u64, now: Instant) -> Self {
+        Self {
+            seat: config.seat,
+            seats: config.seats,
+            timeout: config.election_timeout,
+            rng: SmallRng::seed_from_u64(seed),
+            due: now,
+            loyal_until: now,
+            held_until: now,
+            ballots: 0,
+            yielded: false,
+            overslept: false,
+        }
+    }
+
+    pub fn due(&self) -> Instant {
+        self.due.max(self.held_until)
+    }
+
+    pub fn is_loyal(&self, now: Instant) -> bool {
+        now < self.loyal_until
+    }
+
+    pub fn is_held(&self, now: Instant) -> bool {
+        now < self.held_until
+    }
+
+    pub fn hold(&mut self, until: Instant) {
+        self.held_until = until;
+    }
+
+    /// The preferred seat stands at once, and the others leave it time to win.
+    pub fn joined(&mut self, now: Instant) {
+        if !self.is_loyal(now) {
+            let wait = self.timeout + self.turn_after(0);
+            self.due = if self.seat == 0 { now } else { now + wait };
+        }
+    }
+
+    pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
+        self.due = now + self.timeout + self.turn_after(leader);
+        // Well short of the timeout, since the first to stand may have heard the leader earlier.
+        self.loyal_until = now + self.timeout * 3 / 5;
+        (self.ballots, self.yielded, self.overslept) = (0, false, false);
+    }
+
+    pub fn lost_leader(&mut self, now: Instant, leader: Seat) {
+        self.due = self.due.min(now + self.turn_after(leader));
+        self.loyal_until = now;
+    }
+
+    /// A real ballot is under way, ours or one that we voted in, or we have just stepped down.
+    pub fn await_outcome(&mut self, now: Instant) {
+        self.ballots = (self.ballots + 1).min(MAX_BACKOFF);
+        self.due = now + self.percent(100, 150) * self.ballots;
+    }
+
+    /// Lets another's trial ballot run its course. Returns false if we did so the last time.
+    pub fn try_yield(&mut self, now: Instant) -> bool {
+        let yields = !std::mem::replace(&mut self.yielded, true);
+        if yields {
+            self.due = self.due.max(now + self.percent(50, 80));
+        }
+        yields
+    }
+
+    /// One with a worse log than ours has found the leader gone, so our turn need not wait.
+    pub fn outrank(&mut self, now: Instant) {
+        if self.ballots == 0 && !self.yielded {
+            self.due = self.due.min(now + self.percent(0, 4));
+        }
+    }
+
+    /// Whether to hold a trial ballot now. If so, the next is scheduled.
+    pub fn take_turn(&mut self, now: Instant) -> bool {
+        if now < self.due() {
+            return false;
+        }
+        // After a pause the silence was our own, and the leader's messages may lie unread.
+        self.overslept = !self.overslept && now > self.due() + self.timeout / 2;
+        self.yielded = false;
+        self.due = now + self.percent(30, 50);
+        !self.overslept
+    }
+
+    fn turn_after(&mut self, leader: Seat) -> Duration {
+        let turn = u32::from((self.seat + self.seats - leader - 1) % self.seats);
+        self.percent(10 * turn + 1, 10 * turn + 4)
+    }
+
+    /// A random share of the timeout.
+    fn percent(&mut self, low: u32, high: u32) -> Duration {
+        self.timeout * self.rng.random_range(low * 100..high * 100) / 10_000
+    }
+}

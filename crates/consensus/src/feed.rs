@@ -1,0 +1,221 @@
+//! A leader's stream of entries to one follower.
+//!
+//! Nothing is ever resent on a timer. A heartbeat is an empty append at the end of what was sent,
+//! so a follower that missed something refuses it, and one that is merely slow gets no duplicates.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use raft::ProgressState;
+
+use crate::message::{Ack, Append, Outcome};
+use crate::node::Node;
+use crate::{Config, Entry, Limits, Position, Seat};
+
+/// The most appends with entries that one follower may leave unanswered.
+const MAX_FLIGHTS: usize = 256;
+
+/// No follower counts as late sooner than this, however steady it has been: timers are coarse.
+const MIN_PATIENCE: Duration = Duration::from_millis(2);
+
+pub(crate) struct Feed {
+    pub seat: Seat,
+    pub eager: bool,
+    /// The entry that is this follower's floor once it commits, if it asked for one.
+    pub floor: Option<Position>,
+    pub floor_told: bool,
+    pub gossiped_at: Option<Instant>,
+    pub sent_at: Instant,
+    pub sent_round: u64,
+    pub heard_at: Option<Instant>,
+    pub heard_round: u64,
+    willing: bool,
+    flights: VecDeque<Flight>,
+    flight_bytes: usize,
+    /// The round of the oldest unanswered heartbeat, and when it left.
+    heartbeat: Option<(u64, Instant)>,
+    /// Smoothed time to sync an append and answer, and its mean deviation, as TCP keeps them.
+    latency: Option<(Duration, Duration)>,
+    /// The window shut before all that was due had been sent.
+    backlogged: bool,
+}
+
+struct Flight {
+    index: u64,
+    bytes: usize,
+    sent_at: Instant,
+}
+
+impl Feed {
+    pub fn new(now: Instant, seat: Seat, node: &mut Node) -> Self {
+        node.reset_progress(seat);
+        Self {
+            seat,
+            eager: false,
+            floor: None,
+            floor_told: false,
+            gossiped_at: None,
+            sent_at: now,
+            sent_round: 0,
+            heard_at: None,
+            heard_round: 0,
+            willing: false,
+            flights: VecDeque::new(),
+            flight_bytes: 0,
+            heartbeat: None,
+            latency: None,
+            backlogged: false,
+        }
+    }
+
+    pub fn latency(&self, config: &Config) -> Duration {
+        self.latency.map_or(config.heartbeat, |(mean, _)| mean)
+    }
+
+    /// When the follower will be late, unless it answers first.
+    pub fn late_at(&self, config: &Config) -> Option<Instant> {
+        let patience = self.latency.map_or(config.heartbeat, |(mean, spread)| {
+            (mean + (4 * spread).max(mean / 4)).max(MIN_PATIENCE)
+        });
+        self.waiting_since().map(|since| since + patience)
+    }
+
+    fn waiting_since(&self) -> Option<Instant> {
+        let flight = self.flights.front().map(|flight| flight.sent_at);
+        flight.into_iter().chain(self.heartbeat.map(|(_, sent_at)| sent_at)).min()
+    }
+
+    /// Whether its log is in step with ours, but for what is in flight or held back for a batch.
+    pub fn is_streaming(&self, node: &Node) -> bool {
+        node.progress(self.seat).state == ProgressState::Replicate && !self.backlogged
+    }
+
+    pub fn is_prompt(&self, now: Instant, config: &Config, node: &Node) -> bool {
+        self.is_streaming(node) && self.late_at(config).is_none_or(|late_at| now < late_at)
+    }
+
+    pub fn is_caught_up(&self, now: Instant, config: &Config, node: &Node) -> bool {
+        let recent = |at: Instant| now < at + config.election_timeout;
+        self.willing
+            && self.is_streaming(node)
+            && self.heard_at.is_some_and(recent)
+            && self.waiting_since().is_none_or(recent)
+    }
+
+    /// Whether there are entries that it has not been sent, and room to send them.
+    pub fn can_send(&self, node: &Node, limits: &Limits) -> bool {
+        let progress = node.progress(self.seat);
+        progress.next_idx <= node.log().last().index
+            && !progress.paused
+            && self.flights.len() < MAX_FLIGHTS
+            && self.flight_bytes < limits.flight_bytes
+    }
+
+    /// The next entries. Call it only if [`Self::can_send`].
+    pub fn entries(
+        &mut self,
+        now: Instant,
+        round: u64,
+        node: &mut Node,
+        limits: &Limits,
+    ) -> Append {
+        let mut append = self.empty_append(now, round, node);
+        let last = node.log().last().index;
+        let entries = node.log().read(append.previous.index, last, limits.append_bytes);
+        append.entries = entries.cloned().collect();
+        let index = append.previous.index + append.entries.len() as u64;
+        let bytes = append.entries.iter().map(Entry::weight).sum();
+        self.flights.push_back(Flight { index, bytes, sent_at: now });
+        self.flight_bytes += bytes;
+        self.backlogged = index < last;
+        let progress = node.progress_mut(self.seat);
+        match progress.state {
+            ProgressState::Replicate => progress.optimistic_update(index),
+            _ => progress.pause(),
+        }
+        append
+    }
+
+    pub fn heartbeat(&mut self, now: Instant, round: u64, node: &mut Node) -> Append {
+        self.heartbeat.get_or_insert((round, now));
+        self.empty_append(now, round, node)
+    }
+
+    fn empty_append(&mut self, now: Instant, round: u64, node: &mut Node) -> Append {
+        (self.sent_at, self.sent_round) = (now, round);
+        let base = node.log().base();
+        if node.progress(self.seat).next_idx <= base.index {
+            // What it needs is gone. Offer the oldest we have, until it has fetched a snapshot.
+            self.restart(node);
+            node.progress_mut(self.seat).next_idx = base.index + 1;
+        }
+        let previous = node.log().position(node.progress(self.seat).next_idx - 1);
+        let previous = previous.expect("the next index is within the log or just after it");
+        Append {
+            term: node.term(),
+            round,
+            previous,
+            oldest: previous == base,
+            entries: Vec::new(),
+            commit: node.commit(),
+            known: None,
+        }
+    }
+
+    /// Takes all that is in flight as lost, and goes on one append at a time until one is taken.
+    pub fn restart(&mut self, node: &mut Node) {
+        let progress = node.progress_mut(self.seat);
+        if progress.state == ProgressState::Replicate {
+            progress.become_probe();
+        }
+        self.drop_flights();
+    }
+
+    fn drop_flights(&mut self) {
+        self.flights.clear();
+        (self.flight_bytes, self.backlogged) = (0, false);
+    }
+
+    pub fn handle_ack(&mut self, now: Instant, config: &Config, node: &mut Node, ack: Ack) {
+        self.heard_at = Some(now);
+        self.heard_round = self.heard_round.max(ack.round);
+        self.willing = ack.willing;
+        self.heartbeat.take_if(|(round, _)| *round <= ack.round);
+        let place =
+            |node: &Node| (node.progress(self.seat).state, node.progress(self.seat).next_idx);
+        let before = place(node);
+        node.handle_outcome(self.seat, ack.outcome);
+        match ack.outcome {
+            Outcome::Refused { .. } if place(node) != before => self.drop_flights(),
+            Outcome::Refused { .. } => {}
+            Outcome::Synced(index) => {
+                self.land_flights(now, config, index);
+                if before.0 == ProgressState::Probe {
+                    self.end_probe(node, before.1, index);
+                }
+            }
+        }
+    }
+
+    /// `raft` ends a probe only when `matched` moves, which an answered heartbeat need not do.
+    fn end_probe(&mut self, node: &mut Node, probed: u64, synced: u64) {
+        let progress = node.progress_mut(self.seat);
+        if synced + 1 >= probed || progress.state == ProgressState::Replicate {
+            progress.become_replicate();
+            self.drop_flights();
+        }
+    }
+
+    fn land_flights(&mut self, now: Instant, config: &Config, index: u64) {
+        let mut newest = None;
+        while let Some(flight) = self.flights.pop_front_if(|flight| flight.index <= index) {
+            self.flight_bytes -= flight.bytes;
+            newest = Some(flight.sent_at);
+        }
+        let Some(sent_at) = newest else { return };
+        let sample = now.saturating_duration_since(sent_at).min(config.election_timeout);
+        self.latency = Some(self.latency.map_or((sample, sample / 2), |(mean, spread)| {
+            ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
+        }));
+    }
+}

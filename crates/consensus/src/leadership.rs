@@ -1,0 +1,264 @@
+//! All that a leader holds for one term: whom it feeds when, its barriers, and a handover.
+//!
+//! Packets are the main cost of a shard, so only the quickest followers that a commit needs are fed
+//! *eagerly*. The others get a batch now and then, and take an eager one's place the moment that it
+//! is late, which hides a lost packet for about one more round trip.
+//!
+//! A barrier is Raft's ReadIndex. Every append carries a round number that its answer echoes, so
+//! under load a barrier costs no packet of its own, and under loss the heartbeats retry it.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+
+use crate::feed::Feed;
+use crate::message::{Ack, Append, Body, Outcome};
+use crate::node::Node;
+use crate::outbox::{After, Outbox};
+use crate::roster::Roster;
+use crate::{Config, Limits, Position, Seat};
+
+/// Beyond this many waiting barriers, the newest takes the place of the one before it.
+const MAX_BARRIERS: usize = 1024;
+
+/// Once in this many heartbeats' time, an append also tells how far each seat has got.
+const GOSSIP_HEARTBEATS: u32 = 4;
+
+pub(crate) struct Leadership {
+    config: Config,
+    limits: Limits,
+    /// The term's first entry. Until it commits, the commit index may be out of date.
+    first: Position,
+    feeds: Vec<Feed>,
+    round: u64,
+    barriers: VecDeque<Barrier>,
+    handover: Option<Handover>,
+    /// Silence from before this moment is not held against the followers.
+    listening_since: Instant,
+    fed_at: Instant,
+}
+
+struct Barrier {
+    number: u64,
+    round: u64,
+    index: u64,
+}
+
+struct Handover {
+    to: Seat,
+    until: Instant,
+    ask_at: Instant,
+}
+
+impl Leadership {
+    pub fn new(now: Instant, config: &Config, limits: Limits, node: &mut Node) -> Self {
+        Self {
+            config: config.clone(),
+            limits,
+            first: node.log().last(),
+            feeds: config.peers().map(|seat| Feed::new(now, seat, node)).collect(),
+            round: 0,
+            barriers: VecDeque::new(),
+            handover: None,
+            listening_since: now,
+            fed_at: now,
+        }
+    }
+
+    fn feed_mut(&mut self, seat: Seat) -> &mut Feed {
+        self.feeds.iter_mut().find(|feed| feed.seat == seat).expect("every peer has a feed")
+    }
+
+    pub fn handle_ack(&mut self, now: Instant, node: &mut Node, from: Seat, ack: Ack) {
+        let (Outcome::Synced(index) | Outcome::Refused { index, .. }) = ack.outcome;
+        let feed = self.feeds.iter_mut().find(|feed| feed.seat == from);
+        if let Some(feed) = feed.filter(|_| index <= node.log().last().index) {
+            feed.handle_ack(
+                now,
+                &self.config,
+                node,
+                Ack { round: ack.round.min(self.round), ..ack },
+            );
+        }
+    }
+
+    pub fn handle_peer_lost(&mut self, node: &mut Node, seat: Seat) {
+        self.feed_mut(seat).restart(node);
+    }
+
+    /// Another process holds `seat` now, and is bound by nothing that the last one said.
+    pub fn forget(&mut self, now: Instant, node: &mut Node, seat: Seat) {
+        *self.feed_mut(seat) = Feed::new(now, seat, node);
+    }
+
+    /// Proposes the entry that will be the floor of the process now in `seat`, unless it has one.
+    pub fn lay_floor(&mut self, node: &mut Node, seat: Seat) {
+        self.feed_mut(seat).floor.get_or_insert_with(|| node.propose(Bytes::new()));
+    }
+
+    pub fn floor(&self, node: &Node, seat: Seat) -> Option<Position> {
+        let feed = self.feeds.iter().find(|feed| feed.seat == seat)?;
+        feed.floor.filter(|floor| floor.index <= node.commit())
+    }
+
+    /// A seat whose floor has committed, and that has not been told.
+    pub fn take_admitted(&mut self, node: &Node) -> Option<Seat> {
+        let committed = |floor: Position| floor.index <= node.commit();
+        let admitted = |feed: &&mut Feed| !feed.floor_told && feed.floor.is_some_and(committed);
+        let feed = self.feeds.iter_mut().find(admitted)?;
+        feed.floor_told = true;
+        Some(feed.seat)
+    }
+
+    pub fn barrier(&mut self, node: &Node, number: u64) {
+        let round = self.round + 1;
+        let full = self.barriers.len() == MAX_BARRIERS;
+        self.barriers.pop_back_if(|last| full || last.round == round);
+        self.barriers.push_back(Barrier {
+            number,
+            round,
+            index: node.commit().max(self.first.index),
+        });
+    }
+
+    /// The next barrier that has passed, now that entries up to `applied` have been handed out.
+    pub fn take_passed(&mut self, applied: u64) -> Option<u64> {
+        let first = self.barriers.front()?;
+        let passed = first.index <= applied && self.is_confirmed(first.round);
+        self.barriers.pop_front_if(|_| passed).map(|barrier| barrier.number)
+    }
+
+    fn is_confirmed(&self, round: u64) -> bool {
+        self.is_majority(|feed| feed.heard_round >= round)
+    }
+
+    fn is_majority(&self, counts: impl Fn(&Feed) -> bool) -> bool {
+        1 + self.feeds.iter().filter(|feed| counts(feed)).count() >= self.config.majority()
+    }
+
+    /// The round that the newest barrier is still waiting to hear echoed.
+    fn wanted_round(&self) -> Option<u64> {
+        self.barriers.back().map(|last| last.round).filter(|round| !self.is_confirmed(*round))
+    }
+
+    pub fn is_caught_up(&self, now: Instant, node: &Node, seat: Seat) -> bool {
+        self.feeds
+            .iter()
+            .any(|feed| feed.seat == seat && feed.is_caught_up(now, &self.config, node))
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    pub fn hand_over(&mut self, now: Instant, node: &Node, to: Option<Seat>) {
+        let eligible = |feed: &&Feed| match to {
+            Some(seat) => feed.seat == seat,
+            None => feed.is_caught_up(now, &self.config, node),
+        };
+        let best =
+            (self.feeds.iter().filter(eligible)).min_by_key(|feed| self.rank(now, node, feed));
+        if let Some(feed) = best {
+            let until = now + self.config.election_timeout;
+            self.handover = Some(Handover { to: feed.seat, until, ask_at: now });
+        }
+    }
+
+    /// Whether to step down: a majority has long been silent, or our own disk holds the shard up.
+    pub fn is_failing(&mut self, now: Instant, node: &Node) -> bool {
+        let timeout = self.config.election_timeout;
+        if now > self.fed_at + timeout {
+            // We were paused, and their answers may lie unread.
+            self.listening_since = now;
+        }
+        let recent =
+            |at: Instant, timeouts| now < at.max(self.listening_since) + timeout * timeouts;
+        let heard =
+            self.is_majority(|feed| recent(feed.heard_at.unwrap_or(self.listening_since), 2));
+        let stalled = node.writer.waiting_since().is_some_and(|since| !recent(since, 4));
+        !heard || (stalled && node.commit() > node.synced().index)
+    }
+
+    /// Sends whatever is due.
+    pub fn feed(&mut self, now: Instant, node: &mut Node, roster: &Roster, outbox: &mut Outbox) {
+        self.round += 1;
+        self.fed_at = now;
+        self.choose_eager(now, node);
+        let Self { round, limits, .. } = *self;
+        let wanted_round = self.wanted_round().unwrap_or(0);
+        let heartbeat = self.config.heartbeat;
+        // When one heartbeat is due, those nearly due go with it, so that they share a wake-up.
+        let beating = self.feeds.iter().any(|feed| now >= feed.sent_at + heartbeat);
+        for feed in &mut self.feeds {
+            let beat = (beating && now >= feed.sent_at + heartbeat / 2)
+                || (feed.eager && feed.sent_round < wanted_round)
+                || feed.sent_round == 0;
+            let batch_due = now >= feed.sent_at + self.config.lazy_feed;
+            let due = beat || batch_due || feed.eager || !feed.is_streaming(node);
+            let mut send = |feed: &mut Feed, mut append: Append| {
+                if feed.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
+                    feed.gossiped_at = Some(now);
+                    append.known = Some(Box::new(*roster.known()));
+                }
+                outbox.send(After::Nothing, feed.seat, Body::Append(append));
+            };
+            while due && feed.can_send(node, &limits) {
+                let append = feed.entries(now, round, node, &limits);
+                send(feed, append);
+            }
+            if beat && feed.sent_round < round {
+                let append = feed.heartbeat(now, round, node);
+                send(feed, append);
+            }
+        }
+        self.press_handover(now, node, outbox);
+    }
+
+    /// Lower is better. An eager follower keeps its place against one that is barely quicker.
+    fn rank(&self, now: Instant, node: &Node, feed: &Feed) -> impl Ord + use<> {
+        let latency = feed.latency(&self.config) * if feed.eager { 3 } else { 4 };
+        (!feed.is_prompt(now, &self.config, node), latency, feed.seat)
+    }
+
+    fn choose_eager(&mut self, now: Instant, node: &Node) {
+        let wanted = usize::from(self.config.eager_followers).max(self.config.majority() - 1);
+        let prompt = self.feeds.iter().filter(|feed| feed.is_prompt(now, &self.config, node));
+        let everyone = prompt.count() < wanted || self.handover.is_some();
+        let mut feeds = std::mem::take(&mut self.feeds);
+        feeds.sort_unstable_by_key(|feed| self.rank(now, node, feed));
+        for (place, feed) in feeds.iter_mut().enumerate() {
+            feed.eager = everyone || place < wanted;
+        }
+        self.feeds = feeds;
+    }
+
+    /// The heir is asked only when all is committed, so that we can still tell every outcome.
+    fn press_handover(&mut self, now: Instant, node: &Node, outbox: &mut Outbox) {
+        self.handover.take_if(|handover| now >= handover.until);
+        let Some(handover) = &mut self.handover else { return };
+        let last = node.log().last();
+        let ready = node.progress(handover.to).matched == last.index && node.reached() == last;
+        if ready && now >= handover.ask_at {
+            handover.ask_at = now + self.config.heartbeat;
+            outbox.send(After::Nothing, handover.to, Body::TakeOver { term: node.term() });
+        }
+    }
+
+    pub fn next_wake(&self, node: &Node) -> Option<Instant> {
+        let in_a_hurry = node.commit() < node.log().last().index || self.wanted_round().is_some();
+        let has_spare = self.feeds.iter().any(|feed| !feed.eager);
+        let wake = |feed: &Feed| {
+            let heartbeat = feed.sent_at + self.config.heartbeat;
+            let batch =
+                feed.can_send(node, &self.limits).then(|| feed.sent_at + self.config.lazy_feed);
+            let late = feed.late_at(&self.config).filter(|_| feed.eager && in_a_hurry && has_spare);
+            [batch, late].into_iter().flatten().fold(heartbeat, Instant::min)
+        };
+        self.feeds
+            .iter()
+            .map(wake)
+            .chain(self.handover.as_ref().map(|handover| handover.until))
+            .min()
+    }
+}

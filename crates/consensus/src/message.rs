@@ -1,0 +1,152 @@
+//! What the replicas of a shard say to each other.
+//!
+//! These are our own types and not the `raft` crate's, so its protobuf parser never sees the
+//! network, and a peer cannot utter the kinds of message that the crate expects only from itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::{BySeat, Doubt, Known};
+use crate::{Entry, Position};
+
+/// Above any honest term or index, and low enough that counting on from it cannot overflow.
+const MAX_COUNTER: u64 = u64::MAX - (1 << 32);
+
+/// Names one start of one process. Random, since a disk cannot be trusted to count.
+pub(crate) type Incarnation = u64;
+
+/// Stands for a process that has not been met.
+pub(crate) const STRANGER: Incarnation = 0;
+
+/// A message between two seats of a shard. It may be lost, repeated or reordered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message {
+    pub(crate) from: Incarnation,
+    pub(crate) to: Incarnation,
+    /// The highest generation of each seat that the sender knows, and for its own seat, its own.
+    pub(crate) generations: BySeat<u32>,
+    pub(crate) body: Body,
+}
+
+impl Message {
+    /// The entries that it carries, for a transport that accounts for the bytes it queues.
+    pub fn entries(&self) -> &[Entry] {
+        match &self.body {
+            Body::Append(append) => &append.entries,
+            _ => &[],
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Append(Append),
+    Ack(Ack),
+    Canvass(Canvass),
+    Vote(Vote),
+    /// The leader of `term` asks the receiver to stand at once.
+    TakeOver {
+        term: u64,
+    },
+    Report(Box<Report>),
+}
+
+/// Entries from the leader. With none, it is the heartbeat, and shows up any earlier loss.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Append {
+    pub term: u64,
+    /// Echoed by the answer, which so proves that the sender still led after it sent this.
+    pub round: u64,
+    pub previous: Position,
+    /// The leader has nothing before `previous`, so whoever lacks that needs a snapshot.
+    pub oldest: bool,
+    pub entries: Vec<Entry>,
+    pub commit: u64,
+    /// Now and then, how far each seat has got: followers do not hear from each other.
+    pub known: Option<Box<BySeat<Known>>>,
+}
+
+/// The answer to an [`Append`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Ack {
+    pub term: u64,
+    pub round: u64,
+    /// The sender would accept leadership.
+    pub willing: bool,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// The log agrees with the leader's up to this index, and is synced that far.
+    Synced(u64),
+    /// It lacks the leader's entry at `index`. The two may agree at `hint`.
+    Refused { index: u64, hint: Position },
+}
+
+/// A request for a vote.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Canvass {
+    pub term: u64,
+    pub kind: Ballot,
+    pub last: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Ballot {
+    /// Raft's pre-vote: it binds nobody, and raises no term.
+    Trial,
+    Real,
+    /// Real, and at the leader's own wish, so loyalty to it is no reason to refuse.
+    Handover,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub term: u64,
+    pub trial: bool,
+    pub granted: bool,
+}
+
+/// A greeting, or the answer to one: all that a rejoining replica needs to know of the sender.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The sender wants a report in return.
+    pub asking: bool,
+    /// The sender has no floor yet.
+    pub needs_floor: bool,
+    /// From a leader: an entry proposed after the receiver's greeting, and committed without it.
+    pub floor: Option<Position>,
+    pub term: u64,
+    pub last: Position,
+    pub doubt: Doubt,
+    /// The process that the sender took to hold each seat when it wrote this.
+    pub met: BySeat<Incarnation>,
+    pub known: BySeat<Known>,
+}
+
+impl Body {
+    /// Whether some honest replica could have sent it. `raft` panics on much that none could.
+    pub fn is_well_formed(&self) -> bool {
+        let is_term = |term: u64| (1..MAX_COUNTER).contains(&term);
+        match self {
+            Self::Append(append) => is_term(append.term) && append.is_consecutive(),
+            Self::Ack(Ack { term, .. })
+            | Self::Canvass(Canvass { term, .. })
+            | Self::Vote(Vote { term, .. })
+            | Self::TakeOver { term } => is_term(*term),
+            Self::Report(report) => report.term < MAX_COUNTER,
+        }
+    }
+}
+
+impl Append {
+    fn is_consecutive(&self) -> bool {
+        let follows = |before: Position, entry: &Entry| {
+            let Position { term, index } = entry.position;
+            (index == before.index + 1 && term >= before.term.max(1)).then_some(entry.position)
+        };
+        self.previous.index < MAX_COUNTER
+            && (self.entries.iter().try_fold(self.previous, follows))
+                .is_some_and(|last| last.term <= self.term)
+    }
+}

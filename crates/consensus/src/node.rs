@@ -1,0 +1,290 @@
+//! The `raft` crate behind our own types: it elects, matches logs and commits.
+//!
+//! It is never ticked, because its timers count calls and draw on a global generator. New entries
+//! move out of its unstable buffer at once, into the [`Log`] and the [`Writer`], so the log in
+//! memory is always whole and `raft` learns of durability only through [`Node::handle_synced`].
+
+use bytes::Bytes;
+use raft::eraftpb::{self, MessageType};
+use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, Progress, Raft, StateRole};
+
+use crate::log::{Log, to_raft};
+use crate::message::{Append, Ballot, Body, Canvass, Outcome, Vote};
+use crate::writer::Writer;
+use crate::{Config, Entry, Position, Recovered, Seat};
+
+pub(crate) struct Node {
+    raft: Raft<Log>,
+    pub writer: Writer,
+}
+
+/// `raft` keeps 0 for "nobody".
+fn id(seat: Seat) -> u64 {
+    u64::from(seat) + 1
+}
+
+fn seat(id: u64) -> Option<Seat> {
+    id.checked_sub(1).map(|seat| seat as Seat)
+}
+
+fn message(kind: MessageType, from: Seat, term: u64) -> eraftpb::Message {
+    eraftpb::Message { msg_type: kind, from: id(from), term, ..Default::default() }
+}
+
+impl Node {
+    pub fn new(config: &Config, recovered: Recovered) -> Self {
+        let snapshot = recovered.snapshot;
+        let (term, vote) = recovered.standing.as_ref().map_or((0, None), |s| (s.term, s.vote));
+        let mut writer = Writer::default();
+        let (entries, commit) = recovered.into_log().unwrap_or_else(|| {
+            writer.reset(snapshot);
+            Default::default()
+        });
+        // `batch_append` must stay off: under loss it commits different entries at one index.
+        let settings = raft::Config {
+            pre_vote: true,
+            check_quorum: true,
+            skip_bcast_commit: true,
+            ..raft::Config::new(id(config.seat))
+        };
+        let log = Log::new(config.seats, snapshot, entries);
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = Raft::new(&settings, log, &logger).expect("the settings are constant");
+        raft.term = term;
+        raft.vote = vote.map_or(raft::INVALID_ID, id);
+        raft.raft_log.commit_to(commit);
+        let mut node = Self { raft, writer };
+        node.observe(snapshot.term.max(node.log().last().term));
+        node
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn state(&self) -> StateRole {
+        self.raft.state
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn vote(&self) -> Option<Seat> {
+        seat(self.raft.vote)
+    }
+
+    pub fn leader(&self) -> Option<Seat> {
+        seat(self.raft.leader_id)
+    }
+
+    pub fn commit(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    /// The last position that is on our own disk.
+    pub fn synced(&self) -> Position {
+        self.log().position(self.raft.raft_log.persisted).expect("only synced entries are dropped")
+    }
+
+    /// The last position that is both committed and on our own disk.
+    pub fn reached(&self) -> Position {
+        let index = self.commit().min(self.raft.raft_log.persisted);
+        self.log().position(index).expect("only synced, committed entries are dropped")
+    }
+
+    pub fn progress(&self, seat: Seat) -> &Progress {
+        self.raft.prs().get(id(seat)).expect("every seat is a voter")
+    }
+
+    pub fn progress_mut(&mut self, seat: Seat) -> &mut Progress {
+        self.raft.mut_prs().get_mut(id(seat)).expect("every seat is a voter")
+    }
+
+    /// Counts nothing that `seat` has acknowledged so far, and looks for its log's end afresh.
+    pub fn reset_progress(&mut self, seat: Seat) {
+        *self.progress_mut(seat) = Progress::new(self.log().last().index.max(1), 1);
+    }
+
+    /// Moves on to `term`, if it is newer.
+    pub fn observe(&mut self, term: u64) {
+        if term > self.term() {
+            self.raft.become_follower(term, raft::INVALID_ID);
+        }
+    }
+
+    /// Moves on to `term` as one who may already have voted in it, for nobody knows whom.
+    pub fn spend_vote(&mut self, term: u64) {
+        self.observe(term);
+        self.raft.vote = self.raft.id;
+    }
+
+    /// Stops leading or standing.
+    pub fn step_down(&mut self) {
+        if self.state() != StateRole::Follower {
+            self.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
+    }
+
+    pub fn follow(&mut self, term: u64, leader: Seat) {
+        if (self.term(), self.leader()) != (term, Some(leader)) {
+            self.raft.become_follower(term, id(leader));
+        }
+    }
+
+    /// The log must be synced: `raft` panics on winning with one that is not.
+    pub fn campaign(&mut self, handover: bool) -> Vec<(Seat, Body)> {
+        self.raft.campaign(if handover { CAMPAIGN_TRANSFER } else { CAMPAIGN_PRE_ELECTION });
+        self.take_ballots()
+    }
+
+    /// A `loyal` replica has heard from its leader lately, and ignores those who would depose it.
+    pub fn handle_canvass(&mut self, from: Seat, canvass: Canvass, loyal: bool) -> Option<Vote> {
+        self.raft.election_elapsed = if loyal { 0 } else { self.raft.election_timeout() };
+        let kind = match canvass.kind {
+            Ballot::Trial => MessageType::MsgRequestPreVote,
+            Ballot::Real | Ballot::Handover => MessageType::MsgRequestVote,
+        };
+        let mut request = message(kind, from, canvass.term);
+        (request.log_term, request.index) = (canvass.last.term, canvass.last.index);
+        if canvass.kind == Ballot::Handover {
+            request.context = Bytes::from_static(CAMPAIGN_TRANSFER);
+        }
+        self.step(request);
+        let trial = canvass.kind == Ballot::Trial;
+        self.raft.msgs.pop().map(|answer| Vote {
+            term: answer.term,
+            trial,
+            granted: !answer.reject,
+        })
+    }
+
+    pub fn handle_vote(&mut self, from: Seat, vote: Vote) -> Vec<(Seat, Body)> {
+        let kind = match vote.trial {
+            true => MessageType::MsgRequestPreVoteResponse,
+            false => MessageType::MsgRequestVoteResponse,
+        };
+        self.step(eraftpb::Message { reject: !vote.granted, ..message(kind, from, vote.term) });
+        self.take_ballots()
+    }
+
+    /// Whether the log holds `position`, or a snapshot has covered its index.
+    pub fn holds(&self, position: Position) -> bool {
+        position.index < self.log().base().index
+            || self.log().position(position.index) == Some(position)
+    }
+
+    /// Whether the sender's log differs from ours in an entry that we know to be committed.
+    pub fn contradicts(&self, append: &Append) -> bool {
+        let entries = append.entries.iter().map(|entry| entry.position);
+        std::iter::once(append.previous)
+            .chain(entries)
+            .take_while(|position| position.index <= self.commit())
+            .any(|position| !self.holds(position))
+    }
+
+    /// Takes entries from the leader that we follow. `Synced` is true only after the next write.
+    pub fn handle_append(&mut self, from: Seat, append: Append) -> Outcome {
+        let (previous, last) = (append.previous, self.log().last());
+        if previous.index > last.index && previous.term == 0 {
+            // `raft` takes term 0 to match any entry that it lacks.
+            return Outcome::Refused { index: previous.index, hint: last };
+        }
+        self.step(eraftpb::Message {
+            log_term: previous.term,
+            index: previous.index,
+            entries: append.entries.into_iter().map(to_raft).collect(),
+            commit: append.commit,
+            ..message(MessageType::MsgAppend, from, append.term)
+        });
+        let answer = self.raft.msgs.pop().expect("a follower answers every append");
+        let hint = Position { term: answer.log_term, index: answer.reject_hint };
+        match answer.reject {
+            true => Outcome::Refused { index: answer.index, hint },
+            false => Outcome::Synced(answer.index),
+        }
+    }
+
+    /// Takes a follower's answer in the term that we lead.
+    pub fn handle_outcome(&mut self, from: Seat, outcome: Outcome) {
+        let mut answer = message(MessageType::MsgAppendResponse, from, self.term());
+        match outcome {
+            Outcome::Synced(index) => answer.index = index,
+            Outcome::Refused { index, hint } => {
+                (answer.reject, answer.index) = (true, index);
+                (answer.log_term, answer.reject_hint) = (hint.term, hint.index.min(index));
+            }
+        }
+        self.step(answer);
+        self.raft.msgs.clear();
+    }
+
+    pub fn handle_synced(&mut self, number: u64) {
+        let index = self.writer.handle_synced(number);
+        if let Some(position) = index.and_then(|index| self.log().position(index)) {
+            self.raft.on_persist_entries(position.index, position.term);
+            self.raft.msgs.clear();
+        }
+    }
+
+    pub fn propose(&mut self, data: Bytes) -> Position {
+        let accepted = self.raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
+        assert!(accepted, "no limit is set on uncommitted entries");
+        self.take_entries();
+        self.log().last()
+    }
+
+    pub fn compact(&mut self, index: u64, tail_bytes: usize) {
+        let index = index.min(self.reached().index);
+        self.raft.mut_store().compact(index, tail_bytes);
+    }
+
+    /// Goes on from a committed snapshot that is already durable.
+    pub fn install(&mut self, snapshot: Position) {
+        self.observe(snapshot.term);
+        // Entries after a matching one may have been acknowledged, so they must stay.
+        if !self.holds(snapshot) {
+            self.step_down();
+            self.writer.reset(snapshot);
+            let log = &mut self.raft.raft_log;
+            log.store.reset(snapshot);
+            log.unstable.offset = snapshot.index + 1;
+            (log.persisted, log.committed) = (snapshot.index, snapshot.index);
+        }
+        self.raft.raft_log.commit_to(snapshot.index);
+    }
+
+    fn step(&mut self, message: eraftpb::Message) {
+        self.raft.step(message).expect("only proposals are ever refused");
+        self.take_entries();
+    }
+
+    fn take_entries(&mut self) {
+        let log = &mut self.raft.raft_log;
+        let Some(last) = log.unstable.entries.last() else { return };
+        let (index, term) = (last.index, last.term);
+        for entry in &log.unstable.entries {
+            let position = Position { term: entry.term, index: entry.index };
+            let entry = Entry { position, data: entry.data.clone() };
+            log.store.put(entry.clone());
+            self.writer.put(entry);
+        }
+        log.stable_entries(index, term);
+    }
+
+    /// The requests for votes among what `raft` wants to send. Appends are for feeds to send.
+    fn take_ballots(&mut self) -> Vec<(Seat, Body)> {
+        self.take_entries();
+        let canvass = |request: eraftpb::Message| {
+            let kind = match request.msg_type {
+                MessageType::MsgRequestPreVote => Ballot::Trial,
+                MessageType::MsgRequestVote if request.context.is_empty() => Ballot::Real,
+                MessageType::MsgRequestVote => Ballot::Handover,
+                _ => return None,
+            };
+            let last = Position { term: request.log_term, index: request.index };
+            Some((seat(request.to)?, Body::Canvass(Canvass { term: request.term, kind, last })))
+        };
+        self.raft.msgs.drain(..).filter_map(canvass).collect()
+    }
+}

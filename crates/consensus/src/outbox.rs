@@ -1,0 +1,96 @@
+//! Holds each message until what it promises is on disk.
+//!
+//! Of the messages of one kind that wait for the same write and go to the same seat, only one is
+//! kept. That saves packets, and bounds the queue by the writes in flight when a disk stalls.
+
+use std::mem::discriminant;
+
+use crate::Seat;
+use crate::message::{Body, Outcome};
+use crate::writer::Writer;
+
+/// What must be durable before a message may leave.
+#[derive(Clone, Copy)]
+pub(crate) enum After {
+    Nothing,
+    /// The term, the vote and the generations.
+    Promises,
+    Everything,
+}
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    fresh: Vec<(After, Seat, Body)>,
+    held: Vec<Held>,
+}
+
+struct Held {
+    write: u64,
+    to: Seat,
+    body: Body,
+}
+
+impl Outbox {
+    pub fn send(&mut self, after: After, to: Seat, body: Body) {
+        self.fresh.push((after, to, body));
+    }
+
+    /// Drops what was meant for the process that held `seat` until now.
+    pub fn forget(&mut self, seat: Seat) {
+        self.fresh.retain(|(_, to, _)| *to != seat);
+        self.held.retain(|held| held.to != seat);
+    }
+
+    /// Emits all that may leave. The writer must just have been flushed.
+    pub fn release(&mut self, writer: &Writer, mut emit: impl FnMut(Seat, Body)) {
+        for (after, to, body) in self.fresh.drain(..) {
+            match after {
+                After::Nothing => emit(to, body),
+                After::Promises => {
+                    hold(&mut self.held, Held { write: writer.promised(), to, body })
+                }
+                After::Everything => {
+                    hold(&mut self.held, Held { write: writer.issued(), to, body })
+                }
+            }
+        }
+        let mut free = Vec::new();
+        for held in self.held.extract_if(.., |held| held.write <= writer.synced()) {
+            hold(&mut free, Held { write: 0, ..held });
+        }
+        for held in free {
+            emit(held.to, held.body);
+        }
+    }
+}
+
+fn hold(queue: &mut Vec<Held>, new: Held) {
+    let alike = |old: &&mut Held| {
+        (old.write, old.to) == (new.write, new.to) && is_same_kind(&old.body, &new.body)
+    };
+    match queue.iter_mut().rev().find(alike) {
+        Some(old) => supersede(&mut old.body, new.body),
+        None => queue.push(new),
+    }
+}
+
+fn is_same_kind(a: &Body, b: &Body) -> bool {
+    match (a, b) {
+        (Body::Ack(a), Body::Ack(b)) => discriminant(&a.outcome) == discriminant(&b.outcome),
+        _ => discriminant(a) == discriminant(b),
+    }
+}
+
+fn supersede(old: &mut Body, mut new: Body) {
+    match (&*old, &mut new) {
+        (Body::Ack(old), Body::Ack(new)) if old.term == new.term => {
+            new.round = new.round.max(old.round);
+            if let (Outcome::Synced(old), Outcome::Synced(new)) = (old.outcome, &mut new.outcome) {
+                *new = old.max(*new);
+            }
+        }
+        (Body::Report(old), Body::Report(new)) => new.asking |= old.asking,
+        _ => {}
+    }
+    *old = new;
+}

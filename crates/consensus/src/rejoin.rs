@@ -1,0 +1,198 @@
+//! How a replica that has just started earns its vote back.
+//!
+//! Raft is safe only if replicas remember their promises, and a replica cannot tell that its disk
+//! is old. So every start is mute until it has a **floor**: a position at or above every entry that
+//! could have been committed with its help. With the floor comes a term, in which it takes its vote
+//! as spent. From then on it appends, and votes for logs at or above the floor, which is all that
+//! an honest disk would have allowed. Once its own log is there too, it is a replica like any other.
+//!
+//! There are three ways to a floor. The first two ask nothing of this disk:
+//!
+//! 1. **A leader** proposes an entry after our greeting, and commits it without us. So it was not
+//!    deposed, and the entry comes after all that is committed. A candidate that still holds a vote
+//!    we have forgotten lacks that entry, and can no longer win.
+//! 2. **Every peer reports**, and the floor is the highest of their logs. Each must have met all
+//!    the processes now seated before it wrote its report. Otherwise one could report, then help a
+//!    leader to commit with our forgotten acknowledgment, and that leader lose its disk and report.
+//! 3. **The disk is trusted**, after a majority has been heard for the whole grace and nothing
+//!    speaks against it. Only this way can be wrong, and `strict` closes it.
+//!
+//! A floor from reports may be one replica's uncommitted tail, out of reach for ever if that replica
+//! dies. So it is worked out again and again, and the lowest stands: each is enough by itself.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+
+use crate::message::{Incarnation, Report};
+use crate::record::{BySeat, Doubt};
+use crate::{Config, Position, Seat};
+
+/// Why a replica is mute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mute {
+    /// It waits for a leader, for every peer, or (unless strict) for a majority and the grace.
+    Greeting,
+    /// Its disk is empty, copied or known to be old, so it waits for a leader or for every peer.
+    Suspect,
+    /// It knows what it must hold, and does not hold it yet.
+    CatchingUp,
+    /// Its seat has gone to a higher generation. Final.
+    Replaced,
+    /// The leader's log contradicts an entry committed here: a disk was wrongly trusted. Final.
+    Diverged,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Greeting,
+    CatchingUp(Floor),
+    Joined,
+    Halted(Mute),
+}
+
+#[derive(Clone, Copy)]
+struct Floor {
+    position: Position,
+    /// It came from a leader, so every majority holds it and it never needs lowering.
+    committed: bool,
+}
+
+pub(crate) struct Rejoin {
+    stage: Stage,
+    doubt: Doubt,
+    reports: BySeat<Option<(Instant, Box<Report>)>>,
+    majority_since: Option<Instant>,
+    overridden: bool,
+}
+
+impl Rejoin {
+    pub fn new(doubt: Doubt) -> Self {
+        let reports = BySeat::default();
+        Self { stage: Stage::Greeting, doubt, reports, majority_since: None, overridden: false }
+    }
+
+    pub fn mute(&self) -> Option<Mute> {
+        match self.stage {
+            Stage::Greeting if self.doubt == Doubt::None => Some(Mute::Greeting),
+            Stage::Greeting => Some(Mute::Suspect),
+            Stage::CatchingUp(_) => Some(Mute::CatchingUp),
+            Stage::Joined => None,
+            Stage::Halted(why) => Some(why),
+        }
+    }
+
+    pub fn doubt(&self) -> Doubt {
+        self.doubt
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        matches!(self.stage, Stage::Greeting | Stage::CatchingUp(_))
+    }
+
+    pub fn needs_floor(&self) -> bool {
+        matches!(self.stage, Stage::Greeting)
+    }
+
+    pub fn is_halted(&self) -> bool {
+        matches!(self.stage, Stage::Halted(_))
+    }
+
+    pub fn may_vote_for(&self, last: Position) -> bool {
+        match self.stage {
+            Stage::CatchingUp(floor) => last >= floor.position,
+            Stage::Joined => true,
+            Stage::Greeting | Stage::Halted(_) => false,
+        }
+    }
+
+    pub fn halt(&mut self, why: Mute) {
+        self.stage = Stage::Halted(why);
+    }
+
+    pub fn override_doubt(&mut self) {
+        self.overridden = true;
+    }
+
+    pub fn note_old_disk(&mut self) {
+        if self.is_under_way() {
+            self.doubt = Doubt::Forgot;
+        }
+    }
+
+    pub fn note_report(&mut self, now: Instant, from: Seat, report: Box<Report>) {
+        if self.is_under_way() {
+            self.reports[usize::from(from)] = Some((now, report));
+        }
+    }
+
+    pub fn forget(&mut self, seat: Seat) {
+        self.reports[usize::from(seat)] = None;
+    }
+
+    /// Looks for a floor, or a lower one. With the first, returns the term whose vote is spent.
+    pub fn seek_floor(
+        &mut self,
+        now: Instant,
+        config: &Config,
+        met: &BySeat<Incarnation>,
+    ) -> Option<u64> {
+        let known = match self.stage {
+            Stage::Greeting => None,
+            Stage::CatchingUp(floor) if !floor.committed => Some(floor),
+            _ => return None,
+        };
+        let reported = [self.by_all_peers(config, met), self.by_trust(now, config)];
+        let reported = reported.into_iter().flatten();
+        let lowest = (reported.map(|position| Floor { position, committed: false }))
+            .chain(known)
+            .min_by_key(|floor| floor.position);
+        self.stage = Stage::CatchingUp(self.by_leader().or(lowest)?);
+        known.is_none().then(|| self.reports().map(|report| report.term).max().unwrap_or(0))
+    }
+
+    /// Returns whether the replica has just joined, its synced log ending at `synced`.
+    pub fn try_join(&mut self, synced: Position) -> bool {
+        let joins = matches!(self.stage, Stage::CatchingUp(floor) if synced >= floor.position);
+        if joins {
+            *self = Self { stage: Stage::Joined, ..Self::new(Doubt::None) };
+        }
+        joins
+    }
+
+    fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.reports.iter().flatten().map(|(_, report)| &**report)
+    }
+
+    fn by_leader(&self) -> Option<Floor> {
+        let position = self.reports().find_map(|report| report.floor)?;
+        Some(Floor { position, committed: true })
+    }
+
+    fn by_all_peers(&self, config: &Config, met: &BySeat<Incarnation>) -> Option<Position> {
+        let agreeing = self.reports().filter(|report| report.met == *met).count();
+        let doubts = || self.reports().map(|report| report.doubt).chain([self.doubt]);
+        // A majority of doubtful disks may have been the only holders of a commit. If they are
+        // merely copies, and all seats are here, the shard has been moved and nothing is amiss.
+        let beyond_repair = doubts().filter(|doubt| *doubt != Doubt::None).count()
+            >= config.majority()
+            && doubts().any(|doubt| doubt == Doubt::Forgot);
+        (agreeing == config.peers().count() && !beyond_repair)
+            .then(|| self.reports().map(|report| report.last).max().unwrap_or_default())
+    }
+
+    fn by_trust(&mut self, now: Instant, config: &Config) -> Option<Position> {
+        let recent = || {
+            let reports = self.reports.iter().flatten();
+            reports.filter(|(at, _)| now < *at + 2 * config.election_timeout)
+        };
+        let highest = recent().map(|(_, report)| report.last).max();
+        if recent().count() + 1 < config.majority() {
+            self.majority_since = None;
+            return None;
+        }
+        let since = *self.majority_since.get_or_insert(now);
+        let trusted = self.overridden || (!config.strict && self.doubt == Doubt::None);
+        highest.filter(|_| trusted && now >= since + config.grace)
+    }
+}

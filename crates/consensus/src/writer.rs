@@ -1,0 +1,118 @@
+//! Gathers records into numbered writes, and knows what each sync has made durable.
+//!
+//! A sync is dear, so only entries and promises cause one. The commit index, and what is known of
+//! other seats' progress, ride along.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use crate::{Entry, Position, Record, Standing, Write};
+
+/// How often a standing that holds no new promise rides along with entries.
+const STANDING_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Writer {
+    records: Vec<Record>,
+    unsynced: VecDeque<Unsynced>,
+    issued: u64,
+    synced: u64,
+    /// The standing last written, and when.
+    standing: Option<(Standing, Instant)>,
+    /// The last write whose standing held a new promise.
+    promised: u64,
+    commit: u64,
+}
+
+struct Unsynced {
+    /// How much of the *present* log is durable once this write is.
+    index: u64,
+    issued_at: Instant,
+}
+
+impl Writer {
+    pub fn put(&mut self, entry: Entry) {
+        // Only a replaced entry lowers anything, and the newest write reaches furthest.
+        if self.unsynced.back().is_some_and(|write| write.index >= entry.position.index) {
+            self.limit_unsynced(entry.position.index - 1);
+        }
+        self.records.push(Record::Entry(entry));
+    }
+
+    pub fn reset(&mut self, snapshot: Position) {
+        self.limit_unsynced(snapshot.index);
+        self.records.push(Record::Reset(snapshot));
+    }
+
+    fn limit_unsynced(&mut self, index: u64) {
+        for write in &mut self.unsynced {
+            write.index = write.index.min(index);
+        }
+    }
+
+    /// The next write, if one is needed. `last` and `commit` are the log's indexes as of now.
+    pub fn flush(
+        &mut self,
+        now: Instant,
+        standing: Standing,
+        last: u64,
+        commit: u64,
+    ) -> Option<Write> {
+        let (promises, stale) = self.standing.as_ref().map_or((true, true), |(written, at)| {
+            (promises_more(&standing, written), now >= *at + STANDING_EVERY)
+        });
+        if !promises && self.records.is_empty() {
+            return None;
+        }
+        self.issued += 1;
+        if promises {
+            self.promised = self.issued;
+        }
+        let mut records = std::mem::take(&mut self.records);
+        if promises || stale {
+            // First, so that no crash keeps an entry without the term and generations it came with.
+            records.insert(0, Record::Standing(standing.clone()));
+            self.standing = Some((standing, now));
+        }
+        if commit > self.commit {
+            records.push(Record::Commit(commit));
+            self.commit = commit;
+        }
+        self.unsynced.push_back(Unsynced { index: last, issued_at: now });
+        Some(Write { number: self.issued, records })
+    }
+
+    /// Returns the index up to which the log is now durable, if the sync is news.
+    pub fn handle_synced(&mut self, number: u64) -> Option<u64> {
+        assert!(number <= self.issued, "write {number} was never issued");
+        let count = number.saturating_sub(self.synced);
+        self.synced += count;
+        self.unsynced.drain(..count as usize).next_back().map(|write| write.index)
+    }
+
+    pub fn issued(&self) -> u64 {
+        self.issued
+    }
+
+    pub fn synced(&self) -> u64 {
+        self.synced
+    }
+
+    pub fn promised(&self) -> u64 {
+        self.promised
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.records.is_empty() && self.unsynced.is_empty()
+    }
+
+    /// When the oldest write still unsynced was issued.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.unsynced.front().map(|write| write.issued_at)
+    }
+}
+
+fn promises_more(new: &Standing, old: &Standing) -> bool {
+    let seats = |standing: &Standing| standing.seats.map(|seat| (seat.generation, seat.boots));
+    (new.term, new.vote, new.doubt, seats(new)) != (old.term, old.vote, old.doubt, seats(old))
+}
