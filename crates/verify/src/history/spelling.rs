@@ -1,0 +1,71 @@
+//! IDs and transfers spelt as users spell them, since people read histories.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use tollgate_ledger::{Amount, Kind, Transfer, TransferId, WalletId};
+
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+struct Id(#[serde(with = "id")] TransferId);
+
+pub mod id {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(id: &TransferId, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(id)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<TransferId, D::Error> {
+        String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
+}
+
+pub mod ids {
+    use super::*;
+
+    pub fn serialize<S: Serializer>(ids: &[TransferId], to: S) -> Result<S::Ok, S::Error> {
+        to.collect_seq(ids.iter().cloned().map(Id))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<TransferId>, D::Error> {
+        Ok(Vec::deserialize(from)?.into_iter().map(|Id(id)| id).collect())
+    }
+}
+
+pub mod optional_id {
+    use super::*;
+
+    type Value = Option<Box<TransferId>>;
+
+    pub fn serialize<S: Serializer>(id: &Value, to: S) -> Result<S::Ok, S::Error> {
+        id.as_deref().cloned().map(Id).serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Value, D::Error> {
+        Ok(Option::deserialize(from)?.map(|Id(id)| Box::new(id)))
+    }
+}
+
+/// An issue goes `to` the wallet in its own ID, and a redemption goes nowhere.
+pub mod transfer {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    struct Spelt {
+        id: Id,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        issue: bool,
+        to: Option<WalletId>,
+        amount: Amount,
+    }
+
+    pub fn serialize<S: Serializer>(transfer: &Transfer, to: S) -> Result<S::Ok, S::Error> {
+        let (id, issue) = (Id(transfer.id.clone()), transfer.kind == Kind::Issue);
+        Spelt { id, issue, to: transfer.payee(), amount: transfer.amount }.serialize(to)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Transfer, D::Error> {
+        let Spelt { id: Id(id), issue, to, amount } = Spelt::deserialize(from)?;
+        let kind = if issue { Kind::Issue } else { to.map_or(Kind::Redemption, Kind::Payment) };
+        Ok(Transfer { id, kind, amount })
+    }
+}

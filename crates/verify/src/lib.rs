@@ -1,0 +1,3 @@
+//! Tollgate seen from outside: the load generator, the history checker and the drills.
+
+pub mod history;
