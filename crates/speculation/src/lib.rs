@@ -1,5 +1,323 @@
-//! What a leader shows before the books have it.
+//! What a leader shows before the books have it: lots, held debits and caps.
+//!
+//! A [`Speculation`] lives in one leader's memory for one term. It knows the books as they will be
+//! once everything proposed has committed, and the pending value on top of that. It changes the
+//! books only by proposing ops, and proposes a debit only behind the credits that fund it. So a
+//! revert is forgetting, and nothing here can lose or make money.
+//!
+//! It leaves out who is waiting for what, and how news reaches other shards: the caller drains
+//! [`Effects`], and reports each op as it commits.
 
+mod admit;
+mod allowance;
 mod caps;
+mod lots;
+mod purse;
 
-pub use caps::{Cap, Caps};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
+
+use foldhash::{HashMap, HashSet};
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{
+    Amount, Attempt, Books, Head, Kind, Op, Reason, Receipt, ShardId, Term, Transfer, TransferId,
+    WalletId,
+};
+
+pub use self::{
+    admit::{Mode, Obstacle, Verdict},
+    allowance::{Inlets, Outlet},
+    caps::{Cap, Caps},
+    purse::{Pending, View},
+};
+use self::{
+    lots::{Held, Lot, LotId},
+    purse::Purses,
+};
+
+/// The speculative receipt: word of an instant debit that has not committed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    /// Which attempt.
+    pub attempt: Attempt,
+    /// At what.
+    pub transfer: Transfer,
+    /// The length of the longest chain of tentative transfers that ends with this one.
+    pub depth: u8,
+}
+
+/// Something that another shard must hear, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum News {
+    /// Show this as pending.
+    Offer(Offer),
+    /// That attempt will never commit.
+    Withdrawal(Attempt),
+}
+
+/// What a leader has done with a transfer ahead of the books.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Notice {
+    /// For the payer: it was acknowledged as instant.
+    Tentative,
+    /// For the payee: it is shown as pending.
+    Pending,
+    /// For the payee: it is shown no longer.
+    Withdrawn,
+}
+
+/// Work for the caller.
+#[derive(Debug, Default)]
+pub struct Effects {
+    /// To be logged in this order, none left out.
+    pub ops: Vec<Op>,
+    /// For other shards.
+    pub news: Vec<(ShardId, News)>,
+    /// For readers of the feed. None while nobody reads.
+    pub notices: Option<Vec<(Notice, Transfer)>>,
+}
+
+impl Effects {
+    fn notice(&mut self, notice: Notice, transfer: &Transfer) {
+        if let Some(notices) = &mut self.notices {
+            notices.push((notice, transfer.clone()));
+        }
+    }
+}
+
+/// The limits that a speculation works within.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// On instant transfers.
+    pub caps: Caps,
+    /// The most unreported receipts for one peer, counting those that will be written.
+    pub window: u32,
+    /// How long a lot is shown without its receipt.
+    pub pending_timeout: Duration,
+}
+
+/// What a revert could take back, now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Exposure {
+    /// The value acknowledged as instant and not committed.
+    pub total: Amount,
+    /// The number of such transfers.
+    pub count: u32,
+    /// The value of the lots shown from other shards.
+    pub incoming: Amount,
+}
+
+/// A receipt that does not continue its channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OutOfSequence;
+
+/// One leader's knowledge beyond its books.
+#[derive(Debug)]
+pub struct Speculation {
+    term: Term,
+    limits: Limits,
+    /// False once the leader means to hand over.
+    willing: bool,
+    attempts: u64,
+    exposure: Exposure,
+
+    purses: Purses,
+    opening: HashSet<WalletId>,
+    closing: HashSet<WalletId>,
+    issuing: Amount,
+    /// By peer: the last receipt whose credit has been proposed.
+    received: Vec<Head>,
+    outlets: Vec<Outlet>,
+    /// When each uncommitted instant debit was proposed, in log order.
+    proposed_at: VecDeque<Instant>,
+
+    lots: BTreeMap<LotId, Lot>,
+    /// Lots from other shards in the order shown. Those that are gone are skipped.
+    shown: VecDeque<(Instant, LotId)>,
+    /// By attempt number.
+    held: HashMap<u64, Held>,
+    /// Held debits that have lost a lot, and the transfer that was behind it.
+    doomed: VecDeque<(u64, TransferId)>,
+
+    /// Work for the caller.
+    pub effects: Effects,
+}
+
+impl Speculation {
+    /// Starts a term on books that hold all that earlier terms committed.
+    pub fn new(term: Term, limits: Limits, books: &Books) -> Self {
+        let channels = || (0..books.shards()).map(|peer| books.channel(peer));
+        Self {
+            term,
+            limits,
+            willing: true,
+            attempts: 0,
+            exposure: Exposure::default(),
+            purses: Purses::default(),
+            opening: HashSet::default(),
+            closing: HashSet::default(),
+            issuing: Amount::ZERO,
+            received: channels().map(|channel| channel.received).collect(),
+            outlets: channels().map(Outlet::new).collect(),
+            proposed_at: VecDeque::new(),
+            lots: BTreeMap::new(),
+            shown: VecDeque::new(),
+            held: HashMap::default(),
+            doomed: VecDeque::new(),
+            effects: Effects::default(),
+        }
+    }
+
+    /// What a revert could take back, now.
+    pub fn exposure(&self) -> Exposure {
+        self.exposure
+    }
+
+    /// Stops or resumes taking instant transfers.
+    pub fn set_willing(&mut self, willing: bool) {
+        self.willing = willing;
+    }
+
+    /// What is under way towards `peer`.
+    pub fn outlet(&self, peer: ShardId) -> &Outlet {
+        &self.outlets[usize::from(peer)]
+    }
+
+    /// The same, to pass on the peer's reports and allowances.
+    pub fn outlet_mut(&mut self, peer: ShardId) -> &mut Outlet {
+        &mut self.outlets[usize::from(peer)]
+    }
+
+    /// Proposes to open those of `wallets` that never existed.
+    pub fn open(&mut self, books: &Books, mut wallets: Vec<WalletId>) {
+        wallets.retain(|&id| books.wallet(id).is_none() && self.opening.insert(id));
+        self.effects.ops.push(Op::Open(wallets));
+    }
+
+    /// Proposes to close an open wallet, unless money is in it or may still come back to it.
+    /// Whatever has been reported must have been proposed for settlement.
+    pub fn close(&mut self, books: &Books, id: WalletId) -> bool {
+        let closable = books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
+            && !self.closing.contains(&id)
+            && self.purses.get(id).is_none_or(|purse| purse.only_shows_lots())
+            && !books.has_escrow(id, |peer| self.outlet(peer).reported());
+        if closable {
+            let lots = self.purses.get(id).map(|purse| purse.lots.clone());
+            lots.into_iter().flatten().for_each(|lot| self.withdraw_lot(books, lot));
+            self.closing.insert(id);
+            self.effects.ops.push(Op::Close(id));
+        }
+        closable
+    }
+
+    /// Takes a receipt from `source`: proposes its credit, and promotes its lot.
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        (source, term): (ShardId, Term),
+        receipt: Receipt,
+    ) -> Result<(), OutOfSequence> {
+        let received = &mut self.received[usize::from(source)];
+        if receipt.head.sequence < received.sequence || receipt.head == *received {
+            return Ok(());
+        }
+        let wallet = receipt.beneficiary().filter(|&wallet| books.remote(wallet).is_none());
+        let wallet = wallet.filter(|_| receipt.follows(*received)).ok_or(OutOfSequence)?;
+        *received = receipt.head;
+
+        let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
+        let payable = self.standing(books, wallet) == Standing::Open;
+        if payable {
+            self.purses.credit(books, wallet, &receipt.transfer);
+        }
+        self.effects.ops.push(Op::Credit { source, term, receipt });
+        // A wallet that cannot be paid shows no lots.
+        if let Some(lot) = lot.filter(|_| payable) {
+            self.promote(now, books, lot);
+        }
+        Ok(())
+    }
+
+    /// Takes note that `op`, the oldest proposed, has just been applied to `books`.
+    pub fn applied(&mut self, books: &Books, op: &Op) {
+        match op {
+            Op::Post(transfer, attempt) => self.posted(books, transfer, *attempt),
+            Op::Credit { receipt, .. } => {
+                let wallet = receipt.beneficiary().expect("the books took the receipt");
+                if books.wallet(wallet).is_some_and(|wallet| !wallet.closed) {
+                    self.purses.credited(books, wallet);
+                }
+            }
+            Op::Open(wallets) => wallets.iter().for_each(|id| _ = self.opening.remove(id)),
+            Op::Close(id) => _ = self.closing.remove(id),
+            Op::Revert(transfer, reason, _) if *reason != Reason::LeaderLost => {
+                self.release_exposure(transfer);
+            }
+            _ => {}
+        }
+    }
+
+    fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
+        match transfer.payer() {
+            Some(payer) => self.purses.debited(books, payer, transfer.amount),
+            None => self.issuing -= transfer.amount,
+        }
+        match transfer.payee().map(|payee| (payee, books.remote(payee))) {
+            Some((_, Some(peer))) => self.outlet_mut(peer).committed(books.channel(peer), attempt),
+            Some((payee, None)) => self.purses.credited(books, payee),
+            None => {}
+        }
+        if attempt.is_some() {
+            self.proposed_at.pop_front();
+            self.release_exposure(transfer);
+        }
+    }
+
+    fn release_exposure(&mut self, transfer: &Transfer) {
+        self.exposure.total -= transfer.amount;
+        self.exposure.count -= 1;
+    }
+
+    /// Proposes a transfer whose funds are final, or will be by the time that it is applied.
+    fn post(&mut self, now: Instant, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
+        if transfer.kind == Kind::Issue {
+            self.issuing += transfer.amount;
+        } else {
+            self.purses.debit(books, transfer.id.wallet, transfer.amount);
+        }
+        if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
+            self.purses.credit(books, payee, transfer);
+        }
+        if attempt.is_some() {
+            self.proposed_at.push_back(now);
+        }
+        self.effects.ops.push(Op::Post(transfer.clone(), attempt));
+    }
+
+    /// How a wallet will stand once everything proposed has committed.
+    fn standing(&self, books: &Books, id: WalletId) -> Standing {
+        match books.wallet(id) {
+            Some(wallet) if wallet.closed || self.closing.contains(&id) => Standing::Closed,
+            None if !self.opening.contains(&id) => Standing::Unknown,
+            _ => Standing::Open,
+        }
+    }
+
+    fn unpayable(&self, books: &Books, payee: WalletId) -> Option<Reason> {
+        match self.standing(books, payee) {
+            Standing::Open => None,
+            Standing::Closed => Some(Reason::PayeeClosed),
+            Standing::Unknown => Some(Reason::UnknownPayee),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Unknown,
+    Open,
+    Closed,
+}

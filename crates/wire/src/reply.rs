@@ -6,7 +6,7 @@ use tollgate_ledger::{
     Amount, Attempt, Cut, Event, Grant, Scope, Status, Term, Transfer, TransferId,
 };
 
-use crate::{Cap, Cluster, Cursor, ReplicaStatus, Seal, Seat};
+use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
 
 /// One frame from a replica to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,17 +108,6 @@ pub enum FeedItem {
     Event(u64, Event),
     /// News of speculation, for readers who are there at the time. A new term voids it.
     Notice(Notice, Transfer),
-}
-
-/// What a leader has done with a transfer ahead of the books.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Notice {
-    /// For the payer: it was acknowledged as instant.
-    Tentative,
-    /// For the payee: it is shown as pending.
-    Pending,
-    /// For the payee: it is shown no longer.
-    Withdrawn,
 }
 
 /// Who a replica believes leads its shard.

@@ -1,0 +1,206 @@
+//! Deciding a new transfer.
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::{Amount, Attempt, Books, Kind, Op, Reason, ShardId, Transfer, TransferId};
+
+use crate::{
+    Cap, News, Notice, Offer, Pending, Speculation, Standing,
+    lots::Draws,
+    purse::{DEPENDS_ON_MAX, Purse},
+};
+
+/// How a transfer wants to be decided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mode {
+    /// Whether it may spend pending value, and be acknowledged before it commits.
+    pub instant: bool,
+    /// Whether a shortfall is a reason to wait rather than to reject.
+    pub patient: bool,
+}
+
+/// What became of a transfer that was submitted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Accepted as instant, on the strength of these other uncommitted transfers.
+    Tentative(Vec<TransferId>),
+    /// Its debit or its rejection has been proposed.
+    Proposed,
+    /// It cannot go instant. Nothing has changed.
+    Capped(Cap),
+    /// It cannot be decided now. Nothing has changed.
+    Blocked(Obstacle),
+}
+
+/// Why a transfer has to wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// The payer has too little, unless word of more is on its way.
+    Shortfall,
+    /// Only pending value would cover it.
+    PendingFunds,
+    /// Only what held debits have reserved would cover it. This never becomes a rejection.
+    ReservedFunds,
+    /// The window towards the payee's shard is full.
+    Window,
+}
+
+enum Funding {
+    /// This much is final or proposed, and the rest must come from lots.
+    Firm(Amount),
+    Blocked(Obstacle),
+    Rejected(Reason),
+}
+
+impl Speculation {
+    /// Decides a transfer whose ID neither the books nor this term have seen.
+    pub fn submit(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        transfer: &Transfer,
+        mode: Mode,
+    ) -> Verdict {
+        let firm = match self.funding(books, transfer, mode) {
+            Funding::Firm(firm) => firm,
+            Funding::Blocked(obstacle) => return Verdict::Blocked(obstacle),
+            Funding::Rejected(reason) => {
+                self.effects.ops.push(Op::Reject(transfer.clone(), reason));
+                return Verdict::Proposed;
+            }
+        };
+        let peer = transfer.payee().and_then(|payee| books.remote(payee));
+        let window = self.limits.window;
+        if peer.is_some_and(|peer| self.outlet(peer).backlog(books.channel(peer)) >= window.into())
+        {
+            return Verdict::Blocked(Obstacle::Window);
+        }
+        if mode.instant {
+            return self.accept(now, books, transfer, firm, peer);
+        }
+        if let Some(peer) = peer {
+            self.outlet_mut(peer).accepted(None);
+        }
+        self.post(now, books, transfer, None);
+        Verdict::Proposed
+    }
+
+    fn funding(&self, books: &Books, transfer: &Transfer, mode: Mode) -> Funding {
+        let amount = transfer.amount;
+        match transfer.payer().map(|payer| self.standing(books, payer)) {
+            Some(Standing::Unknown) => return Funding::Rejected(Reason::UnknownPayer),
+            Some(Standing::Closed) => return Funding::Rejected(Reason::PayerClosed),
+            Some(Standing::Open) | None => {}
+        }
+        let local_payee = transfer.payee().filter(|&payee| books.remote(payee).is_none());
+        if let Some(reason) = local_payee.and_then(|payee| self.unpayable(books, payee)) {
+            return Funding::Rejected(reason);
+        }
+        if transfer.kind == Kind::Issue {
+            let allowed = amount <= books.issuable().beyond(self.issuing);
+            return if allowed {
+                Funding::Firm(amount)
+            } else {
+                Funding::Rejected(Reason::SupplyLimit)
+            };
+        }
+
+        let (ahead, reserved, pending) = match self.purses.get(transfer.id.wallet) {
+            Some(purse) => (purse.ahead, purse.reserved, purse.pending),
+            None => (balance(books, transfer), Amount::ZERO, Pending::default()),
+        };
+        let firm = amount.min(ahead - reserved);
+        let covered_by_lots = |firm| amount.beyond(firm) <= pending.face_value();
+        if firm == amount || mode.instant && covered_by_lots(firm) {
+            Funding::Firm(firm)
+        } else if amount <= ahead || mode.instant && covered_by_lots(ahead) {
+            Funding::Blocked(Obstacle::ReservedFunds)
+        } else if !mode.patient {
+            Funding::Rejected(Reason::InsufficientFunds)
+        } else if covered_by_lots(ahead) {
+            Funding::Blocked(Obstacle::PendingFunds)
+        } else {
+            Funding::Blocked(Obstacle::Shortfall)
+        }
+    }
+
+    /// Accepts a funded transfer as instant, unless a cap forbids it.
+    fn accept(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        transfer: &Transfer,
+        firm: Amount,
+        peer: Option<ShardId>,
+    ) -> Verdict {
+        if let Some(cap) = self.cap_reached(now, transfer.amount, peer) {
+            return Verdict::Capped(cap);
+        }
+        let purse = self.purses.get(transfer.id.wallet);
+        let draws =
+            purse.map_or_else(Draws::new, |purse| self.draws(purse, transfer.amount - firm));
+        let beneath = draws.iter().map(|(lot, _)| self.lots[lot].depth).max().unwrap_or(0);
+        if beneath >= self.limits.caps.depth {
+            return Verdict::Capped(Cap::Depth);
+        }
+        let leaned_on = purse.filter(|purse| purse.unpromised(balance(books, transfer)) < firm);
+        let depends_on = (draws.iter().map(|(lot, _)| &self.lots[lot].transfer.id))
+            .chain(leaned_on.into_iter().flat_map(Purse::credits))
+            .take(DEPENDS_ON_MAX)
+            .cloned()
+            .collect();
+
+        self.attempts += 1;
+        self.exposure.total += transfer.amount;
+        self.exposure.count += 1;
+        self.effects.notice(Notice::Tentative, transfer);
+        let attempt = Attempt { term: self.term, number: self.attempts };
+        let offer = || Offer { attempt, transfer: transfer.clone(), depth: beneath + 1 };
+        match peer {
+            Some(peer) => {
+                self.outlet_mut(peer).accepted(Some(offer()));
+                self.effects.news.push((peer, News::Offer(offer())));
+            }
+            None if draws.is_empty() => self.effects.notice(Notice::Pending, transfer),
+            None => self.add_lot(now, books, books.shard(), offer()),
+        }
+        if draws.is_empty() {
+            self.post(now, books, transfer, Some(attempt));
+        } else {
+            self.hold(books, attempt.number, transfer, firm, draws);
+        }
+        Verdict::Tentative(depends_on)
+    }
+
+    fn cap_reached(&self, now: Instant, amount: Amount, peer: Option<ShardId>) -> Option<Cap> {
+        let caps = &self.limits.caps;
+        let age = self.proposed_at.front().map_or(Duration::ZERO, |&since| now - since);
+        if amount > caps.amount {
+            Some(Cap::Amount)
+        } else if !self.willing {
+            Some(Cap::Handover)
+        } else if age > Duration::from_millis(caps.age_ms) {
+            Some(Cap::Age)
+        } else if self.exposure.count >= caps.count {
+            Some(Cap::Count)
+        } else if amount > caps.total.beyond(self.exposure.total) {
+            Some(Cap::Total)
+        } else {
+            peer.filter(|&peer| amount > self.outlet(peer).room()).map(|_| Cap::Allowance)
+        }
+    }
+
+    /// Picks lots to cover `short`, which they are known to do.
+    fn draws(&self, purse: &Purse, mut short: Amount) -> Draws {
+        let draws = purse.lots.iter().map_while(|&lot| {
+            let part = short.min(self.lots[&lot].unspent.face_value());
+            short -= part;
+            (!part.is_zero()).then_some((lot, Pending(part)))
+        });
+        draws.collect()
+    }
+}
+
+fn balance(books: &Books, transfer: &Transfer) -> Amount {
+    books.wallet(transfer.id.wallet).map_or(Amount::ZERO, |wallet| wallet.balance)
+}

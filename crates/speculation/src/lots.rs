@@ -1,0 +1,263 @@
+//! Lots, the debits held on them, and the cascade.
+//!
+//! A held debit names the very lots that it drew on, and ends in one of two ways: all of them are
+//! promoted and it is proposed behind their credits, or one is withdrawn and it is reverted whole.
+//! It is never rescued with other funds. Final ones would let a revert lower a final balance, and
+//! later lots could end up backing each other in a ring.
+
+use std::{collections::BTreeSet, time::Instant};
+
+use smallvec::SmallVec;
+use tollgate_ledger::{
+    Amount, Attempt, Books, Op, Reason, ShardId, Transfer, TransferId, WalletId,
+};
+
+use crate::{News, Notice, Offer, Pending, Speculation, Standing};
+
+/// The most reverts and expiries in one step, so that other traffic keeps flowing in a cascade.
+const UNWIND_STEP_MAX: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LotId {
+    pub source: ShardId,
+    pub attempt: Attempt,
+}
+
+#[derive(Debug)]
+pub(crate) struct Lot {
+    pub transfer: Transfer,
+    pub depth: u8,
+    pub unspent: Pending,
+    payee: WalletId,
+    since: Instant,
+    /// The held debits that drew on it. Some may have been reverted since.
+    spenders: SmallVec<[u64; 2]>,
+}
+
+pub(crate) type Draws = SmallVec<[(LotId, Pending); 2]>;
+
+#[derive(Debug)]
+pub(crate) struct Held {
+    transfer: Transfer,
+    /// The part that is reserved in the payer's purse. It is the whole once all lots are promoted.
+    firm: Amount,
+    /// The lots that it still waits for.
+    draws: Draws,
+}
+
+impl Held {
+    fn take_draw(&mut self, lot: LotId) -> Pending {
+        let place = self.draws.iter().position(|&(id, _)| id == lot);
+        self.draws.swap_remove(place.expect("a lot's spenders drew on it")).1
+    }
+}
+
+impl Speculation {
+    /// Every lot: its transfer, its attempt, and its unspent part.
+    pub fn lots(&self) -> impl Iterator<Item = (&Transfer, Attempt, Pending)> {
+        self.lots.iter().map(|(id, lot)| (&lot.transfer, id.attempt, lot.unspent))
+    }
+
+    /// How many debits are held.
+    pub fn held_count(&self) -> usize {
+        self.held.len()
+    }
+
+    /// Shows an offer from `source` as a lot, if it can be credited and fits under the cap.
+    /// Not showing one is always safe: if its debit commits, the receipt comes all the same.
+    pub fn show(&mut self, now: Instant, books: &Books, source: ShardId, offer: Offer) {
+        let id = LotId { source, attempt: offer.attempt };
+        let amount = offer.transfer.amount;
+        let payee = offer.transfer.payee();
+        if payee.is_some_and(|payee| self.standing(books, payee) == Standing::Open)
+            && !amount.is_zero()
+            && amount <= self.limits.caps.incoming.beyond(self.exposure.incoming)
+            && !self.lots.contains_key(&id)
+        {
+            self.exposure.incoming += amount;
+            self.shown.push_back((now, id));
+            self.add_lot(now, books, source, offer);
+        }
+    }
+
+    /// Withdraws the lot of an attempt that will never commit. Says whether there was one.
+    pub fn withdraw(&mut self, books: &Books, source: ShardId, attempt: Attempt) -> bool {
+        let id = LotId { source, attempt };
+        self.lots.contains_key(&id).then(|| self.withdraw_lot(books, id)).is_some()
+    }
+
+    /// Makes the lots from `source` those of its live `offers`. Says how many were withdrawn.
+    ///
+    /// The source's receipts must have been taken first, or a lot whose debit has committed would
+    /// be withdrawn, and its spenders reverted for nothing.
+    pub fn align(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        source: ShardId,
+        offers: Vec<Offer>,
+    ) -> usize {
+        let live: BTreeSet<Attempt> = offers.iter().map(|offer| offer.attempt).collect();
+        let first = LotId { source, attempt: Attempt { term: 0, number: 0 } };
+        let theirs =
+            self.lots.range(first..).map(|(&id, _)| id).take_while(|id| id.source == source);
+        let dead: Vec<LotId> = theirs.filter(|id| !live.contains(&id.attempt)).collect();
+        dead.iter().for_each(|&id| self.withdraw_lot(books, id));
+        offers.into_iter().for_each(|offer| self.show(now, books, source, offer));
+        dead.len()
+    }
+
+    /// Drops lots that have waited too long, and reverts debits that have lost one, up to a
+    /// step's worth. Says how many lots expired.
+    pub fn unwind(&mut self, now: Instant, books: &Books) -> usize {
+        let mut expired = 0;
+        while let Some(&(since, id)) = self.shown.front() {
+            if self.lots.get(&id).is_some_and(|lot| lot.since == since) {
+                if now < since + self.limits.pending_timeout || expired == UNWIND_STEP_MAX {
+                    break;
+                }
+                self.withdraw_lot(books, id);
+                expired += 1;
+            }
+            self.shown.pop_front();
+        }
+        for _ in 0..UNWIND_STEP_MAX {
+            let Some((number, cause)) = self.doomed.pop_front() else { break };
+            if let Some(held) = self.held.remove(&number) {
+                self.revert(books, number, held, Reason::FundsWithdrawn, Some(cause));
+            }
+        }
+        expired
+    }
+
+    /// When [`unwind`](Self::unwind) next has work, given that it has just run at `now`.
+    pub fn next_unwind(&self, now: Instant) -> Option<Instant> {
+        let expiry = self.shown.front().map(|&(since, _)| since + self.limits.pending_timeout);
+        if self.doomed.is_empty() { expiry } else { Some(now) }
+    }
+
+    pub(crate) fn add_lot(&mut self, now: Instant, books: &Books, source: ShardId, offer: Offer) {
+        let Offer { attempt, transfer, depth } = offer;
+        let (id, whole) = (LotId { source, attempt }, Pending(transfer.amount));
+        let payee = transfer.payee().expect("only payments are offered");
+        self.effects.notice(Notice::Pending, &transfer);
+        let (unspent, spenders) = (Pending::default(), SmallVec::new());
+        self.lots.insert(id, Lot { transfer, depth, unspent, payee, since: now, spenders });
+        self.make_spendable(books, id, whole);
+    }
+
+    fn make_spendable(&mut self, books: &Books, id: LotId, part: Pending) {
+        let lot = self.lots.get_mut(&id).expect("a draw does not outlive its lot");
+        lot.unspent += part;
+        self.purses.change(books, lot.payee, |purse| {
+            purse.lots.insert(id);
+            purse.pending += part;
+        });
+    }
+
+    pub(crate) fn hold(
+        &mut self,
+        books: &Books,
+        number: u64,
+        transfer: &Transfer,
+        firm: Amount,
+        draws: Draws,
+    ) {
+        self.purses.change(books, transfer.id.wallet, |purse| {
+            purse.held += 1;
+            purse.reserved += firm;
+            for (id, part) in &draws {
+                let lot = self.lots.get_mut(id).expect("it was just chosen");
+                lot.spenders.push(number);
+                lot.unspent -= *part;
+                purse.pending -= *part;
+                if lot.unspent == Pending::default() {
+                    purse.lots.remove(id);
+                }
+            }
+        });
+        self.held.insert(number, Held { transfer: transfer.clone(), firm, draws });
+    }
+
+    fn release(&mut self, books: &Books, held: &Held) {
+        self.purses.change(books, held.transfer.id.wallet, |purse| {
+            purse.held -= 1;
+            purse.reserved -= held.firm;
+        });
+    }
+
+    fn take_lot(&mut self, books: &Books, id: LotId) -> Option<Lot> {
+        let lot = self.lots.remove(&id)?;
+        if id.source != books.shard() {
+            self.exposure.incoming -= lot.transfer.amount;
+        }
+        if lot.unspent != Pending::default() {
+            self.purses.change(books, lot.payee, |purse| {
+                purse.lots.remove(&id);
+                purse.pending -= lot.unspent;
+            });
+        }
+        Some(lot)
+    }
+
+    /// The credit behind a lot has just been proposed.
+    pub(crate) fn promote(&mut self, now: Instant, books: &Books, id: LotId) {
+        let Some(lot) = self.take_lot(books, id) else { return };
+        for number in lot.spenders {
+            let Some(held) = self.held.get_mut(&number) else { continue };
+            let part = held.take_draw(id).face_value();
+            held.firm += part;
+            self.purses.change(books, lot.payee, |purse| purse.reserved += part);
+            // One that has lost a lot can never get here: that part of it never becomes firm.
+            if held.firm == held.transfer.amount {
+                let held = self.held.remove(&number).expect("it was just seen");
+                self.propose_held(now, books, number, held);
+            }
+        }
+    }
+
+    fn propose_held(&mut self, now: Instant, books: &Books, number: u64, held: Held) {
+        let local_payee = held.transfer.payee().filter(|&payee| books.remote(payee).is_none());
+        if let Some(reason) = local_payee.and_then(|payee| self.unpayable(books, payee)) {
+            return self.revert(books, number, held, reason, None);
+        }
+        let attempt = Attempt { term: self.term, number };
+        self.release(books, &held);
+        self.post(now, books, &held.transfer, Some(attempt));
+        if local_payee.is_some() {
+            self.promote(now, books, LotId { source: books.shard(), attempt });
+        }
+    }
+
+    pub(crate) fn withdraw_lot(&mut self, books: &Books, id: LotId) {
+        let Some(lot) = self.take_lot(books, id) else { return };
+        self.effects.notice(Notice::Withdrawn, &lot.transfer);
+        for number in lot.spenders {
+            if let Some(held) = self.held.get_mut(&number) {
+                held.take_draw(id);
+                self.doomed.push_back((number, lot.transfer.id.clone()));
+            }
+        }
+    }
+
+    fn revert(
+        &mut self,
+        books: &Books,
+        number: u64,
+        held: Held,
+        reason: Reason,
+        cause: Option<TransferId>,
+    ) {
+        held.draws.iter().for_each(|&(lot, part)| self.make_spendable(books, lot, part));
+        self.release(books, &held);
+        let attempt = Attempt { term: self.term, number };
+        match held.transfer.payee().and_then(|payee| books.remote(payee)) {
+            Some(peer) => {
+                self.outlet_mut(peer).reverted(attempt);
+                self.effects.news.push((peer, News::Withdrawal(attempt)));
+            }
+            None => self.withdraw_lot(books, LotId { source: books.shard(), attempt }),
+        }
+        self.effects.ops.push(Op::Revert(held.transfer, reason, cause.map(Box::new)));
+    }
+}
