@@ -1,0 +1,62 @@
+//! Requests that go to every shard or replica: status, and tokens' rights.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+use tollgate_ledger::{Grant, TokenHash};
+use tollgate_wire::{Node, ReplicaStatus, Reply, Request};
+
+use crate::{Client, Effect, Error};
+
+impl Client {
+    /// What each replica says about itself. A paused one takes a few seconds to give up on, unless
+    /// the deadline is shorter.
+    pub async fn status(&self) -> Vec<(Node, Result<ReplicaStatus, Error>)> {
+        let ask = |node| async move {
+            (node, self.ask_node(node, Request::Status).await.and_then(into_status))
+        };
+        join_all(self.cluster().nodes().map(ask)).await
+    }
+
+    /// Gives a token its rights on every shard. After an error some may have them: do it again.
+    pub async fn grant(&self, grant: Grant) -> Result<(), Error> {
+        let replies = self.ask_all(Request::Grant(Box::new(grant))).await;
+        let untouched =
+            replies.iter().all(|each| matches!(each, Err(Error { effect: Effect::None, .. })));
+        let effect = if untouched { Effect::None } else { Effect::Unknown };
+        replies.into_iter().find_map(Result::err).map_or(Ok(()), |e| Err(Error { effect, ..e }))
+    }
+
+    /// Takes away all of a token's rights, for good. It stays listed, under `name`.
+    pub async fn revoke(&self, token: TokenHash, name: &str) -> Result<(), Error> {
+        self.grant(Grant { token, name: name.into(), scopes: Vec::new() }).await
+    }
+
+    /// Every token's rights. Where shards differ it gives all that any of them allows, so a token
+    /// shows as revoked only once it is so everywhere.
+    pub async fn grants(&self) -> Result<Vec<Grant>, Error> {
+        let mut all = BTreeMap::new();
+        for reply in self.ask_all(Request::Grants).await {
+            let Reply::Grants(grants) = reply? else { return Err(Error::wrong_reply()) };
+            for grant in grants {
+                let scopes = &mut all.entry(grant.token).or_insert_with(|| grant.clone()).scopes;
+                scopes.extend(grant.scopes);
+                scopes.sort_unstable();
+                scopes.dedup();
+            }
+        }
+        Ok(all.into_values().collect())
+    }
+
+    /// Asks every shard's leader at once, and gives the replies in the order of shards.
+    pub async fn ask_all(&self, request: Request) -> Vec<Result<Reply, Error>> {
+        join_all((0..self.shard_count()).map(|shard| self.insist(shard, request.clone()))).await
+    }
+}
+
+pub(crate) fn into_status(reply: Reply) -> Result<ReplicaStatus, Error> {
+    match reply {
+        Reply::Status(status) => Ok(*status),
+        _ => Err(Error::wrong_reply()),
+    }
+}

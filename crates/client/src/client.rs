@@ -1,0 +1,202 @@
+//! The client, and its requests about transfers.
+
+use std::{
+    fmt,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tokio::sync::oneshot;
+use tollgate_ledger::{Key, ShardId, Tier, Transfer, TransferId, WalletId};
+use tollgate_wire::{Cluster, Node, Reply, Request, Ticket, Token};
+
+use crate::{
+    Error, ErrorKind, Handle, Outcome, Progress,
+    dial::Dialer,
+    discover,
+    driver::{Driver, Waiter},
+    router::{Order, Route},
+};
+
+/// How a [`Client`] behaves.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The API token, for a cluster that has them.
+    pub token: Option<Token>,
+    /// The cluster's CA certificate, for a cluster that has TLS.
+    pub ca_pem: Option<Vec<u8>>,
+    /// How long a request may take to be answered, or a transfer to be acknowledged.
+    pub deadline: Duration,
+    /// The least time between two writes on one connection. More than zero trades latency for
+    /// fewer packets. Timers are only exact to a millisecond.
+    pub write_gap: Duration,
+    /// The most transfers under way for one shard, acknowledged or not, and likewise the most other
+    /// requests. Any more fail with [`ErrorKind::Backlog`].
+    pub outstanding_max: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            token: None,
+            ca_pem: None,
+            deadline: Duration::from_secs(10),
+            write_gap: Duration::ZERO,
+            outstanding_max: 131_072,
+        }
+    }
+}
+
+/// A new key: a UUIDv7, which sorts by time and so is the cheapest kind for a cluster to remember.
+pub fn new_key() -> Key {
+    uuid::Uuid::now_v7().into()
+}
+
+/// Talks to a cluster. Clones are cheap, and share their connections.
+#[derive(Clone)]
+pub struct Client {
+    drivers: Arc<[Driver]>,
+    dialer: Arc<Dialer>,
+    token: Option<Arc<Token>>,
+    deadline: Duration,
+}
+
+impl Client {
+    /// A client of `cluster`, whose tasks run on the current tokio runtime. It connects to each
+    /// shard when it first has something to ask there.
+    pub fn new(cluster: Cluster, options: Options) -> Result<Self, Error> {
+        cluster.check().map_err(Error::config)?;
+        let runtime = tokio::runtime::Handle::try_current().map_err(Error::config)?;
+        let shards = 0..cluster.shard_count();
+        let dialer = Arc::new(Dialer::new(cluster, options.ca_pem.as_deref())?);
+        let drivers = shards.map(|shard| Driver::spawn(&runtime, shard, &dialer, &options));
+        let drivers = drivers.collect();
+        Ok(Self { drivers, dialer, token: options.token.map(Arc::new), deadline: options.deadline })
+    }
+
+    /// A client of the cluster whose gateway is at `url`. The gateway is asked only where the
+    /// replicas are.
+    pub async fn connect(url: &str, options: Options) -> Result<Self, Error> {
+        Self::new(discover::cluster(url, &options).await?, options)
+    }
+
+    /// The same client with another token.
+    pub fn with_token(&self, token: Option<Token>) -> Self {
+        Self { token: token.map(Arc::new), ..self.clone() }
+    }
+
+    /// The same client with another deadline for each request.
+    pub fn with_deadline(&self, deadline: Duration) -> Self {
+        Self { deadline, ..self.clone() }
+    }
+
+    /// How long a request may take.
+    pub fn deadline(&self) -> Duration {
+        self.deadline
+    }
+
+    /// The latest revision of the cluster file that it has seen.
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.dialer.cluster()
+    }
+
+    /// How many shards the cluster has.
+    pub fn shard_count(&self) -> u16 {
+        self.drivers.len() as u16
+    }
+
+    /// The shard that `wallet` lives on.
+    pub fn shard_of(&self, wallet: WalletId) -> ShardId {
+        wallet.shard(self.shard_count())
+    }
+
+    /// Sends a transfer. `downgrade` lets an instant one beyond a cap become fast.
+    pub fn submit(&self, transfer: Transfer, tier: Tier, downgrade: bool) -> Handle {
+        let handle = Handle::default();
+        self.send_transfer(transfer, tier, downgrade, Waiter::Handle(handle.clone()));
+        handle
+    }
+
+    /// Like [`submit`](Self::submit), but calls `on_progress` with each piece of news.
+    ///
+    /// It is called on the shard's own task, so it must be quick. A transfer that cannot even be
+    /// queued fails before this returns.
+    pub fn submit_with(
+        &self,
+        transfer: Transfer,
+        tier: Tier,
+        downgrade: bool,
+        on_progress: impl FnMut(Progress) + Send + 'static,
+    ) {
+        self.send_transfer(transfer, tier, downgrade, Waiter::Callback(Box::new(on_progress)));
+    }
+
+    /// A transfer's status, once it satisfies `wait`. An unknown ID is refused as `NotFound`; with
+    /// its ticket, an instant transfer that was lost is reverted instead.
+    pub async fn lookup(
+        &self,
+        id: TransferId,
+        ticket: Option<Ticket>,
+        wait: Tier,
+    ) -> Result<Outcome, Error> {
+        let shard = self.shard_of(id.wallet);
+        match self.ask(shard, Request::Lookup { id, ticket: ticket.map(Box::new), wait }).await? {
+            Reply::Answer(answer) => Outcome::of_lookup(answer).ok_or_else(Error::wrong_reply),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    /// Asks a shard's leader, whoever that is or becomes, anything but `Submit`.
+    pub async fn ask(&self, shard: ShardId, request: Request) -> Result<Reply, Error> {
+        self.exchange(shard, Route::Leader, request).await
+    }
+
+    /// Like [`ask`](Self::ask), but waits out an overloaded shard instead of failing. For work
+    /// that limits its own concurrency.
+    pub async fn insist(&self, shard: ShardId, request: Request) -> Result<Reply, Error> {
+        self.exchange(shard, Route::LeaderPatiently, request).await
+    }
+
+    /// Asks one replica, once.
+    pub async fn ask_node(&self, node: Node, request: Request) -> Result<Reply, Error> {
+        self.exchange(node.shard, Route::Seat(node.seat), request).await
+    }
+
+    /// The bare round trip to a shard's leader. The first includes finding it.
+    pub async fn ping(&self, shard: ShardId) -> Result<Duration, Error> {
+        let start = Instant::now();
+        self.ask(shard, Request::Ping).await.map(|_| start.elapsed())
+    }
+
+    fn send_transfer(&self, transfer: Transfer, tier: Tier, downgrade: bool, waiter: Waiter) {
+        let driver = &self.drivers[usize::from(self.shard_of(transfer.id.wallet))];
+        let request = Request::Submit { transfer, tier, downgrade };
+        driver.send(self.order(Route::Leader, request), waiter);
+    }
+
+    async fn exchange(
+        &self,
+        shard: ShardId,
+        route: Route,
+        request: Request,
+    ) -> Result<Reply, Error> {
+        if matches!(request, Request::Submit { .. }) {
+            return Err(Error::config("a transfer has several answers: use submit"));
+        }
+        let driver = self.drivers.get(usize::from(shard));
+        let driver = driver.ok_or_else(|| Error::config(format!("there is no shard {shard}")))?;
+        let (sender, reply) = oneshot::channel();
+        driver.send(self.order(route, request), Waiter::Reply(sender));
+        reply.await.unwrap_or(Err(Error::unknown(ErrorKind::Closed)))
+    }
+
+    fn order(&self, route: Route, request: Request) -> Order {
+        Order { request, route, token: self.token.clone(), deadline: self.deadline }
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Client").field("cluster", &self.cluster().id).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,101 @@
+//! Where the replicas are, and how to reach one. All of a client's tasks share this.
+
+use std::{
+    io,
+    sync::{Arc, PoisonError, RwLock},
+};
+
+use futures::FutureExt;
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::TcpStream,
+};
+use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+use tollgate_wire::{
+    Cluster, Node,
+    frame::{Hello, VERSION},
+    tcp, tls,
+};
+
+use crate::{Error, connection::Connection, router::Loss};
+
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+/// A socket, with TLS or without.
+pub(crate) type Stream = Box<dyn Duplex>;
+
+pub(crate) struct Dialer {
+    cluster: RwLock<Arc<Cluster>>,
+    tls: Option<TlsConnector>,
+}
+
+impl Dialer {
+    pub fn new(cluster: Cluster, ca_pem: Option<&[u8]>) -> Result<Self, Error> {
+        match (&cluster.root_token_hash, ca_pem) {
+            (Some(_), None) => Err(Error::config("this cluster has TLS; give its ca.pem")),
+            // Or whoever could forge a cluster file would be sent the token in the clear.
+            (None, Some(_)) => Err(Error::config("a CA was given, but this cluster has no TLS")),
+            _ => Ok(Self {
+                cluster: RwLock::new(Arc::new(cluster)),
+                tls: ca_pem.map(connector).transpose()?,
+            }),
+        }
+    }
+
+    pub fn cluster(&self) -> Arc<Cluster> {
+        self.cluster.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Takes a cluster file, if it is a later revision of ours.
+    pub fn learn(&self, theirs: Cluster) {
+        let shape = |cluster: &Cluster| (cluster.shard_count(), cluster.seat_count());
+        let mut ours = self.cluster.write().unwrap_or_else(PoisonError::into_inner);
+        if theirs.check().is_ok()
+            && (&theirs.id, shape(&theirs)) == (&ours.id, shape(&ours))
+            && theirs.revision > ours.revision
+        {
+            *ours = Arc::new(theirs);
+        }
+    }
+
+    /// A connection to a replica, which takes calls at once and opens as it is polled.
+    pub fn dial(&self, node: Node) -> Connection {
+        let (cluster, tls) = (self.cluster(), self.tls.clone());
+        let hello = Hello {
+            version: VERSION,
+            cluster: Some(cluster.id.clone()),
+            to: Some(node),
+            from: None,
+            revision: cluster.revision,
+        };
+        let dialing = async move {
+            let (host, port) = cluster.address(node).expect("the cluster file was checked");
+            let name = tls::replica_name(cluster.placement(node).map(|it| it.machine.as_str()));
+            open(host, port, tls.map(|tls| (tls, name))).await
+        };
+        Connection::new(&hello, dialing.boxed())
+    }
+}
+
+pub(crate) fn connector(ca_pem: &[u8]) -> Result<TlsConnector, Error> {
+    tls::client_config(ca_pem).map(TlsConnector::from).map_err(Error::config)
+}
+
+pub(crate) async fn open(
+    host: &str,
+    port: u16,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+) -> Result<Stream, Loss> {
+    let socket = TcpStream::connect((host, port)).await?;
+    tcp::tune(&socket)?;
+    let Some((connector, name)) = tls else { return Ok(Box::new(socket)) };
+    match connector.connect(name, socket).await {
+        Ok(stream) => Ok(Box::new(stream)),
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+            Err(Loss::Mismatch(format!("TLS failed ({error}); is this the right ca.pem?")))
+        }
+        Err(error) => Err(error.into()),
+    }
+}

@@ -1,0 +1,276 @@
+//! The task around one shard's router: its inbox, sockets and one timer.
+//!
+//! Each turn takes all the orders that have come, reads what there is, and then writes once to each
+//! connection. That is all the batching there is: the busier the task, the more a write carries.
+
+use std::{
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    task::{Context, Poll, Waker},
+    time::{Duration, Instant},
+};
+
+use slab::Slab;
+use tokio::{runtime, sync::oneshot, time::Sleep};
+use tollgate_ledger::ShardId;
+use tollgate_wire::{Node, Reply, Request, Seat};
+
+use crate::{
+    Error, ErrorKind, Handle, Options, Progress,
+    connection::{Connection, Incoming},
+    dial::Dialer,
+    router::{Action, Loss, Order, Route, Router, Tag},
+};
+
+/// The most reads from one connection in a turn, so that writing gets its turn too.
+const READS_PER_TURN_MAX: usize = 8;
+
+/// The least time between two requests for the cluster file, and the deadline of each.
+const DESCRIBE_GAP: Duration = Duration::from_millis(500);
+
+/// Who is told what becomes of an order.
+pub(crate) enum Waiter {
+    Handle(Handle),
+    Callback(Box<dyn FnMut(Progress) + Send>),
+    Reply(oneshot::Sender<Result<Reply, Error>>),
+    /// The task itself, which has asked for the cluster file.
+    Describe,
+}
+
+impl Waiter {
+    fn progress(&mut self, progress: Progress) {
+        match self {
+            Self::Handle(handle) => handle.record(progress),
+            Self::Callback(callback) => callback(progress),
+            Self::Reply(_) | Self::Describe => {}
+        }
+    }
+
+    fn fail(mut self, kind: ErrorKind) {
+        match self {
+            Self::Reply(sender) => _ = sender.send(Err(Error::unknown(kind))),
+            _ => self.progress(Progress::Failed(Error::unknown(kind))),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Inbox {
+    orders: Vec<(Order, Waiter)>,
+    waker: Option<Waker>,
+    /// Set when either the client or the task is gone.
+    closed: bool,
+}
+
+/// The client's end of a shard's task. Once it is dropped, the task ends with its last order.
+pub(crate) struct Driver {
+    inbox: Arc<Mutex<Inbox>>,
+    orders_max: usize,
+}
+
+impl Driver {
+    pub fn spawn(
+        runtime: &runtime::Handle,
+        shard: ShardId,
+        dialer: &Arc<Dialer>,
+        options: &Options,
+    ) -> Self {
+        let inbox = Arc::<Mutex<Inbox>>::default();
+        let seats = dialer.cluster().seat_count();
+        runtime.spawn(Task {
+            shard,
+            inbox: inbox.clone(),
+            orders: Vec::new(),
+            router: Router::new(shard, seats, options.outstanding_max),
+            waiters: Slab::new(),
+            dialer: dialer.clone(),
+            connections: (0..seats).map(|_| None).collect(),
+            write_gap: options.write_gap,
+            next_describe: Instant::now(),
+            timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
+        });
+        Self { inbox, orders_max: options.outstanding_max }
+    }
+
+    pub fn send(&self, order: Order, waiter: Waiter) {
+        let mut inbox = lock(&self.inbox);
+        if inbox.closed || inbox.orders.len() >= self.orders_max {
+            let kind = if inbox.closed { ErrorKind::Closed } else { ErrorKind::Backlog };
+            drop(inbox);
+            return waiter.fail(kind);
+        }
+        inbox.orders.push((order, waiter));
+        wake(inbox);
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let mut inbox = lock(&self.inbox);
+        inbox.closed = true;
+        wake(inbox);
+    }
+}
+
+fn lock(inbox: &Mutex<Inbox>) -> MutexGuard<'_, Inbox> {
+    inbox.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+fn wake(mut inbox: MutexGuard<'_, Inbox>) {
+    let waker = inbox.waker.take();
+    drop(inbox);
+    if let Some(waker) = waker {
+        waker.wake();
+    }
+}
+
+struct Task {
+    shard: ShardId,
+    inbox: Arc<Mutex<Inbox>>,
+    /// Empty between turns. It trades places with the inbox's, so neither is allocated again.
+    orders: Vec<(Order, Waiter)>,
+    router: Router,
+    /// By tag.
+    waiters: Slab<Waiter>,
+    dialer: Arc<Dialer>,
+    /// By seat.
+    connections: Vec<Option<Connection>>,
+    write_gap: Duration,
+    next_describe: Instant,
+    timer: Pin<Box<Sleep>>,
+}
+
+impl Future for Task {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let now = Instant::now();
+        let seats = 0..self.connections.len() as Seat;
+        let closed = self.take_orders(cx, now);
+        seats.clone().for_each(|seat| self.read(cx, now, seat));
+        self.router.poll(now);
+        while let Some(action) = self.router.poll_action() {
+            self.act(action);
+        }
+        seats.for_each(|seat| self.write(cx, now, seat));
+        if closed && self.waiters.is_empty() {
+            return Poll::Ready(());
+        }
+        self.set_timer(cx, now);
+        Poll::Pending
+    }
+}
+
+impl Task {
+    /// Gives whether these were the last.
+    fn take_orders(&mut self, cx: &Context<'_>, now: Instant) -> bool {
+        let mut inbox = lock(&self.inbox);
+        std::mem::swap(&mut inbox.orders, &mut self.orders);
+        inbox.waker.get_or_insert_with(|| cx.waker().clone());
+        let closed = inbox.closed;
+        drop(inbox);
+        for (order, waiter) in self.orders.drain(..) {
+            self.router.handle_order(now, self.waiters.insert(waiter) as Tag, order);
+        }
+        closed
+    }
+
+    fn read(&mut self, cx: &mut Context<'_>, now: Instant, seat: Seat) {
+        for _ in 0..READS_PER_TURN_MAX {
+            let Some(connection) = &mut self.connections[usize::from(seat)] else { return };
+            let mut revision = None;
+            let read = connection.poll_read(cx, |incoming| match incoming {
+                Incoming::Welcome(theirs) => revision = Some(theirs),
+                Incoming::Response(response) => self.router.handle_response(now, seat, response),
+            });
+            if revision.is_some_and(|theirs| theirs > self.dialer.cluster().revision) {
+                self.describe(now, seat);
+            }
+            match read {
+                Poll::Pending => return,
+                Poll::Ready(Ok(())) => {}
+                Poll::Ready(Err(loss)) => return self.lose(now, seat, loss),
+            }
+        }
+        cx.waker().wake_by_ref();
+    }
+
+    fn write(&mut self, cx: &mut Context<'_>, now: Instant, seat: Seat) {
+        let Some(connection) = &mut self.connections[usize::from(seat)] else { return };
+        let was_open = connection.is_open();
+        if let Poll::Ready(Err(loss)) = connection.poll_write(cx, now, self.write_gap) {
+            self.lose(now, seat, loss);
+        } else if was_open == connection.is_open() {
+            return;
+        }
+        // The router has news to act on, or the new socket has yet to be read.
+        cx.waker().wake_by_ref();
+    }
+
+    fn act(&mut self, action: Action) {
+        match action {
+            Action::Send(seat, call) => {
+                let node = Node { shard: self.shard, seat };
+                let connection = &mut self.connections[usize::from(seat)];
+                connection.get_or_insert_with(|| self.dialer.dial(node)).queue(&call);
+            }
+            Action::HangUp(seat) => self.forget(Instant::now(), seat),
+            Action::Progress(tag, progress) if progress.is_last() => {
+                self.waiters.remove(tag as usize).progress(progress);
+            }
+            Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress),
+            Action::Reply(tag, result) => match (self.waiters.remove(tag as usize), result) {
+                (Waiter::Reply(sender), result) => _ = sender.send(result),
+                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => self.dialer.learn(*cluster),
+                _ => {}
+            },
+        }
+    }
+
+    fn lose(&mut self, now: Instant, seat: Seat, loss: Loss) {
+        self.router.handle_lost(now, seat, loss);
+        self.forget(now, seat);
+    }
+
+    /// Drops a connection. Its replica may have moved, which the others would know.
+    fn forget(&mut self, now: Instant, seat: Seat) {
+        self.connections[usize::from(seat)] = None;
+        let is_welcomed = |it: &Option<_>| it.as_ref().is_some_and(Connection::is_welcomed);
+        if now >= self.next_describe
+            && let Some(other) = self.connections.iter().position(is_welcomed)
+        {
+            self.describe(now, other as Seat);
+        }
+    }
+
+    fn describe(&mut self, now: Instant, seat: Seat) {
+        self.next_describe = now + DESCRIBE_GAP;
+        let (request, route) = (Request::Describe, Route::Seat(seat));
+        let order = Order { request, route, token: None, deadline: DESCRIBE_GAP };
+        self.router.handle_order(now, self.waiters.insert(Waiter::Describe) as Tag, order);
+    }
+
+    /// Under load the next wake moves later on every turn. Leaving the timer early, to go off for
+    /// nothing now and then, is cheaper than moving it each time.
+    fn set_timer(&mut self, cx: &mut Context<'_>, now: Instant) {
+        let writes = self.connections.iter().flatten().filter_map(|each| each.next_wake(now));
+        let Some(due) = writes.chain(self.router.next_wake()).min() else { return };
+        if self.timer.is_elapsed() || due < self.timer.deadline().into_std() {
+            self.timer.as_mut().reset(due.into());
+        }
+        if self.timer.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        let mut inbox = lock(&self.inbox);
+        inbox.closed = true;
+        let unread = std::mem::take(&mut inbox.orders);
+        drop(inbox);
+        let waiters = self.waiters.drain().chain(unread.into_iter().map(|(_, waiter)| waiter));
+        waiters.for_each(|waiter| waiter.fail(ErrorKind::Closed));
+    }
+}

@@ -1,0 +1,41 @@
+//! One transfer's acknowledgment and, later, its final outcome.
+
+use std::sync::Arc;
+
+use tokio::sync::SetOnce;
+
+use crate::{Error, Outcome, Progress};
+
+/// A submitted transfer. The client follows it to its end whether or not the handle is kept.
+#[derive(Clone, Debug, Default)]
+pub struct Handle(Arc<Answers>);
+
+#[derive(Debug, Default)]
+struct Answers {
+    first: SetOnce<Result<Outcome, Error>>,
+    last: SetOnce<Result<Outcome, Error>>,
+}
+
+impl Handle {
+    /// The answer at the tier asked for, or an error by the deadline.
+    pub async fn acknowledged(&self) -> Result<Outcome, Error> {
+        self.0.first.wait().await.clone()
+    }
+
+    /// The terminal status. Once the transfer is acknowledged no deadline applies: this waits out
+    /// failovers and outages, however long.
+    pub async fn settled(&self) -> Result<Outcome, Error> {
+        self.0.last.wait().await.clone()
+    }
+
+    pub(crate) fn record(&self, progress: Progress) {
+        let is_last = progress.is_last();
+        let result = progress.into_result();
+        if !self.0.first.initialized() {
+            let _ = self.0.first.set(result.clone());
+        }
+        if is_last {
+            let _ = self.0.last.set(result);
+        }
+    }
+}

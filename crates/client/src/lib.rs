@@ -1,0 +1,57 @@
+//! The async client of a Tollgate cluster.
+//!
+//! A [`Client`] talks straight to each shard's leader, finds the next one when it fails, and sends
+//! a request again under the same ID until its deadline. Whatever has queued up goes out in one
+//! write, so it batches under load and never waits for a batch to fill.
+//!
+//! ```no_run
+//! use tollgate_client::{Client, Options, new_key};
+//! use tollgate_ledger::{Amount, Kind, Status, Tier, Transfer, TransferId};
+//!
+//! # async fn checkout() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect("http://127.0.0.1:7400", Options::default()).await?;
+//! let transfer = Transfer {
+//!     id: TransferId { wallet: "1".parse()?, key: new_key() },
+//!     kind: Kind::Payment("2".parse()?),
+//!     amount: Amount(25),
+//! };
+//! let handle = client.submit(transfer, Tier::Instant, true);
+//!
+//! let acknowledgment = handle.acknowledged().await?;
+//! if let Some(ticket) = &acknowledgment.ticket {
+//!     // If this process dies, the ticket is how its successor learns the outcome.
+//!     println!("store with the order: {ticket}");
+//! }
+//! match handle.settled().await?.status {
+//!     Status::Completed => println!("paid"),
+//!     status => println!("not paid: {status}"),
+//! }
+//! # Ok(()) }
+//! ```
+//!
+//! A rejected or reverted transfer is an [`Outcome`], not an [`Error`]. After an error, send the
+//! same transfer again under the same ID: that never pays twice.
+//!
+//! All decisions are made by the [`router`], which has no sockets and no clock.
+
+mod admin;
+mod audit;
+mod checkpoint;
+mod client;
+mod connection;
+mod dial;
+mod discover;
+mod driver;
+mod error;
+mod handle;
+mod outcome;
+pub mod router;
+mod wallets;
+
+pub use audit::Audit;
+pub use checkpoint::{Checkpoint, Missing};
+pub use client::{Client, Options, new_key};
+pub use error::{Effect, Error, ErrorKind};
+pub use handle::Handle;
+pub use outcome::{Outcome, Progress};
+pub use wallets::History;

@@ -1,0 +1,69 @@
+//! What a client is told about a transfer.
+
+use tollgate_ledger::{Status, Tier, Transfer, TransferId};
+use tollgate_wire::{Answer, Cap, Ticket};
+
+use crate::Error;
+
+/// How far a transfer has got.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outcome {
+    /// The transfer.
+    pub transfer: Transfer,
+    /// Its status.
+    pub status: Status,
+    /// The tier that it was acknowledged at. For a lookup, the highest that its status satisfies.
+    pub tier: Tier,
+    /// The cap that moved it from instant to fast.
+    pub downgraded: Option<Cap>,
+    /// Present while it is tentative. Keep it until the status is another.
+    pub ticket: Option<Ticket>,
+    /// While it is tentative: the transfers whose pending value it spent.
+    pub depends_on: Vec<TransferId>,
+}
+
+impl Outcome {
+    pub(crate) fn new(transfer: Transfer, tier: Tier, answer: Answer) -> Self {
+        let Answer { status, downgraded, seal, depends_on, .. } = answer;
+        let seal = seal.filter(|_| status == Status::Tentative);
+        let ticket = seal.map(|seal| Ticket { transfer: transfer.clone(), seal });
+        Self { transfer, status, tier, downgraded, ticket, depends_on }
+    }
+
+    /// The outcome in the answer to a lookup, which names the transfer itself.
+    pub fn of_lookup(mut answer: Answer) -> Option<Self> {
+        let transfer = answer.transfer.take()?;
+        let tier = Tier::ALL.into_iter().rfind(|&tier| answer.status.satisfies(tier))?;
+        Some(Self::new(*transfer, tier, answer))
+    }
+}
+
+/// News of a submitted transfer. Each status is further along than the one before.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Progress {
+    /// The first answer, which may already be terminal.
+    Acknowledged(Outcome),
+    /// A later status.
+    Advanced(Outcome),
+    /// There will be no answer. After an acknowledgment only a lasting refusal does this, such as
+    /// that of a revoked token.
+    Failed(Error),
+}
+
+impl Progress {
+    /// Whether nothing follows this.
+    pub fn is_last(&self) -> bool {
+        match self {
+            Self::Acknowledged(outcome) | Self::Advanced(outcome) => outcome.status.is_terminal(),
+            Self::Failed(_) => true,
+        }
+    }
+
+    /// The outcome or the error.
+    pub fn into_result(self) -> Result<Outcome, Error> {
+        match self {
+            Self::Acknowledged(outcome) | Self::Advanced(outcome) => Ok(outcome),
+            Self::Failed(error) => Err(error),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! One order from its arrival to its last report: what to send next, and what each answer means.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tollgate_ledger::{Kind, Status, Tier};
+use tollgate_wire::{Answer, Cap, Refusal, Request, Seal, Seat, Ticket, Token};
+
+use super::Tag;
+use crate::{Effect, Error, ErrorKind, Outcome, Progress};
+
+/// A request, and how to go about it.
+#[derive(Clone, Debug)]
+pub struct Order {
+    /// What to ask. A `Submit` is followed until its status is terminal.
+    pub request: Request,
+    /// Whom to ask.
+    pub route: Route,
+    /// On whose authority.
+    pub token: Option<Arc<Token>>,
+    /// How long the first answer may take.
+    pub deadline: Duration,
+}
+
+/// Whom an [`Order`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// Whoever leads. If it says to back off, so is the caller told.
+    Leader,
+    /// Whoever leads. If it says to back off, the router does.
+    LeaderPatiently,
+    /// This replica, once.
+    Seat(Seat),
+}
+
+#[derive(Debug)]
+pub(super) struct Job {
+    pub tag: Tag,
+    /// Its place among all orders. Jobs are sent again in this order, since a transfer may spend
+    /// what an earlier one brings.
+    pub arrival: u64,
+    pub order: Order,
+    /// None once a transfer is acknowledged.
+    pub expires: Option<Instant>,
+    /// The sending that is awaited. Responses to earlier ones are ignored.
+    pub flight: Option<Flight>,
+    /// Whether an earlier sending may have had an effect.
+    pub in_doubt: bool,
+    told: Option<Told>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Flight {
+    pub seat: Seat,
+    pub number: u64,
+    /// Whether it was a lookup by ticket, which has only one answer.
+    pub by_ticket: bool,
+}
+
+/// What the caller has been told of a transfer.
+#[derive(Clone, Copy, Debug)]
+struct Told {
+    tier: Tier,
+    downgraded: Option<Cap>,
+    seal: Option<Seal>,
+    debited: bool,
+}
+
+impl Job {
+    pub fn new(tag: Tag, arrival: u64, order: Order, now: Instant) -> Self {
+        let expires = now.checked_add(order.deadline);
+        Self { tag, arrival, order, expires, flight: None, in_doubt: false, told: None }
+    }
+
+    pub fn is_transfer(&self) -> bool {
+        matches!(self.order.request, Request::Submit { .. })
+    }
+
+    pub fn is_acknowledged(&self) -> bool {
+        self.told.is_some()
+    }
+
+    pub fn is_for_leader(&self) -> bool {
+        !matches!(self.order.route, Route::Seat(_))
+    }
+
+    /// Whether a healthy leader would answer at once. A read of the feed waits for news.
+    pub fn is_urgent(&self) -> bool {
+        self.is_for_leader() && !matches!(self.order.request, Request::Feed { .. })
+    }
+
+    pub fn has_ticket(&self) -> bool {
+        self.told.is_some_and(|told| told.seal.is_some())
+    }
+
+    /// What to send now.
+    pub fn request(&self) -> Request {
+        let (Request::Submit { transfer, .. }, Some(told)) = (&self.order.request, self.told)
+        else {
+            return self.order.request.clone();
+        };
+        let transfer = transfer.clone();
+        match told.seal {
+            // Sending it again could start a second attempt, and hide the first one's revert.
+            Some(seal) => Request::Lookup {
+                id: transfer.id.clone(),
+                ticket: Some(Box::new(Ticket { transfer, seal })),
+                wait: Tier::Safe,
+            },
+            // The debit is committed, so this only asks. A lookup would need the read scope.
+            None => Request::Submit { transfer, tier: Tier::Safe, downgrade: false },
+        }
+    }
+
+    /// What is news in an answer about this transfer.
+    pub fn progress(&mut self, answer: Answer) -> Option<Progress> {
+        let Request::Submit { transfer, tier, .. } = &self.order.request else { return None };
+        let debited = answer.status != Status::Tentative;
+        let Some(told) = &mut self.told else {
+            let tier = match transfer.kind {
+                Kind::Issue | Kind::Redemption => Tier::Safe,
+                Kind::Payment(_) if answer.downgraded.is_some() => Tier::Fast,
+                Kind::Payment(_) => *tier,
+            };
+            let seal = answer.seal.filter(|_| !debited);
+            if !debited && seal.is_none() {
+                return Some(Progress::Failed(Error::wrong_reply()));
+            }
+            self.told = Some(Told { tier, downgraded: answer.downgraded, seal, debited });
+            (self.expires, self.in_doubt) = (None, true);
+            return Some(Progress::Acknowledged(Outcome::new(transfer.clone(), tier, answer)));
+        };
+        if !answer.status.is_terminal() && (told.debited || !debited) {
+            return None;
+        }
+        told.debited = true;
+        let answer = Answer { downgraded: told.downgraded, ..answer };
+        Some(Progress::Advanced(Outcome::new(transfer.clone(), told.tier, answer)))
+    }
+
+    /// Takes a refusal of the present sending, and gives the error unless it is worth another.
+    pub fn refused(&mut self, refusal: Refusal) -> Option<Error> {
+        self.in_doubt |= matches!(refusal, Refusal::Deposed(_) | Refusal::Undecided);
+        let again = match refusal {
+            Refusal::NotLeader(_) | Refusal::Deposed(_) | Refusal::Undecided => true,
+            // In doubt, "back off" would leave the caller not knowing, with time left to find out.
+            Refusal::Overloaded
+            | Refusal::WindowFull
+            | Refusal::FundsReserved
+            | Refusal::Capped(_) => self.in_doubt || self.order.route == Route::LeaderPatiently,
+            _ => false,
+        };
+        let effect = if self.in_doubt { Effect::Unknown } else { Effect::None };
+        (!again || !self.is_for_leader())
+            .then_some(Error { kind: ErrorKind::Refused(refusal), effect })
+    }
+}

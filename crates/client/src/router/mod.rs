@@ -1,0 +1,364 @@
+//! A client's dealings with one shard, as a state machine with no sockets and no clock.
+//!
+//! Feed a [`Router`] with the `handle_*` methods, call [`poll`](Router::poll) after each batch of
+//! them and at [`next_wake`](Router::next_wake), and carry out every [`Action`]. The same inputs
+//! always give the same actions.
+//!
+//! It has one connection to each seat. A connection delivers in order until it is lost, and
+//! nothing from a connection that was lost or hung up may be handled afterwards.
+//!
+//! Why it is right:
+//!
+//! - Every request is safe to send again, so whatever a lost or replaced leader owed is asked of
+//!   the next. A tentative transfer is the exception: it is asked about by its ticket.
+//! - An error has [`Effect::None`](crate::Effect::None) only if it is a refusal, and every earlier
+//!   sending was refused too. A request that reached no leader is unknown, because its caller may
+//!   have sent the same ID before.
+//! - Only a status further along than the last is reported.
+
+mod job;
+mod jobs;
+mod scout;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+pub use job::{Order, Route};
+use tollgate_ledger::{ShardId, Status};
+use tollgate_wire::{Call, Leadership, Node, Refusal, Reply, Request, Response, Seat, Token};
+
+use self::{
+    job::Job,
+    jobs::{Jobs, Slot},
+    scout::{Awaited, Scout},
+};
+use crate::{Error, ErrorKind, Progress};
+
+/// The number of the router's own pings. No order is sent under it.
+const PING: u64 = 0;
+
+/// How long a connection may be silent with a ping unanswered. After that it is made anew, since
+/// a machine that lost power closes nothing.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// The caller's name for an order.
+pub type Tag = u64;
+
+/// Something for the caller to do.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    /// Send this to a seat, connecting first if there is no connection.
+    Send(Seat, Call),
+    /// Close the connection to a seat. There is no need to report it lost.
+    HangUp(Seat),
+    /// News of a `Submit`. The tag is free once it [is the last](Progress::is_last).
+    Progress(Tag, Progress),
+    /// The end of any other order.
+    Reply(Tag, Result<Reply, Error>),
+}
+
+/// Why a connection ended, or could not be made.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// The network or the process failed.
+    Broken(String),
+    /// The other end is of another version or cluster.
+    Mismatch(String),
+}
+
+/// What is known of the connection to one seat.
+#[derive(Clone, Debug, Default)]
+struct Line {
+    token: Option<Arc<Token>>,
+    /// While a ping is unanswered: since when nothing has been heard.
+    silent_since: Option<Instant>,
+    /// How the last connection ended, until another is heard from.
+    loss: Option<Loss>,
+}
+
+/// Routes orders to one shard's leader, and sees them through.
+#[derive(Debug)]
+pub struct Router {
+    shard: ShardId,
+    outstanding_max: usize,
+    lines: Vec<Line>,
+    scout: Scout,
+    /// The leader that orders were last sent to.
+    served: Option<Seat>,
+    jobs: Jobs,
+    arrivals: u64,
+    actions: VecDeque<Action>,
+}
+
+impl Router {
+    /// A router for a shard of `seats` replicas. See
+    /// [`Options::outstanding_max`](crate::Options::outstanding_max) for the limit.
+    pub fn new(shard: ShardId, seats: u8, outstanding_max: usize) -> Self {
+        Self {
+            shard,
+            outstanding_max,
+            lines: vec![Line::default(); seats.into()],
+            scout: Scout::default(),
+            served: None,
+            jobs: Jobs::default(),
+            arrivals: 0,
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// How many orders have not had their last report.
+    pub fn outstanding(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// Takes an order.
+    pub fn handle_order(&mut self, now: Instant, tag: Tag, order: Order) {
+        self.arrivals += 1;
+        let job = Job::new(tag, self.arrivals, order, now);
+        if !self.jobs.has_room_for(&job, self.outstanding_max) {
+            return self.fail(&job, Error::unknown(ErrorKind::Backlog));
+        }
+        match job.order.route {
+            Route::Seat(seat) if usize::from(seat) >= self.lines.len() => {
+                self.fail(&job, Error::config(format!("there is no replica {}", self.node(seat))));
+            }
+            Route::Seat(seat) => {
+                let slot = self.jobs.add(job);
+                self.ping(now, seat);
+                self.send(slot, seat);
+            }
+            Route::Leader | Route::LeaderPatiently => _ = self.jobs.add(job),
+        }
+    }
+
+    /// Takes a response from a seat.
+    pub fn handle_response(&mut self, now: Instant, seat: Seat, response: Response) {
+        let line = &mut self.lines[usize::from(seat)];
+        line.loss = None;
+        line.silent_since = line.silent_since.filter(|_| response.request != PING).map(|_| now);
+        match (self.jobs.awaiting(seat, response.request), response.result) {
+            (Some(slot), Ok(reply)) => self.handle_reply(now, slot, reply),
+            (Some(slot), Err(refusal)) => self.handle_refusal(now, seat, slot, refusal),
+            (None, Ok(Reply::Leadership(opinion))) => self.hear(now, seat, opinion),
+            (None, _) => {}
+        }
+    }
+
+    /// Takes the news that the connection to a seat has ended, or could not be made.
+    pub fn handle_lost(&mut self, now: Instant, seat: Seat, loss: Loss) {
+        self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == seat));
+        self.scout.lose(now, seat);
+        self.jobs.recall(|leader| leader == seat);
+        let error = Error::unknown(self.describe(seat, &loss));
+        self.fail_all(&error, |job| job.order.route == Route::Seat(seat));
+        self.lines[usize::from(seat)] = Line { loss: Some(loss), ..Line::default() };
+
+        // One stranger may have taken a dead replica's port. A majority means that we are lost.
+        let is_stranger = |line: &&Line| matches!(line.loss, Some(Loss::Mismatch(_)));
+        if matches!(error.kind, ErrorKind::Mismatch(_))
+            && self.lines.iter().filter(is_stranger).count() > self.lines.len() / 2
+        {
+            self.fail_all(&error, |job| job.is_for_leader() && !job.is_acknowledged());
+        }
+    }
+
+    /// Does what is due, and sends what can be sent.
+    pub fn poll(&mut self, now: Instant) {
+        for job in self.jobs.expire(now) {
+            self.fail(&job, Error::unknown(self.why_late(&job)));
+        }
+        self.hang_up_on_silence(now);
+        self.jobs.resume(now);
+        if !self.jobs.need_leader() {
+            return self.scout.reassure(now, Awaited::Nothing);
+        }
+        if let Some(leader) = self.scout.leader() {
+            self.serve(now, leader);
+        } else if let Some(seat) = self.scout.search(now) {
+            self.ping(now, seat);
+        }
+        if self.scout.poll_round(now) {
+            self.seats().for_each(|seat| self.ping(now, seat));
+        }
+    }
+
+    /// The next thing to do.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// When to poll if nothing else happens. An idle router has no timer.
+    pub fn next_wake(&self) -> Option<Instant> {
+        if self.jobs.len() == 0 {
+            return None;
+        }
+        let hang_ups = self.lines.iter().filter_map(|line| Some(line.silent_since? + SILENCE_MAX));
+        hang_ups.chain(self.jobs.next_wake()).chain(self.scout.next_round()).min()
+    }
+
+    fn handle_reply(&mut self, now: Instant, slot: Slot, reply: Reply) {
+        let job = &mut self.jobs[slot];
+        let (tag, from_leader) = (job.tag, job.is_for_leader());
+        let shows_majority = shows_majority(&reply);
+        match reply {
+            Reply::Answer(answer) if job.is_transfer() => {
+                let progress = job.progress(answer);
+                if progress.as_ref().is_some_and(Progress::is_last) {
+                    self.jobs.remove(slot);
+                } else if job.flight.is_some_and(|flight| flight.by_ticket) {
+                    self.jobs.pause(now, slot);
+                }
+                self.actions.extend(progress.map(|progress| Action::Progress(tag, progress)));
+            }
+            _ if job.is_transfer() => {
+                let job = self.jobs.remove(slot);
+                self.fail(&job, Error::wrong_reply());
+            }
+            reply => {
+                self.jobs.remove(slot);
+                self.actions.push_back(Action::Reply(tag, Ok(reply)));
+            }
+        }
+        if from_leader {
+            self.note_answer(now, shows_majority);
+        }
+    }
+
+    fn handle_refusal(&mut self, now: Instant, seat: Seat, slot: Slot, refusal: Refusal) {
+        let opinion = match refusal {
+            Refusal::NotLeader(opinion) | Refusal::Deposed(opinion) => Some(opinion),
+            _ => None,
+        };
+        if let Some(error) = self.jobs[slot].refused(refusal) {
+            let job = self.jobs.remove(slot);
+            self.fail(&job, error);
+        } else if let Some(opinion) = opinion {
+            self.jobs.requeue(slot);
+            self.hear(now, seat, opinion);
+            // It may name itself, if it is elected and not yet speaking.
+            self.scout.lose(now, seat);
+        } else {
+            self.jobs.pause(now, slot);
+        }
+        self.note_answer(now, false);
+    }
+
+    fn note_answer(&mut self, now: Instant, shows_majority: bool) {
+        let awaited = self.jobs.awaited();
+        if self.scout.leader().is_some() && (shows_majority || awaited != Awaited::Answers) {
+            self.scout.reassure(now, awaited);
+        }
+    }
+
+    fn hear(&mut self, now: Instant, seat: Seat, opinion: Leadership) {
+        let leader = opinion.leader.filter(|&leader| usize::from(leader) < self.lines.len());
+        let before = self.scout.leader();
+        if let Some(named) = self.scout.hear(now, seat, Leadership { leader, ..opinion }) {
+            self.ping(now, named);
+        } else if self.scout.leader().is_some_and(|leader| Some(leader) != before) {
+            self.scout.reassure(now, self.jobs.awaited());
+        }
+    }
+
+    /// Sends the leader all that is ready, and all that an earlier one still owes.
+    fn serve(&mut self, now: Instant, leader: Seat) {
+        if self.served.replace(leader) != Some(leader) {
+            self.jobs.recall(|seat| seat != leader);
+        }
+        let mut sent = false;
+        while let Some(slot) = self.jobs.pop_ready() {
+            self.send(slot, leader);
+            sent = true;
+        }
+        if sent {
+            self.scout.expect(now, self.jobs.awaited());
+        }
+    }
+
+    fn send(&mut self, slot: Slot, seat: Seat) {
+        let number = self.jobs.launch(slot, seat);
+        let (job, line) = (&self.jobs[slot], &mut self.lines[usize::from(seat)]);
+        if line.token != job.order.token {
+            line.token.clone_from(&job.order.token);
+            self.actions.push_back(Action::Send(seat, Call::Token(line.token.as_deref().cloned())));
+        }
+        self.actions.push_back(Action::Send(seat, Call::Request(number, job.request())));
+    }
+
+    fn ping(&mut self, now: Instant, seat: Seat) {
+        let line = &mut self.lines[usize::from(seat)];
+        if line.silent_since.is_none() {
+            line.silent_since = Some(now);
+            self.actions.push_back(Action::Send(seat, Call::Request(PING, Request::Ping)));
+        }
+    }
+
+    fn hang_up_on_silence(&mut self, now: Instant) {
+        for seat in self.seats() {
+            let silent_since = self.lines[usize::from(seat)].silent_since;
+            if silent_since.is_some_and(|since| since + SILENCE_MAX <= now) {
+                self.handle_lost(now, seat, Loss::Broken("it does not answer".into()));
+                self.actions.push_back(Action::HangUp(seat));
+            }
+        }
+    }
+
+    fn fail(&mut self, job: &Job, error: Error) {
+        self.actions.push_back(match job.is_transfer() {
+            true => Action::Progress(job.tag, Progress::Failed(error)),
+            false => Action::Reply(job.tag, Err(error)),
+        });
+    }
+
+    fn fail_all(&mut self, error: &Error, doomed: impl Fn(&Job) -> bool) {
+        for job in self.jobs.remove_all(doomed) {
+            self.fail(&job, error.clone());
+        }
+    }
+
+    fn why_late(&self, job: &Job) -> ErrorKind {
+        if self.scout.leader().is_some() || !job.is_for_leader() {
+            return ErrorKind::Deadline;
+        }
+        let mut why = format!("no leader of shard {} was found before the deadline", self.shard);
+        let losses = self.seats().zip(&self.lines);
+        if let Some((seat, loss)) = losses.filter_map(|(s, l)| Some((s, l.loss.as_ref()?))).next() {
+            why += &format!("; {}", self.describe(seat, loss));
+        }
+        ErrorKind::Unreachable(why)
+    }
+
+    fn describe(&self, seat: Seat, loss: &Loss) -> ErrorKind {
+        let node = self.node(seat);
+        match loss {
+            Loss::Broken(why) => {
+                ErrorKind::Unreachable(format!("replica {node} cannot be reached: {why}"))
+            }
+            Loss::Mismatch(why) => {
+                ErrorKind::Mismatch(format!("replica {node} does not match this client: {why}"))
+            }
+        }
+    }
+
+    fn node(&self, seat: Seat) -> Node {
+        Node { shard: self.shard, seat }
+    }
+
+    fn seats(&self) -> std::ops::Range<Seat> {
+        0..self.lines.len() as Seat
+    }
+}
+
+/// Whether a leader that is cut off from its followers would be unlikely to give this reply.
+fn shows_majority(reply: &Reply) -> bool {
+    match reply {
+        Reply::Answer(answer) => answer.status != Status::Tentative,
+        Reply::Done | Reply::Opened { .. } | Reply::Balances(_) => true,
+        _ => false,
+    }
+}

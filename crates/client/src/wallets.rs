@@ -1,0 +1,139 @@
+//! Requests about wallets and their events.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_ledger::{Event, ShardId, WalletId};
+use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Reply, Request};
+
+use crate::{Client, Effect, Error};
+
+/// How many batches of one bulk request may be under way for each shard, on average.
+const BATCHES_PER_SHARD_MAX: usize = 2;
+
+/// A page of a wallet's history.
+#[derive(Clone, Debug, PartialEq)]
+pub struct History {
+    /// Numbered events, newest first.
+    pub events: Vec<(u64, Event)>,
+    /// Where the next page starts, if there is one.
+    pub next: Option<u64>,
+}
+
+/// Part of a bulk request: a shard, and its wallets with their places in the whole.
+type Batch = (ShardId, Vec<usize>, Vec<WalletId>);
+
+impl Client {
+    /// Opens wallets, any number on any shards. Gives those that had been closed, which stay so.
+    pub async fn open(
+        &self,
+        wallets: impl IntoIterator<Item = WalletId>,
+    ) -> Result<Vec<WalletId>, Error> {
+        let batches = self.batches(wallets);
+        let several = batches.len() > 1;
+        let mut all_closed = Vec::new();
+        let opened = self.in_bulk(batches, Request::Open, |_, reply| {
+            let Reply::Opened { closed } = reply else { return None };
+            all_closed.extend(closed);
+            Some(())
+        });
+        // One batch's refusal says nothing of the others.
+        opened.await.map_err(|error| match several {
+            true => Error { effect: Effect::Unknown, ..error },
+            false => error,
+        })?;
+        all_closed.sort_unstable();
+        Ok(all_closed)
+    }
+
+    /// Closes an empty wallet, for good.
+    pub async fn close(&self, wallet: WalletId) -> Result<(), Error> {
+        self.ask(self.shard_of(wallet), Request::Close(wallet)).await.map(drop)
+    }
+
+    /// A wallet's balance, read linearizably. None if it was never opened.
+    pub async fn balance(&self, wallet: WalletId) -> Result<Option<Balance>, Error> {
+        match self.ask(self.shard_of(wallet), Request::Balances(vec![wallet])).await? {
+            Reply::Balances(mut balances) => balances.pop().ok_or_else(Error::wrong_reply),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    /// Many wallets' balances, in the order asked. Each is read linearizably, but not all at the
+    /// same moment.
+    pub async fn balances(
+        &self,
+        wallets: impl IntoIterator<Item = WalletId>,
+    ) -> Result<Vec<Option<Balance>>, Error> {
+        let batches = self.batches(wallets);
+        let mut all = vec![None; batches.iter().map(|(_, places, _)| places.len()).sum()];
+        let read = self.in_bulk(batches, Request::Balances, |places, reply| {
+            let Reply::Balances(balances) = reply else { return None };
+            (balances.len() == places.len()).then(|| {
+                places.into_iter().zip(balances).for_each(|(place, balance)| all[place] = balance);
+            })
+        });
+        read.await.map(|()| all)
+    }
+
+    /// Up to `limit` of a wallet's events, from the newest or from an earlier page's `next`.
+    pub async fn history(
+        &self,
+        wallet: WalletId,
+        from: Option<u64>,
+        limit: u16,
+    ) -> Result<History, Error> {
+        match self.ask(self.shard_of(wallet), Request::History { wallet, from, limit }).await? {
+            Reply::History { events, next } => Ok(History { events, next }),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    /// What has happened on a shard since `after`, waiting up to a second for something to. With no
+    /// cursor it gives the present end of the feed.
+    pub async fn feed(
+        &self,
+        shard: ShardId,
+        after: Option<Cursor>,
+        wallet: Option<WalletId>,
+    ) -> Result<Feed, Error> {
+        match self.insist(shard, Request::Feed { after, wallet }).await? {
+            Reply::Feed(feed) => Ok(feed),
+            _ => Err(Error::wrong_reply()),
+        }
+    }
+
+    /// Splits wallets by shard and by size, in an order that keeps all shards busy.
+    fn batches(&self, wallets: impl IntoIterator<Item = WalletId>) -> Vec<Batch> {
+        let empty = |shard| (shard, Vec::new(), Vec::new());
+        let mut filling: Vec<Batch> = (0..self.shard_count()).map(empty).collect();
+        let mut batches = Vec::new();
+        for (place, wallet) in wallets.into_iter().enumerate() {
+            let shard = self.shard_of(wallet);
+            let batch = &mut filling[usize::from(shard)];
+            batch.1.push(place);
+            batch.2.push(wallet);
+            if batch.2.len() == BATCH_MAX {
+                batches.push(std::mem::replace(batch, empty(shard)));
+            }
+        }
+        batches.extend(filling.into_iter().filter(|(_, places, _)| !places.is_empty()));
+        batches
+    }
+
+    /// Asks about each batch, and passes the replies to `take`, which gives none if one is wrong.
+    async fn in_bulk(
+        &self,
+        batches: Vec<Batch>,
+        request: fn(Vec<WalletId>) -> Request,
+        mut take: impl FnMut(Vec<usize>, Reply) -> Option<()>,
+    ) -> Result<(), Error> {
+        let mut replies = stream::iter(batches)
+            .map(|(shard, places, wallets)| async move {
+                self.insist(shard, request(wallets)).await.map(|reply| (places, reply))
+            })
+            .buffer_unordered(BATCHES_PER_SHARD_MAX * usize::from(self.shard_count()));
+        while let Some((places, reply)) = replies.try_next().await? {
+            take(places, reply).ok_or_else(Error::wrong_reply)?;
+        }
+        Ok(())
+    }
+}
