@@ -28,13 +28,14 @@ pub struct Hello {
     pub cluster: Option<String>,
     /// The replica that it means to reach, if it knows.
     pub to: Option<Node>,
-    /// Which replica it is. A client is none.
-    pub from: Option<Node>,
+    /// Which replica it is, and in which generation of that seat. A client is none.
+    pub from: Option<(Node, u32)>,
     /// The revision of its cluster file, or 0.
     pub revision: u64,
 }
 
 /// The answer to a [`Hello`]: the revision of the replica's cluster file, or why it will hang up.
+/// A replica that is turned away, and has an earlier revision, is sent the cluster file next.
 pub type Welcome = Result<u64, String>;
 
 /// Bytes that are not a frame. The connection cannot go on.
@@ -69,4 +70,9 @@ pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8], limit: usize) -> Result<Op
     };
     *bytes = rest;
     Ok(Some(message))
+}
+
+/// The version in the [`Hello`] at the front of `bytes`, even if the rest cannot be read.
+pub fn version(bytes: &[u8]) -> Option<u32> {
+    postcard::take_from_bytes(bytes.get(HEADER_BYTES..)?).ok().map(|(version, _)| version)
 }

@@ -12,7 +12,7 @@ use socket2::{SockRef, TcpKeepalive};
 const IDLE: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Tunes a socket, connected or not. On Linux, those that a tuned listener accepts inherit it all.
+/// Tunes a socket, connected or not.
 pub fn tune(socket: &impl AsFd) -> io::Result<()> {
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
