@@ -118,8 +118,8 @@ impl Consensus {
         match self.node.state() {
             _ if self.mute().is_some() => Role::Mute,
             StateRole::Follower => Role::Follower,
-            StateRole::PreCandidate | StateRole::Candidate => Role::Candidate,
-            StateRole::Leader => Role::Leader,
+            _ if self.leadership.is_some() => Role::Leader,
+            _ => Role::Candidate,
         }
     }
 
@@ -236,6 +236,7 @@ impl Consensus {
     /// Every write up to `number` is on disk.
     pub fn handle_synced(&mut self, number: u64) {
         self.node.handle_synced(number);
+        self.track_leadership();
     }
 
     /// A hint that the connection to `seat` was reset. If it led, an election comes sooner.
@@ -318,7 +319,9 @@ impl Consensus {
 
     /// Begins or ends a leadership, to match what `raft` has decided.
     fn track_leadership(&mut self) {
-        let leads = self.node.state() == StateRole::Leader;
+        // A single seat wins before its vote is on disk, and after a crash would lead the term again.
+        let durable = self.config.seats > 1 || self.node.synced().term == self.term();
+        let leads = self.node.state() == StateRole::Leader && durable;
         if leads && self.leadership.is_none() {
             self.leadership =
                 Some(Leadership::new(self.now, &self.config, self.limits, &mut self.node));

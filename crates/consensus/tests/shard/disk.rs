@@ -1,0 +1,46 @@
+//! A disk that keeps exactly what storage promises to keep.
+
+use tollgate_consensus::{Disk, Record, Recovered};
+
+use crate::oracle::State;
+
+#[derive(Clone)]
+pub struct Drive {
+    pub verdict: Disk,
+    pub snapshot: State,
+    pub records: Vec<Record>,
+}
+
+impl Drive {
+    pub fn empty(verdict: Disk) -> Self {
+        Self { verdict, snapshot: State::default(), records: Vec::new() }
+    }
+
+    /// The same contents in other files.
+    pub fn copied(&self) -> Self {
+        let verdict = if self.verdict == Disk::Lost { Disk::Lost } else { Disk::Copied };
+        Self { verdict, ..self.clone() }
+    }
+
+    pub fn recover(&self) -> Recovered {
+        let mut recovered = Recovered::new(self.verdict, self.snapshot.position);
+        self.records.iter().cloned().for_each(|record| recovered.replay(record));
+        recovered
+    }
+
+    pub fn sync(&mut self, records: Vec<Record>) {
+        self.records.extend(records);
+        self.verdict = Disk::Intact;
+    }
+
+    /// Saves a snapshot, and drops as many as `most` of the records that it makes needless.
+    pub fn save(&mut self, snapshot: State, most: usize) {
+        self.snapshot = snapshot;
+        let needless =
+            |record: &&Record| record.index().is_none_or(|i| i < snapshot.position.index);
+        let count = self.records.iter().take(most).take_while(needless).count();
+        let is_standing = |record: &Record| matches!(record, Record::Standing(_));
+        let standing = self.records.drain(..count).rfind(is_standing);
+        self.records.splice(..0, standing);
+    }
+}

@@ -1,0 +1,198 @@
+//! Replicas that come back with old, copied or empty disks.
+
+use tollgate_consensus::{Config, Disk, Limits, Mute, Role};
+
+use crate::disk::Drive;
+use crate::ms;
+use crate::shard::{Id, Shard};
+
+const A: Id = 0;
+const B: Id = 1;
+const C: Id = 2;
+const D: Id = 3;
+const E: Id = 4;
+
+fn five() -> Config {
+    Config::new(0, 5)
+}
+
+fn strict() -> Config {
+    Config { strict: true, ..five() }
+}
+
+fn mute(shard: &Shard, id: Id) -> Option<Mute> {
+    shard.process(id).consensus.mute()
+}
+
+/// An entry is committed on A, B and C alone. A and B go away, and C returns from before it.
+fn spring_the_trap(config: Config, restore: fn(&Drive) -> Drive) -> Shard {
+    let mut shard = Shard::found(1, config);
+    let before = shard.machines[C].drive.clone();
+    shard.cut(&[A, B, C], &[D, E]);
+    shard.commit();
+    shard.run(ms(100));
+    shard.crash(A);
+    shard.crash(B);
+    shard.restart_with(C, restore(&before));
+    shard.cuts.clear();
+    shard
+}
+
+fn waits_for_a_and_b(mut shard: Shard) {
+    assert_eq!(shard.try_commit(ms(30_000)), None);
+    assert_eq!(shard.role(C), Some(Role::Mute));
+    shard.start_all();
+    let index = shard.commit();
+    shard.until("C catches up", |shard| shard.applied(C) >= index && mute(shard, C).is_none());
+}
+
+#[test]
+fn the_trap_fails_against_a_copied_folder() {
+    waits_for_a_and_b(spring_the_trap(five(), Drive::copied));
+}
+
+#[test]
+fn the_trap_fails_against_an_empty_disk() {
+    waits_for_a_and_b(spring_the_trap(five(), |_| Drive::empty(Disk::Lost)));
+}
+
+#[test]
+fn the_trap_fails_against_a_perfect_rollback_under_strict() {
+    waits_for_a_and_b(spring_the_trap(strict(), Drive::clone));
+}
+
+#[test]
+fn a_second_restart_does_not_launder_a_copy() {
+    let mut shard = spring_the_trap(five(), Drive::copied);
+    shard.run(ms(100));
+    shard.crash(C);
+    assert_eq!(shard.machines[C].drive.verdict, Disk::Intact);
+    shard.start(C);
+    waits_for_a_and_b(shard);
+}
+
+/// The documented limit of the default, which also shows that the trap and its judge are real.
+#[test]
+#[should_panic(expected = "lacks a commit")]
+fn the_trap_succeeds_against_a_perfect_rollback_that_nobody_present_can_see() {
+    spring_the_trap(five(), Drive::clone).commit();
+}
+
+#[test]
+fn a_perfect_rollback_is_caught_by_followers_who_heard_how_far_it_had_got() {
+    let mut shard = Shard::found(1, five());
+    let before = shard.machines[C].drive.clone();
+    shard.commit();
+    shard.run(ms(500));
+    shard.crash(A);
+    shard.crash(B);
+    shard.restart_with(C, before);
+    shard.run(ms(100));
+    assert_eq!(mute(&shard, C), Some(Mute::Suspect));
+    waits_for_a_and_b(shard);
+}
+
+#[test]
+fn three_are_lost_and_one_returns_intact() {
+    let mut shard = Shard::found(1, five());
+    [A, B, C].into_iter().for_each(|id| shard.crash(id));
+    shard.run(ms(5000));
+    shard.start(C);
+    assert_eq!(shard.try_commit(five().grace), None);
+    assert!(shard.try_commit(ms(1000)).is_some());
+}
+
+#[test]
+fn under_strict_that_takes_the_operators_word() {
+    let mut shard = Shard::found(1, strict());
+    [A, B, C].into_iter().for_each(|id| shard.crash(id));
+    shard.start(C);
+    assert_eq!(shard.try_commit(ms(30_000)), None);
+    shard.act(C, |process, _| process.consensus.trust_disk());
+    shard.commit();
+}
+
+#[test]
+fn the_grace_does_not_run_out_while_nobody_can_be_asked() {
+    let mut shard = Shard::found(1, five());
+    shard.cut(&[C], &[A, B, D, E]);
+    shard.restart_with(C, shard.machines[C].drive.clone());
+    shard.run(ms(10_000));
+    assert_eq!(mute(&shard, C), Some(Mute::Greeting));
+}
+
+#[test]
+fn a_whole_shard_restarts_or_moves_without_the_grace() {
+    for restore in [Drive::clone, Drive::copied] {
+        let mut shard = Shard::found(1, strict());
+        (A..=E).for_each(|id| shard.restart_with(id, restore(&shard.machines[id].drive)));
+        assert!(shard.try_commit(ms(500)).is_some());
+    }
+}
+
+#[test]
+fn a_floor_that_died_with_its_only_holder_is_worked_out_again() {
+    let mut shard = Shard::found(1, five());
+    shard.cut(&[A], &[B, C, D, E]);
+    shard.propose(A);
+    shard.run(ms(10));
+    (A..=E).for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    shard.start_all();
+    shard.until("B has A's tail for a floor", |shard| mute(shard, B) == Some(Mute::CatchingUp));
+    shard.crash(A);
+    shard.commit();
+}
+
+#[test]
+fn a_majority_of_empty_disks_waits_for_the_operator_and_then_keeps_what_is_left() {
+    let mut shard = Shard::found(1, five());
+    [A, B, C].into_iter().for_each(|id| shard.restart_with(id, Drive::empty(Disk::Lost)));
+    assert_eq!(shard.try_commit(ms(30_000)), None);
+    for id in [A, B, C] {
+        shard.act(id, |process, _| process.consensus.trust_disk());
+    }
+    shard.commit();
+}
+
+#[test]
+fn a_replica_that_knows_better_stops_rather_than_follow_a_leader_that_forgot() {
+    let mut shard = Shard::found(1, five());
+    let before = shard.machines[C].drive.clone();
+    shard.cut(&[A, B, C], &[D, E]);
+    shard.commit();
+    shard.cuts.clear();
+    shard.cut(&[A, B], &[C, D, E]);
+    shard.crash(B);
+    shard.restart_with(C, before);
+    // The judge would rightly object, so it forgets too.
+    shard.oracle = Default::default();
+    shard.run(ms(4000));
+    shard.cuts.clear();
+    shard.until("A stops", |shard| mute(shard, A) == Some(Mute::Diverged));
+}
+
+#[test]
+fn an_empty_replica_is_rebuilt_from_a_snapshot() {
+    let mut shard = Shard::format(1, five());
+    shard.limits = Limits { tail_bytes: 0, ..Limits::default() };
+    shard.start_all();
+    shard.commit();
+    shard.run(ms(500));
+    shard.snapshot(A);
+    shard.restart_with(C, Drive::empty(Disk::Lost));
+    shard.until("C has its vote back", |shard| mute(shard, C).is_none());
+    assert_eq!((shard.installs, shard.process(A).consensus.term()), (1, 1));
+}
+
+#[test]
+fn a_single_seat_starts_at_once_from_any_disk_but_a_lost_one() {
+    let mut shard = Shard::found(1, Config { strict: true, ..Config::new(0, 1) });
+    for restore in [Drive::clone, Drive::copied] {
+        shard.restart_with(A, restore(&shard.machines[A].drive));
+        assert!(shard.try_commit(ms(10)).is_some());
+    }
+    shard.restart_with(A, Drive::empty(Disk::Lost));
+    shard.act(A, |process, _| process.consensus.trust_disk());
+    assert_eq!(shard.try_commit(ms(10_000)), None);
+}

@@ -1,0 +1,156 @@
+//! Failover, handover, and elections that must not happen. All times are simulated.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tollgate_consensus::{Config, Role};
+
+use crate::ms;
+use crate::shard::{Shard, Weather};
+
+fn five() -> Shard {
+    Shard::found(1, Config::new(0, 5))
+}
+
+/// From the leader's failure to its successor's first commit: the times in order, and how many
+/// failovers took more than one term.
+fn failovers(one_way: Duration, fail: fn(&mut Shard)) -> (Vec<Duration>, usize) {
+    let (mut stalls, mut splits) = (Vec::new(), 0);
+    for seed in 0..1000 {
+        let mut shard = Shard::found(seed, Config::new(0, 5));
+        shard.weather = Weather { delay: one_way..one_way * 11 / 10, ..Weather::CALM };
+        for _ in 0..shard.rng.random_range(20..40) {
+            shard.propose(0);
+            shard.run(ms(3));
+        }
+        if seed % 2 == 0 {
+            shard.run(ms(seed % 200));
+        }
+        fail(&mut shard);
+        let succeeded = |shard: &Shard| {
+            shard.leader().is_some_and(|id| shard.process(id).state.position.term > 1)
+        };
+        stalls.push(shard.until("another leads", succeeded));
+        splits += usize::from(shard.process(1).consensus.term() > 2);
+    }
+    stalls.sort();
+    println!(
+        "median {:?}, p99 {:?}, worst {:?}, {splits} split",
+        stalls[500], stalls[990], stalls[999]
+    );
+    (stalls, splits)
+}
+
+#[test]
+fn a_silent_leader_is_replaced_within_400_ms() {
+    let (stalls, splits) = failovers(ms(1), |shard| shard.pause(0, ms(60_000)));
+    assert!(stalls[999] < ms(400) && splits <= 10);
+}
+
+#[test]
+fn across_zones_it_takes_three_round_trips_more() {
+    let (stalls, splits) = failovers(ms(15), |shard| shard.crash(0));
+    assert!(stalls[990] < ms(500) && splits <= 10);
+}
+
+#[test]
+fn a_reset_connection_spares_the_timeout() {
+    let (stalls, _) = failovers(ms(1), |shard| {
+        shard.crash(0);
+        shard.run(ms(2));
+        for id in 1..5 {
+            shard.act(id, |process, now| process.consensus.handle_peer_lost(now, 0));
+        }
+    });
+    assert!(stalls[990] < ms(100));
+}
+
+#[test]
+fn a_healthy_leader_outlasts_whatever_befalls_one_follower() {
+    let mut shard = five();
+    shard.pause(1, ms(3000));
+    shard.run(ms(4000));
+    shard.cut(&[2], &[0]);
+    shard.run(ms(3000));
+    shard.cuts.clear();
+    shard.act(3, |process, now| process.consensus.handle_peer_lost(now, 0));
+    shard.run(ms(1000));
+    shard.crash(4);
+    shard.start(4);
+    shard.run(ms(1000));
+    assert_eq!((shard.leader(), shard.oracle.leaders.len()), (Some(0), 1));
+}
+
+#[test]
+fn a_pause_of_the_whole_machine_causes_no_election() {
+    let mut shard = five();
+    for _ in 0..20 {
+        (0..5).for_each(|id| shard.pause(id, ms(2000)));
+        shard.run(ms(3010));
+    }
+    assert_eq!((shard.leader(), shard.oracle.leaders.len()), (Some(0), 1));
+}
+
+#[test]
+fn slow_disks_cause_no_election_but_a_leaders_stuck_disk_does() {
+    let mut shard = five();
+    shard.machines.iter_mut().for_each(|machine| machine.slowness = ms(800));
+    for _ in 0..300 {
+        shard.propose(0);
+        shard.run(ms(10));
+    }
+    shard.machines.iter_mut().for_each(|machine| machine.slowness = ms(0));
+    shard.commit();
+    assert_eq!(shard.oracle.leaders.len(), 1);
+    shard.machines[0].slowness = ms(60_000);
+    shard.commit();
+    assert_ne!(shard.leader(), Some(0));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_passes_no_barrier_and_steps_down_unless_held() {
+    let mut shard = five();
+    shard.act(0, |process, now| process.consensus.hold_elections(now + ms(60_000)));
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    shard.barrier(0);
+    shard.run(ms(3000));
+    assert_eq!((shard.role(0), shard.process(0).barrier_passed), (Some(Role::Leader), 0));
+    shard.act(0, |process, now| process.consensus.hold_elections(now));
+    shard.run(ms(1));
+    assert_eq!(shard.role(0), Some(Role::Follower));
+}
+
+#[test]
+fn a_handover_keeps_every_proposal() {
+    let mut shard = five();
+    assert!(shard.process(0).consensus.is_caught_up(4));
+    let index = shard.propose(0).unwrap();
+    shard.act(0, |process, now| process.consensus.hand_over(now, Some(4)));
+    assert_eq!(shard.propose(0), None);
+    assert!(shard.until("seat 4 leads", |shard| shard.leader() == Some(4)) < ms(20));
+    assert!(shard.applied(0) >= index);
+}
+
+#[test]
+fn a_retired_replica_is_passed_over_and_refuses_but_still_votes() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    shard.act(1, |process, _| process.consensus.retire());
+    shard.run(ms(100));
+    assert!(!shard.process(0).consensus.is_caught_up(1));
+    shard.act(0, |process, now| process.consensus.hand_over(now, Some(1)));
+    shard.until("it gives up", |shard| !shard.process(0).consensus.is_handing_over());
+    assert_eq!(shard.leader(), Some(0));
+    shard.crash(0);
+    shard.commit();
+    assert_eq!(shard.leader(), Some(2));
+}
+
+#[test]
+fn a_single_seat_leads_only_once_its_term_is_on_disk() {
+    let mut shard = Shard::format(1, Config::new(0, 1));
+    shard.machines[0].slowness = ms(100);
+    shard.start_all();
+    shard.until("it stands", |shard| shard.process(0).consensus.term() == 1);
+    assert_eq!((shard.role(0), shard.propose(0)), (Some(Role::Candidate), None));
+    shard.commit();
+}

@@ -1,0 +1,18 @@
+//! One shard's consensus on a simulated network and disks, checked at every step.
+
+mod disk;
+mod disks;
+mod elections;
+mod feeding;
+mod hostile;
+mod oracle;
+mod process;
+mod random;
+mod seats;
+mod shard;
+
+use std::time::Duration;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}

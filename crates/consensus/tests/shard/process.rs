@@ -1,0 +1,85 @@
+//! One running replica: consensus, the state that it applies, and its writes on their way to disk.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use tollgate_consensus::{Consensus, Message, Output, Role, Seat, Write};
+
+use crate::oracle::{Oracle, State};
+
+pub struct Process {
+    pub consensus: Consensus,
+    pub incarnation: u64,
+    pub state: State,
+    /// Each with the time at which it will have been synced.
+    pub unsynced: VecDeque<(Instant, Write)>,
+    pub inbox: Vec<(Seat, Message)>,
+    pub paused_until: Instant,
+    pub wake: Instant,
+    /// A peer's snapshot, and when it will have arrived.
+    pub fetching: Option<(Instant, State)>,
+    /// Each barrier with the highest index that anyone had applied when it was set.
+    barriers: VecDeque<(u64, u64)>,
+    pub barriers_set: u64,
+    pub retired: bool,
+    pub barrier_passed: u64,
+    term: u64,
+}
+
+impl Process {
+    pub fn new(now: Instant, consensus: Consensus, incarnation: u64, state: State) -> Self {
+        Self {
+            consensus,
+            incarnation,
+            state,
+            unsynced: VecDeque::new(),
+            inbox: Vec::new(),
+            paused_until: now,
+            wake: now,
+            fetching: None,
+            barriers: VecDeque::new(),
+            barriers_set: 0,
+            retired: false,
+            barrier_passed: 0,
+            term: 0,
+        }
+    }
+
+    pub fn due(&self) -> Instant {
+        let sync = self.unsynced.front().map(|(at, _)| *at);
+        let fetch = self.fetching.map(|(at, _)| at);
+        [sync, fetch].into_iter().flatten().fold(self.wake, Instant::min).max(self.paused_until)
+    }
+
+    pub fn barrier(&mut self, oracle: &Oracle) {
+        self.barriers_set += 1;
+        self.barriers.push_back((self.barriers_set, oracle.committed()));
+        self.consensus.barrier(self.barriers_set);
+    }
+
+    /// Polls, applies and checks. Returns what is left for the network and the disk.
+    pub fn poll(&mut self, now: Instant, oracle: &mut Oracle) -> Output {
+        let mut out = Output::default();
+        self.consensus.poll(now, &mut out);
+        self.wake = self.consensus.next_wake();
+        assert!(self.wake > now || !out.committed.is_empty(), "it would spin");
+        assert!(self.consensus.term() >= self.term, "its term went back");
+        self.term = self.consensus.term();
+        if self.consensus.role() == Role::Leader {
+            oracle.leads(self.term, self.incarnation, self.consensus.last_index());
+        }
+        for entry in &out.committed {
+            self.state.apply(entry);
+            oracle.applied(self.state);
+        }
+        for &passed in &out.barriers {
+            self.barrier_passed = passed;
+            oracle.barriers += 1;
+            while let Some((_, index)) = self.barriers.pop_front_if(|(number, _)| *number <= passed)
+            {
+                assert!(self.state.position.index >= index, "a read would have been stale");
+            }
+        }
+        out
+    }
+}

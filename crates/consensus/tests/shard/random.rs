@@ -1,0 +1,325 @@
+//! Every fault at once, from a seed; then healing, after which the shard must work again.
+//!
+//! `SEEDS=0..100000 cargo test --release -p tollgate-consensus random -- --nocapture` runs more.
+//!
+//! The faults stay within what is promised: at most a minority of disks is bad at a time, and a
+//! disk is rolled back without a trace only under `strict`.
+
+use std::collections::BTreeSet;
+use std::panic::catch_unwind;
+
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use tollgate_consensus::{Config, Disk, Limits, Position, Role, Seat};
+
+use crate::disk::Drive;
+use crate::ms;
+use crate::oracle::State;
+use crate::shard::{Id, Shard, Weather};
+
+const STEPS: usize = 1500;
+
+#[derive(Debug, Default, PartialEq)]
+struct Tally {
+    commits: u64,
+    terms: u64,
+    barriers: u64,
+    installs: u64,
+    bad_disks: u64,
+    replacements: u64,
+    bare_majorities: u64,
+}
+
+struct Storm<'a> {
+    shard: Shard,
+    config: Config,
+    /// Seats whose disks have been tampered with, and have not caught up since.
+    bad: BTreeSet<Seat>,
+    copies: Vec<(Id, Drive)>,
+    /// The faults of this run. Leaving some out lets the others get further.
+    faults: Vec<fn(&mut Self, Id)>,
+    tally: &'a mut Tally,
+}
+
+#[test]
+fn random_faults_break_no_promise() {
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..300".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
+    let mut tally = Tally::default();
+    let failed: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap())
+        .filter(|seed| {
+            catch_unwind(std::panic::AssertUnwindSafe(|| run(*seed, &mut tally))).is_err()
+        })
+        .collect();
+    println!("{tally:?}");
+    assert!(failed.is_empty(), "{} failed; repeat with SEEDS=n..n+1: {failed:?}", failed.len());
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    let outcome = |seed| {
+        let mut tally = Tally::default();
+        (run(seed, &mut tally), tally)
+    };
+    (0..5).for_each(|seed| assert_eq!(outcome(seed), outcome(seed)));
+}
+
+fn run(seed: u64, tally: &mut Tally) -> State {
+    let mut storm = Storm::new(seed, tally);
+    let fault_chance = *[0.03, 0.1, 0.3].choose(&mut storm.shard.rng).unwrap();
+    for _ in 0..STEPS {
+        storm.step(fault_chance);
+    }
+    storm.heal()
+}
+
+impl<'a> Storm<'a> {
+    fn new(seed: u64, tally: &'a mut Tally) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let config = Config {
+            strict: rng.random(),
+            grace: ms(*[100, 500, 2000].choose(&mut rng).unwrap()),
+            eager_followers: rng.random_range(0..5),
+            ..Config::new(0, *[1, 3, 3, 3, 5, 5, 5, 5, 5, 5].choose(&mut rng).unwrap())
+        };
+        let mut shard = Shard::format(rng.random(), config.clone());
+        let mut bytes = || *[0, 200, 1000, 1 << 20].choose(&mut rng).unwrap();
+        shard.limits = Limits {
+            tail_bytes: bytes(),
+            append_bytes: bytes(),
+            flight_bytes: bytes().max(200),
+            apply_bytes: bytes(),
+        };
+        if rng.random_bool(0.2) {
+            let backup = State { position: Position { term: 3 << 32, index: 1 }, hash: 7 };
+            shard.machines.iter_mut().for_each(|machine| machine.drive.snapshot = backup);
+        }
+        shard.start_all();
+        let mut faults: Vec<fn(&mut Self, Id)> = vec![
+            |storm, id| storm.shard.crash(id),
+            |storm, id| storm.restart(id),
+            Self::crash_everyone,
+            Self::pause,
+            Self::isolate,
+            Self::cut_one_way,
+            Self::split,
+            Self::change_weather,
+            Self::slow_disk,
+            Self::spoil_disk,
+            Self::spoil_disk,
+            Self::replace,
+            Self::hand_over,
+            Self::reset_connection,
+            Self::retire,
+        ];
+        faults.retain(|_| rng.random_bool(0.6));
+        Self { shard, config, bad: BTreeSet::new(), copies: Vec::new(), faults, tally }
+    }
+
+    fn step(&mut self, fault_chance: f64) {
+        let shard = &mut self.shard;
+        let machines = shard.machines.len();
+        for id in 0..machines {
+            if shard.role(id) == Some(Role::Leader) && shard.rng.random_bool(0.6) {
+                shard.propose(id);
+            }
+            if shard.role(id) == Some(Role::Leader) && shard.rng.random_bool(0.3) {
+                shard.barrier(id);
+            }
+        }
+        let id = self.pick();
+        match self.shard.rng.random_range(0..100) {
+            0..3 => self.shard.cuts.clear(),
+            3..25 => self.shard.start(id),
+            25..30 => self.shard.snapshot(id),
+            30..33 => self.copies.push((id, self.shard.machines[id].drive.clone())),
+            33 => self.shard.inform(id),
+            _ => {}
+        }
+        if self.shard.rng.random_bool(fault_chance) {
+            let leader = self.shard.leader().filter(|_| self.shard.rng.random_bool(0.3));
+            let victim = leader.unwrap_or_else(|| self.pick());
+            if let Some(fault) = self.faults.choose(&mut self.shard.rng) {
+                fault(self, victim);
+            }
+        }
+        let time = self.shard.rng.random_range(ms(0)..ms(30));
+        self.shard.run(time);
+        self.note_recoveries();
+    }
+
+    /// Any machine, but mostly one that holds a seat.
+    fn pick(&mut self) -> Id {
+        let Shard { rng, holders, machines, .. } = &mut self.shard;
+        let any = rng.random_range(0..machines.len());
+        if rng.random_bool(0.8) { *holders.choose(rng).unwrap() } else { any }
+    }
+
+    fn note_recoveries(&mut self) {
+        let shard = &self.shard;
+        self.bad.retain(|seat| {
+            let process = shard.machines[shard.holders[usize::from(*seat)]].process.as_ref();
+            !process.is_some_and(|p| p.consensus.role() != Role::Mute && p.unsynced.is_empty())
+        });
+    }
+
+    /// Marks the seat of `id` as bad, if the promises allow one more.
+    fn may_spoil(&mut self, id: Id) -> bool {
+        let seat = self.shard.machines[id].config.seat;
+        let room = self.bad.contains(&seat) || self.bad.len() < usize::from(self.config.seats / 2);
+        let allowed = room && self.shard.holders.contains(&id);
+        if allowed {
+            self.bad.insert(seat);
+        }
+        allowed
+    }
+
+    fn restart(&mut self, id: Id) {
+        self.shard.crash(id);
+        self.shard.start(id);
+    }
+
+    fn crash_everyone(&mut self, _: Id) {
+        if self.shard.rng.random_bool(0.2) {
+            (0..self.shard.machines.len()).for_each(|id| self.restart(id));
+        }
+    }
+
+    fn pause(&mut self, id: Id) {
+        let time = self.shard.rng.random_range(ms(0)..ms(1000));
+        self.shard.pause(id, time);
+    }
+
+    fn isolate(&mut self, id: Id) {
+        self.shard.cut(&[id], &Vec::from_iter(0..self.shard.machines.len()));
+    }
+
+    fn cut_one_way(&mut self, id: Id) {
+        let other = self.pick();
+        self.shard.cuts.insert((id, other));
+    }
+
+    fn split(&mut self, _: Id) {
+        let machines = 0..self.shard.machines.len();
+        let (side, other): (Vec<Id>, Vec<Id>) = machines.partition(|_| self.shard.rng.random());
+        self.shard.cuts.clear();
+        self.shard.cut(&side, &other);
+    }
+
+    fn change_weather(&mut self, _: Id) {
+        let rng = &mut self.shard.rng;
+        self.shard.weather = Weather {
+            delay: ms(0)..ms(*[1, 5, 30, 100].choose(rng).unwrap()),
+            sync: ms(0)..ms(*[1, 10, 60].choose(rng).unwrap()),
+            loss: *[0.0, 0.01, 0.1, 0.3].choose(rng).unwrap(),
+            echo: *[0.0, 0.02, 0.2].choose(rng).unwrap(),
+        };
+    }
+
+    fn slow_disk(&mut self, id: Id) {
+        self.shard.machines[id].slowness =
+            ms(*[0, 0, 0, 50, 1500].choose(&mut self.shard.rng).unwrap());
+    }
+
+    fn spoil_disk(&mut self, id: Id) {
+        if !self.may_spoil(id) {
+            return;
+        }
+        let copies: Vec<_> = self.copies.iter().filter(|(of, _)| *of == id).collect();
+        let drive = match copies.choose(&mut self.shard.rng) {
+            Some(_) if self.shard.rng.random_bool(0.3) => Drive::empty(Disk::Lost),
+            Some((_, old)) if self.config.strict => old.clone(),
+            Some((_, old)) => old.copied(),
+            None => Drive::empty(Disk::Lost),
+        };
+        self.shard.restart_with(id, drive);
+        self.tally.bad_disks += 1;
+    }
+
+    /// The old process runs on, and often some peers can reach only it.
+    fn replace(&mut self, old: Id) {
+        if self.shard.machines.len() < 12 && self.may_spoil(old) {
+            let new = self.shard.replace(self.shard.machines[old].config.seat);
+            let (with_old, with_new): (Vec<Id>, Vec<Id>) =
+                (0..new).partition(|_| self.shard.rng.random_bool(0.3));
+            self.shard.cut(&[new], &with_old);
+            self.shard.cut(&[old], &with_new);
+            self.tally.replacements += 1;
+        }
+    }
+
+    fn hand_over(&mut self, id: Id) {
+        let to = self.shard.rng.random_range(0..=self.config.seats).checked_sub(1);
+        self.shard.act(id, |process, now| process.consensus.hand_over(now, to));
+    }
+
+    fn reset_connection(&mut self, id: Id) {
+        let seat = self.shard.machines[id].config.seat;
+        for other in 0..self.shard.machines.len() {
+            if self.shard.rng.random_bool(0.8) {
+                self.shard.act(other, |process, now| process.consensus.handle_peer_lost(now, seat));
+            }
+        }
+    }
+
+    fn retire(&mut self, id: Id) {
+        self.shard.act(id, |process, now| {
+            process.consensus.retire();
+            process.consensus.hand_over(now, None);
+            process.retired = true;
+        });
+    }
+
+    fn heal(mut self) -> State {
+        self.shard.cuts.clear();
+        self.shard.weather = Weather::CALM;
+        for id in 0..self.shard.machines.len() {
+            self.shard.machines[id].slowness = ms(0);
+            if self.shard.machines[id].process.as_ref().is_some_and(|process| process.retired) {
+                self.shard.crash(id);
+            }
+        }
+        let holders = self.shard.holders.clone();
+        if !self.config.strict {
+            self.heal_a_bare_majority(&holders);
+        }
+        self.shard.start_all();
+        self.shard.run(ms(2000));
+        self.shard.commit();
+        self.shard.until("every seat catches up", |shard| {
+            let index = shard.oracle.committed();
+            holders
+                .iter()
+                .all(|id| shard.applied(*id) == index && shard.role(*id) != Some(Role::Mute))
+        });
+        let leader = self.shard.leader().expect("it has just committed");
+        self.shard.barrier(leader);
+        self.shard.until("a read passes", |shard| {
+            shard.process(leader).barrier_passed == shard.process(leader).barriers_set
+        });
+        self.tally.commits += self.shard.oracle.committed();
+        self.tally.terms += self.shard.oracle.leaders.len() as u64;
+        self.tally.barriers += self.shard.oracle.barriers;
+        self.tally.installs += self.shard.installs;
+        self.shard.process(leader).state
+    }
+
+    /// Any majority of good disks is enough, whoever among them has just restarted.
+    fn heal_a_bare_majority(&mut self, holders: &[Id]) {
+        let is_good = |id: &Id| !self.bad.contains(&self.shard.machines[*id].config.seat);
+        let good: Vec<Id> = holders.iter().copied().filter(is_good).collect();
+        let up: Vec<Id> =
+            good.choose_multiple(&mut self.shard.rng, holders.len() / 2 + 1).copied().collect();
+        for id in 0..self.shard.machines.len() {
+            if up.contains(&id) {
+                self.shard.start(id);
+                self.shard.inform(id);
+            } else {
+                self.shard.crash(id);
+            }
+        }
+        self.shard.commit();
+        self.tally.bare_majorities += 1;
+    }
+}

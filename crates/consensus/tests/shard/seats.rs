@@ -1,0 +1,55 @@
+//! Moving a replica, while the process that it replaces runs on.
+
+use tollgate_consensus::{Config, Mute, Role};
+
+use crate::ms;
+use crate::shard::Shard;
+
+#[test]
+fn a_seat_moves_without_an_election() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    let heir = shard.replace(3);
+    shard.until("the heir takes over", |shard| shard.role(heir) == Some(Role::Follower));
+    shard.commit();
+    assert_eq!(shard.oracle.leaders.len(), 1);
+}
+
+#[test]
+fn a_replaced_leader_commits_nothing_through_a_peer_that_has_not_heard() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.act(0, |process, now| process.consensus.hold_elections(now + ms(60_000)));
+    let heir = shard.replace(0);
+    shard.cut(&[0, 1], &[2, 3, 4, heir]);
+    shard.until("the heir takes over", |shard| shard.role(heir) != Some(Role::Mute));
+    shard.cuts.retain(|pair| ![(0, 2), (2, 0)].contains(pair));
+    let index = shard.propose(0).expect("it still believes that it leads");
+    shard.run(ms(2000));
+    assert!(shard.applied(0) < index);
+}
+
+/// Seats 1 and the old 4 never hear of the heir. With seat 2 they would be a majority.
+#[test]
+fn the_vote_of_one_who_knows_strikes_out_the_vote_of_the_replaced() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    let heir = shard.replace(4);
+    shard.cut(&[1, 4], &[0, 2, 3, heir]);
+    shard.until("the heir takes over", |shard| shard.role(heir) != Some(Role::Mute));
+    [0, 3, heir].into_iter().for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    shard.cut(&[2], &[4]);
+    assert_eq!(shard.try_commit(ms(10_000)), None);
+}
+
+#[test]
+fn the_old_folder_cannot_pass_for_its_heir() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    shard.crash(2);
+    shard.replace(2);
+    shard.inform(2);
+    for _ in 0..2 {
+        shard.start(2);
+        shard.run(ms(1000));
+        assert_eq!(shard.process(2).consensus.mute(), Some(Mute::Replaced));
+        shard.crash(2);
+    }
+}

@@ -1,0 +1,362 @@
+//! The simulated shard: machines, the network between them, and the verbs that tests are told in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tollgate_consensus::{Config, Consensus, Disk, Limits, Message, Role, Seat};
+
+use crate::disk::Drive;
+use crate::ms;
+use crate::oracle::Oracle;
+use crate::process::Process;
+
+/// A machine's number. The first of each seat has the seat's own number.
+pub type Id = usize;
+
+pub struct Machine {
+    pub config: Config,
+    pub drive: Drive,
+    pub process: Option<Process>,
+    /// Where it sends each seat's messages: the newest holder that it has heard from or of.
+    routes: Vec<Id>,
+    /// Added to each of its syncs.
+    pub slowness: Duration,
+    pub sent: u64,
+    pub received: u64,
+    pub syncs: u64,
+}
+
+#[derive(Clone)]
+pub struct Weather {
+    pub delay: Range<Duration>,
+    pub sync: Range<Duration>,
+    pub loss: f64,
+    /// The chance that a copy of a message turns up as much as a second late.
+    pub echo: f64,
+}
+
+impl Weather {
+    pub const CALM: Self = Self {
+        delay: ms(1)..Duration::from_micros(1200),
+        sync: Duration::from_micros(200)..Duration::from_micros(400),
+        loss: 0.0,
+        echo: 0.0,
+    };
+}
+
+pub struct Shard {
+    pub now: Instant,
+    pub rng: SmallRng,
+    pub machines: Vec<Machine>,
+    /// The machine that rightly holds each seat.
+    pub holders: Vec<Id>,
+    pub weather: Weather,
+    pub limits: Limits,
+    /// Pairs between which nothing gets through, from the first to the second.
+    pub cuts: BTreeSet<(Id, Id)>,
+    pub oracle: Oracle,
+    pub installs: u64,
+    packets: BTreeMap<(Instant, u64), (Id, Id, Message)>,
+    serial: u64,
+}
+
+impl Shard {
+    /// Formatted, and not yet started.
+    pub fn format(seed: u64, config: Config) -> Self {
+        let holders: Vec<Id> = (0..config.seats.into()).collect();
+        let generations = vec![0; holders.len()];
+        let machine = |seat| {
+            let config = Config { seat, generations: generations.clone(), ..config.clone() };
+            Machine::new(config, Drive::empty(Disk::Founding), holders.clone())
+        };
+        Self {
+            now: Instant::now(),
+            rng: SmallRng::seed_from_u64(seed),
+            machines: (0..config.seats).map(machine).collect(),
+            holders,
+            weather: Weather::CALM,
+            limits: Limits::default(),
+            cuts: BTreeSet::new(),
+            oracle: Oracle::default(),
+            installs: 0,
+            packets: BTreeMap::new(),
+            serial: 0,
+        }
+    }
+
+    /// Running, with seat 0 leading and an entry applied everywhere.
+    pub fn found(seed: u64, config: Config) -> Self {
+        let mut shard = Self::format(seed, config);
+        shard.start_all();
+        shard.commit();
+        shard.run(ms(500));
+        assert_eq!(shard.leader(), Some(0));
+        shard
+    }
+
+    pub fn start(&mut self, id: Id) {
+        let incarnation = self.rng.random();
+        let Machine { config, drive, process, .. } = &mut self.machines[id];
+        if process.is_none() {
+            let consensus = Consensus::new(config.clone(), drive.recover(), incarnation, self.now);
+            let consensus = consensus.with_limits(self.limits);
+            *process = Some(Process::new(self.now, consensus, incarnation, drive.snapshot));
+        }
+    }
+
+    pub fn start_all(&mut self) {
+        self.holders.clone().into_iter().for_each(|id| self.start(id));
+    }
+
+    /// Cuts the power: any prefix of the unsynced records may survive.
+    pub fn crash(&mut self, id: Id) {
+        let Some(process) = self.machines[id].process.take() else { return };
+        let mut torn: Vec<_> = process.unsynced.into_iter().flat_map(|(_, w)| w.records).collect();
+        torn.truncate(self.rng.random_range(0..=torn.len()));
+        self.machines[id].drive.records.extend(torn);
+    }
+
+    pub fn restart_with(&mut self, id: Id, drive: Drive) {
+        self.crash(id);
+        self.machines[id].drive = drive;
+        self.start(id);
+    }
+
+    pub fn pause(&mut self, id: Id, time: Duration) {
+        if let Some(process) = &mut self.machines[id].process {
+            process.paused_until = self.now + time;
+        }
+    }
+
+    pub fn cut(&mut self, side: &[Id], other: &[Id]) {
+        for (&a, &b) in side.iter().flat_map(|a| other.iter().map(move |b| (a, b))) {
+            self.cuts.extend([(a, b), (b, a)]);
+        }
+    }
+
+    /// Gives `seat` to a new, empty machine. Nobody else is told, and the old one is not stopped.
+    pub fn replace(&mut self, seat: Seat) -> Id {
+        let (old, new) = (self.holders[usize::from(seat)], self.machines.len());
+        let mut config = self.machines[old].config.clone();
+        config.generations = self.generations();
+        config.generations[usize::from(seat)] += 1;
+        self.holders[usize::from(seat)] = new;
+        self.machines.push(Machine::new(config, Drive::empty(Disk::Lost), self.holders.clone()));
+        self.start(new);
+        new
+    }
+
+    /// Gives a machine the present cluster file.
+    pub fn inform(&mut self, id: Id) {
+        let generations = self.generations();
+        self.act(id, |process, now| process.consensus.set_generations(now, &generations));
+        self.machines[id].config.generations = generations;
+        self.machines[id].routes = self.holders.clone();
+    }
+
+    fn generations(&self) -> Vec<u32> {
+        let of = |(seat, id): (usize, &Id)| self.machines[*id].config.generations[seat];
+        self.holders.iter().enumerate().map(of).collect()
+    }
+
+    pub fn snapshot(&mut self, id: Id) {
+        let most = self.rng.random_range(0..200);
+        let Machine { drive, process: Some(process), .. } = &mut self.machines[id] else { return };
+        drive.save(process.state, most);
+        process.consensus.compact(process.state.position);
+    }
+
+    /// Calls into a process, if it is running, and has it polled.
+    pub fn act<T>(&mut self, id: Id, act: impl FnOnce(&mut Process, Instant) -> T) -> Option<T> {
+        let process = self.machines[id].process.as_mut().filter(|p| p.paused_until <= self.now)?;
+        process.wake = self.now;
+        Some(act(process, self.now))
+    }
+
+    pub fn propose(&mut self, id: Id) -> Option<u64> {
+        let data = Bytes::from(self.rng.random::<u64>().to_le_bytes().to_vec());
+        self.act(id, |process, _| process.consensus.propose(data))?
+    }
+
+    pub fn barrier(&mut self, id: Id) {
+        let oracle = std::mem::take(&mut self.oracle);
+        self.act(id, |process, _| process.barrier(&oracle));
+        self.oracle = oracle;
+    }
+
+    pub fn process(&self, id: Id) -> &Process {
+        self.machines[id].process.as_ref().expect("it is running")
+    }
+
+    pub fn role(&self, id: Id) -> Option<Role> {
+        self.machines[id].process.as_ref().map(|process| process.consensus.role())
+    }
+
+    pub fn applied(&self, id: Id) -> u64 {
+        self.process(id).state.position.index
+    }
+
+    /// The leader with the highest term, among those running.
+    pub fn leader(&self) -> Option<Id> {
+        let leads = |id: &Id| {
+            self.role(*id) == Some(Role::Leader) && self.process(*id).paused_until <= self.now
+        };
+        (0..self.machines.len()).filter(leads).max_by_key(|id| self.process(*id).consensus.term())
+    }
+
+    /// Gets a new entry committed, by whoever leads, and returns its index.
+    #[track_caller]
+    pub fn commit(&mut self) -> u64 {
+        self.try_commit(ms(10_000)).expect("the shard commits within 10 s")
+    }
+
+    pub fn try_commit(&mut self, within: Duration) -> Option<u64> {
+        let (mut proposed, end) = (None, self.now + within);
+        while self.now < end {
+            let leader = self.leader().map(|id| (id, self.process(id).consensus.term()));
+            match (leader, proposed) {
+                (Some((id, _)), Some((by, index))) if leader == Some(by) => {
+                    if self.applied(id) >= index {
+                        return Some(index);
+                    }
+                }
+                (Some(by), _) => proposed = self.propose(by.0).map(|index| (by, index)),
+                (None, _) => {}
+            }
+            self.run(Duration::from_micros(250));
+        }
+        None
+    }
+
+    /// Runs until `done`, and returns how long that took.
+    #[track_caller]
+    pub fn until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now;
+        while !done(self) {
+            assert!(self.now < start + ms(10_000), "not within 10 s: {what}");
+            self.run(ms(1));
+        }
+        self.now - start
+    }
+
+    pub fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        loop {
+            let due = |(id, machine): (Id, &Machine)| Some((machine.process.as_ref()?.due(), id));
+            let process = self.machines.iter().enumerate().filter_map(due).min();
+            let packet = self.packets.first_key_value().map(|((at, _), _)| *at);
+            let next = process.map(|(at, _)| at).into_iter().chain(packet).min();
+            let Some(next) = next.filter(|next| *next <= end) else { break };
+            self.now = self.now.max(next);
+            match process {
+                Some((_, id)) if packet != Some(next) => self.step(id),
+                _ => self.deliver(),
+            }
+        }
+        self.now = end;
+    }
+
+    fn deliver(&mut self) {
+        let (_, (from, to, message)) = self.packets.pop_first().expect("a packet is due");
+        let seat = self.machines[from].config.seat;
+        let machine = &mut self.machines[to];
+        if let Some(process) = machine.process.as_mut().filter(|_| !self.cuts.contains(&(from, to)))
+        {
+            let route = &mut machine.routes[usize::from(seat)];
+            *route = from.max(*route);
+            machine.received += 1;
+            process.inbox.push((seat, message));
+            process.wake = self.now;
+        }
+    }
+
+    fn step(&mut self, id: Id) {
+        let now = self.now;
+        if self.finish_fetch(id) && self.weather.loss > 0.0 && self.rng.random_bool(0.2) {
+            // Just between saving the snapshot and the write that follows it.
+            self.crash(id);
+            return self.start(id);
+        }
+        let machine = &mut self.machines[id];
+        let process = machine.process.as_mut().expect("it is due");
+        while let Some((_, write)) = process.unsynced.pop_front_if(|(at, _)| *at <= now) {
+            machine.drive.sync(write.records);
+            machine.syncs += 1;
+            process.consensus.handle_synced(write.number);
+        }
+        // After a pause, timers may well run before the sockets are read.
+        let timers_first = process.paused_until == now && self.rng.random();
+        if !timers_first {
+            for (from, message) in process.inbox.drain(..) {
+                process.consensus.handle_message(now, from, message);
+            }
+        }
+        let out = process.poll(now, &mut self.oracle);
+        if timers_first {
+            process.wake = now + Duration::from_micros(1);
+        }
+        for write in out.writes {
+            let done = now + self.rng.random_range(self.weather.sync.clone()) + machine.slowness;
+            process.unsynced.push_back((done, write));
+        }
+        if let Some(seat) = out.need_snapshot {
+            self.start_fetch(id, seat);
+        }
+        for (seat, message) in out.messages {
+            self.send(id, seat, &message);
+        }
+    }
+
+    fn start_fetch(&mut self, id: Id, seat: Seat) {
+        let source = self.machines[id].routes[usize::from(seat)];
+        let snapshot = self.machines[source].drive.snapshot;
+        let done = self.now + self.rng.random_range(ms(1)..ms(200));
+        let process = self.machines[id].process.as_mut().expect("it asked");
+        process.fetching.get_or_insert((done, snapshot));
+    }
+
+    fn finish_fetch(&mut self, id: Id) -> bool {
+        let Machine { drive, process: Some(process), .. } = &mut self.machines[id] else {
+            return false;
+        };
+        let arrived = process.fetching.take_if(|(at, _)| *at <= self.now).map(|(_, state)| state);
+        let news = arrived.filter(|state| state.position.index > process.state.position.index);
+        let Some(snapshot) = news else { return false };
+        drive.save(snapshot, self.rng.random_range(0..200));
+        process.state = snapshot;
+        process.consensus.install(self.now, snapshot.position);
+        self.installs += 1;
+        true
+    }
+
+    fn send(&mut self, from: Id, seat: Seat, message: &Message) {
+        let to = self.machines[from].routes[usize::from(seat)];
+        self.machines[from].sent += 1;
+        let Weather { delay, loss, echo, .. } = self.weather.clone();
+        let first = (!self.rng.random_bool(loss)).then(|| self.rng.random_range(delay));
+        let second = self.rng.random_bool(echo).then(|| self.rng.random_range(ms(0)..ms(1000)));
+        for delay in first.into_iter().chain(second) {
+            let bytes = postcard::to_stdvec(message).expect("it encodes");
+            let message = postcard::from_bytes(&bytes).expect("it decodes");
+            self.serial += 1;
+            self.packets.insert((self.now + delay, self.serial), (from, to, message));
+        }
+    }
+
+    /// The messages on their way to `id`, each with its sender's seat.
+    pub fn bound_for(&self, id: Id) -> impl Iterator<Item = (Seat, &Message)> {
+        let packets = self.packets.values().filter(move |(_, to, _)| *to == id);
+        packets.map(|(from, _, message)| (self.machines[*from].config.seat, message))
+    }
+}
+
+impl Machine {
+    fn new(config: Config, drive: Drive, routes: Vec<Id>) -> Self {
+        let slowness = Duration::ZERO;
+        Self { config, drive, process: None, routes, slowness, sent: 0, received: 0, syncs: 0 }
+    }
+}
