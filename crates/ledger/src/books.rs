@@ -117,11 +117,16 @@ impl Books {
             .any(|escrowed| escrowed.receipt.transfer.id.wallet == wallet)
     }
 
+    /// Whether this ID has been decided.
+    pub fn knows(&self, id: &TransferId, archive: &dyn Archive) -> bool {
+        self.find(Mark::Decision, id, archive).is_some()
+    }
+
     /// The transfer that has this ID, its status, and its receipt's sequence number if it has one.
     pub fn outcome(
         &self,
         id: &TransferId,
-        archive: &impl Archive,
+        archive: &dyn Archive,
     ) -> Option<(Transfer, Status, Option<u64>)> {
         let (transfer, step) = self.marked(Mark::Decision, id, archive)?;
         let (status, sequence) = match step {
@@ -142,7 +147,7 @@ impl Books {
         Some((transfer, status, sequence))
     }
 
-    fn find(&self, mark: Mark, id: &TransferId, archive: &impl Archive) -> Option<u64> {
+    fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
         archive.find(mark, id).filter(|&number| number <= self.front.last_event)
     }
 
@@ -150,7 +155,7 @@ impl Books {
         &self,
         mark: Mark,
         id: &TransferId,
-        archive: &impl Archive,
+        archive: &dyn Archive,
     ) -> Option<(Transfer, Step)> {
         match archive.read(self.find(mark, id, archive)?, 1).pop().map(|event| event.fact) {
             Some(Fact::Transfer { transfer, step, .. }) if transfer.id == *id => {
@@ -209,10 +214,10 @@ impl Books {
         Ok(())
     }
 
-    fn require_undecided(&self, transfer: &Transfer, archive: &impl Archive) -> Result<(), Breach> {
+    fn require_undecided(&self, transfer: &Transfer, archive: &dyn Archive) -> Result<(), Breach> {
         transfer.flaw().map_or(Ok(()), |flaw| Err(Breach(flaw)))?;
         require(self.remote(transfer.id.wallet).is_none(), "another shard's transfer")?;
-        require(self.find(Mark::Decision, &transfer.id, archive).is_none(), "an ID decided twice")
+        require(!self.knows(&transfer.id, archive), "an ID decided twice")
     }
 
     fn open_wallet(&mut self, id: WalletId) -> Result<&mut Wallet, Breach> {

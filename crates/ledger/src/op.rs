@@ -15,6 +15,18 @@ pub struct Batch {
     pub ops: Vec<Op>,
 }
 
+impl Batch {
+    /// The bytes that the log holds.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("ops can be encoded")
+    }
+
+    /// The batch in these bytes, if they are one.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
 /// One change to the books. None is conditional, and none is ever undone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {

@@ -196,6 +196,11 @@ impl Speculation {
         self.effects.ops.push(Op::Open(wallets));
     }
 
+    /// Whether closing this wallet has been proposed, and has not committed.
+    pub fn is_closing(&self, id: WalletId) -> bool {
+        self.closing.contains(&id)
+    }
+
     /// Proposes to close an open wallet, unless money is in it or may still come back to it.
     /// Whatever has been reported must have been proposed for settlement.
     pub fn close(&mut self, books: &Books, id: WalletId) -> bool {

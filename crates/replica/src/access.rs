@@ -1,0 +1,48 @@
+//! Checking each request against its token.
+
+use foldhash::HashMap;
+use tollgate_ledger::{Books, Scope, TokenHash};
+use tollgate_wire::{Refusal, Token};
+
+use crate::Session;
+
+/// Which token each session has shown. Rights are looked up anew for every request, so a
+/// revocation takes effect as soon as it is applied.
+pub(crate) struct Access {
+    /// None on a cluster without tokens.
+    root: Option<TokenHash>,
+    tokens: HashMap<Session, TokenHash>,
+}
+
+impl Access {
+    pub fn new(root: Option<TokenHash>) -> Self {
+        Self { root, tokens: HashMap::default() }
+    }
+
+    pub fn set_token(&mut self, session: Session, token: Option<&Token>) {
+        match token {
+            Some(token) => self.tokens.insert(session, token.hash()),
+            None => self.tokens.remove(&session),
+        };
+    }
+
+    pub fn check(
+        &self,
+        books: &Books,
+        session: Session,
+        need: Option<Scope>,
+    ) -> Result<(), Refusal> {
+        let (Some(root), Some(need)) = (&self.root, need) else { return Ok(()) };
+        let token = self.tokens.get(&session).ok_or(Refusal::Unauthenticated)?;
+        let scopes = match books.grants().get(token) {
+            Some(grant) => grant.scopes.as_slice(),
+            None if token == root => &Scope::ALL,
+            None => &[],
+        };
+        match scopes {
+            [] => Err(Refusal::Unauthenticated),
+            _ if scopes.contains(&need) => Ok(()),
+            _ => Err(Refusal::Forbidden(need)),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Requests from clients: those that any replica answers, and the way to the leader for the rest.
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::Archive;
+use tollgate_wire::{Call, Fault, Refusal, Reply, Request};
+
+use crate::{Caller, Replica, Session};
+
+const HOLD_MAX_MS: u64 = 3_600_000;
+
+impl<A: Archive> Replica<A> {
+    /// Takes one frame from a client.
+    pub fn handle_call(&mut self, now: Instant, session: Session, call: Call) {
+        match call {
+            Call::Token(token) => self.access.set_token(session, token.as_ref()),
+            Call::Request(request, body) => {
+                let caller = Caller { session, request };
+                if let Some(result) = self.serve(now, caller, body).transpose() {
+                    self.state.out.answer(caller, result);
+                }
+            }
+        }
+    }
+
+    /// Forgets a client. What it has asked for goes on, and the answers are dropped.
+    pub fn handle_session_closed(&mut self, session: Session) {
+        self.access.set_token(session, None);
+    }
+
+    /// The answer, unless the leader will give it later.
+    fn serve(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        request: Request,
+    ) -> Result<Option<Reply>, Refusal> {
+        let for_any_replica = matches!(
+            request,
+            Request::Ping
+                | Request::Status
+                | Request::Describe
+                | Request::Reconfigure(_)
+                | Request::TrustDisk
+                | Request::Fault(_)
+        );
+        // Before rights: a follower's grants may be behind, and the client must look elsewhere.
+        if !for_any_replica && self.leader.is_none() {
+            return Err(Refusal::NotLeader(self.leadership()));
+        }
+        self.access.check(self.books(), caller.session, request.scope())?;
+        Ok(Some(match request {
+            Request::Ping => Reply::Leadership(self.leadership()),
+            Request::Status => Reply::Status(Box::new(self.status(now))),
+            Request::Describe => Reply::Cluster(Box::new(self.cluster().clone())),
+            Request::Reconfigure(cluster) => {
+                self.reconfigure(now, *cluster).map(|()| Reply::Done)?
+            }
+            Request::TrustDisk => {
+                tracing::warn!("an operator vouches for this disk");
+                self.consensus.trust_disk();
+                Reply::Done
+            }
+            Request::Fault(_) if !self.cluster().dev => {
+                return Err(Refusal::Invalid("only a dev cluster takes faults".into()));
+            }
+            Request::Fault(fault) => {
+                self.inject(now, fault);
+                Reply::Done
+            }
+            Request::Pages { checkpoint, from } => {
+                let pages = self.checkpoints.pages(now, checkpoint, from);
+                pages.ok_or(Refusal::CheckpointGone(self.books().checkpoint()))?
+            }
+            request => {
+                let leader = self.leader.as_mut().expect("followers were turned away");
+                return leader.serve(&mut self.state.at(now), caller, request).map(|()| None);
+            }
+        }))
+    }
+
+    fn inject(&mut self, now: Instant, fault: Fault) {
+        match fault {
+            Fault::HoldElections(ms) => {
+                self.consensus.hold_elections(now + Duration::from_millis(ms.min(HOLD_MAX_MS)));
+            }
+            Fault::Heal => self.consensus.hold_elections(now),
+            // These are for whoever owns the sockets and the disk.
+            Fault::Isolate | Fault::SlowDisk(_) => {}
+        }
+    }
+}

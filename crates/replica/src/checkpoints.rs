@@ -1,0 +1,124 @@
+//! Turning cuts in the log into sums for the audit, and digests for the other replicas.
+//!
+//! Sums are not part of the books. A replica that restarts has none for earlier checkpoints, and
+//! the audit simply takes a new one.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::MAX_SEATS;
+use tollgate_ledger::{Books, Cut, Survey};
+use tollgate_wire::{Node, Refusal, Reply, Seat};
+
+use crate::{Output, message::Body, snapshots::pages_from};
+
+/// How many cuts are kept, and how many may wait to be summed.
+const CUTS_MAX: usize = 4;
+const SURVEY_STEP_WALLETS: usize = 16_384;
+const SURVEY_PAUSE: Duration = Duration::from_millis(1);
+/// How long a leader keeps a cut's whole books after they were last wanted, for a backup.
+const FROZEN_LIFE: Duration = Duration::from_secs(10);
+
+/// Something about a cut. The cut stands for every number above `after` and up to its own, since a
+/// shard that hears of a later checkpoint skips those between.
+struct Since<T> {
+    after: u64,
+    of: T,
+}
+
+pub(crate) struct Checkpoints {
+    node: Node,
+    seats: u8,
+    surveys: VecDeque<Since<Survey>>,
+    survey_due: Instant,
+    cuts: VecDeque<Since<Cut>>,
+    /// With the time at which each is dropped.
+    frozen: VecDeque<Since<(Books, Instant)>>,
+    /// By seat: the last checkpoint that it told of, and its digest.
+    digests: [Option<(u64, u64)>; MAX_SEATS],
+}
+
+impl Checkpoints {
+    pub fn new(node: Node, seats: u8, now: Instant) -> Self {
+        Self {
+            node,
+            seats,
+            surveys: VecDeque::new(),
+            survey_due: now,
+            cuts: VecDeque::new(),
+            frozen: VecDeque::new(),
+            digests: Default::default(),
+        }
+    }
+
+    /// `books` have just been cut, and their checkpoint before that was `after`.
+    pub fn begin(&mut self, now: Instant, after: u64, books: &Books, leading: bool) {
+        push_bounded(&mut self.surveys, Since { after, of: Survey::new(books.clone()) });
+        if leading {
+            push_bounded(&mut self.frozen, Since { after, of: (books.clone(), now + FROZEN_LIFE) });
+        }
+    }
+
+    /// The answer for a checkpoint that `books` have passed, unless it is still being summed.
+    pub fn cut(&self, books: &Books, number: u64) -> Option<Result<Reply, Refusal>> {
+        let covers = |after, through| after < number && number <= through;
+        if let Some(cut) = self.cuts.iter().find(|cut| covers(cut.after, cut.of.number)) {
+            return Some(Ok(Reply::Cut(Box::new(Cut { number, ..cut.of.clone() }))));
+        }
+        let summing =
+            self.surveys.iter().any(|each| covers(each.after, each.of.books().checkpoint()));
+        (!summing).then_some(Err(Refusal::CheckpointGone(books.checkpoint())))
+    }
+
+    /// Some pages of the books as they were at a checkpoint.
+    pub fn pages(&mut self, now: Instant, number: u64, from: u32) -> Option<Reply> {
+        let frozen = self.frozen.iter_mut().find(|each| number <= each.of.0.checkpoint());
+        let (books, dropped_at) = &mut frozen.filter(|each| each.after < number)?.of;
+        *dropped_at = now + FROZEN_LIFE;
+        Some(Reply::Pages(pages_from(books, from as usize)))
+    }
+
+    pub fn handle_digest(&mut self, from: Seat, checkpoint: u64, digest: u64) {
+        self.digests[usize::from(from)] = Some((checkpoint, digest));
+    }
+
+    /// The size of the largest group of peers that agree with each other and not with us.
+    pub fn dissent(&self) -> usize {
+        let Some(ours) = self.cuts.back() else { return 0 };
+        let heard = || self.digests.iter().flatten();
+        heard()
+            .filter(|(number, digest)| *number == ours.of.number && *digest != ours.of.digest)
+            .map(|theirs| heard().filter(|other| *other == theirs).count())
+            .max()
+            .unwrap_or(0)
+    }
+
+    pub fn poll(&mut self, now: Instant, out: &mut Output) {
+        self.frozen.retain(|each| now < each.of.1);
+        if let Some(survey) = self.surveys.front_mut().filter(|_| now >= self.survey_due) {
+            self.survey_due = now + SURVEY_PAUSE;
+            if let Some(cut) = survey.of.advance(SURVEY_STEP_WALLETS) {
+                let digest = Body::Digest { checkpoint: cut.number, digest: cut.digest };
+                for seat in (0..self.seats).filter(|&seat| seat != self.node.seat) {
+                    out.peers.push((Node { seat, ..self.node }, digest.clone().into()));
+                }
+                push_bounded(&mut self.cuts, Since { after: survey.after, of: cut });
+                self.surveys.pop_front();
+            }
+        }
+        out.diverged |= self.dissent() > usize::from(self.seats / 2);
+    }
+
+    pub fn next_wake(&self) -> Option<Instant> {
+        self.surveys.front().map(|_| self.survey_due)
+    }
+}
+
+fn push_bounded<T>(queue: &mut VecDeque<T>, item: T) {
+    if queue.len() == CUTS_MAX {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}

@@ -1,0 +1,336 @@
+//! Transfers under way, and who is waiting to hear of each.
+//!
+//! An ID is either in the books, on the desk, or new. Only a new one is ever submitted, so a resend
+//! can do no more than join those who are waiting. And because a deposed leader does not know that
+//! it is, anyone but a transfer's first sender hears a status that could still change only after a
+//! barrier.
+
+use std::time::{Duration, Instant};
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use tollgate_ledger::{Kind, Op, Reason, Status, Tier, Transfer, TransferId};
+use tollgate_speculation::Cap;
+use tollgate_wire::{Answer, Refusal, Reply, Seal, Ticket};
+
+use super::{Leader, PATIENCE, check_wallets, reads::Read, waiting::Submission};
+use crate::{Caller, Context, Haste};
+
+/// The most clients waiting for transfers.
+const WATCHERS_MAX: usize = 200_000;
+/// How long an acknowledged transfer is followed before its client is told to ask again.
+const FOLLOW_UP: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Desk {
+    files: HashMap<TransferId, File>,
+    watchers: usize,
+}
+
+/// A transfer that is not in the books, or one in escrow that somebody is waiting for.
+struct File {
+    /// Set while it is tentative: what it depends on.
+    tentative: Option<Box<(Transfer, Vec<TransferId>)>>,
+    /// Whether the books have its debit.
+    debited: bool,
+    watchers: SmallVec<[Watcher; 1]>,
+}
+
+/// A client that wants to hear of a transfer.
+pub(super) struct Watcher {
+    pub caller: Caller,
+    pub since: Instant,
+    /// The least status worth telling.
+    pub wait: Tier,
+    pub downgraded: Option<Cap>,
+    pub claim: Claim,
+    /// Whether it has had its first answer. Only senders stay after that.
+    told: bool,
+}
+
+/// What a client says the ID stands for.
+pub(super) enum Claim {
+    /// It sent the transfer first.
+    Sender,
+    /// It sent this under an ID that was already known, and with this choice of downgrade.
+    Resender(Box<Transfer>, bool),
+    Ticket(Box<Ticket>),
+    None,
+}
+
+impl Watcher {
+    pub fn new(now: Instant, caller: Caller, wait: Tier, claim: Claim) -> Self {
+        Self { caller, since: now, wait, downgraded: None, claim, told: false }
+    }
+
+    /// Tells what it is waiting to hear of this, if anything. Says whether it waits for more.
+    fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) -> bool {
+        let mut answer = Answer { downgraded: self.downgraded, ..news.clone() };
+        match &self.claim {
+            // An uncommitted transfer may yet be lost, and leave the ID to this one.
+            Claim::Resender(other, _) if **other != *transfer => {
+                let decided = news.status != Status::Tentative;
+                decided.then(|| cx.out.answer(self.caller, Err(Refusal::Conflict)));
+                return !decided;
+            }
+            Claim::Ticket(ticket) if ticket.transfer != *transfer => {
+                if news.status == Status::Tentative {
+                    return true;
+                }
+                answer = Status::Reverted { reason: Reason::Superseded, cause: None }.into();
+                answer.transfer = Some(Box::new(ticket.transfer.clone()));
+            }
+            Claim::Ticket(_) | Claim::None => answer.transfer = Some(Box::new(transfer.clone())),
+            Claim::Sender | Claim::Resender(..) => {}
+        }
+        if !answer.status.satisfies(self.wait) {
+            return true;
+        }
+        if matches!(self.claim, Claim::Sender) && !self.told {
+            cx.counters.latency[self.wait as usize]
+                .record((cx.now - self.since).as_micros() as u64);
+        }
+        let follows = matches!(self.claim, Claim::Sender | Claim::Resender(..));
+        let stays = follows && !answer.status.is_terminal();
+        let haste =
+            if self.told && answer.status.reason().is_none() { Haste::Soon } else { Haste::Now };
+        cx.out.respond(self.caller, Ok(Reply::Answer(answer)), haste);
+        self.told = true;
+        stays
+    }
+
+    fn awaits(&self, tier: Tier) -> bool {
+        !self.told && self.wait >= tier
+    }
+}
+
+impl Desk {
+    pub fn is_full(&self) -> bool {
+        self.watchers >= WATCHERS_MAX
+    }
+
+    fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut File {
+        let new = || File { tentative: None, debited, watchers: SmallVec::new() };
+        let file = self.files.entry(id).or_insert_with(new);
+        self.watchers += usize::from(watcher.is_some());
+        file.watchers.extend(watcher);
+        file
+    }
+
+    /// Takes the ID for a transfer that has been proposed, or must wait.
+    pub fn open(&mut self, id: TransferId, watcher: Option<Watcher>) {
+        self.attach(id, false, watcher);
+    }
+
+    /// Gives up the ID of a transfer that waited in vain. Those who joined it must ask again.
+    pub fn abandon(&mut self, cx: &mut Context, id: &TransferId) {
+        for watcher in self.files.remove(id).into_iter().flat_map(|file| file.watchers) {
+            self.watchers -= 1;
+            cx.out.answer(watcher.caller, Err(Refusal::Undecided));
+        }
+    }
+
+    /// Tells a committed status to those waiting. Says whether one still waits at the safe tier.
+    pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
+        let Some((id, mut file)) = self.files.remove_entry(&transfer.id) else { return false };
+        let news = Answer::from(status);
+        self.watchers -= file.watchers.len();
+        file.watchers.retain(|watcher| watcher.tell(cx, transfer, &news));
+        self.watchers += file.watchers.len();
+        let awaited = file.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
+        if !file.watchers.is_empty() {
+            self.files.insert(id, File { tentative: None, debited: true, ..file });
+        }
+        awaited
+    }
+
+    pub fn expire(&mut self, cx: &mut Context) {
+        let mut expired = Vec::new();
+        self.files.retain(|_, file| {
+            file.watchers.retain(|watcher| {
+                let stays =
+                    cx.now - watcher.since < if watcher.told { FOLLOW_UP } else { PATIENCE };
+                expired.extend((!stays).then_some(watcher.caller));
+                stays
+            });
+            !file.debited || !file.watchers.is_empty()
+        });
+        // A burst must not make every later sweep slow.
+        self.files.shrink_to(4 * self.files.len() + 1_024);
+        self.watchers -= expired.len();
+        expired.sort_unstable();
+        expired.into_iter().for_each(|caller| cx.out.answer(caller, Err(Refusal::Undecided)));
+    }
+
+    pub fn into_callers(self) -> Vec<Caller> {
+        let watchers = self.files.into_values().flat_map(|file| file.watchers);
+        let mut callers: Vec<Caller> = watchers.map(|watcher| watcher.caller).collect();
+        callers.sort_unstable();
+        callers
+    }
+}
+
+impl Leader {
+    pub(super) fn submit(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        transfer: Transfer,
+        tier: Tier,
+        downgrade: bool,
+    ) -> Result<(), Refusal> {
+        transfer.flaw().map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
+        check_wallets(cx.books, &[transfer.id.wallet])?;
+        let tier = if matches!(transfer.kind, Kind::Payment(_)) { tier } else { Tier::Safe };
+        if self.desk.files.contains_key(&transfer.id) || cx.books.knows(&transfer.id, cx.archive) {
+            let id = transfer.id.clone();
+            let claim = Claim::Resender(Box::new(transfer), downgrade);
+            // Refusing a resend as overloaded would suggest that the transfer did not happen.
+            let inquiry = self.inquire(cx, id, Watcher::new(cx.now, caller, tier, claim));
+            return inquiry.map_err(|_| Refusal::Undecided);
+        }
+        if self.is_overloaded(cx) {
+            return Err(Refusal::Overloaded);
+        }
+        let sender = Watcher::new(cx.now, caller, tier, Claim::Sender);
+        self.admit(cx, Submission { transfer, downgrade, sender });
+        Ok(())
+    }
+
+    pub(super) fn lookup(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        id: TransferId,
+        ticket: Option<Box<Ticket>>,
+        wait: Tier,
+    ) -> Result<(), Refusal> {
+        check_wallets(cx.books, &[id.wallet])?;
+        let claim = match ticket {
+            Some(ticket) if ticket.transfer.id == id && ticket.is_genuine(&self.secret) => {
+                Claim::Ticket(ticket)
+            }
+            Some(_) => return Err(Refusal::ForgedTicket),
+            None => Claim::None,
+        };
+        self.inquire(cx, id, Watcher::new(cx.now, caller, wait, claim))
+    }
+
+    /// Answers at once if the answer can never change, and otherwise after a barrier.
+    fn inquire(
+        &mut self,
+        cx: &mut Context,
+        id: TransferId,
+        mut watcher: Watcher,
+    ) -> Result<(), Refusal> {
+        match cx.books.outcome(&id, cx.archive) {
+            Some((transfer, status, _)) if status.is_terminal() => {
+                watcher.tell(cx, &transfer, &status.into());
+                Ok(())
+            }
+            _ if self.desk.is_full() => Err(Refusal::Overloaded),
+            _ => self.reads.defer(cx.now, Read::Transfer(id, watcher)),
+        }
+    }
+
+    /// Goes on with an inquiry, now that this is known to have been the leader when it was made.
+    pub(super) fn answer_inquiry(
+        &mut self,
+        cx: &mut Context,
+        id: TransferId,
+        mut watcher: Watcher,
+    ) {
+        if let Some((transfer, status, sequence)) = cx.books.outcome(&id, cx.archive) {
+            let status = match sequence.filter(|_| !status.is_terminal()) {
+                Some(sequence) => self.escrow_status(cx.books, &transfer, sequence),
+                None => Some(status),
+            };
+            if status.is_none_or(|status| watcher.tell(cx, &transfer, &status.into())) {
+                self.desk.attach(id, true, Some(watcher));
+            }
+        } else if let Some(file) = self.desk.files.get(&id) {
+            let waits = file.tentative.as_deref().is_none_or(|(transfer, depends_on)| {
+                watcher.tell(cx, transfer, &self.tentative(transfer, depends_on.clone()))
+            });
+            if waits {
+                self.desk.attach(id, false, Some(watcher));
+                self.rounds.hurry();
+            }
+        } else {
+            self.answer_for_unknown(cx, id, watcher);
+        }
+    }
+
+    fn answer_for_unknown(&mut self, cx: &mut Context, id: TransferId, watcher: Watcher) {
+        match &watcher.claim {
+            // The attempt died with an earlier leader. That is committed before it is told.
+            Claim::Ticket(ticket) => {
+                self.propose(Op::Revert(ticket.transfer.clone(), Reason::LeaderLost, None));
+                self.desk.open(id, Some(watcher));
+                self.rounds.hurry();
+            }
+            // What it had joined has been refused since.
+            Claim::Resender(transfer, downgrade) => {
+                let (transfer, downgrade) = (Transfer::clone(transfer), *downgrade);
+                let sender = Watcher { claim: Claim::Sender, ..watcher };
+                self.admit(cx, Submission { transfer, downgrade, sender });
+            }
+            Claim::None | Claim::Sender => cx.out.answer(watcher.caller, Err(Refusal::NotFound)),
+        }
+    }
+
+    fn tentative(&self, transfer: &Transfer, depends_on: Vec<TransferId>) -> Answer {
+        let seal = Some(Seal::new(&self.secret, self.term, transfer));
+        Answer { seal, depends_on, ..Status::Tentative.into() }
+    }
+
+    /// Speculation has accepted an instant transfer.
+    pub(super) fn acknowledge(
+        &mut self,
+        cx: &mut Context,
+        Submission { transfer, sender, .. }: Submission,
+        depends_on: Vec<TransferId>,
+    ) {
+        let news = self.tentative(&transfer, depends_on);
+        let file = self.desk.attach(transfer.id.clone(), false, Some(sender));
+        let before = file.watchers.len();
+        file.watchers.retain(|watcher| watcher.tell(cx, &transfer, &news));
+        let gone = before - file.watchers.len();
+        file.tentative = Some(Box::new((transfer, news.depends_on)));
+        self.desk.watchers -= gone;
+
+        let (exposure, counters) = (self.speculation.exposure(), &mut *cx.counters);
+        counters.exposure_peak = counters.exposure_peak.max(exposure.total);
+        counters.exposure_count_peak = counters.exposure_count_peak.max(exposure.count);
+    }
+
+    /// A debit has committed. Says whether somebody is waiting for its credit.
+    pub(super) fn posted(&mut self, cx: &mut Context, transfer: &Transfer) -> bool {
+        let crosses = transfer.payee().is_some_and(|payee| cx.books.remote(payee).is_some());
+        self.desk.tell(cx, transfer, if crosses { Status::Debited } else { Status::Completed })
+    }
+
+    /// A rejection or a revert has committed.
+    pub(super) fn undone(&mut self, cx: &mut Context, op: &Op) {
+        let counters = &mut *cx.counters;
+        match op {
+            Op::Reject(transfer, reason) => {
+                counters.rejected += 1;
+                self.desk.tell(cx, transfer, Status::Rejected(*reason));
+            }
+            Op::Revert(transfer, reason, cause) => {
+                counters.reverted_value = counters.reverted_value.saturating_add(transfer.amount.0);
+                match reason {
+                    Reason::LeaderLost => counters.reverted_roots += 1,
+                    _ => counters.reverted_dependents += 1,
+                }
+                self.desk.tell(
+                    cx,
+                    transfer,
+                    Status::Reverted { reason: *reason, cause: cause.clone() },
+                );
+            }
+            _ => unreachable!("{op:?} undoes nothing"),
+        }
+    }
+}

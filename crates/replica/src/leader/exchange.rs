@@ -1,0 +1,369 @@
+//! What travels between leaders: receipts, offers and reports.
+//!
+//! A link opens with every unreported receipt, then the list of live offers, then a report. That
+//! order is the whole recovery protocol: the receipts promote the lots whose debits committed, the
+//! list withdraws all the others, and the report follows any refund that it covers.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{
+    Amount, Attempt, Books, Channel, Op, Receipt, Report, ShardId, Status, Transfer,
+};
+use tollgate_speculation::{News, Offer};
+use tollgate_wire::Node;
+
+use super::{Leader, LinkMessage, link::Frame, links::Priority, reads::Read};
+use crate::{Context, message::Body};
+
+/// How long a link may owe us an answer before it is probed, and a probe before it is given up.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a link that owes us nothing may be silent before it is probed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least time between two requests for a larger allowance.
+const ASK_PAUSE: Duration = Duration::from_millis(20);
+/// The most reports that wait for their refunds to commit. A later one covers the earlier.
+const REPORTS_MAX: usize = 64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Item {
+    /// With whether a client is waiting for its credit.
+    Receipt(Receipt, bool),
+    Offer(Offer),
+    Withdrawal(Attempt),
+    /// All live offers. Any other lot from this shard is dead.
+    Offers(Vec<Offer>),
+    Report(Report),
+    /// What the link with this number may have outstanding.
+    Allowance(u64, Amount),
+    /// The allowance that the sender would like.
+    Ask(Amount),
+    /// Please answer.
+    Probe,
+}
+
+impl Item {
+    pub fn may_withdraw(&self) -> bool {
+        matches!(self, Self::Withdrawal(_) | Self::Offers(_))
+    }
+}
+
+/// What this leader knows of its dealings with one other shard.
+pub(super) struct Peer {
+    /// The last receipt written by an earlier leader, and the last put on the present link.
+    inherited: u64,
+    queued: u64,
+    /// The last of the peer's receipts that a client is waiting for.
+    awaited: u64,
+    report_owed: bool,
+    /// The peer's reports that cover a refund which has not committed here.
+    reports: VecDeque<Report>,
+    /// The number of our latest link that the peer has answered.
+    answered: u64,
+    /// When the peer was last heard to make progress, and when it was probed since.
+    heard_at: Instant,
+    probed_at: Option<Instant>,
+    /// Whether a withdrawal has been sent since the last probe. Nothing else would show its loss.
+    withdrew: bool,
+    asked_at: Instant,
+    halted: bool,
+}
+
+impl Peer {
+    pub fn new(now: Instant, channel: &Channel) -> Self {
+        Self {
+            inherited: channel.sent.sequence,
+            queued: channel.sent.sequence,
+            awaited: 0,
+            report_owed: false,
+            reports: VecDeque::new(),
+            answered: 0,
+            heard_at: now,
+            probed_at: None,
+            withdrew: false,
+            asked_at: now,
+            halted: false,
+        }
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.halted
+    }
+}
+
+impl Leader {
+    fn peer(&mut self, peer: ShardId) -> &mut Peer {
+        &mut self.peers[usize::from(peer)]
+    }
+
+    /// Whether our link to `peer` is open, and has been answered.
+    pub(super) fn is_live(&self, peer: ShardId) -> bool {
+        let link = self.links.link(peer);
+        link.is_open() && self.peers[usize::from(peer)].answered == link.number
+    }
+
+    /// Some other leader, a different one for each `turn`.
+    pub fn neighbour(&self, turn: usize) -> Option<Node> {
+        let shard = self.links.peers().nth(turn % self.peers.len())?;
+        self.is_live(shard).then(|| Node { shard, seat: self.links.link(shard).seat })
+    }
+
+    pub fn handle_link(&mut self, cx: &mut Context, from: Node, message: LinkMessage) {
+        let peer = from.shard;
+        if self.peer(peer).halted {
+            return;
+        }
+        // Queued news belongs to the link that there is now, and must not follow a new opening.
+        self.queue_news(cx.now);
+        let reaction =
+            self.links.change(peer, |link| link.handle(cx.now, self.term, from.seat, message));
+        if let Some((seat, reply)) = reaction.reply {
+            cx.out.peers.push((Node { seat, ..from }, Body::Link(reply).into()));
+        }
+        if reaction.open {
+            self.open_link(cx, peer);
+        }
+        if reaction.probe {
+            self.links.send(cx.now, peer, Priority::Awaited, [Item::Probe]);
+        }
+        if let Some(frame) = reaction.frame {
+            self.take_frame(cx, peer, frame);
+        }
+        if !self.is_live(peer) {
+            self.speculation.outlet_mut(peer).allow(Amount::ZERO);
+        }
+    }
+
+    pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
+        if usize::from(node.shard) < self.peers.len()
+            && self.links.link(node.shard).seat == node.seat
+        {
+            self.drop_link(now, node.shard);
+        }
+    }
+
+    fn drop_link(&mut self, now: Instant, peer: ShardId) {
+        self.links.change(peer, |link| link.seek(now));
+        self.speculation.outlet_mut(peer).allow(Amount::ZERO);
+    }
+
+    fn open_link(&mut self, cx: &mut Context, peer: ShardId) {
+        let outlet = self.speculation.outlet(peer);
+        let (reported, offers) = (outlet.reported(), outlet.offers().cloned().collect());
+        let state = self.peer(peer);
+        (state.queued, state.heard_at, state.probed_at) = (reported, cx.now, None);
+        self.send_receipts(cx, peer, Priority::Awaited);
+        self.links.send(cx.now, peer, Priority::Awaited, [Item::Offers(offers)]);
+        self.answer_probe(cx.now, peer);
+    }
+
+    /// Tells `peer` how far we have got, and its allowance.
+    fn answer_probe(&mut self, now: Instant, peer: ShardId) {
+        self.peer(peer).report_owed = true;
+        let allowance = self.inlets.allowance(peer);
+        let allowance =
+            self.links.link(peer).incoming().map(|link| Item::Allowance(link, allowance));
+        self.links.send(now, peer, Priority::Awaited, allowance);
+    }
+
+    /// Puts the receipts that the books have written for `peer` on its link.
+    pub(super) fn send_receipts(&mut self, cx: &Context, peer: ShardId, priority: Priority) {
+        // An offer must not arrive after its own receipt.
+        self.queue_news(cx.now);
+        let channel = cx.books.channel(peer);
+        let was_idle = self.speculation.outlet(peer).reported() == self.peer(peer).queued;
+        let state = self.peer(peer);
+        if was_idle && state.probed_at.is_none() {
+            state.heard_at = cx.now;
+        }
+        let queued = std::mem::replace(&mut state.queued, channel.sent.sequence);
+        let awaited = priority == Priority::Awaited;
+        let receipts =
+            channel.after(queued).map(|each| Item::Receipt(each.receipt.clone(), awaited));
+        self.links.send(cx.now, peer, priority, receipts);
+    }
+
+    /// Moves speculation's offers and withdrawals onto the links.
+    fn queue_news(&mut self, now: Instant) {
+        let mut all = std::mem::take(&mut self.speculation.effects.news);
+        for (peer, news) in all.drain(..) {
+            match news {
+                News::Offer(offer) => {
+                    self.links.send(now, peer, Priority::Visible, [Item::Offer(offer)]);
+                    self.ask_for_more(now, peer);
+                }
+                News::Withdrawal(attempt) => {
+                    self.peer(peer).withdrew = true;
+                    self.links.send(now, peer, Priority::Awaited, [Item::Withdrawal(attempt)]);
+                }
+            }
+        }
+        self.speculation.effects.news = all;
+    }
+
+    fn ask_for_more(&mut self, now: Instant, peer: ShardId) {
+        if let Some(wanted) = self.speculation.outlet(peer).wanted()
+            && now >= self.peer(peer).asked_at + ASK_PAUSE
+        {
+            self.peer(peer).asked_at = now;
+            self.links.send(now, peer, Priority::Awaited, [Item::Ask(wanted)]);
+        }
+    }
+
+    pub(super) fn flush_links(&mut self, cx: &mut Context) {
+        self.queue_news(cx.now);
+        let (books, peers) = (cx.books, &mut self.peers);
+        self.links.flush(cx, |peer, items| {
+            let owed = std::mem::take(&mut peers[usize::from(peer)].report_owed);
+            items.extend(owed.then(|| Item::Report(books.channel(peer).report())));
+        });
+    }
+
+    fn take_frame(&mut self, cx: &mut Context, peer: ShardId, frame: Frame) {
+        // What the sender did after its cut must come after ours.
+        self.cut(cx.now, frame.checkpoint);
+        let (now, books) = (cx.now, cx.books);
+        for item in frame.items {
+            match item {
+                Item::Receipt(receipt, awaited) => {
+                    if awaited {
+                        self.peer(peer).awaited = receipt.head.sequence;
+                        self.rounds.hurry();
+                    }
+                    if self.speculation.receive(now, books, (peer, frame.term), receipt).is_err() {
+                        return self.suspect(now, peer);
+                    }
+                }
+                Item::Offer(offer) => self.speculation.show(now, books, peer, offer),
+                Item::Withdrawal(attempt) => {
+                    let withdrawn = self.speculation.withdraw(books, peer, attempt);
+                    cx.counters.lots_withdrawn += u64::from(withdrawn);
+                }
+                Item::Offers(offers) => {
+                    cx.counters.lots_withdrawn +=
+                        self.speculation.align(now, books, peer, offers) as u64;
+                    self.inlets.resize(peer, Amount::ZERO);
+                    self.answer_probe(now, peer);
+                }
+                Item::Report(report) => self.take_report(cx, peer, report),
+                Item::Allowance(link, allowance) if link == self.links.link(peer).number => {
+                    let state = self.peer(peer);
+                    (state.answered, state.heard_at, state.probed_at) = (link, now, None);
+                    self.speculation.outlet_mut(peer).allow(allowance);
+                }
+                Item::Allowance(..) => {}
+                Item::Ask(wanted) => {
+                    self.inlets.resize(peer, wanted);
+                    self.answer_probe(now, peer);
+                }
+                Item::Probe => self.answer_probe(now, peer),
+            }
+        }
+        let incoming = self.speculation.exposure().incoming;
+        cx.counters.incoming_peak = cx.counters.incoming_peak.max(incoming);
+    }
+
+    fn take_report(&mut self, cx: &mut Context, peer: ShardId, report: Report) {
+        let reports = &mut self.peer(peer).reports;
+        reports.truncate(REPORTS_MAX - 1);
+        reports.push_back(report);
+        self.honour_reports(cx, peer);
+    }
+
+    /// Completes the transfers that `peer` has reported, once any refunds among them are committed.
+    fn honour_reports(&mut self, cx: &mut Context, peer: ShardId) {
+        let channel = cx.books.channel(peer);
+        let ripe = |report: &mut Report| report.last_refund <= channel.received.sequence;
+        while let Some(report) = self.peer(peer).reports.pop_front_if(ripe) {
+            let reported = self.speculation.outlet(peer).reported();
+            if report.through.sequence <= reported {
+                continue;
+            } else if !channel.holds(report.through) {
+                return self.suspect(cx.now, peer);
+            }
+            let covered =
+                channel.after(reported).take((report.through.sequence - reported) as usize);
+            for escrowed in covered.filter(|each| each.receipt.refund.is_none() && !each.refunded) {
+                self.desk.tell(cx, &escrowed.receipt.transfer, Status::Completed);
+            }
+            self.speculation.outlet_mut(peer).report(report.through.sequence);
+            self.propose(Op::Settle(peer, report));
+            let state = self.peer(peer);
+            (state.heard_at, state.probed_at) = (cx.now, None);
+        }
+    }
+
+    /// The credit of a receipt from `source`, or its return, has committed.
+    pub(super) fn credited(&mut self, cx: &mut Context, source: ShardId, receipt: &Receipt) {
+        if let Some(refund) = receipt.refund {
+            cx.counters.refunded += 1;
+            self.desk.tell(cx, &receipt.transfer, Status::Refunded(refund.reason));
+        }
+        if self.peer(source).queued < cx.books.channel(source).sent.sequence {
+            self.send_receipts(cx, source, Priority::Awaited);
+        }
+        let state = self.peer(source);
+        state.report_owed = true;
+        let priority = Priority::of(receipt.head.sequence <= state.awaited, false);
+        self.links.send(cx.now, source, priority, None);
+        self.honour_reports(cx, source);
+    }
+
+    /// The status of a debit whose receipt the books still hold, if this leader can know it.
+    ///
+    /// An earlier leader may have heard a report, told a client `completed`, and died before
+    /// logging it. So of an inherited receipt we say that, or nothing, and never less.
+    pub(super) fn escrow_status(
+        &self,
+        books: &Books,
+        transfer: &Transfer,
+        sequence: u64,
+    ) -> Option<Status> {
+        let peer = books.remote(transfer.payee()?)?;
+        if sequence <= self.speculation.outlet(peer).reported() {
+            Some(Status::Completed)
+        } else {
+            (sequence > self.peers[usize::from(peer)].inherited).then_some(Status::Debited)
+        }
+    }
+
+    /// Probes the links that have gone quiet, and gives up those that do not answer.
+    pub(super) fn tend_peers(&mut self, cx: &Context) {
+        for peer in self.links.peers() {
+            let unreported =
+                self.speculation.outlet(peer).reported() < cx.books.channel(peer).sent.sequence;
+            let (open, live) = (self.links.link(peer).is_open(), self.is_live(peer));
+            let state = &mut self.peers[usize::from(peer)];
+            let owes = unreported || state.withdrew || !live;
+            // Pairs differ in their patience, so that a quiet shard's probes do not come in bursts.
+            let idle = IDLE_TIMEOUT + ANSWER_TIMEOUT * u32::from((peer ^ cx.books.shard()) % 8);
+            match state.probed_at {
+                _ if !open || state.halted => {}
+                Some(at) if cx.now >= at + ANSWER_TIMEOUT => self.drop_link(cx.now, peer),
+                None if cx.now >= state.heard_at + if owes { ANSWER_TIMEOUT } else { idle } => {
+                    (state.probed_at, state.withdrew) = (Some(cx.now), false);
+                    self.links.send(cx.now, peer, Priority::Awaited, [Item::Probe]);
+                }
+                _ => {}
+            }
+            if let Some(less) = self.speculation.outlet_mut(peer).give_back(self.inlets.floor()) {
+                self.links.send(cx.now, peer, Priority::Bookkeeping, [Item::Ask(less)]);
+            }
+        }
+    }
+
+    /// The two ends of a channel disagree. A deposed leader sees the same, so make sure first.
+    fn suspect(&mut self, now: Instant, peer: ShardId) {
+        self.links.change(peer, |link| link.distrust());
+        self.reads.defer(now, Read::Suspicion(peer)).expect("suspicions are never turned away");
+    }
+
+    pub(super) fn halt(&mut self, peer: ShardId) {
+        tracing::error!(peer, "a channel has halted: its two ends disagree on the receipts so far");
+        self.peer(peer).halted = true;
+        self.speculation.outlet_mut(peer).allow(Amount::ZERO);
+    }
+}

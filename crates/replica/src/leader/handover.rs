@@ -1,0 +1,84 @@
+//! Leaving office without reverting anything.
+//!
+//! The leader stops speculating, serves the other tiers until all that it has acknowledged as
+//! instant has committed, and only then lets consensus move. Whatever is uncommitted at that moment
+//! has not been acknowledged, and its clients send it again to the successor.
+
+use std::time::{Duration, Instant};
+
+use tollgate_consensus::Consensus;
+use tollgate_wire::Seat;
+
+use super::Leader;
+
+/// The seat that the cluster file places evenly over the machines.
+const PREFERRED_SEAT: Seat = 0;
+/// How long that seat must have kept up before leadership goes back to it.
+const PROBATION: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Staying,
+    /// To this seat, or to the best.
+    Draining(Option<Seat>),
+    Leaving,
+}
+
+pub(super) struct Handover {
+    seat: Seat,
+    seats: u8,
+    stage: Stage,
+    probation_from: Instant,
+}
+
+impl Handover {
+    pub fn new(now: Instant, seat: Seat, seats: u8) -> Self {
+        Self { seat, seats, stage: Stage::Staying, probation_from: now }
+    }
+}
+
+impl Leader {
+    pub fn hand_over(&mut self, now: Instant, to: Option<Seat>) {
+        let Handover { seat, seats, stage, .. } = &mut self.handover;
+        if *stage == Stage::Staying && to.is_none_or(|to| to != *seat && to < *seats) {
+            *stage = Stage::Draining(to);
+            self.speculation.set_willing(false);
+            self.rounds.hurry();
+            self.stirred = Some(now);
+        }
+    }
+
+    /// Whether nothing that a client has asked for is uncommitted.
+    pub fn is_at_rest(&self) -> bool {
+        self.speculation.exposure().count == 0
+            && self.waiting.is_empty()
+            && self.rounds.is_idle(&self.speculation.effects.ops)
+    }
+
+    /// Says whether consensus has been given work.
+    pub(super) fn poll_handover(&mut self, now: Instant, consensus: &mut Consensus) -> bool {
+        match self.handover.stage {
+            Stage::Draining(to) if self.speculation.exposure().count == 0 => {
+                consensus.hand_over(now, to);
+                self.handover.stage = Stage::Leaving;
+                true
+            }
+            // Nobody took over.
+            Stage::Leaving if !consensus.is_handing_over() => {
+                (self.handover.stage, self.handover.probation_from) = (Stage::Staying, now);
+                self.speculation.set_willing(true);
+                false
+            }
+            _ => false,
+        }
+    }
+
+    /// Keeps leaders spread out, by giving way to the preferred seat once it is healthy.
+    pub(super) fn return_leadership(&mut self, now: Instant, consensus: &Consensus) {
+        if self.handover.seat == PREFERRED_SEAT || !consensus.is_caught_up(PREFERRED_SEAT) {
+            self.handover.probation_from = now;
+        } else if now >= self.handover.probation_from + PROBATION {
+            self.hand_over(now, Some(PREFERRED_SEAT));
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! An ordered stream to one other shard's leader, over a network that promises nothing.
+//!
+//! A link is named by its sender's term and a number, and is addressed to one term of the receiver.
+//! Its frames are numbered, and the receiver takes them only in order. Nothing is ever sent again:
+//! after a gap the sender opens a new link, whose first frame says all that still matters.
+//!
+//! Terms fence. Once a peer's later term has been heard from, here or in the books, its earlier
+//! ones are ignored, or a deposed leader's offer could show money that is already final.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::Term;
+use tollgate_wire::{Leadership, Seat};
+
+use super::exchange::Item;
+
+/// The pause between knocks. It grows with each that goes unanswered.
+const KNOCK_PAUSE: Duration = Duration::from_millis(40);
+const KNOCK_PAUSE_STEPS_MAX: u32 = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum LinkMessage {
+    /// The leader of this term is looking for yours.
+    Knock(Term),
+    /// I am not the leader.
+    Redirect(Leadership),
+    /// Your link with this term and number has lost a frame.
+    Broken(Term, u64),
+    Frame(Frame),
+}
+
+impl LinkMessage {
+    /// Whether a follower should point its sender to the leader.
+    pub fn seeks_leader(&self) -> bool {
+        matches!(self, Self::Knock(_) | Self::Frame(_))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Frame {
+    pub(super) term: Term,
+    pub(super) link: u64,
+    pub(super) to_term: Term,
+    pub(super) sequence: u64,
+    /// The last checkpoint that the sender has cut.
+    pub(super) checkpoint: u64,
+    pub(super) items: Vec<Item>,
+}
+
+/// What to do about a message.
+#[derive(Default)]
+pub(super) struct Reaction {
+    /// Open a new link to the peer.
+    pub open: bool,
+    /// Show the peer that our link is there.
+    pub probe: bool,
+    pub reply: Option<(Seat, LinkMessage)>,
+    /// The peer's next frame.
+    pub frame: Option<Frame>,
+}
+
+/// Both directions between this leader and one other shard.
+pub(super) struct Link {
+    /// The peer's highest term known.
+    peer_term: Term,
+    /// Its leader or, while we look for that, where to knock next.
+    pub seat: Seat,
+    seats: u8,
+    /// The number of our latest link.
+    pub number: u64,
+    state: State,
+    /// The number of the peer's latest link, and of the frame that must come next.
+    incoming: Option<(u64, u64)>,
+}
+
+enum State {
+    Seeking { knock_at: Instant, knocks: u32 },
+    Open { next_frame: u64 },
+}
+
+impl Link {
+    pub fn new(now: Instant, peer_term: Term, seats: u8) -> Self {
+        let state = State::Seeking { knock_at: now, knocks: 0 };
+        Self { peer_term, seat: 0, seats, number: 0, state, incoming: None }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open { .. })
+    }
+
+    /// The number of the peer's latest link.
+    pub fn incoming(&self) -> Option<u64> {
+        self.incoming.map(|(number, _)| number)
+    }
+
+    /// Gives our link up, and looks for the peer's leader, starting at the next seat.
+    pub fn seek(&mut self, now: Instant) {
+        if self.is_open() {
+            self.state = State::Seeking { knock_at: now, knocks: 1 };
+        }
+    }
+
+    /// Takes no more of the peer's present link.
+    pub fn distrust(&mut self) {
+        if let Some((_, next)) = &mut self.incoming {
+            *next = u64::MAX;
+        }
+    }
+
+    pub fn knock_at(&self) -> Option<Instant> {
+        match self.state {
+            State::Seeking { knock_at, .. } => Some(knock_at),
+            State::Open { .. } => None,
+        }
+    }
+
+    /// The seat to knock at, if it is time to.
+    pub fn poll_knock(&mut self, now: Instant) -> Option<Seat> {
+        let State::Seeking { knock_at, knocks } = &mut self.state else { return None };
+        (now >= *knock_at).then(|| {
+            if *knocks > 0 {
+                self.seat = (self.seat + 1) % self.seats;
+            }
+            *knocks += 1;
+            *knock_at = now + KNOCK_PAUSE * (*knocks).min(KNOCK_PAUSE_STEPS_MAX);
+            self.seat
+        })
+    }
+
+    /// Wraps items as the next frame of our link.
+    pub fn frame(&mut self, term: Term, checkpoint: u64, items: Vec<Item>) -> Frame {
+        let State::Open { next_frame } = &mut self.state else { unreachable!("no link is open") };
+        let sequence = std::mem::replace(next_frame, *next_frame + 1);
+        Frame { term, link: self.number, to_term: self.peer_term, sequence, checkpoint, items }
+    }
+
+    /// Takes a message from one of the peer's seats. `term` is our own.
+    pub fn handle(
+        &mut self,
+        now: Instant,
+        term: Term,
+        from: Seat,
+        message: LinkMessage,
+    ) -> Reaction {
+        let mut reaction = Reaction::default();
+        match message {
+            LinkMessage::Knock(theirs) if theirs >= self.peer_term => {
+                reaction.open = self.meet(from, theirs);
+                reaction.probe = !reaction.open;
+            }
+            LinkMessage::Frame(frame) if frame.term >= self.peer_term => {
+                reaction.open = self.meet(from, frame.term);
+                // One that is addressed to another term lacks what this term must hear first.
+                if frame.to_term == term {
+                    self.take(frame, &mut reaction);
+                }
+            }
+            LinkMessage::Broken(of, number) => {
+                reaction.open = self.is_open() && (of, number) == (term, self.number);
+            }
+            LinkMessage::Redirect(known) if from == self.seat => {
+                self.seek(now);
+                if let Some(leader) = known.leader.filter(|&seat| seat != from && seat < self.seats)
+                    && known.term >= self.peer_term
+                {
+                    // `seat` stays, so a redirect from there is ignored: two followers that name
+                    // each other cannot keep us busy.
+                    reaction.reply = Some((leader, LinkMessage::Knock(term)));
+                }
+            }
+            _ => {}
+        }
+        if reaction.open {
+            self.number += 1;
+            self.state = State::Open { next_frame: 0 };
+        }
+        reaction
+    }
+
+    /// Takes note of the peer's leader. Says whether we need a new link to it.
+    fn meet(&mut self, seat: Seat, term: Term) -> bool {
+        let new = term > self.peer_term;
+        if new {
+            self.incoming = None;
+        }
+        (self.seat, self.peer_term) = (seat, term);
+        new || !self.is_open()
+    }
+
+    fn take(&mut self, frame: Frame, reaction: &mut Reaction) {
+        self.incoming.take_if(|(number, _)| *number < frame.link);
+        let (number, next) = self.incoming.get_or_insert((frame.link, 0));
+        if (frame.link, frame.sequence) == (*number, *next) {
+            *next = next.saturating_add(1);
+            reaction.frame = Some(frame);
+        } else if frame.link == *number && frame.sequence > *next {
+            reaction.reply = Some((self.seat, LinkMessage::Broken(frame.term, frame.link)));
+        }
+    }
+}

@@ -1,0 +1,188 @@
+//! When each link is flushed.
+//!
+//! A pair of shards sees only a few events a second, so nearly every one would be a packet of its
+//! own, and packets are what a machine runs out of. What a client is waiting for leaves at once.
+//! The rest shares a budget of frames a second: on a quiet shard that too leaves at once, and on a
+//! busy one it gathers, with a payee's news ahead of bookkeeping.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tollgate_ledger::{Books, ShardId, Term};
+use tollgate_wire::{Node, Settings};
+
+use super::{
+    exchange::Item,
+    link::{Link, LinkMessage},
+};
+use crate::{Context, message::Body};
+
+/// How many frames of unused budget can be saved up. Bookkeeping may use only the first half.
+const BURST_FRAMES: u32 = 32;
+/// How many times `ride_along_ms` anything may wait, whatever the budget.
+const PATIENCE_RIDES: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Priority {
+    /// A client is waiting, or a revert is spreading.
+    Awaited,
+    /// A payee will see it.
+    Visible,
+    Bookkeeping,
+}
+
+impl Priority {
+    /// For a receipt: whether a safe client awaits it, and whether no offer has gone before it.
+    pub fn of(awaited: bool, first_word: bool) -> Self {
+        match (awaited, first_word) {
+            (true, _) => Self::Awaited,
+            (false, true) => Self::Visible,
+            (false, false) => Self::Bookkeeping,
+        }
+    }
+}
+
+struct Lane {
+    link: Link,
+    items: Vec<Item>,
+    /// Set while a frame is owed: its priority, and since when.
+    owed: Option<(Priority, Instant)>,
+}
+
+pub(super) struct Links {
+    term: Term,
+    own: ShardId,
+    /// By shard. Our own is never used.
+    lanes: Vec<Lane>,
+    /// By priority: the peers that are owed a frame, oldest first.
+    queues: [VecDeque<ShardId>; 3],
+    frame_cost: Duration,
+    patience: Duration,
+    /// The time through which the budget has been spent.
+    spent_until: Instant,
+    knock_at: Option<Instant>,
+}
+
+impl Links {
+    pub fn new(now: Instant, term: Term, seats: u8, books: &Books, settings: &Settings) -> Self {
+        let lane = |peer| {
+            let link = Link::new(now, books.channel(peer).peer_term, seats);
+            Lane { link, items: Vec::new(), owed: None }
+        };
+        Self {
+            term,
+            own: books.shard(),
+            lanes: (0..books.shards()).map(lane).collect(),
+            queues: Default::default(),
+            frame_cost: Duration::from_secs(1) / settings.lazy_frames_per_s,
+            patience: Duration::from_millis(settings.ride_along_ms) * PATIENCE_RIDES,
+            spent_until: now,
+            knock_at: Some(now),
+        }
+    }
+
+    /// The other shards.
+    pub fn peers(&self) -> impl Iterator<Item = ShardId> + use<> {
+        let own = self.own;
+        (0..self.lanes.len() as ShardId).filter(move |&peer| peer != own)
+    }
+
+    pub fn link(&self, peer: ShardId) -> &Link {
+        &self.lanes[usize::from(peer)].link
+    }
+
+    /// Changes a link. If that ends our stream on it, what was queued for it is dropped.
+    pub fn change<T>(&mut self, peer: ShardId, change: impl FnOnce(&mut Link) -> T) -> T {
+        let lane = &mut self.lanes[usize::from(peer)];
+        let number = lane.link.number;
+        let result = change(&mut lane.link);
+        if lane.link.number != number || !lane.link.is_open() {
+            lane.items.clear();
+            if let Some((priority, _)) = lane.owed.take() {
+                self.queues[priority as usize].retain(|&other| other != peer);
+            }
+        }
+        self.knock_at = self.knock_at.into_iter().chain(lane.link.knock_at()).min();
+        result
+    }
+
+    /// Owes `peer` a frame, with these items if any. Without a link there is nothing to do: the
+    /// next one opens with all that matters.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        peer: ShardId,
+        priority: Priority,
+        items: impl IntoIterator<Item = Item>,
+    ) {
+        let lane = &mut self.lanes[usize::from(peer)];
+        if !lane.link.is_open() {
+            return;
+        }
+        lane.items.extend(items);
+        match lane.owed {
+            Some((owed, _)) if owed <= priority => return,
+            Some((owed, _)) => self.queues[owed as usize].retain(|&other| other != peer),
+            None => {}
+        }
+        lane.owed = Some((priority, now));
+        self.queues[priority as usize].push_back(peer);
+    }
+
+    /// When the oldest frame owed at `priority` may leave.
+    fn due(&self, priority: Priority) -> Option<Instant> {
+        let &peer = self.queues[priority as usize].front()?;
+        let (_, since) = self.lanes[usize::from(peer)].owed.expect("it is queued");
+        let credit = match priority {
+            Priority::Awaited => return Some(since),
+            Priority::Visible => self.frame_cost * BURST_FRAMES,
+            Priority::Bookkeeping => self.frame_cost * (BURST_FRAMES / 2),
+        };
+        let affordable = self.spent_until.checked_sub(credit).unwrap_or(since);
+        Some(affordable.min(since + self.patience))
+    }
+
+    /// Sends the knocks and frames that are due. `last_word` adds what ends a peer's frame.
+    pub fn flush(&mut self, cx: &mut Context, mut last_word: impl FnMut(ShardId, &mut Vec<Item>)) {
+        if self.knock_at.is_some_and(|due| due <= cx.now) {
+            self.knock(cx);
+        }
+        for priority in [Priority::Awaited, Priority::Visible, Priority::Bookkeeping] {
+            while self.due(priority).is_some_and(|due| due <= cx.now) {
+                let peer = self.queues[priority as usize].pop_front().expect("one is due");
+                if priority != Priority::Awaited {
+                    // Frames that could wait no longer run up no debt, or none would ever be early.
+                    let most = cx.now + self.frame_cost * (BURST_FRAMES + 1);
+                    self.spent_until = (self.spent_until.max(cx.now) + self.frame_cost).min(most);
+                }
+                let lane = &mut self.lanes[usize::from(peer)];
+                lane.owed = None;
+                let mut items = std::mem::take(&mut lane.items);
+                last_word(peer, &mut items);
+                cx.counters.link_frames += 1;
+                cx.counters.withdrawal_frames += u64::from(items.iter().any(Item::may_withdraw));
+                let frame = lane.link.frame(self.term, cx.books.checkpoint(), items);
+                let to = Node { shard: peer, seat: lane.link.seat };
+                cx.out.peers.push((to, Body::Link(LinkMessage::Frame(frame)).into()));
+            }
+        }
+    }
+
+    fn knock(&mut self, cx: &mut Context) {
+        for shard in self.peers() {
+            if let Some(seat) = self.lanes[usize::from(shard)].link.poll_knock(cx.now) {
+                let knock = Body::Link(LinkMessage::Knock(self.term));
+                cx.out.peers.push((Node { shard, seat }, knock.into()));
+            }
+        }
+        self.knock_at = self.peers().filter_map(|peer| self.link(peer).knock_at()).min();
+    }
+
+    pub fn next_wake(&self) -> Option<Instant> {
+        let frames =
+            [Priority::Awaited, Priority::Visible, Priority::Bookkeeping].map(|at| self.due(at));
+        frames.into_iter().chain([self.knock_at]).flatten().min()
+    }
+}

@@ -1,0 +1,356 @@
+//! All that only a leader does. It lasts one term, and is then dropped whole.
+//!
+//! | module | its one idea |
+//! |---|---|
+//! | `desk` | transfers under way, and who is waiting to hear of each |
+//! | `waiting` | transfers that cannot be decided yet |
+//! | `rounds` | when proposed ops become a log entry |
+//! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
+//! | `exchange` | what travels on those streams: receipts, offers and reports |
+//! | `reads` | answers that must first prove that this is still the leader |
+//! | `feed` | events and notices for those who watch |
+//! | `handover` | leaving office without reverting anything |
+
+mod desk;
+mod exchange;
+mod feed;
+mod handover;
+mod link;
+mod links;
+mod reads;
+mod rounds;
+mod waiting;
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::Consensus;
+use tollgate_ledger::{Amount, Batch, Books, Op, Term, WalletId};
+use tollgate_speculation::{Inlets, Limits, Speculation};
+use tollgate_wire::{
+    BATCH_MAX, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings,
+};
+
+pub(crate) use self::link::LinkMessage;
+use self::{
+    desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, links::Links, reads::Reads,
+    rounds::Rounds, waiting::Waiting,
+};
+use crate::{Caller, Context, Output, checkpoints::Checkpoints};
+
+/// How long a request may wait before its client is told to ask again.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How often the slow timers are looked at.
+const TICK: Duration = Duration::from_millis(250);
+/// The most requests that wait for a checkpoint, or for an op other than a transfer.
+const ERRANDS_MAX: usize = 1_024;
+/// How far above the latest a checkpoint's number may be, so that numbers cannot be used up.
+const CHECKPOINT_LEAP_MAX: u64 = 1 << 20;
+const GRANTS_MAX: usize = 10_000;
+const GRANT_NAME_BYTES_MAX: usize = 128;
+
+pub(crate) struct Leader {
+    term: Term,
+    settings: Settings,
+    secret: [u8; 32],
+    /// The number of the event that began this term.
+    first_event: u64,
+    speculation: Speculation,
+    desk: Desk,
+    waiting: Waiting,
+    rounds: Rounds,
+    links: Links,
+    /// By shard.
+    peers: Vec<Peer>,
+    inlets: Inlets,
+    reads: Reads,
+    feeds: Feeds,
+    handover: Handover,
+    /// One for each uncommitted `Open`, `Close` and `Grant`, in log order, with the wallets asked
+    /// for if it is an `Open`.
+    errands: VecDeque<(Caller, Vec<WalletId>)>,
+    /// The last checkpoint proposed, when that was, and who waits for which.
+    checkpoint: u64,
+    checkpoint_at: Instant,
+    auditors: Vec<(Caller, u64)>,
+    /// The wall clock at some instant, to tell the age of receipts.
+    clock: (Instant, u64),
+    tick_at: Instant,
+    /// Set while something has happened that the next poll must look at.
+    stirred: Option<Instant>,
+}
+
+impl Leader {
+    pub fn new(cx: &Context, term: Term, (seat, seats): (Seat, u8), settings: &Settings) -> Self {
+        let (now, books) = (cx.now, cx.books);
+        let limits = Limits {
+            caps: settings.caps,
+            window: settings.window(books.shards()),
+            pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
+        };
+        Self {
+            term,
+            settings: settings.clone(),
+            secret: *books.secret().expect("a term begins by making sure of it"),
+            first_event: books.last_event(),
+            speculation: Speculation::new(term, limits, books),
+            desk: Desk::default(),
+            waiting: Waiting::new(now),
+            rounds: Rounds::new(now, settings),
+            links: Links::new(now, term, seats, books, settings),
+            peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),
+            inlets: Inlets::new(settings.caps.incoming, books.shards()),
+            reads: Reads::default(),
+            feeds: Feeds::new(now),
+            handover: Handover::new(now, seat, seats),
+            errands: VecDeque::new(),
+            checkpoint: books.checkpoint(),
+            checkpoint_at: now,
+            auditors: Vec::new(),
+            clock: (now, 0),
+            tick_at: now,
+            stirred: Some(now),
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// Takes a request, and answers it now or later. A refusal is for the caller to send.
+    pub fn serve(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        match request {
+            Request::Submit { transfer, tier, downgrade } => {
+                let result = self.submit(cx, caller, transfer, tier, downgrade);
+                cx.counters.refused += u64::from(result.is_err());
+                result
+            }
+            Request::Lookup { id, ticket, wait } => self.lookup(cx, caller, id, ticket, wait),
+            Request::Open(wallets) => {
+                check_wallets(cx.books, &wallets)?;
+                self.begin_errand(cx, caller, wallets.clone())?;
+                self.speculation.open(cx.books, wallets);
+                Ok(())
+            }
+            Request::Grant(grant) => {
+                let known = cx.books.grants().contains_key(&grant.token);
+                let room = known || cx.books.grants().len() < GRANTS_MAX;
+                if !room || grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > 4 {
+                    return Err(Refusal::Invalid("too many tokens, or too long a name".into()));
+                }
+                self.begin_errand(cx, caller, Vec::new())?;
+                self.propose(Op::Grant(grant));
+                Ok(())
+            }
+            Request::Checkpoint(number) => {
+                if number == 0 || number.saturating_sub(self.checkpoint) > CHECKPOINT_LEAP_MAX {
+                    return Err(Refusal::Invalid(
+                        "checkpoints are numbered in order, from 1".into(),
+                    ));
+                } else if self.auditors.len() >= ERRANDS_MAX {
+                    return Err(Refusal::Overloaded);
+                }
+                self.cut(cx.now, number);
+                self.auditors.push((caller, number));
+                Ok(())
+            }
+            Request::Feed { after, wallet } => {
+                check_wallets(cx.books, wallet.as_slice())?;
+                self.feeds.open(cx, caller, self.term, after, wallet)?;
+                self.speculation.effects.notices.get_or_insert_default();
+                Ok(())
+            }
+            Request::HandOver(to) => {
+                self.hand_over(cx.now, to);
+                cx.out.answer(caller, Ok(Reply::Done));
+                Ok(())
+            }
+            request => self.read(cx, caller, request),
+        }
+    }
+
+    fn begin_errand(
+        &mut self,
+        cx: &Context,
+        caller: Caller,
+        wallets: Vec<WalletId>,
+    ) -> Result<(), Refusal> {
+        if self.errands.len() >= ERRANDS_MAX || self.is_overloaded(cx) {
+            return Err(Refusal::Overloaded);
+        }
+        self.rounds.weigh(wallets.len());
+        self.errands.push_back((caller, wallets));
+        self.rounds.hurry();
+        Ok(())
+    }
+
+    fn is_overloaded(&self, cx: &Context) -> bool {
+        self.rounds.is_full(&self.speculation.effects.ops)
+            || self.desk.is_full()
+            || cx.archive.is_behind()
+    }
+
+    /// Queues an op that speculation has no say in, behind all that it has proposed.
+    fn propose(&mut self, op: Op) {
+        self.speculation.effects.ops.push(op);
+    }
+
+    /// Proposes this shard's side of a checkpoint, unless that has been done.
+    fn cut(&mut self, now: Instant, number: u64) {
+        if number > self.checkpoint {
+            (self.checkpoint, self.checkpoint_at) = (number, now);
+            self.propose(Op::Cut(number));
+        }
+    }
+
+    /// The entry with this index, which has committed. Keeping it spares decoding it.
+    pub fn take_round(&mut self, index: u64) -> Batch {
+        self.rounds.take(index)
+    }
+
+    /// `op`, the oldest that this leader proposed, has just been applied.
+    pub fn applied(&mut self, cx: &mut Context, op: &Op) {
+        self.stirred = Some(cx.now);
+        self.speculation.applied(cx.books, op);
+        match op {
+            Op::Post(transfer, attempt) => {
+                let awaited = self.posted(cx, transfer);
+                if let Some(peer) = transfer.payee().and_then(|payee| cx.books.remote(payee)) {
+                    self.send_receipts(cx, peer, links::Priority::of(awaited, attempt.is_none()));
+                }
+            }
+            Op::Reject(..) | Op::Revert(..) => self.undone(cx, op),
+            Op::Credit { source, receipt, .. } => self.credited(cx, *source, receipt),
+            Op::Open(_) | Op::Close(_) | Op::Grant(_) => {
+                let (caller, mut wallets) = self.errands.pop_front().expect("it was asked for");
+                self.rounds.unweigh(wallets.len());
+                wallets.retain(|&id| cx.books.wallet(id).is_some_and(|wallet| wallet.closed));
+                let opened = matches!(op, Op::Open(_));
+                let reply = if opened { Reply::Opened { closed: wallets } } else { Reply::Done };
+                cx.out.answer(caller, Ok(reply));
+            }
+            Op::Settle(..) | Op::Cut(_) | Op::Begin(..) => {}
+        }
+    }
+
+    /// Does all that is due. Says whether consensus has been given work.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        wall_ms: u64,
+        consensus: &mut Consensus,
+        checkpoints: &Checkpoints,
+    ) -> bool {
+        (self.clock, self.stirred) = ((cx.now, wall_ms), None);
+        let expired = self.speculation.unwind(cx.now, cx.books) as u64;
+        cx.counters.lots_expired += expired;
+        cx.counters.lots_withdrawn += expired;
+        self.retry_waiting(cx);
+        if cx.now >= self.tick_at {
+            self.tick(cx, consensus);
+        }
+        self.auditors.retain(|&(caller, number)| {
+            let passed = number <= cx.books.checkpoint();
+            let answer = checkpoints.cut(cx.books, number).filter(|_| passed);
+            answer.map(|answer| cx.out.answer(caller, answer)).is_none()
+        });
+        self.feeds.poll(cx, self.first_event, &mut self.speculation.effects.notices);
+        self.flush_links(cx);
+
+        let ops = &mut self.speculation.effects.ops;
+        let proposed = self.rounds.poll(cx, wall_ms, ops, consensus);
+        proposed | self.reads.poll(consensus) | self.poll_handover(cx.now, consensus)
+    }
+
+    fn tick(&mut self, cx: &mut Context, consensus: &Consensus) {
+        self.tick_at = cx.now + TICK;
+        self.desk.expire(cx);
+        self.reads.expire(cx);
+        self.tend_peers(cx);
+        self.return_leadership(cx.now, consensus);
+        // The other shards follow as they hear of it.
+        let interval = Duration::from_millis(self.settings.checkpoint_interval_ms);
+        if cx.books.shard() == 0 && cx.now >= self.checkpoint_at + interval {
+            self.cut(cx.now, self.checkpoint + 1);
+        }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        let timers = [
+            self.stirred,
+            self.speculation.next_unwind(self.clock.0),
+            self.waiting.next_wake(),
+            self.rounds.next_wake(&self.speculation.effects.ops),
+            self.links.next_wake(),
+            self.feeds.next_wake(),
+        ];
+        timers.into_iter().flatten().fold(self.tick_at, Instant::min)
+    }
+
+    /// Tells everyone who is still waiting to ask the next leader.
+    pub fn depose(self, successor: Leadership, out: &mut Output) {
+        let callers = (self.desk.into_callers().into_iter())
+            .chain(self.waiting.into_callers())
+            .chain(self.reads.into_callers())
+            .chain(self.feeds.into_callers())
+            .chain(self.errands.into_iter().map(|(caller, _)| caller))
+            .chain(self.auditors.into_iter().map(|(caller, _)| caller));
+        callers.for_each(|caller| out.answer(caller, Err(Refusal::Deposed(successor))));
+    }
+
+    pub fn lots(&self) -> Vec<Lot> {
+        let lots = self.speculation.lots().map(|(transfer, attempt, unspent)| Lot {
+            transfer: transfer.clone(),
+            attempt,
+            unspent: unspent.face_value(),
+        });
+        lots.collect()
+    }
+
+    pub fn status(&self, now: Instant, books: &Books) -> LeaderStatus {
+        let exposure = self.speculation.exposure();
+        let pending = self.speculation.lots().map(|(.., unspent)| unspent.face_value());
+        let mut status = LeaderStatus {
+            exposure: exposure.total,
+            exposure_count: exposure.count,
+            held: self.speculation.held_count() as u32,
+            incoming: exposure.incoming,
+            pending: pending.sum::<Amount>(),
+            ..LeaderStatus::default()
+        };
+        let wall_ms = self.clock.1 + (now - self.clock.0).as_millis() as u64;
+        for peer in self.links.peers() {
+            let mut count = 0;
+            for escrowed in books.channel(peer).after(self.speculation.outlet(peer).reported()) {
+                count += 1;
+                status.escrow += u128::from(escrowed.receipt.transfer.amount.0);
+                status.escrow_age_ms =
+                    status.escrow_age_ms.max(wall_ms.saturating_sub(escrowed.since_ms));
+            }
+            status.escrow_count += count;
+            status.escrow_count_max = status.escrow_count_max.max(count);
+            status.links_down.extend((!self.is_live(peer)).then_some(peer));
+            status.halted.extend(self.peers[usize::from(peer)].is_halted().then_some(peer));
+        }
+        status
+    }
+}
+
+fn check_wallets(books: &Books, wallets: &[WalletId]) -> Result<(), Refusal> {
+    if wallets.len() > BATCH_MAX {
+        return Err(Refusal::Invalid(format!("at most {BATCH_MAX} wallets fit in one request")));
+    }
+    match wallets.iter().find_map(|&wallet| Some((wallet, books.remote(wallet)?))) {
+        Some((wallet, shard)) => Err(Refusal::Invalid(format!(
+            "wallet {wallet} is on shard {shard}; check the cluster file"
+        ))),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,112 @@
+//! When proposed ops become a log entry.
+//!
+//! A round costs packets and syncs on every replica, and the ops in it cost next to nothing. So a
+//! round starts at once only if somebody is waiting for it. Instant debits, credits and
+//! settlements wait for one of those, or for a pause since the last.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::Consensus;
+use tollgate_ledger::{Batch, Op};
+use tollgate_wire::Settings;
+
+use crate::Context;
+
+/// The most ops in one entry, which is applied in one step.
+const ROUND_OPS_MAX: usize = 2_048;
+/// The most uncommitted ops and wallets being opened, beyond which clients are turned away.
+const BACKLOG_MAX: usize = 65_536;
+
+pub(super) struct Rounds {
+    in_flight_max: usize,
+    lazy_pause: Duration,
+    /// With their indexes.
+    in_flight: VecDeque<(u64, Batch)>,
+    backlog: usize,
+    last_at: Instant,
+    awaited: bool,
+    /// Consensus takes no proposals during a handover.
+    blocked: bool,
+}
+
+impl Rounds {
+    pub fn new(now: Instant, settings: &Settings) -> Self {
+        Self {
+            in_flight_max: settings.rounds_in_flight.into(),
+            lazy_pause: Duration::from_micros(settings.lazy_round_us),
+            in_flight: VecDeque::new(),
+            backlog: 0,
+            last_at: now,
+            awaited: false,
+            blocked: false,
+        }
+    }
+
+    /// Somebody is waiting for an op that has been queued.
+    pub fn hurry(&mut self) {
+        self.awaited = true;
+    }
+
+    /// Counts work that is larger than the op that carries it.
+    pub fn weigh(&mut self, weight: usize) {
+        self.backlog += weight;
+    }
+
+    pub fn unweigh(&mut self, weight: usize) {
+        self.backlog -= weight;
+    }
+
+    pub fn is_full(&self, queued: &[Op]) -> bool {
+        self.backlog + queued.len() >= BACKLOG_MAX
+    }
+
+    pub fn is_idle(&self, queued: &[Op]) -> bool {
+        self.in_flight.is_empty() && queued.is_empty()
+    }
+
+    pub fn take(&mut self, index: u64) -> Batch {
+        let (proposed, batch) = self.in_flight.pop_front().expect("this term's entries are ours");
+        assert_eq!(proposed, index, "entries commit in the order proposed");
+        self.backlog -= batch.ops.len();
+        batch
+    }
+
+    /// Proposes what is due. Says whether there was any.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        at_ms: u64,
+        queued: &mut Vec<Op>,
+        consensus: &mut Consensus,
+    ) -> bool {
+        self.blocked = consensus.is_handing_over();
+        let before = self.in_flight.len();
+        while self.next_wake(queued).is_some_and(|due| due <= cx.now) {
+            let ops = queued.drain(..queued.len().min(ROUND_OPS_MAX)).collect();
+            let batch = Batch { at_ms, ops };
+            let index = consensus.propose(batch.encode().into()).expect("a leader may propose");
+            self.backlog += batch.ops.len();
+            self.in_flight.push_back((index, batch));
+            self.last_at = cx.now;
+            cx.counters.rounds += 1;
+        }
+        self.awaited &= !queued.is_empty();
+        self.in_flight.len() > before
+    }
+
+    pub fn next_wake(&self, queued: &[Op]) -> Option<Instant> {
+        if queued.is_empty() || self.blocked {
+            None
+        } else if queued.len() >= ROUND_OPS_MAX {
+            // Waiting would save nothing, and on a long path would cap the rate.
+            Some(self.last_at)
+        } else if self.awaited {
+            (self.in_flight.len() < self.in_flight_max).then_some(self.last_at)
+        } else {
+            (self.in_flight.len() < self.in_flight_max).then(|| self.last_at + self.lazy_pause)
+        }
+    }
+}

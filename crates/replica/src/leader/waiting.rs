@@ -1,0 +1,131 @@
+//! Admitting a transfer, and keeping it for a moment if it cannot be decided yet.
+//!
+//! A payer who has just been paid may be quicker than the offer or receipt that says so, and a full
+//! window may have room in a moment. Such a transfer waits briefly, holding its ID and nothing
+//! else. A waiting transfer has not been accepted, so giving up on it changes nothing.
+
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
+
+use tollgate_ledger::{Tier, Transfer};
+use tollgate_speculation::{Cap, Mode, Obstacle, Verdict};
+use tollgate_wire::Refusal;
+
+use super::{Leader, desk::Watcher};
+use crate::{Caller, Context};
+
+/// The most transfers that wait. Beyond that they are decided at once.
+const WAITING_MAX: usize = 2_048;
+/// The pause after trying them all, for each one tried, which keeps that to a small share of time.
+const RETRY_PAUSE_EACH: Duration = Duration::from_micros(4);
+
+/// A new transfer and its first sender, whose `wait` is the tier that it is to get.
+pub(super) struct Submission {
+    pub transfer: Transfer,
+    pub downgrade: bool,
+    pub sender: Watcher,
+}
+
+pub(super) struct Waiting {
+    queue: VecDeque<Submission>,
+    retry_from: Instant,
+    /// When they must be tried even if nothing else has happened.
+    due: Option<Instant>,
+}
+
+impl Waiting {
+    pub fn new(now: Instant) -> Self {
+        Self { queue: VecDeque::new(), retry_from: now, due: None }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn next_wake(&self) -> Option<Instant> {
+        self.due.map(|due| due.max(self.retry_from))
+    }
+
+    pub fn into_callers(self) -> impl Iterator<Item = Caller> {
+        self.queue.into_iter().map(|submission| submission.sender.caller)
+    }
+}
+
+impl Leader {
+    /// Decides a transfer, refuses it, or makes it wait.
+    pub(super) fn admit(&mut self, cx: &mut Context, mut submission: Submission) {
+        let Submission { transfer, downgrade, sender } = &mut submission;
+        let mut patient = true;
+        let refusal = loop {
+            let mode = Mode { instant: sender.wait == Tier::Instant, patient };
+            let held = self.speculation.held_count();
+            let (patience, refusal) =
+                match self.speculation.submit(cx.now, cx.books, transfer, mode) {
+                    Verdict::Tentative(depends_on) => {
+                        cx.counters.held += (self.speculation.held_count() - held) as u64;
+                        return self.acknowledge(cx, submission, depends_on);
+                    }
+                    Verdict::Proposed => {
+                        self.rounds.hurry();
+                        return self.desk.open(submission.transfer.id, Some(submission.sender));
+                    }
+                    Verdict::Capped(cap) if *downgrade => {
+                        (sender.wait, sender.downgraded) = (Tier::Fast, Some(cap));
+                        cx.counters.downgraded[cap as usize] += 1;
+                        continue;
+                    }
+                    // These two pass by themselves, within moments of a change of leader.
+                    Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => {
+                        (self.settings.funds_wait_ms, Some(Refusal::Capped(cap)))
+                    }
+                    Verdict::Capped(cap) => break Refusal::Capped(cap),
+                    Verdict::Blocked(obstacle) => self.patience(cx, obstacle),
+                };
+            let until = sender.since + Duration::from_millis(patience);
+            if cx.now < until && self.waiting.queue.len() < WAITING_MAX {
+                self.desk.open(transfer.id.clone(), None);
+                self.waiting.due = Some(self.waiting.due.map_or(until, |due| due.min(until)));
+                return self.waiting.queue.push_back(submission);
+            }
+            match refusal {
+                Some(refusal) => break refusal,
+                None => patient = false,
+            }
+        };
+        cx.counters.refused += 1;
+        cx.out.answer(sender.caller, Err(refusal));
+        self.desk.abandon(cx, &transfer.id);
+    }
+
+    /// How many milliseconds an obstacle is given, and the refusal after that. With none, the
+    /// transfer is then decided on the funds that there are.
+    fn patience(&self, cx: &Context, obstacle: Obstacle) -> (u64, Option<Refusal>) {
+        let wait_ms = self.settings.funds_wait_ms;
+        match obstacle {
+            Obstacle::Shortfall if cx.books.shards() == 1 => (0, None),
+            // Most are real overdrafts, whose senders should not wait long to hear so.
+            Obstacle::Shortfall => (wait_ms / 4, None),
+            Obstacle::PendingFunds => (wait_ms, None),
+            Obstacle::ReservedFunds => (wait_ms, Some(Refusal::FundsReserved)),
+            Obstacle::Window => (wait_ms, Some(Refusal::WindowFull)),
+        }
+    }
+
+    /// Tries again all that wait. Any event may have freed one, so this runs on every poll that
+    /// the pause allows.
+    pub(super) fn retry_waiting(&mut self, cx: &mut Context) {
+        let count = self.waiting.queue.len();
+        if count == 0 || cx.now < self.waiting.retry_from {
+            self.waiting.due = (count > 0).then_some(cx.now);
+            return;
+        }
+        self.waiting.due = None;
+        self.waiting.retry_from = cx.now + RETRY_PAUSE_EACH * count as u32;
+        for _ in 0..count {
+            let submission = self.waiting.queue.pop_front().expect("they were counted");
+            self.admit(cx, submission);
+        }
+    }
+}

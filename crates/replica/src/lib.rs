@@ -1,0 +1,112 @@
+//! One replica of one shard, as a pure state machine.
+//!
+//! A [`Replica`] joins consensus, the books and speculation. Messages, finished writes and the time
+//! go in through `handle_*`; [`Replica::poll`] returns what to send and write. It has no I/O, no
+//! clock and no randomness of its own, so the server and the simulator drive the very same code.
+//!
+//! Every replica applies the log, cuts checkpoints and takes snapshots. All that only a leader does
+//! is in `leader`, whose state lasts one term and is then dropped whole.
+
+mod access;
+mod calls;
+mod checkpoints;
+mod gossip;
+mod leader;
+mod message;
+mod replica;
+mod snapshots;
+
+use std::time::Instant;
+
+use tollgate_consensus::{Position, Recovered, Write};
+use tollgate_ledger::{Archive, Books};
+use tollgate_wire::{Cluster, Counters, Node, Refusal, Reply, Response};
+
+pub use self::{message::PeerMessage, replica::Replica};
+
+/// A client's connection. Numbers are never reused.
+pub type Session = u64;
+
+/// What a replica starts from.
+pub struct Boot {
+    /// The cluster file.
+    pub cluster: Cluster,
+    /// Which replica this is.
+    pub node: Node,
+    /// The books of its snapshot.
+    pub books: Books,
+    /// Where in the log that snapshot was taken.
+    pub snapshot: Position,
+    /// The log, and what is known about the disk.
+    pub recovered: Recovered,
+    /// Random bytes, fresh for each boot.
+    pub entropy: [u8; 32],
+}
+
+/// The books as they were at one place in the log.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// The last entry that they include.
+    pub position: Position,
+    /// The books.
+    pub books: Books,
+}
+
+/// How soon a response must leave.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Haste {
+    /// Somebody is waiting.
+    Now,
+    /// It may wait a little for other traffic to ride with.
+    Soon,
+}
+
+/// Work for whoever drives a replica, who drains it.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// For other replicas. Any may be lost, repeated or overtaken, at a cost in time only.
+    pub peers: Vec<(Node, PeerMessage)>,
+    /// For clients, in order within each session.
+    pub clients: Vec<(Session, Response, Haste)>,
+    /// To append in order, sync, and report with [`Replica::handle_synced`].
+    pub writes: Vec<Write>,
+    /// To save, once the archive is durable through its last event, and report with
+    /// [`Replica::handle_snapshot_saved`]. There is one at a time.
+    pub snapshot: Option<Snapshot>,
+    /// These books are not the shard's. Mark the disk as damaged, and stop.
+    pub diverged: bool,
+}
+
+impl Output {
+    fn append(&mut self, other: &mut Self) {
+        self.peers.append(&mut other.peers);
+        self.clients.append(&mut other.clients);
+        self.writes.append(&mut other.writes);
+        self.snapshot = other.snapshot.take().or(self.snapshot.take());
+        self.diverged |= other.diverged;
+    }
+
+    fn respond(&mut self, caller: Caller, result: Result<Reply, Refusal>, haste: Haste) {
+        self.clients.push((caller.session, Response { request: caller.request, result }, haste));
+    }
+
+    fn answer(&mut self, caller: Caller, result: Result<Reply, Refusal>) {
+        self.respond(caller, result, Haste::Now);
+    }
+}
+
+/// Where a request's responses go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Caller {
+    session: Session,
+    request: u64,
+}
+
+/// What the parts of a replica may see and touch during one step.
+struct Context<'a> {
+    now: Instant,
+    books: &'a Books,
+    archive: &'a dyn Archive,
+    counters: &'a mut Counters,
+    out: &'a mut Output,
+}

@@ -1,0 +1,42 @@
+//! What replicas say to each other.
+
+use serde::{Deserialize, Serialize};
+use tollgate_wire::Cluster;
+
+use crate::{leader::LinkMessage, snapshots::CatchUp};
+
+/// A message from one replica to another.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerMessage(pub(crate) Body);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    /// Within a shard.
+    Consensus(tollgate_consensus::Message),
+    /// Within a shard: catching up on more than the log still holds.
+    CatchUp(CatchUp),
+    /// Within a shard: what the sender's books hashed to at a checkpoint.
+    Digest { checkpoint: u64, digest: u64 },
+    /// Between the leaders of two shards.
+    Link(LinkMessage),
+    /// The revision of the sender's cluster file.
+    Revision(u64),
+    /// A later cluster file than the receiver's.
+    Cluster(Box<Cluster>),
+}
+
+impl PeerMessage {
+    /// The message inside, if it belongs to consensus.
+    pub fn consensus(&self) -> Option<&tollgate_consensus::Message> {
+        match &self.0 {
+            Body::Consensus(message) => Some(message),
+            _ => None,
+        }
+    }
+}
+
+impl From<Body> for PeerMessage {
+    fn from(body: Body) -> Self {
+        Self(body)
+    }
+}

@@ -1,0 +1,404 @@
+//! The replica: what it holds, and the step that moves it on.
+
+use std::time::{Duration, Instant};
+
+use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
+use tollgate_ledger::{Archive, Batch, Books, Op, Term};
+use tollgate_wire::{Cluster, Counters, Leadership, Lot, Node, ReplicaStatus, Role, Settings};
+
+use crate::{
+    Boot, Context, Output, PeerMessage,
+    access::Access,
+    checkpoints::Checkpoints,
+    gossip::Gossip,
+    leader::{Leader, LinkMessage},
+    message::Body,
+    snapshots::Snapshots,
+};
+
+/// One replica of one shard. Poll it after each batch of other calls, and at its next wake.
+pub struct Replica<A> {
+    pub(crate) node: Node,
+    /// As they were at boot.
+    settings: Settings,
+    /// Becomes the shard's secret if this replica is its first leader.
+    secret: [u8; 32],
+    pub(crate) consensus: Consensus,
+    applied: Position,
+    /// The last term in which this replica proposed to begin.
+    begun: Term,
+    /// Set from the commit of a term's first entry until that term is over.
+    pub(crate) leader: Option<Leader>,
+    draining: bool,
+    pub(crate) access: Access,
+    pub(crate) checkpoints: Checkpoints,
+    pub(crate) gossip: Gossip,
+    snapshots: Snapshots,
+    pub(crate) state: State<A>,
+    /// Kept only for its buffers.
+    work: consensus::Output,
+    now: Instant,
+}
+
+/// What a [`Context`] lends out.
+pub(crate) struct State<A> {
+    pub books: Books,
+    archive: A,
+    counters: Counters,
+    pub out: Output,
+}
+
+impl<A: Archive> State<A> {
+    pub fn at(&mut self, now: Instant) -> Context<'_> {
+        let Self { books, archive, counters, out } = self;
+        Context { now, books, archive, counters, out }
+    }
+}
+
+impl<A: Archive> Replica<A> {
+    /// Starts a replica, mute. The archive must hold at least the events of the snapshot.
+    pub fn new(boot: Boot, archive: A, now: Instant) -> Self {
+        let Boot { cluster, node, books, snapshot, recovered, entropy } = boot;
+        assert!(archive.last() >= books.last_event(), "the archive is behind the snapshot");
+        let (settings, seats) = (cluster.settings.clone(), cluster.seat_count());
+        let config = consensus::Config {
+            generations: generations(&cluster, node),
+            heartbeat: Duration::from_millis(settings.heartbeat_ms),
+            election_timeout: Duration::from_millis(settings.election_timeout_ms),
+            eager_followers: settings.eager_followers,
+            lazy_feed: Duration::from_millis(settings.lazy_feed_ms),
+            strict: settings.strict,
+            grace: Duration::from_millis(settings.rejoin_grace_ms),
+            ..consensus::Config::new(node.seat, seats)
+        };
+        let incarnation = blake3::derive_key("tollgate incarnation", &entropy);
+        let incarnation = u64::from_le_bytes(*incarnation.first_chunk().expect("32 bytes"));
+        Self {
+            node,
+            secret: blake3::derive_key("tollgate shard secret", &entropy),
+            consensus: Consensus::new(config, recovered, incarnation, now),
+            applied: snapshot,
+            begun: 0,
+            leader: None,
+            draining: false,
+            access: Access::new(cluster.root_token()),
+            checkpoints: Checkpoints::new(node, seats, now),
+            snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),
+            gossip: Gossip::new(cluster, node, now),
+            state: State { books, archive, counters: Counters::default(), out: Output::default() },
+            work: consensus::Output::default(),
+            settings,
+            now,
+        }
+    }
+
+    /// Replaces the limits of consensus. Tests shrink them to reach the rare paths.
+    #[must_use]
+    pub fn with_limits(self, limits: consensus::Limits) -> Self {
+        Self { consensus: self.consensus.with_limits(limits), ..self }
+    }
+
+    /// Takes a message from another replica.
+    pub fn handle_peer(&mut self, now: Instant, from: Node, message: PeerMessage) {
+        if from == self.node || self.cluster().placement(from).is_none() {
+            return;
+        }
+        let State { books, archive, out, .. } = &mut self.state;
+        match (message.0, from.shard == self.node.shard) {
+            (Body::Consensus(message), true) => {
+                self.consensus.handle_message(now, from.seat, message)
+            }
+            (Body::CatchUp(message), true) => {
+                self.snapshots.handle(
+                    now,
+                    (from.seat, message),
+                    (self.applied, books),
+                    archive,
+                    out,
+                );
+            }
+            (Body::Digest { checkpoint, digest }, true) => {
+                self.checkpoints.handle_digest(from.seat, checkpoint, digest);
+            }
+            (Body::Link(message), false) => self.handle_link(now, from, message),
+            (Body::Revision(theirs), _) => self.gossip.handle_revision(from, theirs, out),
+            (Body::Cluster(cluster), _) => self.handle_cluster(now, *cluster),
+            _ => {}
+        }
+    }
+
+    fn handle_link(&mut self, now: Instant, from: Node, message: LinkMessage) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_link(&mut self.state.at(now), from, message);
+        } else if message.seeks_leader() {
+            let redirect = Body::Link(LinkMessage::Redirect(self.leadership()));
+            self.state.out.peers.push((from, redirect.into()));
+        }
+    }
+
+    /// A hint that the connection to `node` was reset or refused.
+    pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
+        if node.shard == self.node.shard {
+            self.consensus.handle_peer_lost(now, node.seat);
+        } else if let Some(leader) = &mut self.leader {
+            leader.handle_peer_lost(now, node);
+        }
+    }
+
+    /// Every write up to `number` is on disk.
+    pub fn handle_synced(&mut self, number: u64) {
+        self.consensus.handle_synced(number);
+    }
+
+    /// The snapshot last handed out is on disk.
+    pub fn handle_snapshot_saved(&mut self, now: Instant, position: Position) {
+        match self.snapshots.saved(position) {
+            Some(fetched) if position.index > self.applied.index => {
+                self.end_term();
+                (self.state.books, self.applied) = (fetched.books, position);
+                self.state.counters.snapshots_fetched += 1;
+                self.consensus.install(now, position);
+                tracing::info!(index = position.index, "installed a peer's snapshot");
+            }
+            _ => self.consensus.compact(position),
+        }
+    }
+
+    /// Takes another revision of the cluster file, if it is later.
+    pub fn handle_cluster(&mut self, now: Instant, cluster: Cluster) {
+        if let Err(refusal) = self.reconfigure(now, cluster) {
+            tracing::warn!(%refusal, "ignored a cluster file");
+        }
+    }
+
+    pub(crate) fn reconfigure(
+        &mut self,
+        now: Instant,
+        cluster: Cluster,
+    ) -> Result<(), tollgate_wire::Refusal> {
+        if self.gossip.adopt(cluster)? {
+            self.consensus.set_generations(now, &generations(self.cluster(), self.node));
+        }
+        Ok(())
+    }
+
+    /// Prepares to stop: hands leadership over without reverting anything, and never leads again.
+    pub fn drain(&mut self, now: Instant) {
+        self.draining = true;
+        self.consensus.retire();
+        if let Some(leader) = &mut self.leader {
+            leader.hand_over(now, None);
+        }
+    }
+
+    /// Whether stopping now would disturb nobody, as far as that can be helped.
+    pub fn is_drained(&self) -> bool {
+        match &self.leader {
+            Some(leader) => self.cluster().seat_count() == 1 && leader.is_at_rest(),
+            None => self.consensus.role() != consensus::Role::Leader,
+        }
+    }
+
+    /// Runs the timers, applies what has committed, and adds all the work there is to `out`.
+    pub fn poll(&mut self, now: Instant, wall_ms: u64, out: &mut Output) {
+        self.now = now;
+        self.advance(wall_ms);
+        self.checkpoints.poll(now, &mut self.state.out);
+        if self.lead(wall_ms) {
+            self.advance(wall_ms);
+        }
+        let State { books, archive, out: work, .. } = &mut self.state;
+        self.snapshots.poll(now, (self.applied, books), archive, work);
+        self.gossip.poll(now, |turn| self.leader.as_ref()?.neighbour(turn), work);
+        work.diverged |= self.consensus.mute() == Some(Mute::Diverged);
+        out.append(work);
+    }
+
+    /// When to poll again if nothing else happens first.
+    pub fn next_wake(&self) -> Instant {
+        let leader = self.leader.as_ref().map(Leader::next_wake);
+        let others = [leader, self.checkpoints.next_wake(), self.snapshots.next_wake()];
+        others.into_iter().flatten().fold(self.consensus.next_wake(), Instant::min)
+    }
+
+    /// Polls consensus, and does what it says.
+    fn advance(&mut self, wall_ms: u64) {
+        let mut work = std::mem::take(&mut self.work);
+        self.consensus.poll(self.now, &mut work);
+        let messages = work.messages.drain(..);
+        let out = &mut self.state.out;
+        out.peers.extend(
+            messages.map(|(seat, message)| {
+                (Node { seat, ..self.node }, Body::Consensus(message).into())
+            }),
+        );
+        out.writes.append(&mut work.writes);
+        work.committed.drain(..).for_each(|entry| self.apply(&entry, wall_ms));
+        if self.leader.as_ref().is_some_and(|leader| !self.leads_in(leader.term())) {
+            self.end_term();
+        }
+        if let (Some(leader), Some(barrier)) = (&mut self.leader, work.barriers.drain(..).max()) {
+            leader.handle_barrier(&mut self.state.at(self.now), barrier);
+        }
+        if let Some(leader) = work.need_snapshot.take() {
+            self.snapshots.need(self.now, leader);
+        }
+        self.work = work;
+    }
+
+    /// Does a leader's work. Says whether consensus has been given any.
+    fn lead(&mut self, wall_ms: u64) -> bool {
+        let term = self.consensus.term();
+        if let Some(leader) = &mut self.leader {
+            if self.draining {
+                leader.hand_over(self.now, None);
+            }
+            let cx = &mut self.state.at(self.now);
+            leader.poll(cx, wall_ms, &mut self.consensus, &self.checkpoints)
+        } else if self.leads_in(term) && self.begun < term {
+            // Until this commits, a new leader cannot know which earlier debits have survived.
+            let secret = if self.books().secret().is_none() { self.secret } else { [0; 32] };
+            let begin = Batch { at_ms: wall_ms, ops: vec![Op::Begin(term, secret)] };
+            if self.consensus.propose(begin.encode().into()).is_some() {
+                self.begun = term;
+            }
+            true
+        } else {
+            false
+        }
+    }
+
+    fn leads_in(&self, term: Term) -> bool {
+        self.consensus.role() == consensus::Role::Leader && self.consensus.term() == term
+    }
+
+    fn apply(&mut self, entry: &Entry, wall_ms: u64) {
+        self.applied = entry.position;
+        self.snapshots.count_entry(entry.data.len());
+        if self.leader.as_ref().is_some_and(|leader| leader.term() != entry.position.term) {
+            self.end_term();
+        }
+        if entry.data.is_empty() {
+            return;
+        }
+        let batch = match &mut self.leader {
+            Some(leader) => Some(leader.take_round(entry.position.index)),
+            None => Batch::decode(&entry.data),
+        };
+        let Some(Batch { at_ms, ops }) = batch else {
+            return tracing::error!(index = entry.position.index, "skipped an unreadable entry");
+        };
+        for op in ops {
+            self.apply_op(&op, at_ms, wall_ms);
+        }
+    }
+
+    fn apply_op(&mut self, op: &Op, at_ms: u64, wall_ms: u64) {
+        let State { books, archive, counters, .. } = &mut self.state;
+        let checkpoint = books.checkpoint();
+        if let Err(breach) = books.apply(op, at_ms, archive) {
+            // The books are unharmed. The leader's picture of them is not, and must not be used.
+            assert!(self.leader.is_none(), "this leader proposed {breach}: {op:?}");
+            return tracing::error!(%breach, ?op, "skipped an op that breaks the books' rules");
+        }
+        match op {
+            Op::Cut(_) => {
+                self.checkpoints.begin(self.now, checkpoint, books, self.leader.is_some())
+            }
+            Op::Revert(..) if self.leader.is_some() => counters.last_revert_ms = wall_ms,
+            Op::Begin(term, _) if self.leads_in(*term) => return self.begin_term(*term, wall_ms),
+            _ => {}
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.applied(&mut self.state.at(self.now), op);
+        }
+    }
+
+    fn begin_term(&mut self, term: Term, wall_ms: u64) {
+        tracing::info!(term, "leading");
+        self.state.counters.elections_won += 1;
+        self.state.counters.leading_since_ms = wall_ms;
+        let seats = self.cluster().seat_count();
+        let cx = self.state.at(self.now);
+        self.leader = Some(Leader::new(&cx, term, (self.node.seat, seats), &self.settings));
+    }
+
+    fn end_term(&mut self) {
+        if let Some(leader) = self.leader.take() {
+            tracing::info!(term = leader.term(), "no longer leading");
+            leader.depose(self.leadership(), &mut self.state.out);
+        }
+    }
+
+    pub(crate) fn leadership(&self) -> Leadership {
+        Leadership { term: self.consensus.term(), leader: self.consensus.leader() }
+    }
+
+    /// Whether it answers clients. It may have been deposed without knowing it.
+    pub fn is_leader(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// What it would tell an operator.
+    pub fn status(&self, now: Instant) -> ReplicaStatus {
+        let books = self.books();
+        ReplicaStatus {
+            node: self.node,
+            role: match self.consensus.role() {
+                _ if self.is_leader() => Role::Leader,
+                consensus::Role::Mute => Role::Rejoining,
+                consensus::Role::Follower => Role::Follower,
+                consensus::Role::Candidate | consensus::Role::Leader => Role::Candidate,
+            },
+            leadership: self.leadership(),
+            last_index: self.consensus.last_index(),
+            applied_index: self.applied.index,
+            last_event: books.last_event(),
+            wallets: books.wallet_count(),
+            checkpoint: books.checkpoint(),
+            diverged: self.checkpoints.dissent() > 0,
+            leader: self.leader.as_ref().map(|leader| leader.status(now, books)),
+            counters: self.state.counters.clone(),
+        }
+    }
+
+    /// The pending value that it shows.
+    pub fn lots(&self) -> Vec<Lot> {
+        self.leader.as_ref().map_or_else(Vec::new, Leader::lots)
+    }
+
+    /// The latest cluster file that it knows.
+    pub fn cluster(&self) -> &Cluster {
+        &self.gossip.cluster
+    }
+
+    /// The last entry that it has applied.
+    pub fn applied(&self) -> Position {
+        self.applied
+    }
+
+    /// The books as of that entry.
+    pub fn books(&self) -> &Books {
+        &self.state.books
+    }
+
+    /// The archive.
+    pub fn archive(&self) -> &A {
+        &self.state.archive
+    }
+
+    /// The archive, for its own upkeep.
+    pub fn archive_mut(&mut self) -> &mut A {
+        &mut self.state.archive
+    }
+
+    /// Stops, and gives the archive back.
+    pub fn into_archive(self) -> A {
+        self.state.archive
+    }
+}
+
+fn generations(cluster: &Cluster, node: Node) -> Vec<u32> {
+    let seats = &cluster.shards[usize::from(node.shard)].seats;
+    seats.iter().map(|placement| placement.generation).collect()
+}
