@@ -288,3 +288,22 @@ impl Node {
         self.raft.msgs.drain(..).filter_map(canvass).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Disk;
+
+    #[test]
+    fn a_spent_vote_is_refused_in_its_term_and_no_other() {
+        let last = Position::default();
+        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Lost, last));
+        node.spend_vote(7);
+        let granted = [7, 8].map(|term| {
+            node.handle_canvass(1, Canvass { term, kind: Ballot::Real, last }, false)
+                .unwrap()
+                .granted
+        });
+        assert_eq!(granted, [false, true]);
+    }
+}

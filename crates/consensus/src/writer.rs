@@ -116,3 +116,20 @@ fn promises_more(new: &Standing, old: &Standing) -> bool {
     let seats = |standing: &Standing| standing.seats.map(|seat| (seat.generation, seat.boots));
     (new.term, new.vote, new.doubt, seats(new)) != (old.term, old.vote, old.doubt, seats(old))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sync_does_not_vouch_for_entries_that_were_replaced_after_it_was_issued() {
+        let mut writer = Writer::default();
+        for (term, indexes) in [(1, 1..=3), (2, 2..=3)] {
+            for index in indexes {
+                writer.put(Entry { position: Position { term, index }, data: Default::default() });
+            }
+            writer.flush(Instant::now(), Standing::default(), 3, 0);
+        }
+        assert_eq!([writer.handle_synced(1), writer.handle_synced(2)], [Some(1), Some(3)]);
+    }
+}

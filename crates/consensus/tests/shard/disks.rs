@@ -144,6 +144,36 @@ fn a_floor_that_died_with_its_only_holder_is_worked_out_again() {
     shard.commit();
 }
 
+/// C acknowledges an entry and is wiped. B reports to it, and only then gets the entry, which
+/// commits on the strength of C's forgotten word. A is wiped, and reports. No report shows the entry.
+#[test]
+fn a_report_from_before_another_seats_restart_makes_no_floor() {
+    let mut shard = Shard::found(1, Config { eager_followers: 4, ..strict() });
+    let hold = |shard: &mut Shard, time| {
+        for id in A..=E {
+            shard.act(id, |process, now| process.consensus.hold_elections(now + time));
+        }
+    };
+    let connect = |shard: &mut Shard, side: &[Id], other: &[Id]| {
+        shard.cuts.clear();
+        shard.cut(side, other);
+        shard.run(ms(300));
+    };
+    hold(&mut shard, ms(60_000));
+    connect(&mut shard, &[A, C], &[B, D, E]);
+    let index = shard.propose(A).unwrap();
+    shard.run(ms(100));
+    shard.restart_with(C, Drive::empty(Disk::Lost));
+    connect(&mut shard, &[A], &[B, C, D, E]);
+    connect(&mut shard, &[A, B], &[C, D, E]);
+    assert_eq!(shard.applied(A), index);
+    shard.crash(B);
+    shard.restart_with(A, Drive::empty(Disk::Lost));
+    shard.cuts.clear();
+    hold(&mut shard, ms(0));
+    waits_for_a_and_b(shard);
+}
+
 #[test]
 fn a_majority_of_empty_disks_waits_for_the_operator_and_then_keeps_what_is_left() {
     let mut shard = Shard::found(1, five());

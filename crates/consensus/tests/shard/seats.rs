@@ -27,17 +27,28 @@ fn a_replaced_leader_commits_nothing_through_a_peer_that_has_not_heard() {
     assert!(shard.applied(0) < index);
 }
 
-/// Seats 1 and the old 4 never hear of the heir. With seat 2 they would be a majority.
 #[test]
-fn the_vote_of_one_who_knows_strikes_out_the_vote_of_the_replaced() {
+fn followers_that_have_heard_take_nothing_more_from_a_replaced_leader() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    let heir = shard.replace(0);
+    shard.run(ms(10));
+    shard.crash(heir);
+    let index = shard.propose(0).expect("it still believes that it leads");
+    shard.run(ms(100));
+    assert!((1..5).all(|id| shard.process(id).consensus.last_index() < index));
+    shard.commit();
+}
+
+#[test]
+fn a_replaced_replica_helps_nobody_to_a_majority() {
     let mut shard = Shard::found(1, Config::new(0, 5));
     let heir = shard.replace(4);
     shard.cut(&[1, 4], &[0, 2, 3, heir]);
     shard.until("the heir takes over", |shard| shard.role(heir) != Some(Role::Mute));
     [0, 3, heir].into_iter().for_each(|id| shard.crash(id));
     shard.cuts.clear();
-    shard.cut(&[2], &[4]);
     assert_eq!(shard.try_commit(ms(10_000)), None);
+    assert_eq!(shard.process(4).consensus.mute(), Some(Mute::Replaced));
 }
 
 #[test]
