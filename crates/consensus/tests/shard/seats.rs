@@ -39,16 +39,20 @@ fn followers_that_have_heard_take_nothing_more_from_a_replaced_leader() {
     shard.commit();
 }
 
+/// Seat 1 and the old seat 4 have not heard of the heir, and with seat 2 would be a majority.
+/// The old process learns its fate only if someone still sends to its address.
 #[test]
 fn a_replaced_replica_helps_nobody_to_a_majority() {
-    let mut shard = Shard::found(1, Config::new(0, 5));
-    let heir = shard.replace(4);
-    shard.cut(&[1, 4], &[0, 2, 3, heir]);
-    shard.until("the heir takes over", |shard| shard.role(heir) != Some(Role::Mute));
-    [0, 3, heir].into_iter().for_each(|id| shard.crash(id));
-    shard.cuts.clear();
-    assert_eq!(shard.try_commit(ms(10_000)), None);
-    assert_eq!(shard.process(4).consensus.mute(), Some(Mute::Replaced));
+    for (heir_reaches_1, fate) in [(true, None), (false, Some(Mute::Replaced))] {
+        let mut shard = Shard::found(1, Config::new(0, 5));
+        let heir = shard.replace(4);
+        shard.cut(&[1, 4], &[0, 2, 3, heir]);
+        shard.until("the heir takes over", |shard| shard.role(heir) != Some(Role::Mute));
+        [0, 3, heir].into_iter().for_each(|id| shard.crash(id));
+        shard.cuts.retain(|pair| *pair == (heir, 1) && !heir_reaches_1);
+        assert_eq!(shard.try_commit(ms(10_000)), None);
+        assert_eq!(shard.process(4).consensus.mute(), fate);
+    }
 }
 
 #[test]
