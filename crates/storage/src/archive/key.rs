@@ -1,0 +1,71 @@
+//! The keys of the index: the client's key first and the wallet second, so that keys which grow
+//! with time arrive nearly sorted, and a new one is above all that the disk holds.
+
+use std::ops::Deref;
+
+use tollgate_ledger::{Mark, TransferId};
+
+/// Keys are sorted by kind first, so that a random one does not spoil the order of the others.
+pub(super) const KINDS: usize = 3;
+const TEXT: u8 = 0;
+const OTHER_UUID: u8 = 1;
+const UUID_V7: u8 = 2;
+
+/// The kind, the longest text and its terminator, the longest wallet, the mark.
+const BYTES_MAX: usize = 1 + 65 + 10 + 1;
+
+pub(super) struct IndexKey {
+    bytes: [u8; BYTES_MAX],
+    len: usize,
+}
+
+impl IndexKey {
+    pub fn new(mark: Mark, id: &TransferId) -> Self {
+        let mut key = Self { bytes: [0; BYTES_MAX], len: 0 };
+        if let Some(uuid) = id.key.as_uuid() {
+            key.push(&[if uuid[6] >> 4 == 7 { UUID_V7 } else { OTHER_UUID }]);
+            key.push(uuid);
+        } else {
+            key.push(&[TEXT]);
+            key.push(id.key.as_text().expect("a key is a UUID or a text").as_bytes());
+            key.push(&[0]);
+        }
+        let wallet = postcard::to_slice(&id.wallet, &mut key.bytes[key.len..]);
+        key.len += wallet.expect("there is room for any wallet").len();
+        key.push(&[u8::from(mark == Mark::Refund)]);
+        key
+    }
+
+    fn push(&mut self, bytes: &[u8]) {
+        self.bytes[self.len..][..bytes.len()].copy_from_slice(bytes);
+        self.len += bytes.len();
+    }
+}
+
+impl Deref for IndexKey {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.bytes[..self.len]
+    }
+}
+
+/// The highest key of each kind in some set. No key above them can be in it.
+#[derive(Default)]
+pub(super) struct HighWater([Vec<u8>; KINDS]);
+
+impl HighWater {
+    pub fn covers(&self, key: &[u8]) -> bool {
+        key <= &self.0[usize::from(key[0])][..]
+    }
+
+    pub fn raise(&mut self, key: &[u8]) {
+        if !self.covers(key) {
+            key.clone_into(&mut self.0[usize::from(key[0])]);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().filter(|key| !key.is_empty()).for_each(|key| self.raise(key));
+    }
+}

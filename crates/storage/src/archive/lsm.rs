@@ -1,0 +1,178 @@
+//! A [`Tree`] on `lsm-tree`, the engine inside fjall.
+//!
+//! The archive has its own write buffer, needs no journal and runs compaction on its own thread,
+//! and that is all that fjall would add. Readers keep their own list of the tables, because the
+//! engine holds the lock on its list across several syncs whenever that changes.
+
+use std::{
+    fs,
+    io::{self, ErrorKind, Read},
+    mem,
+    path::Path,
+    sync::{Arc, Mutex, RwLock, RwLockReadGuard},
+};
+
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter,
+    Table,
+    compaction::Leveled,
+    config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
+    table::filter::standard_bloom,
+};
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::{
+    manifest,
+    tree::{Sink, Tree, Usage},
+};
+use crate::{
+    Error,
+    error::{Result, damaged},
+};
+
+const INDEX_CACHE_BYTES: u64 = 16 << 20;
+const EVENTS_CACHE_BYTES: u64 = 2 << 20;
+const OPEN_FILES_MAX: usize = 128;
+/// Compaction syncs this much at once.
+const TABLE_BYTES: u64 = 16 << 20;
+/// A lookup may have to ask every run.
+const RUNS_MAX: usize = 24;
+/// Nothing is ever read as of an earlier time.
+const NOW: SeqNo = SeqNo::MAX;
+
+pub(super) struct Lsm {
+    tree: AnyTree,
+    strategy: Arc<Leveled>,
+    /// Runs of tables that do not overlap, newest first.
+    runs: RwLock<Vec<Vec<Table>>>,
+    /// Keeps an older list from replacing a newer one.
+    publishing: Mutex<()>,
+}
+
+impl Lsm {
+    pub fn open(dir: &Path, usage: Usage) -> Result<Self> {
+        manifest::check(dir)?;
+        let (cache_bytes, filter, merged_at_once) = match usage {
+            Usage::Events => (EVENTS_CACHE_BYTES, FilterPolicyEntry::None, 2),
+            Usage::Index => {
+                let filter = FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(10.0));
+                (INDEX_CACHE_BYTES, filter, 8)
+            }
+        };
+        let clock = SequenceNumberCounter::default();
+        // Whole filters and block indexes would either grow in memory or be read again for each key.
+        let tree = Config::new(dir, clock.clone(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES_MAX))))
+            .filter_policy(FilterPolicy::all(filter))
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true))
+            .open()?;
+        clock.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
+        let strategy = Leveled::default()
+            .with_l0_threshold(merged_at_once)
+            .with_table_target_size(TABLE_BYTES);
+        let (runs, publishing) = Default::default();
+        let lsm = Self { tree, strategy: Arc::new(strategy), runs, publishing };
+        lsm.publish();
+        Ok(lsm)
+    }
+
+    fn runs(&self) -> RwLockReadGuard<'_, Vec<Vec<Table>>> {
+        self.runs.read().expect("no holder panics")
+    }
+
+    fn publish(&self) {
+        let _turn = self.publishing.lock().expect("no holder panics");
+        let version = self.tree.current_version();
+        let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
+        let runs = runs.collect();
+        let old = mem::replace(&mut *self.runs.write().expect("no holder panics"), runs);
+        // Dropping a table may delete its file, which readers should not wait for.
+        drop(old);
+    }
+}
+
+impl Tree for Lsm {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
+        let hash = standard_bloom::Builder::get_hash(key);
+        for run in self.runs().iter() {
+            let after = run.partition_point(|table| &**table.metadata.key_range.max() < key);
+            if let Some(table) = run.get(after)
+                && &**table.metadata.key_range.min() <= key
+                && let Some(found) = table.get(key, NOW, hash)?
+            {
+                return Ok(Some(found.value.to_vec()));
+            }
+        }
+        Ok(None)
+    }
+
+    fn last_key(&self, prefix: &[u8]) -> Result<Option<Vec<u8>>> {
+        let last = self.tree.prefix(prefix, NOW, None).next_back();
+        Ok(last.map(Guard::key).transpose()?.map(|key| key.to_vec()))
+    }
+
+    fn ingest(&self, fill: &mut dyn FnMut(Sink) -> Result<()>) -> Result<()> {
+        let mut ingestion = self.tree.ingestion()?;
+        fill(&mut |key, value| Ok(ingestion.write(key, value)?))?;
+        ingestion.finish()?;
+        self.publish();
+        Ok(())
+    }
+
+    fn tidy(&self) -> Result<bool> {
+        let before = self.tree.current_version().id();
+        self.tree.compact(self.strategy.clone(), NOW)?;
+        let changed = self.tree.current_version().id() != before;
+        if changed {
+            self.publish();
+        }
+        Ok(changed)
+    }
+
+    fn is_cluttered(&self) -> bool {
+        self.runs().len() >= RUNS_MAX
+    }
+
+    fn verify(&self, below: u64) -> Result<Option<(u64, u64)>> {
+        let older = |table: &&Table| table.id() < below;
+        let table = self.runs().iter().flatten().filter(older).max_by_key(|it| it.id()).cloned();
+        let Some(table) = table else { return Ok(None) };
+        let (checksum, bytes) = hash_file(&table.path).map_err(classify)?;
+        if checksum != table.checksum().into_u128() {
+            return damaged(format!("{} fails its checksum", table.path.display()));
+        }
+        Ok(Some((table.id(), bytes)))
+    }
+}
+
+fn hash_file(path: &Path) -> io::Result<(u128, u64)> {
+    let (mut file, mut hash) = (fs::File::open(path)?, Xxh3Default::new());
+    let (mut buffer, mut bytes) = (vec![0; 128 << 10], 0);
+    while let read @ 1.. = file.read(&mut buffer)? {
+        hash.update(&buffer[..read]);
+        bytes += read as u64;
+    }
+    Ok((hash.digest128(), bytes))
+}
+
+/// A file that is absent, short or senseless is damage. A disk that is full or failing is not.
+pub(super) fn classify(error: io::Error) -> Error {
+    match error.kind() {
+        ErrorKind::NotFound
+        | ErrorKind::UnexpectedEof
+        | ErrorKind::InvalidData
+        | ErrorKind::InvalidInput => Error::Damaged(format!("the archive is unreadable ({error})")),
+        _ => Error::Io(error),
+    }
+}
+
+impl From<lsm_tree::Error> for Error {
+    fn from(error: lsm_tree::Error) -> Self {
+        match error {
+            lsm_tree::Error::Io(error) => classify(error),
+            other => Self::Damaged(format!("the archive is unreadable ({other:?})")),
+        }
+    }
+}

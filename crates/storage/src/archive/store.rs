@@ -1,0 +1,187 @@
+//! The archive's two trees: blocks of events by number, and event numbers by key.
+//!
+//! A batch goes into the index first and into the events second, so after a crash the index may be
+//! ahead, and is never behind. Being ahead is harmless: the events were committed, and will be
+//! appended again under the same numbers. Being behind would forget IDs, and a backup taken while
+//! running can cause it. So each block names a *witness*, the last indexed event of its batch, and
+//! an index that does not know the last block's witness is damaged.
+
+use std::{ops::Range, path::Path};
+
+use tollgate_ledger::Event;
+
+use super::{
+    batch::Batch,
+    key::{HighWater, IndexKey, KINDS},
+    lsm::Lsm,
+    tree::{Tree, Usage},
+};
+use crate::{
+    Error,
+    error::{Result, damaged},
+};
+
+/// Enough that the engine's cost for each key vanishes, and few enough to read one event cheaply.
+pub(super) const BLOCK_EVENTS: u64 = 64;
+
+pub(super) struct Store {
+    events: Box<dyn Tree>,
+    index: Box<dyn Tree>,
+}
+
+/// What the one thread that writes to the store remembers.
+#[derive(Default)]
+pub(super) struct Writer {
+    last: u64,
+    witness: u64,
+    /// The events of the last block, if that is not full. The next batch writes it again.
+    partial: Vec<u8>,
+}
+
+impl Store {
+    pub fn open(dir: &Path) -> Result<(Self, Writer)> {
+        let events = Box::new(Lsm::open(&dir.join("events"), Usage::Events)?);
+        let index = Box::new(Lsm::open(&dir.join("index"), Usage::Index)?);
+        std::fs::File::open(dir)?.sync_all()?;
+        let store = Self { events, index };
+        let writer = store.resume()?;
+        store.check_witness(writer.witness)?;
+        Ok((store, writer))
+    }
+
+    pub fn trees(&self) -> [&dyn Tree; 2] {
+        [&*self.index, &*self.events]
+    }
+
+    pub fn high_water(&self) -> Result<HighWater> {
+        let mut high = HighWater::default();
+        for kind in 0..KINDS as u8 {
+            self.index.last_key(&[kind])?.inspect(|key| high.raise(key));
+        }
+        Ok(high)
+    }
+
+    pub fn find(&self, key: &[u8]) -> Result<Option<u64>> {
+        let value = self.index.get(key)?;
+        value.map(|value| postcard::from_bytes(&value).map_err(unreadable)).transpose()
+    }
+
+    /// Adds the first of `wanted` to `events`, and any more that are in its block.
+    pub fn read(&self, wanted: Range<u64>, events: &mut Vec<Event>) -> Result<()> {
+        let (number, skipped) = place(wanted.start);
+        let (block, before) = (self.block(number)?, events.len());
+        let encoded = split(&block)?.1.skip(skipped).take((wanted.end - wanted.start) as usize);
+        for event in encoded {
+            events.push(postcard::from_bytes(event).map_err(unreadable)?);
+        }
+        if events.len() > before { Ok(()) } else { damaged("a block of events is short") }
+    }
+
+    fn block(&self, number: u64) -> Result<Vec<u8>> {
+        self.events.get(&number.to_be_bytes())?.map_or_else(|| damaged("events are missing"), Ok)
+    }
+
+    fn resume(&self) -> Result<Writer> {
+        let Some(key) = self.events.last_key(&[])? else { return Ok(Writer::default()) };
+        let number = u64::from_be_bytes(key.try_into().map_err(unreadable)?);
+        let block = self.block(number)?;
+        let (witness, events) = split(&block)?;
+        let count = events.clone().count() as u64;
+        let partial = if count < BLOCK_EVENTS { events.0.to_vec() } else { Vec::new() };
+        Ok(Writer { last: number * BLOCK_EVENTS + count, witness, partial })
+    }
+
+    fn check_witness(&self, witness: u64) -> Result<()> {
+        if witness == 0 {
+            return Ok(());
+        }
+        let mut events = Vec::new();
+        self.read(witness..witness + 1, &mut events)?;
+        match events[0].mark() {
+            Some((mark, id)) if self.find(&IndexKey::new(mark, id))? == Some(witness) => Ok(()),
+            _ => damaged("the archive's index is behind its events"),
+        }
+    }
+}
+
+impl Writer {
+    pub fn last(&self) -> u64 {
+        self.last
+    }
+
+    /// Adds the next batch to `store`, durably, and gives its highest keys.
+    pub fn write(&mut self, store: &Store, batch: &Batch) -> Result<HighWater> {
+        assert_eq!(batch.numbers().start, self.last + 1, "batches are written in order");
+        let high = self.write_index(store, batch)?;
+        self.write_events(store, batch)?;
+        self.last = batch.numbers().end - 1;
+        Ok(high)
+    }
+
+    fn write_index(&mut self, store: &Store, batch: &Batch) -> Result<HighWater> {
+        let mut entries: Vec<_> = batch.index().collect();
+        let mut high = HighWater::default();
+        let Some(&(_, witness)) = entries.last() else { return Ok(high) };
+        self.witness = witness;
+        entries.sort_by_key(|&(key, _)| key);
+        for kind in entries.chunk_by(|(a, _), (b, _)| a[0] == b[0]) {
+            high.raise(kind[kind.len() - 1].0);
+        }
+        store.index.ingest(&mut |sink| {
+            let mut value = [0; 10];
+            entries.iter().try_for_each(|(key, number)| {
+                sink(key, postcard::to_slice(number, &mut value).expect("any number fits"))
+            })
+        })?;
+        Ok(high)
+    }
+
+    fn write_events(&mut self, store: &Store, batch: &Batch) -> Result<()> {
+        store.events.ingest(&mut |sink| {
+            for number in batch.numbers() {
+                let event = batch.event(number);
+                let length = u16::try_from(event.len()).expect("an event is small");
+                self.partial.extend_from_slice(&length.to_le_bytes());
+                self.partial.extend_from_slice(event);
+                let full = number.is_multiple_of(BLOCK_EVENTS);
+                if full || number + 1 == batch.numbers().end {
+                    let block = [&self.witness.to_le_bytes(), &self.partial[..]].concat();
+                    sink(&place(number).0.to_be_bytes(), &block)?;
+                }
+                if full {
+                    self.partial.clear();
+                }
+            }
+            Ok(())
+        })
+    }
+}
+
+/// The number of an event's block, and how many events precede it there.
+fn place(number: u64) -> (u64, usize) {
+    ((number - 1) / BLOCK_EVENTS, ((number - 1) % BLOCK_EVENTS) as usize)
+}
+
+/// A block is its witness (8 bytes), then each event behind its length (2).
+fn split(block: &[u8]) -> Result<(u64, Encoded<'_>)> {
+    let (witness, events) = block.split_first_chunk().ok_or_else(|| unreadable(()))?;
+    Ok((u64::from_le_bytes(*witness), Encoded(events)))
+}
+
+#[derive(Clone)]
+struct Encoded<'a>(&'a [u8]);
+
+impl<'a> Iterator for Encoded<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let (length, rest) = self.0.split_first_chunk()?;
+        let event;
+        (event, self.0) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+        Some(event)
+    }
+}
+
+fn unreadable<E>(_: E) -> Error {
+    Error::Damaged("the archive holds something that it never wrote".into())
+}

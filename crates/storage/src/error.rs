@@ -1,0 +1,41 @@
+//! Why a folder cannot be used.
+
+use std::io;
+
+/// Why a folder cannot be used. The caller knows which folder, and should say so.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Error {
+    #[error("the data folder is in use by another process; stop that one first")]
+    InUse,
+    #[error("the data folder belongs to {found}, not to {wanted}; use another folder")]
+    Foreign { found: String, wanted: String },
+    #[error(
+        "the data folder has format {found} and this program reads format {wanted}; \
+         run the version that wrote it"
+    )]
+    Format { found: String, wanted: u32 },
+    #[error("the data folder already holds a replica; a new cluster needs an empty one")]
+    AlreadyFounded,
+    #[error("the cluster has no replica {0}")]
+    NoSuchReplica(String),
+    #[error(
+        "the data folder is empty, and a shard of one replica has no peer to fill it from; \
+         restore a backup, or start a new cluster"
+    )]
+    Empty,
+    /// [`open`](crate::open) returns this only if the shard has no other replica.
+    #[error(
+        "the data folder is damaged: {0}; unless the shard has other replicas, restore a backup"
+    )]
+    Damaged(String),
+    /// Never evidence of damage: a full disk, say, or too many open files.
+    #[error("the disk failed: {0}")]
+    Io(#[from] io::Error),
+}
+
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
+
+pub(crate) fn damaged<T>(what: impl Into<String>) -> Result<T> {
+    Err(Error::Damaged(what.into()))
+}

@@ -1,0 +1,74 @@
+//! The little that the log and the snapshot ask of a file system.
+//!
+//! They assume no more of it than this. A sector is written whole or not at all. Until a file is
+//! synced, any of its written sectors may be lost, in any combination. Until the names are synced,
+//! each name may lead to what it led to before.
+
+mod memory;
+mod real;
+
+use std::{io, ops::RangeInclusive};
+
+pub use memory::MemoryDisk;
+pub(crate) use real::RealFiles;
+use serde::{Deserialize, Serialize};
+
+pub(crate) const SECTOR_BYTES: usize = 512;
+
+/// The most that background work writes between two syncs. Every log on the same disk may have to
+/// wait behind that much.
+pub(crate) const GULP_BYTES: usize = 256 << 10;
+
+/// Where damaged files go.
+const ASIDE: &str = "aside";
+
+/// One folder's files.
+pub(crate) trait Files: Send + Sync {
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// A whole file, if there is one.
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
+
+    /// Opens a file for writing as it is, or creates it.
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
+
+    fn stamp(&self, name: &str) -> io::Result<Stamp>;
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    /// Removes a file, if there is one.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Moves files out of the way, in place of those that were set aside before.
+    fn set_aside(&self, names: &[String]) -> io::Result<()>;
+
+    /// Makes every creation, renaming and removal durable.
+    fn sync_names(&self) -> io::Result<()>;
+
+    /// The size of a log's first segment, and the size that later ones grow to.
+    fn segment_bytes(&self) -> RangeInclusive<u64>;
+
+    /// Runs a chore, without making the caller wait if that can be helped.
+    fn spawn(&self, chore: Box<dyn FnOnce() + Send>) -> io::Result<()>;
+
+    /// Leaves the disk to others for a moment.
+    fn rest(&self);
+}
+
+/// A file open for writing.
+pub(crate) trait File: Send {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// What the file system knows of a file, and a program that copies it cannot set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub inode: u64,
+    /// Zero where the file system does not record it.
+    pub born_ns: i128,
+    pub changed_ns: i128,
+    /// It changed after the time at which it claims to have been last written.
+    pub backdated: bool,
+}

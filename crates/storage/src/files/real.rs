@@ -1,0 +1,132 @@
+//! Files in a folder of the operating system's.
+
+use std::{
+    fs::{self, TryLockError},
+    io::{self, ErrorKind},
+    ops::RangeInclusive,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::{Path, PathBuf},
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use super::{ASIDE, File, Files, Stamp};
+use crate::{Error, error::Result};
+
+/// Small at first, since hundreds of idle replicas may share one disk.
+const SEGMENT_BYTES: RangeInclusive<u64> = 128 << 10..=8 << 20;
+const REST: Duration = Duration::from_millis(2);
+/// A write sets both of a file's times, but not on every system from one reading of the clock.
+const CLOCK_SLACK_NS: i128 = 20_000_000;
+
+pub(crate) struct RealFiles {
+    path: PathBuf,
+    /// The lock is on the folder itself, so there is no lock file to delete or to copy.
+    dir: fs::File,
+}
+
+impl RealFiles {
+    pub fn lock(path: &Path) -> Result<Self> {
+        create_durably(&std::path::absolute(path)?)?;
+        let dir = fs::File::open(path)?;
+        match dir.try_lock() {
+            Ok(()) => Ok(Self { path: path.into(), dir }),
+            Err(TryLockError::WouldBlock) => Err(Error::InUse),
+            Err(TryLockError::Error(error)) => Err(error.into()),
+        }
+    }
+}
+
+impl Drop for RealFiles {
+    fn drop(&mut self) {
+        // Closing is not enough while a child that is being spawned shares the descriptor.
+        let _ = self.dir.unlock();
+    }
+}
+
+fn create_durably(dir: &Path) -> io::Result<()> {
+    let Some(parent) = dir.parent().filter(|_| !dir.exists()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(dir)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        other => other.map(Some),
+    }
+}
+
+impl Files for RealFiles {
+    fn list(&self) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        unless_absent(fs::read(self.path.join(name)))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
+        let path = self.path.join(name);
+        Ok(Box::new(fs::File::options().write(true).create(true).truncate(false).open(path)?))
+    }
+
+    fn stamp(&self, name: &str) -> io::Result<Stamp> {
+        let meta = fs::metadata(self.path.join(name))?;
+        let ns = |seconds: i64, ns: i64| i128::from(seconds) * 1_000_000_000 + i128::from(ns);
+        let born = meta.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let changed_ns = ns(meta.ctime(), meta.ctime_nsec());
+        Ok(Stamp {
+            inode: meta.ino(),
+            born_ns: born.unwrap_or_default().as_nanos() as i128,
+            changed_ns,
+            backdated: changed_ns > ns(meta.mtime(), meta.mtime_nsec()) + CLOCK_SLACK_NS,
+        })
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.path.join(from), self.path.join(to))?;
+        // Renaming changes the file's stamp, which has to outlast a power cut too.
+        fs::File::open(self.path.join(to))?.sync_all()
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        unless_absent(fs::remove_file(self.path.join(name))).map(drop)
+    }
+
+    fn set_aside(&self, names: &[String]) -> io::Result<()> {
+        let aside = self.path.join(ASIDE);
+        unless_absent(fs::remove_dir_all(&aside))?;
+        fs::create_dir(&aside)?;
+        names.iter().try_for_each(|name| fs::rename(self.path.join(name), aside.join(name)))
+    }
+
+    fn sync_names(&self) -> io::Result<()> {
+        self.dir.sync_all()
+    }
+
+    fn segment_bytes(&self) -> RangeInclusive<u64> {
+        SEGMENT_BYTES
+    }
+
+    fn spawn(&self, chore: Box<dyn FnOnce() + Send>) -> io::Result<()> {
+        thread::Builder::new().name("log-chore".into()).spawn(chore).map(drop)
+    }
+
+    fn rest(&self) {
+        thread::sleep(REST);
+    }
+}
+
+impl File for fs::File {
+    fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,78 @@
+//! Whose folder this is, as a few lines that a person can read.
+//!
+//! The last line is a checksum of the others, in every format version, so that a flipped bit is
+//! told apart from another replica's folder. The file is written once, which gives it a second
+//! use: the log records its inode and change time, and no copy can reproduce those.
+
+use std::io;
+
+use tollgate_wire::{Cluster, Node};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Error,
+    error::{Result, damaged},
+    files::Files,
+    whole::Draft,
+};
+
+pub(crate) const IDENTITY: &str = "identity";
+
+/// The version of everything in the folder, the encodings of books and events included.
+const FORMAT: u32 = 1;
+const TITLE: &str = "Tollgate data folder, format ";
+
+pub(crate) struct Identity {
+    owner: String,
+}
+
+impl Identity {
+    pub fn new(cluster: &Cluster, node: Node) -> Result<Self> {
+        let place = cluster.placement(node).ok_or(Error::NoSuchReplica(node.to_string()))?;
+        let (generation, id) = (place.generation, &cluster.id);
+        Ok(Self { owner: format!("replica {node} (generation {generation}) of cluster {id:?}") })
+    }
+
+    pub fn write(&self, files: &dyn Files) -> io::Result<()> {
+        let mut draft = Draft::new(files, IDENTITY)?;
+        draft.push(signed(&format!("{TITLE}{FORMAT}\n{}", self.owner)).as_bytes())?;
+        draft.publish()
+    }
+
+    /// Whether `file` names this replica, in this program's format.
+    pub fn check(&self, file: &[u8]) -> Result<()> {
+        let Some((found, owner)) = parse(file) else {
+            return damaged("the identity fails its checksum");
+        };
+        if found != FORMAT.to_string() {
+            Err(Error::Format { found: found.into(), wanted: FORMAT })
+        } else if owner != self.owner {
+            Err(Error::Foreign { found: owner.into(), wanted: self.owner.clone() })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+fn signed(body: &str) -> String {
+    format!("{body}\n{:016x}\n", xxh3_64(body.as_bytes()))
+}
+
+/// The format and the owner.
+fn parse(file: &[u8]) -> Option<(&str, &str)> {
+    let text = str::from_utf8(file).ok()?;
+    let (body, _) = text.trim_end().rsplit_once('\n').filter(|(body, _)| signed(body) == text)?;
+    body.strip_prefix(TITLE)?.split_once('\n')
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_format_is_not_mistaken_for_damage() {
+        let file = signed(&format!("{TITLE}2\nwhatever format 2\nhas to say"));
+        let error = Identity { owner: "me".into() }.check(file.as_bytes()).unwrap_err();
+        assert!(matches!(error, Error::Format { found, wanted: FORMAT } if found == "2"));
+    }
+}

@@ -1,0 +1,112 @@
+//! How the bytes of one sync lie in a segment, so that a torn write and a bad disk never look alike.
+//!
+//! A *frame* is all that one sync wrote. It is cut into *fragments* that never cross a sector, each
+//! with its own checksum, and laid over zeros. A sector is written whole or not at all, so whatever
+//! a crash does, every sector still holds valid fragments followed by zeros. Anything else is
+//! damage, even in the very last frame, where one checksum over a whole frame could not tell.
+//!
+//! Each fragment also names the offset at which its frame began. A frame is written only after the
+//! one before it was synced, so past the first gap there can be pieces of one frame alone, in any
+//! combination. A piece of a later frame proves that the gap had been synced: damage again.
+
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::files::SECTOR_BYTES;
+
+/// A checksum (4 bytes), the frame's offset (4), and the length with [`LAST`] (2).
+const HEADER_BYTES: usize = 10;
+const LAST: u16 = 1 << 15;
+
+/// The first offset from `offset` on at which a fragment has room.
+fn align(offset: usize) -> usize {
+    let room = SECTOR_BYTES - offset % SECTOR_BYTES;
+    if room > HEADER_BYTES { offset } else { offset + room }
+}
+
+/// Seeded with the place, so that a sector written to the wrong one is noticed.
+fn checksum(segment: u64, offset: usize, bytes: &[u8]) -> [u8; 4] {
+    (xxh3_64_with_seed(bytes, segment.rotate_left(32) ^ offset as u64) as u32).to_le_bytes()
+}
+
+/// Replaces `out` with the bytes to write at `end`, the end of the segment's last frame.
+pub(super) fn encode(segment: u64, end: usize, mut payload: &[u8], out: &mut Vec<u8>) {
+    out.clear();
+    let start = u32::try_from(align(end)).expect("a segment is far below 4 GiB");
+    while !payload.is_empty() {
+        let offset = align(end + out.len());
+        let room = SECTOR_BYTES - offset % SECTOR_BYTES - HEADER_BYTES;
+        let piece;
+        (piece, payload) = payload.split_at(room.min(payload.len()));
+        let length = piece.len() as u16 | if payload.is_empty() { LAST } else { 0 };
+
+        let at = offset - end;
+        out.resize(at + 4, 0);
+        out.extend_from_slice(&start.to_le_bytes());
+        out.extend_from_slice(&length.to_le_bytes());
+        out.extend_from_slice(piece);
+        let checksum = checksum(segment, offset, &out[at + 4..]);
+        out[at..at + 4].copy_from_slice(&checksum);
+    }
+}
+
+/// The offset of bytes that no crash could have left.
+#[derive(Debug, PartialEq)]
+pub(super) struct BadBytes(pub usize);
+
+/// Where a segment's frames stop.
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct Tail {
+    /// The last whole frame. It ends at 0 if there is none.
+    pub last: Range<usize>,
+    /// Pieces of a torn frame lie between the end of `last` and here.
+    pub torn_end: usize,
+}
+
+/// Gives the payload of each whole frame to `take`, which says whether it made sense.
+pub(super) fn scan(
+    segment: u64,
+    file: &[u8],
+    mut take: impl FnMut(&[u8]) -> bool,
+) -> Result<Tail, BadBytes> {
+    let (mut tail, mut payload, mut torn) = (Tail::default(), Vec::new(), false);
+    for (number, mut rest) in file.chunks(SECTOR_BYTES).enumerate() {
+        let mut offset = number * SECTOR_BYTES;
+        while *rest != [0; SECTOR_BYTES][..rest.len()] {
+            let start = align(tail.last.end);
+            let fragment = Fragment::read(segment, offset, rest).filter(|it| it.start == start);
+            let Fragment { piece, last, .. } = fragment.ok_or(BadBytes(offset))?;
+            torn |= offset != align(tail.torn_end);
+            offset += HEADER_BYTES + piece.len();
+            rest = &rest[HEADER_BYTES + piece.len()..];
+            tail.torn_end = offset;
+            payload.extend_from_slice(piece);
+            if last && !torn {
+                take(&payload).then_some(()).ok_or(BadBytes(start))?;
+                payload.clear();
+                tail.last = start..offset;
+            }
+        }
+    }
+    Ok(tail)
+}
+
+struct Fragment<'a> {
+    start: usize,
+    last: bool,
+    piece: &'a [u8],
+}
+
+impl<'a> Fragment<'a> {
+    fn read(segment: u64, offset: usize, bytes: &'a [u8]) -> Option<Self> {
+        let (expected, covered) = bytes.split_first_chunk()?;
+        let (start, rest) = covered.split_first_chunk()?;
+        let (length, rest) = rest.split_first_chunk()?;
+        let (start, length) = (u32::from_le_bytes(*start) as usize, u16::from_le_bytes(*length));
+        let piece = rest.get(..usize::from(length & !LAST))?;
+        let covered = &covered[..HEADER_BYTES - 4 + piece.len()];
+        let fragment = Self { start, last: length & LAST != 0, piece };
+        (checksum(segment, offset, covered) == *expected).then_some(fragment)
+    }
+}

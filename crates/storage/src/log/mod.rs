@@ -1,0 +1,219 @@
+//! The log: consensus's records, in numbered segments that were filled with zeros beforehand.
+//!
+//! An append is one write and one `fdatasync`, and never waits for anything else: the next segment
+//! is prepared in the background, and if that is late the present one simply grows.
+//!
+//! The stamps that show the files to be genuine are written in the same frame as the first records
+//! after each start. So a verdict on the disk stands exactly until consensus has recorded it.
+
+mod frame;
+mod read;
+mod segment;
+
+use std::{
+    collections::VecDeque,
+    io, mem,
+    sync::{
+        Arc, Mutex, MutexGuard,
+        mpsc::{self, Receiver, TryRecvError},
+    },
+};
+
+use read::{Active, Repair};
+pub(crate) use read::{Contents, read};
+pub(crate) use segment::segment_number;
+use segment::{Closed, Head, Segment, Summary, segment_name};
+use serde::Serialize;
+use tollgate_consensus::{Position, Record, Write};
+
+use crate::{files::Files, identity::IDENTITY};
+
+/// The most that the buffers keep between appends.
+const BUFFER_BYTES_KEPT: usize = 1 << 20;
+
+/// Takes a replica's writes.
+pub struct Log {
+    files: Arc<dyn Files>,
+    active: Segment,
+    /// Where the active segment's frames end.
+    end: usize,
+    /// What the next frame must open with.
+    head: Option<Head>,
+    summary: Summary,
+    /// Yields the next segment.
+    spare: Option<Receiver<io::Result<Segment>>>,
+    trimmer: Trimmer,
+    failed: bool,
+    payload: Vec<u8>,
+    frame: Vec<u8>,
+}
+
+impl Log {
+    /// Appends `writes`, in order, and returns once they are on disk. A crash keeps all or none.
+    ///
+    /// After an error the replica must stop, since nobody knows what a failed sync has kept.
+    /// Nothing that an earlier append returned from is lost.
+    pub fn append(&mut self, writes: &[Write]) -> io::Result<()> {
+        if self.failed {
+            return Err(io::Error::other("an earlier write to the log failed"));
+        }
+        if writes.is_empty() {
+            return Ok(());
+        }
+        let result = self.write(writes.iter().flat_map(|write| &write.records));
+        self.failed = result.is_err();
+        result
+    }
+
+    /// Writes the log of a folder that has never been opened.
+    pub(crate) fn found(files: Arc<dyn Files>, snapshot: Position) -> io::Result<()> {
+        let head = Head { founding: true, covered_by: snapshot.index, ..Head::default() };
+        let first = Segment::prepare(&*files, 1, *files.segment_bytes().start())?;
+        Self::new(files, first, 0, head)?.write_frame([].iter())
+    }
+
+    /// Carries on after `contents`.
+    pub(crate) fn resume(files: Arc<dyn Files>, contents: Contents) -> io::Result<Self> {
+        // The last frame is written again, because it may have been read from memory: a process
+        // can die before its sync, and a failed sync leaves pages that only look clean.
+        for Repair { number, offset, bytes } in contents.repairs {
+            if !bytes.is_empty() {
+                let mut file = files.open(&segment_name(number))?;
+                file.write_at(offset as u64, &bytes)?;
+                file.sync()?;
+            }
+        }
+        let mut log = if let Some(Active { number, head, end }) = contents.active {
+            let name = segment_name(number);
+            let (file, stamp) = (files.open(&name)?, files.stamp(&name)?);
+            let active = Segment { number, file, bytes: head.bytes, stamp };
+            let standing = contents.summary.standing.clone();
+            Self::new(files, active, end, Head { founding: false, standing, ..head })?
+        } else {
+            let number = contents.unused.first().copied().unwrap_or(1);
+            let first = Segment::prepare(&*files, number, *files.segment_bytes().start())?;
+            Self::new(files, first, 0, Head::default())?
+        };
+        log.summary = contents.summary;
+        log.trimmer.closed().extend(contents.closed);
+        Ok(log)
+    }
+
+    pub(crate) fn trimmer(&self) -> Trimmer {
+        self.trimmer.clone()
+    }
+
+    fn new(files: Arc<dyn Files>, active: Segment, end: usize, head: Head) -> io::Result<Self> {
+        Ok(Self {
+            head: Some(stamped(head, &*files, &active)?),
+            files,
+            active,
+            end,
+            summary: Summary::default(),
+            spare: None,
+            trimmer: Trimmer::default(),
+            failed: false,
+            payload: Vec::new(),
+            frame: Vec::new(),
+        })
+    }
+
+    fn write<'a>(&mut self, records: impl Iterator<Item = &'a Record> + Clone) -> io::Result<()> {
+        let size = |record: &Record| match record {
+            Record::Entry(entry) => entry.data.len(),
+            _ => 0,
+        };
+        let wanted = (self.end + records.clone().map(size).sum::<usize>()) as u64;
+        let closed = if wanted > self.active.bytes && self.end > 0 { self.rotate()? } else { None };
+        self.write_frame(records)?;
+        // Only now is the standing safe in the new segment.
+        if let Some(closed) = closed {
+            self.trimmer.closed().push_back(closed);
+        }
+        if self.spare.is_none() && self.end as u64 > self.active.bytes / 4 {
+            self.order_spare()?;
+        }
+        Ok(())
+    }
+
+    fn write_frame<'a>(&mut self, records: impl Iterator<Item = &'a Record>) -> io::Result<()> {
+        self.payload.clear();
+        encode(&self.head.take(), &mut self.payload);
+        for record in records {
+            self.summary.note(record);
+            encode(record, &mut self.payload);
+        }
+        frame::encode(self.active.number, self.end, &self.payload, &mut self.frame);
+        self.active.file.write_at(self.end as u64, &self.frame)?;
+        self.end += self.frame.len();
+        if self.frame.len() > BUFFER_BYTES_KEPT {
+            (self.payload, self.frame) = Default::default();
+        }
+        self.active.file.sync()
+    }
+
+    /// Moves on to the next segment, if that is ready.
+    fn rotate(&mut self) -> io::Result<Option<Closed>> {
+        let next = match self.spare.as_ref().map(Receiver::try_recv) {
+            None | Some(Err(TryRecvError::Empty)) => return Ok(None),
+            Some(result) => result.map_err(io::Error::other)??,
+        };
+        self.spare = None;
+        let (covered_by, standing) = (self.summary.covered_by, self.summary.standing.clone());
+        let head = Head { previous_end: self.end, covered_by, standing, ..Head::default() };
+        self.head = Some(stamped(head, &*self.files, &next)?);
+        self.end = 0;
+        Ok(Some(Closed { number: mem::replace(&mut self.active, next).number, covered_by }))
+    }
+
+    fn order_spare(&mut self) -> io::Result<()> {
+        let (files, number) = (self.files.clone(), self.active.number + 1);
+        let bytes = (2 * self.active.bytes).min(*files.segment_bytes().end());
+        let (sender, receiver) = mpsc::channel();
+        self.spare = Some(receiver);
+        self.files.spawn(Box::new(move || {
+            let segment = Segment::prepare(&*files, number, bytes);
+            // Whoever has waited for this chore may expect the folder to be unlocked.
+            drop(files);
+            let _ = sender.send(segment);
+        }))
+    }
+}
+
+impl Drop for Log {
+    fn drop(&mut self) {
+        if let Some(spare) = &self.spare {
+            let _ = spare.recv();
+        }
+    }
+}
+
+fn stamped(head: Head, files: &dyn Files, segment: &Segment) -> io::Result<Head> {
+    Ok(Head { bytes: segment.bytes, identity: files.stamp(IDENTITY)?, own: segment.stamp, ..head })
+}
+
+fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("records can be encoded");
+}
+
+/// Removes the segments that a snapshot has made needless, from the snapshot's thread.
+#[derive(Clone, Default)]
+pub(crate) struct Trimmer(Arc<Mutex<VecDeque<Closed>>>);
+
+impl Trimmer {
+    pub fn trim(&self, files: &dyn Files, snapshot: Position) -> io::Result<()> {
+        let oldest = || self.closed().front().copied();
+        while let Some(closed) = oldest().filter(|closed| closed.covered_by <= snapshot.index) {
+            // One at a time, or a power cut could leave a gap.
+            files.remove(&segment_name(closed.number))?;
+            files.sync_names()?;
+            self.closed().pop_front();
+            files.rest();
+        }
+        Ok(())
+    }
+
+    fn closed(&self) -> MutexGuard<'_, VecDeque<Closed>> {
+        self.0.lock().expect("no holder panics")
+    }
+}

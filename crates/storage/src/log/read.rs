@@ -1,0 +1,137 @@
+//! Reads a log back, and checks that its segments are all there and are the ones that it wrote.
+
+use std::io;
+
+use tollgate_consensus::{Disk, Position, Record};
+
+use super::{
+    frame::{self, BadBytes, Tail},
+    segment::{Closed, Head, Summary, segment_name, segment_number},
+};
+use crate::{
+    error::{Result, damaged},
+    files::Files,
+    identity::IDENTITY,
+};
+
+/// What a log's files hold.
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub records: Vec<Record>,
+    pub(super) summary: Summary,
+    pub(super) closed: Vec<Closed>,
+    /// The last segment that has a whole frame.
+    pub(super) active: Option<Active>,
+    /// The segments that have none.
+    pub(super) unused: Vec<u64>,
+    /// Writes that leave the last frame as it is and nothing but zeros after it.
+    pub(super) repairs: Vec<Repair>,
+}
+
+pub(super) struct Active {
+    pub number: u64,
+    /// The segment's last.
+    pub head: Head,
+    pub end: usize,
+}
+
+pub(super) struct Repair {
+    pub number: u64,
+    pub offset: usize,
+    pub bytes: Vec<u8>,
+}
+
+/// Reads the log that continues `snapshot`. It changes nothing.
+pub(crate) fn read(files: &dyn Files, snapshot: Position) -> Result<Contents> {
+    let mut numbers: Vec<_> = files.list()?.iter().filter_map(|it| segment_number(it)).collect();
+    numbers.sort_unstable();
+    if let Some(pair) = numbers.windows(2).find(|pair| pair[0] + 1 != pair[1]) {
+        return damaged(format!("{} is missing", segment_name(pair[0] + 1)));
+    }
+    let mut contents = Contents::default();
+    for number in numbers {
+        let file = files.read(&segment_name(number))?.unwrap_or_default();
+        if let Err(flaw) = contents.add_segment(number, &file, snapshot) {
+            return damaged(format!("{} {flaw}", segment_name(number)));
+        }
+    }
+    if contents.active.is_some() && contents.unused.is_empty() {
+        return damaged("the log's last segments are missing");
+    }
+    Ok(contents)
+}
+
+impl Contents {
+    /// How far these contents can be believed.
+    pub fn verdict(&self, files: &dyn Files) -> io::Result<Disk> {
+        let Some(Active { number, head, .. }) = &self.active else { return Ok(Disk::Lost) };
+        // A segment's change time moves with each write, and a power cut may keep either without
+        // the other. So only the identity file's is compared.
+        let own = files.stamp(&segment_name(*number))?;
+        let genuine = files.stamp(IDENTITY)? == head.identity
+            && (own.inode, own.born_ns) == (head.own.inode, head.own.born_ns)
+            && !own.backdated;
+        Ok(match (genuine, head.founding) {
+            (false, _) => Disk::Copied,
+            (true, true) => Disk::Founding,
+            (true, false) => Disk::Intact,
+        })
+    }
+
+    fn add_segment(&mut self, number: u64, file: &[u8], snapshot: Position) -> Result<(), String> {
+        let mut latest = None;
+        let take = |payload: &[u8]| self.add_frame(payload, &mut latest).is_some();
+        let Tail { last, torn_end } = frame::scan(number, file, take)
+            .map_err(|BadBytes(offset)| format!("is unreadable at byte {offset}"))?;
+        let mut bytes = file[last.clone()].to_vec();
+        bytes.resize(torn_end - last.start, 0);
+        let repair = Repair { number, offset: last.start, bytes };
+
+        let Some(head) = latest else {
+            self.unused.push(number);
+            self.repairs.push(repair);
+            return Ok(());
+        };
+        self.check_continuity(&head, file, snapshot)?;
+        let covered_by = head.covered_by;
+        let before = self.active.replace(Active { number, head, end: last.end });
+        self.closed.extend(before.map(|before| Closed { number: before.number, covered_by }));
+        self.repairs = vec![repair];
+        Ok(())
+    }
+
+    fn check_continuity(&self, head: &Head, file: &[u8], snapshot: Position) -> Result<(), &str> {
+        let continues = match &self.active {
+            Some(before) => before.end == head.previous_end,
+            None => head.covered_by <= snapshot.index,
+        };
+        if !continues || !self.unused.is_empty() {
+            Err("follows records that are missing")
+        } else if (file.len() as u64) < head.bytes {
+            Err("has been cut short")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn add_frame(&mut self, payload: &[u8], latest: &mut Option<Head>) -> Option<()> {
+        let (head, mut rest) = postcard::take_from_bytes::<Option<Head>>(payload).ok()?;
+        if let Some(head) = head {
+            self.summary.covered_by = self.summary.covered_by.max(head.covered_by);
+            head.standing.iter().for_each(|it| self.add_record(Record::Standing(it.clone())));
+            *latest = Some(head);
+        }
+        latest.as_ref()?;
+        while !rest.is_empty() {
+            let record;
+            (record, rest) = postcard::take_from_bytes(rest).ok()?;
+            self.add_record(record);
+        }
+        Some(())
+    }
+
+    fn add_record(&mut self, record: Record) {
+        self.summary.note(&record);
+        self.records.push(record);
+    }
+}

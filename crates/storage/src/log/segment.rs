@@ -1,0 +1,98 @@
+//! The log's files, and what each says of itself and of those before it.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tollgate_consensus::{Record, Standing};
+
+use crate::files::{File, Files, GULP_BYTES, Stamp};
+
+pub(super) fn segment_name(number: u64) -> String {
+    format!("log-{number:08}")
+}
+
+pub(crate) fn segment_number(name: &str) -> Option<u64> {
+    name.strip_prefix("log-")?.parse().ok().filter(|&number| segment_name(number) == name)
+}
+
+/// Opens the first frame of each segment, and the first frame after each start.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Head {
+    /// How much of this segment was zeroed. The file is never shorter.
+    pub bytes: u64,
+    /// Where the frames of the segment before end.
+    pub previous_end: usize,
+    /// The least index of a snapshot that can stand in for all the segments before.
+    pub covered_by: u64,
+    /// Nothing has been written since the folder was founded.
+    pub founding: bool,
+    /// The identity file, as it was when this was written.
+    pub identity: Stamp,
+    /// This segment's file.
+    pub own: Stamp,
+    /// The latest so far, so that it outlives the segments before.
+    pub standing: Option<Standing>,
+}
+
+/// What a log has to remember of all the records that it has taken.
+#[derive(Debug, Default)]
+pub(super) struct Summary {
+    /// The least index of a snapshot that can stand in for them.
+    pub covered_by: u64,
+    pub standing: Option<Standing>,
+}
+
+impl Summary {
+    pub fn note(&mut self, record: &Record) {
+        if let Some(index) = record.index() {
+            self.covered_by = self.covered_by.max(index.saturating_add(1));
+        }
+        if let Record::Standing(standing) = record {
+            self.standing = Some(standing.clone());
+        }
+    }
+}
+
+/// A segment that takes no more frames.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Closed {
+    pub number: u64,
+    /// The least index of a snapshot that can stand in for it and all before it.
+    pub covered_by: u64,
+}
+
+/// A segment that is ready for frames.
+pub(super) struct Segment {
+    pub number: u64,
+    pub file: Box<dyn File>,
+    pub bytes: u64,
+    pub stamp: Stamp,
+}
+
+impl Segment {
+    /// Fills a segment with zeros, so that syncing a frame changes nothing but the frame's sectors.
+    ///
+    /// It also creates the next one, empty. The last file of a log therefore never holds a frame,
+    /// and a log that has lost its last files cannot pass for a shorter one.
+    pub fn prepare(files: &dyn Files, number: u64, bytes: u64) -> io::Result<Self> {
+        let name = segment_name(number);
+        let mut file = files.open(&name)?;
+        files.sync_names()?;
+        write_zeros(files, &mut *file, bytes)?;
+        files.open(&segment_name(number + 1))?;
+        files.sync_names()?;
+        Ok(Self { number, file, bytes, stamp: files.stamp(&name)? })
+    }
+}
+
+fn write_zeros(files: &dyn Files, file: &mut dyn File, bytes: u64) -> io::Result<()> {
+    let zeros = vec![0; GULP_BYTES.min(bytes as usize)];
+    for offset in (0..bytes).step_by(GULP_BYTES) {
+        if offset > 0 {
+            files.rest();
+        }
+        file.write_at(offset, &zeros[..zeros.len().min((bytes - offset) as usize)])?;
+        file.sync()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! The books at one position of the log: the position, each page behind its length, a checksum.
+
+use std::{io, sync::Arc};
+
+use tollgate_consensus::Position;
+use tollgate_ledger::{Binder, Books, PAGES};
+
+use crate::{
+    ArchiveHandle,
+    files::Files,
+    log::Trimmer,
+    whole::{Draft, verified},
+};
+
+pub(crate) const SNAPSHOT: &str = "snapshot";
+
+/// Saves snapshots. It takes its time, so give it a thread of its own.
+pub struct Snapshots {
+    files: Arc<dyn Files>,
+    trimmer: Trimmer,
+    pub(crate) archive: Option<ArchiveHandle>,
+}
+
+impl Snapshots {
+    pub(crate) fn new(files: Arc<dyn Files>, trimmer: Trimmer) -> Self {
+        Self { files, trimmer, archive: None }
+    }
+
+    /// Makes the archive durable through the last event of `books`, replaces the snapshot, and
+    /// drops the log's segments that it makes needless. An error loses nothing.
+    pub fn save(&mut self, position: Position, books: &Books) -> io::Result<()> {
+        if let Some(archive) = &self.archive {
+            archive.make_durable(books.last_event());
+        }
+        write(&*self.files, position, books)?;
+        self.trimmer.trim(&*self.files, position)
+    }
+}
+
+pub(crate) fn write(files: &dyn Files, position: Position, books: &Books) -> io::Result<()> {
+    let mut draft = Draft::new(files, SNAPSHOT)?;
+    draft.push(&postcard::to_stdvec(&position).expect("numbers can be encoded"))?;
+    for page in (0..PAGES).map(|number| books.page(number)) {
+        draft.push(&postcard::to_stdvec(&page.len()).expect("numbers can be encoded"))?;
+        draft.push(&page)?;
+    }
+    draft.push_checksum()?;
+    draft.publish()
+}
+
+pub(crate) fn decode(file: &[u8]) -> Option<(Position, Books)> {
+    decode_body(verified(file)?)
+}
+
+fn decode_body(body: &[u8]) -> Option<(Position, Books)> {
+    let (position, mut rest) = postcard::take_from_bytes(body).ok()?;
+    let mut binder = Binder::default();
+    for _ in 0..PAGES {
+        let page: &[u8];
+        (page, rest) = postcard::take_from_bytes(rest).ok()?;
+        binder.add(page).ok()?;
+    }
+    rest.is_empty().then_some((position, binder.finish().ok()?))
+}

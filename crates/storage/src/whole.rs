@@ -1,0 +1,64 @@
+//! Files that appear whole or not at all.
+
+use std::io;
+
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
+
+use crate::files::{File, Files, GULP_BYTES};
+
+/// A file being written under another name, a gulp at a time.
+pub(crate) struct Draft<'a> {
+    files: &'a dyn Files,
+    name: &'a str,
+    file: Box<dyn File>,
+    written: u64,
+    gulp: Vec<u8>,
+    hash: Xxh3Default,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(files: &'a dyn Files, name: &'a str) -> io::Result<Self> {
+        files.remove(&draft_name(name))?;
+        let file = files.open(&draft_name(name))?;
+        Ok(Self { files, name, file, written: 0, gulp: Vec::new(), hash: Xxh3Default::new() })
+    }
+
+    pub fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.hash.update(bytes);
+        self.gulp.extend_from_slice(bytes);
+        if self.gulp.len() >= GULP_BYTES {
+            self.flush()?;
+            self.files.rest();
+        }
+        Ok(())
+    }
+
+    /// Ends the file with a checksum of all of it, for [`verified`].
+    pub fn push_checksum(&mut self) -> io::Result<()> {
+        self.push(&self.hash.digest().to_le_bytes())
+    }
+
+    /// Replaces any file of that name, durably.
+    pub fn publish(mut self) -> io::Result<()> {
+        self.flush()?;
+        self.files.rename(&draft_name(self.name), self.name)?;
+        self.files.sync_names()
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.file.write_at(self.written, &self.gulp)?;
+        self.written += self.gulp.len() as u64;
+        self.gulp.clear();
+        self.file.sync()
+    }
+}
+
+fn draft_name(name: &str) -> String {
+    format!("{name}.draft")
+}
+
+/// What precedes a file's checksum, if that is right.
+pub(crate) fn verified(file: &[u8]) -> Option<&[u8]> {
+    let (body, checksum) = file.split_last_chunk()?;
+    (xxh3_64(body) == u64::from_le_bytes(*checksum)).then_some(body)
+}
