@@ -25,6 +25,8 @@ mod log;
 mod recovery;
 mod simulated;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 mod whole;
 
 pub use archive::{ArchiveHandle, DiskArchive, EXIT_ARCHIVE_FAILED};

@@ -110,3 +110,82 @@ impl<'a> Fragment<'a> {
         (checksum(segment, offset, covered) == *expected).then_some(fragment)
     }
 }
+
+/// A segment with the last frame's payload changed, and its checksums right.
+#[cfg(test)]
+pub(crate) fn forge(segment: u64, file: &[u8], change: impl Fn(&mut [u8])) -> Vec<u8> {
+    let (mut payload, mut frame, mut file) = (Vec::new(), Vec::new(), file.to_vec());
+    let keep = |each: &[u8]| {
+        payload = each.to_vec();
+        true
+    };
+    let last = scan(segment, &file, keep).unwrap().last;
+    change(&mut payload);
+    encode(segment, last.start, &payload, &mut frame);
+    file[last].copy_from_slice(&frame);
+    file
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A segment of frames with these lengths, and where each ends.
+    fn segment(lengths: &[usize]) -> (Vec<u8>, Vec<usize>) {
+        let (mut file, mut ends, mut frame) = (Vec::new(), Vec::new(), Vec::new());
+        for &length in lengths {
+            encode(1, file.len(), &vec![0; length], &mut frame);
+            file.extend(&frame);
+            ends.push(file.len());
+        }
+        file.resize(8 * SECTOR_BYTES, 0);
+        (file, ends)
+    }
+
+    fn lengths(file: &[u8]) -> Result<Vec<usize>, BadBytes> {
+        let mut lengths = Vec::new();
+        let take = |payload: &[u8]| {
+            lengths.push(payload.len());
+            true
+        };
+        scan(1, file, take).map(|_| lengths)
+    }
+
+    #[test]
+    fn frames_may_end_anywhere_in_a_sector() {
+        for first in 1..1_100 {
+            assert_eq!(lengths(&segment(&[first, 1, 600]).0), Ok(vec![first, 1, 600]));
+        }
+    }
+
+    #[test]
+    fn the_last_frame_may_lose_any_of_its_sectors() {
+        let (whole, ends) = segment(&[100, 2_000]);
+        for lost in 1..1 << 5 {
+            let mut file = whole.clone();
+            for sector in (0..5).filter(|sector| lost & 1 << sector != 0) {
+                file[ends[0].max(sector * SECTOR_BYTES)..(sector + 1) * SECTOR_BYTES].fill(0);
+            }
+            assert_eq!(lengths(&file), Ok(vec![100]));
+        }
+    }
+
+    #[test]
+    fn an_earlier_frame_may_lose_none() {
+        for sector in 0..4 {
+            let (mut file, _) = segment(&[2_000, 600]);
+            file[sector * SECTOR_BYTES..][..SECTOR_BYTES].fill(0);
+            assert!(lengths(&file).is_err());
+        }
+    }
+
+    #[test]
+    fn no_flipped_bit_passes_for_a_torn_write() {
+        let (whole, _) = segment(&[495, 20, 1_000]);
+        for bit in 0..whole.len() * 8 {
+            let mut file = whole.clone();
+            file[bit / 8] ^= 1 << (bit % 8);
+            assert!(lengths(&file).is_err(), "bit {bit}");
+        }
+    }
+}

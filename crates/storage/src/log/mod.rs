@@ -6,7 +6,7 @@
 //! The stamps that show the files to be genuine are written in the same frame as the first records
 //! after each start. So a verdict on the disk stands exactly until consensus has recorded it.
 
-mod frame;
+pub(crate) mod frame;
 mod read;
 mod segment;
 

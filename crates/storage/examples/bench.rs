@@ -1,0 +1,202 @@
+//! Measures the log or the archive alone. The figures in `journal/` come from here:
+//!
+//! ```text
+//! cargo run --release -p tollgate-storage --example bench -- log
+//! cargo run --release -p tollgate-storage --example bench -- archive --keys random
+//! ```
+
+use std::{
+    error::Error,
+    fs,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
+
+use clap::{Parser, ValueEnum};
+use hdrhistogram::Histogram;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use tollgate_consensus::{Entry, Position, Record, Write};
+use tollgate_ledger::{
+    Amount, Archive, Event, Fact, Kind, Mark, Step, Transfer, TransferId, WalletId,
+};
+use tollgate_storage::{DiskArchive, Opened};
+use tollgate_wire::Node;
+use uuid::Builder;
+
+const CLUSTER: &str = "id = 'bench'
+    revision = 1
+    machines = [{ name = 'm', host = '127.0.0.1', zone = 'z', gateway_port = 1 }]
+    shards = [{ seats = [{ machine = 'm', port = 2 }] }]";
+const NODE: Node = Node { shard: 0, seat: 0 };
+const START_MS: u64 = 1_800_000_000_000;
+/// Transfers are timed, and paced, this many at a time.
+const STRIDE: u64 = 100;
+
+type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
+
+#[derive(Parser)]
+enum Bench {
+    /// Appends and syncs entries one at a time.
+    Log {
+        #[arg(long, default_value_t = 50_000)]
+        entries: u64,
+        #[arg(long, default_value_t = 256)]
+        bytes: usize,
+    },
+    /// Looks each transfer up, misses, and appends it, as a replica does. Then reads some back.
+    Archive {
+        #[arg(long, default_value_t = 20_000_000)]
+        transfers: u64,
+        #[arg(long, default_value = "ordered")]
+        keys: Keys,
+        /// Transfers a second. Unset, as many as it takes.
+        #[arg(long)]
+        rate: Option<u64>,
+    },
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Keys {
+    /// UUIDv7, from clocks that are up to 20 ms apart.
+    Ordered,
+    /// UUIDv4.
+    Random,
+    /// `order-` and 16 random hex digits.
+    Text,
+}
+
+fn main() -> Result {
+    let (bench, root) = (Bench::parse(), tempfile::tempdir()?);
+    tollgate_storage::found(root.path(), &CLUSTER.parse()?, NODE)?;
+    match bench {
+        Bench::Log { entries, bytes } => log(root.path(), entries, bytes),
+        Bench::Archive { transfers, keys, rate } => {
+            fill_archive(root.path(), transfers, keys, rate)?;
+            read_archive(root.path(), keys)
+        }
+    }
+}
+
+fn open(dir: &Path) -> Result<Opened<DiskArchive>> {
+    let began = Instant::now();
+    let opened = tollgate_storage::open(dir, &CLUSTER.parse()?, NODE)?;
+    println!("opened in {:.1?}", began.elapsed());
+    Ok(opened)
+}
+
+fn log(dir: &Path, entries: u64, bytes: usize) -> Result {
+    let (mut opened, mut times) = (open(dir)?, Times::new());
+    for index in 1..=entries {
+        let entry = Entry { position: Position { term: 1, index }, data: vec![7; bytes].into() };
+        let write = Write { number: index, records: vec![Record::Entry(entry)] };
+        times.take(|| opened.log.append(&[write]))?;
+    }
+    times.print("append and sync");
+    drop(opened);
+    open(dir).map(drop)
+}
+
+fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Result {
+    let (mut archive, mut times) = (open(dir)?.archive, Times::new());
+    let (began, mut making, mut behind) = (Instant::now(), Duration::ZERO, 0);
+    for first in (1..=transfers).step_by(STRIDE as usize) {
+        let due = rate.map_or(0.0, |rate| first as f64 / rate as f64);
+        thread::sleep(Duration::from_secs_f64(due).saturating_sub(began.elapsed()));
+        let now = Instant::now();
+        let events: Vec<_> = (first..first + STRIDE).map(|number| event(number, keys)).collect();
+        making += now.elapsed();
+        behind += u64::from(archive.is_behind()) * STRIDE;
+        times.take(|| {
+            for event in events {
+                let (mark, id) = event.mark().expect("it is a decision");
+                assert_eq!(archive.find(mark, id), None);
+                archive.append(event);
+            }
+        });
+    }
+    archive.handle().make_durable(archive.last());
+    let each = |total: f64| total / transfers as f64;
+    println!("{:.0} transfers/s", transfers as f64 / began.elapsed().as_secs_f64());
+    times.print("100 misses and appends");
+    println!("behind for {:.1}% of them", each(behind as f64) * 100.0);
+    drop(archive);
+    println!("{:.2} µs of CPU each, on all threads", each(cpu_s()? - making.as_secs_f64()) * 1e6);
+    println!("{:.0} bytes each on disk", each(size(&dir.join("archive"))? as f64));
+    println!("{:.0} bytes each written", each(figure("io", "wchar:")?));
+    println!("{:.0} MiB of memory at the most", figure("status", "VmHWM:")? / 1_024.0);
+    Ok(())
+}
+
+fn read_archive(dir: &Path, keys: Keys) -> Result {
+    let (archive, mut times) = (open(dir)?.archive, Times::new());
+    let mut rng = SmallRng::seed_from_u64(0);
+    for _ in 0..50_000 {
+        let expected = event(rng.random_range(1..=archive.last()), keys);
+        let (_, id) = expected.mark().expect("it is a decision");
+        let found = times.take(|| archive.find(Mark::Decision, id).map(|at| archive.read(at, 1)));
+        assert_eq!(found, Some(vec![expected]));
+    }
+    times.print("find and read an old one");
+    Ok(())
+}
+
+fn event(number: u64, keys: Keys) -> Event {
+    let (mut rng, at_ms) = (SmallRng::seed_from_u64(number), START_MS + number / 400);
+    let key = match keys {
+        Keys::Ordered => {
+            let at_ms = at_ms + rng.random_range(0..20);
+            Builder::from_unix_timestamp_millis(at_ms, &rng.random()).into_uuid().into()
+        }
+        Keys::Random => Builder::from_random_bytes(rng.random()).into_uuid().into(),
+        Keys::Text => format!("order-{:016x}", rng.random::<u64>()).parse().expect("it is a key"),
+    };
+    let [wallet, payee] = [(); 2].map(|()| WalletId::new(rng.random_range(1..40_000_000)).unwrap());
+    let [payer_earlier, payee_earlier] = [(); 2].map(|()| rng.random_range(0..number));
+    let (id, amount) = (TransferId { wallet, key }, Amount(rng.random_range(1..200)));
+    let transfer = Transfer { id, kind: Kind::Payment(payee), amount };
+    let fact = Fact::Transfer { transfer, step: Step::Completed, payer_earlier, payee_earlier };
+    Event { at_ms, fact }
+}
+
+struct Times(Histogram<u64>);
+
+impl Times {
+    fn new() -> Self {
+        Self(Histogram::new(2).expect("two digits are allowed"))
+    }
+
+    fn take<T>(&mut self, work: impl FnOnce() -> T) -> T {
+        let (began, result) = (Instant::now(), work());
+        self.0 += began.elapsed().as_nanos() as u64;
+        result
+    }
+
+    fn print(&self, what: &str) {
+        let [p50, p99, p999, max] =
+            [0.5, 0.99, 0.999, 1.0].map(|at| Duration::from_nanos(self.0.value_at_quantile(at)));
+        let mean = Duration::from_nanos(self.0.mean() as u64);
+        println!(
+            "{what}: mean {mean:.1?}, p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}, max {max:.1?}"
+        );
+    }
+}
+
+fn size(path: &Path) -> Result<u64> {
+    if path.is_file() {
+        return Ok(path.metadata()?.len());
+    }
+    fs::read_dir(path)?.map(|entry| size(&entry?.path())).sum()
+}
+
+/// The number after `label` in one of Linux's files about this process.
+fn figure(file: &str, label: &str) -> Result<f64> {
+    let text = fs::read_to_string(Path::new("/proc/self").join(file))?;
+    Ok(text.split_whitespace().skip_while(|word| *word != label).nth(1).ok_or(label)?.parse()?)
+}
+
+fn cpu_s() -> Result<f64> {
+    let stat = fs::read_to_string("/proc/self/stat")?;
+    let ticks = stat.split_whitespace().skip(13).take(2).map(|ticks| Ok(ticks.parse::<f64>()?));
+    Ok(ticks.sum::<Result<f64>>()? / 100.0)
+}

@@ -1,0 +1,156 @@
+//! Folders on a real file system.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+    thread,
+    time::Duration,
+};
+
+use tempfile::TempDir;
+use tollgate_consensus::Disk;
+use tollgate_ledger::{Mark, MemoryArchive};
+
+use super::*;
+use crate::{DiskArchive, Error, Opened, found, found_from};
+
+pub fn open(dir: &Path) -> Opened<DiskArchive> {
+    crate::open(dir, &cluster(3), NODE).unwrap()
+}
+
+/// A place for folders, and in it one with entries 1 to 10 and a snapshot of 100 wallets.
+pub fn used_folder() -> (TempDir, PathBuf) {
+    let root = TempDir::new().unwrap();
+    let dir = root.path().join("data/0.0");
+    found(&dir, &cluster(3), NODE).unwrap();
+    let mut opened = open(&dir);
+    assert_eq!(opened.disk, Disk::Founding);
+    opened.log.append(&write((1..=10).map(|index| entry(index, 100)))).unwrap();
+    fund(&mut opened.books, &mut opened.archive, 100);
+    opened.snapshots.save(position(5), &opened.books).unwrap();
+    (root, dir)
+}
+
+pub fn shell(dir: &Path, script: &str) {
+    assert!(Command::new("sh").args(["-ec", script]).current_dir(dir).status().unwrap().success());
+}
+
+pub fn flip(file: &Path, at: usize) {
+    let mut bytes = fs::read(file).unwrap();
+    bytes[at] ^= 0x40;
+    fs::write(file, bytes).unwrap();
+}
+
+#[test]
+fn a_folder_comes_back_as_it_was_left_across_many_segments() {
+    let (_root, dir) = used_folder();
+    let mut opened = open(&dir);
+    assert_eq!((opened.disk, opened.snapshot), (Disk::Intact, position(5)));
+    let mut last = 10;
+    while !dir.join("log-00000005").exists() {
+        last += 1;
+        opened.log.append(&write([entry(last, 20_000)])).unwrap();
+    }
+    fund(&mut opened.books, &mut opened.archive, 50_000);
+    opened.snapshots.save(position(last), &opened.books).unwrap();
+    assert!(!dir.join("log-00000002").exists());
+    let books = opened.books.clone();
+    drop(opened);
+
+    let opened = open(&dir);
+    assert_eq!((opened.disk, opened.snapshot), (Disk::Intact, position(last)));
+    assert!(opened.books == books && opened.archive.last() == 50_100);
+}
+
+#[test]
+fn a_folder_serves_one_replica_at_a_time_and_no_other() {
+    let (_root, dir) = used_folder();
+    let refusal = |cluster: &Cluster, node| crate::open(&dir, cluster, node).err().unwrap();
+    let (mut other, mut moved) = (cluster(3), cluster(3));
+    other.id = "other".into();
+    moved.shards[0].seats[0].generation = 1;
+    assert!(matches!(refusal(&other, NODE), Error::Foreign { .. }));
+    assert!(matches!(refusal(&moved, NODE), Error::Foreign { .. }));
+    assert!(matches!(refusal(&cluster(3), Node { seat: 1, ..NODE }), Error::Foreign { .. }));
+    assert!(matches!(refusal(&cluster(3), Node { seat: 3, ..NODE }), Error::NoSuchReplica(_)));
+    assert!(matches!(found(&dir, &cluster(3), NODE), Err(Error::AlreadyFounded)));
+
+    let archive = open(&dir).archive;
+    assert!(matches!(refusal(&cluster(3), NODE), Error::InUse));
+    drop(archive);
+    assert_eq!(open(&dir).disk, Disk::Intact);
+}
+
+#[test]
+fn a_missing_folder_is_lost_and_never_founds() {
+    let root = TempDir::new().unwrap();
+    let dir = root.path().join("new");
+    assert!(matches!(crate::open(&dir, &cluster(1), NODE), Err(Error::Empty)));
+    assert_eq!(open(&dir).disk, Disk::Lost);
+    assert_eq!(open(&dir).disk, Disk::Lost);
+}
+
+#[test]
+fn every_way_of_restoring_a_copy_shows() {
+    let restores = [
+        "rm -r 0.0; mv copy 0.0",
+        "rm -r 0.0; cp -a copy 0.0",
+        "cp -a copy/. 0.0",
+        "cp -R copy/. 0.0",
+        "cp -p copy/log-* 0.0",
+        "mv copy/log-* 0.0",
+    ];
+    for (restore, running) in restores.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (_root, dir) = used_folder();
+        let (parent, opened) = (dir.parent().unwrap(), running.then(|| open(&dir)));
+        shell(parent, "cp -a 0.0 copy");
+        opened.unwrap_or_else(|| open(&dir)).log.append(&write([entry(11, 100)])).unwrap();
+        // File times are coarse.
+        thread::sleep(Duration::from_millis(50));
+        shell(parent, restore);
+        assert_eq!(open(&dir).disk, Disk::Copied, "{restore}");
+        assert_eq!(open(&dir).disk, Disk::Copied, "{restore}, again");
+        open(&dir).log.append(&write([standing(1)])).unwrap();
+        assert_eq!(open(&dir).disk, Disk::Intact, "{restore}, and a write");
+    }
+}
+
+#[test]
+fn damage_takes_only_what_depends_on_it_and_is_kept() {
+    // The file, and how many events the books and the archive are left with.
+    let cases = [("log-00000001", 100, 100), ("snapshot", 0, 100), ("identity", 0, 0)];
+    for (file, in_books, in_archive) in cases {
+        let (_root, dir) = used_folder();
+        flip(&dir.join(file), 30);
+        let opened = open(&dir);
+        assert!(opened.disk == Disk::Lost && opened.damage.is_some(), "{file}");
+        assert_eq!((opened.books.last_event(), opened.archive.last()), (in_books, in_archive));
+        assert!(dir.join("aside").join(file).exists());
+    }
+}
+
+#[test]
+fn a_marked_folder_is_rebuilt_unless_it_is_the_only_one() {
+    let (_root, dir) = used_folder();
+    open(&dir).folder.mark_damaged("other books").unwrap();
+    let refusal = crate::open(&dir, &cluster(1), NODE).err().unwrap();
+    assert!(matches!(refusal, Error::Damaged(why) if why.contains("other books")));
+    assert!(!dir.join("aside").exists());
+
+    let opened = open(&dir);
+    assert_eq!((opened.disk, opened.books.last_event(), opened.archive.last()), (Disk::Lost, 0, 0));
+}
+
+#[test]
+fn a_folder_can_be_founded_on_given_books() {
+    let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+    fund(&mut books, &mut archive, 70);
+    let root = TempDir::new().unwrap();
+    found_from(root.path(), &cluster(3), NODE, position(1), &books, archive.read(1, 70)).unwrap();
+
+    let opened = open(root.path());
+    assert_eq!((opened.disk, opened.snapshot), (Disk::Founding, position(1)));
+    assert_eq!(opened.books, books);
+    assert_eq!(opened.archive.find(Mark::Decision, &"70:funding".parse().unwrap()), Some(70));
+}

@@ -1,0 +1,52 @@
+//! Tests, and what they share. They are inside the crate in order to see the records read back.
+
+mod archive;
+mod crashes;
+mod folder;
+mod mutations;
+
+use tollgate_consensus::{Entry, Position, Record, Standing, Write};
+use tollgate_ledger::{Amount, Archive, Books, Kind, Op, Transfer, TransferId, WalletId};
+use tollgate_wire::{Cluster, Node};
+
+const NODE: Node = Node { shard: 0, seat: 0 };
+
+fn cluster(seats: u16) -> Cluster {
+    let seats: Vec<_> =
+        (0..seats).map(|seat| format!("{{machine='m',port={}}}", 2 + seat)).collect();
+    let machines = "[{name='m',host='127.0.0.1',zone='z',gateway_port=1}]";
+    let shards = format!("[{{seats=[{}]}}]", seats.join(","));
+    format!("id='test'\nrevision=1\nmachines={machines}\nshards={shards}").parse().unwrap()
+}
+
+fn position(index: u64) -> Position {
+    Position { term: 1, index }
+}
+
+/// Its data has long stretches of zeros, which must not be taken for unwritten sectors.
+fn entry(index: u64, bytes: usize) -> Record {
+    let data = (0..bytes).map(|at| if at % 2_000 < 700 { index as u8 } else { 0 }).collect();
+    Record::Entry(Entry { position: position(index), data })
+}
+
+/// A standing is opaque, but starts with its term.
+fn standing(term: u8) -> Record {
+    let mut bytes = postcard::to_stdvec(&Standing::default()).unwrap();
+    bytes[0] = term % 128;
+    Record::Standing(postcard::from_bytes(&bytes).unwrap())
+}
+
+fn write(records: impl IntoIterator<Item = Record>) -> [Write; 1] {
+    [Write { number: 1, records: records.into_iter().collect() }]
+}
+
+/// Opens `count` more wallets and funds each, which makes one event each.
+fn fund(books: &mut Books, archive: &mut impl Archive, count: u64) {
+    for _ in 0..count {
+        let wallet = WalletId::new(books.last_event() + 1).unwrap();
+        let id = TransferId { wallet, key: "funding".parse().unwrap() };
+        let issue = Transfer { id, kind: Kind::Issue, amount: Amount(100) };
+        books.apply(&Op::Open(vec![wallet]), 0, archive).unwrap();
+        books.apply(&Op::Post(issue, None), 0, archive).unwrap();
+    }
+}
