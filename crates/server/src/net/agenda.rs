@@ -1,0 +1,82 @@
+//! Which connections need attention, and how much memory they hold, known without looking at any.
+//!
+//! Each connection remembers how it was last [`Filed`], and is filed anew whenever it changes. So
+//! it is in each queue at most once, and the sums are kept by differences.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    time::Instant,
+};
+
+use super::{Id, connection::Connection, limits::CLIENT_PAUSE_BYTES};
+
+/// The queues may name connections that have closed since; `wakes` never does.
+#[derive(Default)]
+pub struct Agenda {
+    pub peers_to_read: VecDeque<Id>,
+    /// Strangers too.
+    pub clients_to_read: VecDeque<Id>,
+    pub to_write: VecDeque<Id>,
+    pub wakes: BTreeSet<(Instant, Id)>,
+    /// All that is buffered for or from clients and strangers.
+    pub client_bytes: usize,
+    /// All that is unsent to peers.
+    pub peer_bytes: usize,
+}
+
+/// How the agenda last saw a connection.
+#[derive(Clone, Copy, Default)]
+pub struct Filed {
+    pub to_read: bool,
+    pub to_write: bool,
+    pub client_bytes: usize,
+    peer_bytes: usize,
+    wake: Option<Instant>,
+}
+
+impl Agenda {
+    pub fn has_reads(&self) -> bool {
+        !(self.peers_to_read.is_empty() && self.clients_to_read.is_empty())
+    }
+
+    /// Has the connection written to at the end of this turn.
+    pub fn plan_write(&mut self, id: Id, connection: &mut Connection) {
+        if !mem::replace(&mut connection.filed.to_write, true) {
+            self.to_write.push_back(id);
+        }
+    }
+
+    /// Takes note of a connection that has changed.
+    pub fn refile(&mut self, id: Id, connection: &mut Connection) {
+        let (old, unsent) = (connection.filed, connection.unsent_bytes());
+        let is_peer = connection.party.is_replica();
+        let has_input = connection.has_frames || connection.stream.is_readable();
+        let to_read = old.to_read || (has_input && (is_peer || unsent < CLIENT_PAUSE_BYTES));
+        if to_read && !old.to_read {
+            let queue = if is_peer { &mut self.peers_to_read } else { &mut self.clients_to_read };
+            queue.push_back(id);
+        }
+        let (peer_bytes, client_bytes) =
+            if is_peer { (unsent, 0) } else { (0, unsent + connection.input.len()) };
+        let wake = connection.next_wake();
+        connection.filed = Filed { to_read, wake, client_bytes, peer_bytes, ..old };
+        self.replace(id, old, connection.filed);
+    }
+
+    /// Takes note of a connection that has closed.
+    pub fn forget(&mut self, id: Id, filed: Filed) {
+        self.replace(id, filed, Filed::default());
+    }
+
+    fn replace(&mut self, id: Id, old: Filed, new: Filed) {
+        self.client_bytes = self.client_bytes + new.client_bytes - old.client_bytes;
+        self.peer_bytes = self.peer_bytes + new.peer_bytes - old.peer_bytes;
+        if old.wake != new.wake {
+            if let Some(wake) = old.wake {
+                self.wakes.remove(&(wake, id));
+            }
+            self.wakes.extend(new.wake.map(|wake| (wake, id)));
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Reads calls and writes responses, so that no client can starve another or fill the memory.
+//!
+//! Clients take turns, and each turn's work is bounded. One that does not read its responses is
+//! not read from, which pushes back through its own socket; if they pile up even so, it is dropped.
+//! That loses nothing, since every request is safe to send again.
+
+use std::time::{Duration, Instant};
+
+use tollgate_wire::{Call, Reply, Response, frame::CALL_BYTES_MAX};
+
+use super::{
+    Hangup, Id, Incoming, Message, Network,
+    connection::Party,
+    limits::{
+        self, CLIENT_BYTES_MAX, CLIENT_WORK_PER_TURN, CLIENTS_BYTES_MAX, HANDSHAKE_WORK, READ_WORK,
+    },
+};
+
+impl<M: Message> Network<M> {
+    /// Queues a response. It leaves with the connection's next write, or after `patience`.
+    pub fn respond(&mut self, now: Instant, id: Id, response: &Response, patience: Duration) {
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.unsent_bytes() >= CLIENT_BYTES_MAX {
+            return self.close(now, id, Hangup::Slow);
+        }
+        if !matches!(response.result, Err(_) | Ok(Reply::Leadership(_) | Reply::Cluster(_))) {
+            connection.party = Party::Client { known: true };
+        }
+        connection.push(now, self.simulated_rtt, response);
+        if patience.is_zero() {
+            self.plan_write(id);
+        } else {
+            connection.write_by(now + patience);
+            self.refile(id);
+        }
+    }
+
+    /// Finds room for one more. Those who have shown no valid token cannot keep others out.
+    pub(super) fn add_client(&mut self, now: Instant) -> Result<Party, String> {
+        let party = Party::Client { known: false };
+        if self.clients >= self.clients_max {
+            let unknown = self.connections.iter().filter(|(_, each)| each.party == party);
+            let oldest = unknown.map(|(id, _)| *id).min().ok_or_else(|| {
+                format!("this replica has {} clients already; share connections", self.clients)
+            })?;
+            self.close(now, oldest, Hangup::Displaced);
+        }
+        self.clients += 1;
+        Ok(party)
+    }
+
+    /// One turn of a client or a stranger. Returns the work that it brought.
+    pub(super) fn read_client(&mut self, now: Instant, id: Id) -> Result<usize, Hangup> {
+        let connection = self.connections.get_mut(&id).expect("it is open");
+        if !connection.has_frames {
+            connection.stream.read(&mut self.scratch, &mut connection.input)?;
+        }
+        if connection.party == Party::Stranger {
+            return self.read_hello(now, id).map(|()| HANDSHAKE_WORK);
+        }
+        let mut work = READ_WORK;
+        while work < CLIENT_WORK_PER_TURN {
+            let call: Option<Call> = connection.input.pop_frame(CALL_BYTES_MAX)?;
+            connection.has_frames = call.is_some();
+            let Some(call) = call else { break };
+            work += limits::work(&call);
+            self.incoming.push(Incoming::Call(id, call));
+        }
+        Ok(work)
+    }
+
+    /// Drops the clients who hold the most memory, for as long as all together hold too much.
+    pub(super) fn shed(&mut self, now: Instant) {
+        while self.agenda.client_bytes > CLIENTS_BYTES_MAX {
+            let largest = self.connections.iter().max_by_key(|(_, each)| each.filed.client_bytes);
+            self.close(now, *largest.expect("somebody holds it").0, Hangup::Slow);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! One connection: who is at the other end, what waits to be read or written, and until when.
+
+use std::{
+    collections::VecDeque,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use serde::Serialize;
+use tollgate_wire::Node;
+
+use super::{Hangup, agenda::Filed, buffer::Buffer, stream::Stream};
+
+/// Who is at the other end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Party {
+    /// It has connected to us, and has not said hello.
+    Stranger,
+    /// We have dialled it, and it has not welcomed us.
+    Dialled(Node),
+    /// It has turned us away. A later cluster file may follow, which would explain why.
+    Unwelcoming(Node),
+    Peer(Node),
+    /// A client is `known` once it has been given something that takes a token.
+    Client {
+        known: bool,
+    },
+}
+
+impl Party {
+    pub fn is_replica(self) -> bool {
+        matches!(self, Self::Dialled(_) | Self::Unwelcoming(_) | Self::Peer(_))
+    }
+}
+
+pub struct Connection {
+    pub stream: Stream,
+    pub address: SocketAddr,
+    pub party: Party,
+    pub input: Buffer,
+    pub output: Buffer,
+    /// Whether `input` may hold a whole frame, left there when its turn ended.
+    pub has_frames: bool,
+    /// When it must have got through its greeting.
+    pub deadline: Option<Instant>,
+    /// When `output` is written at the latest.
+    write_by: Option<Instant>,
+    /// On a dev cluster, frames that are crossing an imagined network, and when each arrives.
+    in_transit: VecDeque<(Instant, Buffer)>,
+    in_transit_bytes: usize,
+    pub filed: Filed,
+}
+
+impl Connection {
+    pub fn new(stream: Stream, address: SocketAddr, party: Party, deadline: Instant) -> Self {
+        Self {
+            stream,
+            address,
+            party,
+            input: Buffer::default(),
+            output: Buffer::default(),
+            has_frames: false,
+            deadline: Some(deadline),
+            write_by: None,
+            in_transit: VecDeque::new(),
+            in_transit_bytes: 0,
+            filed: Filed::default(),
+        }
+    }
+
+    pub fn unsent_bytes(&self) -> usize {
+        self.output.len() + self.in_transit_bytes
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.unsent_bytes() == 0 && !self.stream.has_unsent()
+    }
+
+    pub fn next_wake(&self) -> Option<Instant> {
+        let arrival = self.in_transit.front().map(|(arrival, _)| *arrival);
+        [self.deadline, self.write_by, arrival].into_iter().flatten().min()
+    }
+
+    /// Queues a frame for the next write. With a `delay`, it is held back that long instead.
+    pub fn push(&mut self, now: Instant, delay: Duration, message: &impl Serialize) {
+        if delay.is_zero() {
+            return self.output.push_frame(message);
+        }
+        let mut frame = Buffer::default();
+        frame.push_frame(message);
+        self.in_transit_bytes += frame.len();
+        self.in_transit.push_back((now + delay, frame));
+    }
+
+    /// Sees to it that there is a write by `time`.
+    pub fn write_by(&mut self, time: Instant) {
+        self.write_by = Some(self.write_by.map_or(time, |planned| planned.min(time)));
+    }
+
+    pub fn write(&mut self, now: Instant) -> Result<(), Hangup> {
+        while let Some((_, frame)) = self.in_transit.pop_front_if(|(arrival, _)| *arrival <= now) {
+            self.in_transit_bytes -= frame.len();
+            self.output.extend(frame.bytes());
+        }
+        self.write_by = None;
+        self.stream.write(&mut self.output)
+    }
+}

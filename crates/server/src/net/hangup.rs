@@ -1,0 +1,77 @@
+//! Why a connection ends.
+
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use tollgate_wire::{Node, frame::BadFrame};
+use tracing::{field, warn};
+
+use super::limits::COMPLAINTS_PER_S;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Hangup {
+    #[error("the other end closed it")]
+    Closed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("TLS failed: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    BadFrame(#[from] BadFrame),
+    #[error("it was turned away: {0}")]
+    TurnedAway(String),
+    #[error("replica {0} turned us away: {1}")]
+    Unwelcome(Node, String),
+    #[error("the greeting took too long")]
+    TimedOut,
+    #[error("too much was waiting in its buffers")]
+    Slow,
+    #[error("it had proved nothing, and its place was needed")]
+    Displaced,
+    #[error("the seat has a newer connection, or a new holder")]
+    Superseded,
+}
+
+impl Hangup {
+    /// Whether the other end closed, reset or refused it, as happens when a process dies.
+    pub fn is_by_other_end(&self) -> bool {
+        use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset};
+        match self {
+            Self::Closed => true,
+            Self::Io(error) => {
+                matches!(error.kind(), BrokenPipe | ConnectionRefused | ConnectionReset)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether it is part of ordinary life, and nothing for an operator to read about.
+    pub fn is_ordinary(&self) -> bool {
+        self.is_by_other_end() || matches!(self, Self::Superseded)
+    }
+}
+
+/// Logs hangups, but not so many that a stranger could fill the disk with them.
+pub struct Complaints {
+    count: u32,
+    since: Instant,
+}
+
+impl Complaints {
+    pub fn new(now: Instant) -> Self {
+        Self { count: 0, since: now }
+    }
+
+    pub fn log(&mut self, now: Instant, address: Option<SocketAddr>, hangup: &Hangup) {
+        if now >= self.since + Duration::from_secs(1) {
+            *self = Self::new(now);
+        }
+        if self.count < COMPLAINTS_PER_S {
+            self.count += 1;
+            warn!(address = address.map(field::display), why = %hangup, "a connection failed");
+        }
+    }
+}

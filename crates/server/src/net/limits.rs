@@ -1,0 +1,77 @@
+//! Every limit on connections, in one place.
+
+use std::time::Duration;
+
+use tollgate_wire::{Call, Request};
+
+/// Connections that have not said hello. One more displaces the oldest, so a peer gets in however
+/// many sockets others hold open.
+pub const STRANGERS_MAX: usize = 256;
+/// How long a connection may take over TLS and its greeting.
+pub const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// The largest hello or welcome.
+pub const GREETING_BYTES_MAX: usize = 1 << 10;
+/// Connections accepted in one turn.
+pub const ACCEPTS_PER_TURN: usize = 8;
+/// Connections that the kernel holds until they are accepted.
+pub const LISTEN_BACKLOG: i32 = 4096;
+
+/// Clients, if there are descriptors enough.
+const CLIENTS_MAX: usize = 2048;
+/// Descriptors left for the log, the archive and the like.
+const FILES_RESERVED: usize = 512;
+/// With this much unsent, a client is not read from.
+pub const CLIENT_PAUSE_BYTES: usize = 1 << 20;
+/// With this much unsent, it is dropped.
+pub const CLIENT_BYTES_MAX: usize = 16 << 20;
+/// All that clients and strangers have in buffers. Beyond it, whoever has most is dropped.
+pub const CLIENTS_BYTES_MAX: usize = 64 << 20;
+
+/// With this much unsent, further messages to a peer are lost.
+pub const PEER_BYTES_MAX: usize = 8 << 20;
+/// Once all peers together have this much unsent...
+pub const PEERS_BYTES_MAX: usize = 32 << 20;
+/// ...each is held to this, which one that keeps up does not notice.
+pub const PEER_SQUEEZED_BYTES_MAX: usize = 256 << 10;
+
+/// The most that one read takes.
+pub const READ_BYTES: usize = 64 << 10;
+/// Reads from one peer in one turn.
+pub const PEER_READS_PER_TURN: usize = 16;
+
+/// The work that one client may bring in one turn, in transfers' worth. See [`work`].
+pub const CLIENT_WORK_PER_TURN: usize = 1024;
+/// The work that all of them may bring, so that no flood keeps the replica from its peers.
+pub const CLIENTS_WORK_PER_TURN: usize = 4096;
+/// What a read costs even if it completes no frame.
+pub const READ_WORK: usize = 4;
+/// What a step of a TLS handshake costs.
+pub const HANDSHAKE_WORK: usize = 128;
+
+/// Complaints logged in a second. Anyone who can reach the port can cause one.
+pub const COMPLAINTS_PER_S: u32 = 10;
+
+/// Roughly what a call costs, in time or in the size of its answer. Counting bytes would not do:
+/// a request of seven can have an answer of a megabyte.
+pub fn work(call: &Call) -> usize {
+    match call {
+        Call::Token(_) => 1,
+        Call::Request(_, request) => match request {
+            Request::Submit { .. } | Request::Lookup { .. } | Request::Close(_) | Request::Ping => {
+                1
+            }
+            Request::Open(wallets) | Request::Balances(wallets) => 1 + wallets.len() / 8,
+            Request::Feed { .. } | Request::History { .. } | Request::Status => 32,
+            _ => 256,
+        },
+    }
+}
+
+/// How many clients fit, after two connections with each of `nodes` peers. Raises the process's
+/// limit on descriptors as far as it may.
+pub fn clients_max(nodes: usize) -> usize {
+    let reserved = FILES_RESERVED + STRANGERS_MAX + 2 * nodes;
+    let wanted = (reserved + CLIENTS_MAX) as u64;
+    let allowed = rlimit::increase_nofile_limit(wanted).unwrap_or(wanted).min(wanted) as usize;
+    allowed.saturating_sub(reserved).max(allowed / 8)
+}

@@ -1,0 +1,305 @@
+//! All of a replica's connections, on one thread.
+//!
+//! A turn is [`wait`](Network::wait), [`receive`](Network::receive), any number of
+//! [`send`](Network::send)s and [`respond`](Network::respond)s, and [`flush`](Network::flush). It
+//! costs one read for each connection that had something, and one write for each that was given
+//! something. An idle connection costs nothing: those that need attention are on the [`Agenda`],
+//! and no turn looks at the others.
+
+mod agenda;
+mod buffer;
+mod clients;
+mod connection;
+mod greeting;
+mod hangup;
+mod limits;
+mod listener;
+mod peers;
+mod resolver;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::BTreeSet,
+    io::{self, ErrorKind},
+    mem,
+    net::SocketAddr,
+    time::{Duration, Instant},
+    vec,
+};
+
+use foldhash::HashMap;
+use mio::{
+    Events, Interest, Poll, Token, Waker,
+    net::{TcpListener, TcpStream},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tollgate_wire::{Call, Cluster, Node, tcp, tls::ReplicaTls};
+use tracing::debug;
+
+use self::{
+    agenda::Agenda,
+    connection::{Connection, Party},
+    hangup::{Complaints, Hangup},
+    limits::{CLIENTS_WORK_PER_TURN, GREETING_TIMEOUT, READ_BYTES},
+    peers::Route,
+    resolver::Resolver,
+    stream::Stream,
+};
+
+/// Names a connection, and is never used again. A client's is its session.
+pub type Id = u64;
+
+const LISTENER: Token = Token(usize::MAX - 1);
+const WAKER: Token = Token(usize::MAX - 2);
+const EVENTS_PER_TURN: usize = 1024;
+
+/// What replicas say to each other. The network does not look inside.
+pub trait Message: Serialize + DeserializeOwned {}
+
+impl<M: Serialize + DeserializeOwned> Message for M {}
+
+/// What a turn brings.
+#[derive(Debug, PartialEq)]
+pub enum Incoming<M> {
+    Peer(Node, M),
+    /// Its last connection was closed, reset or refused.
+    PeerLost(Node),
+    /// A peer has turned us away, and shown its cluster file.
+    Cluster(Box<Cluster>),
+    Call(Id, Call),
+    ClientGone(Id),
+}
+
+pub struct Network<M> {
+    cluster: Cluster,
+    node: Node,
+    tls: Option<ReplicaTls>,
+    simulated_rtt: Duration,
+
+    poll: Poll,
+    events: Events,
+    listener: TcpListener,
+    acceptable: bool,
+    resolver: Resolver,
+    scratch: Box<[u8]>,
+
+    connections: HashMap<Id, Connection>,
+    last_id: Id,
+    strangers: BTreeSet<Id>,
+    routes: HashMap<Node, Route>,
+    clients: usize,
+    clients_max: usize,
+
+    agenda: Agenda,
+    incoming: Vec<Incoming<M>>,
+    complaints: Complaints,
+}
+
+impl<M: Message> Network<M> {
+    /// Listens on the port of `node`, which must be in the cluster.
+    pub fn bind(cluster: Cluster, node: Node, tls: Option<ReplicaTls>) -> anyhow::Result<Self> {
+        let (host, port) = cluster.address(node).expect("the cluster has that seat");
+        let mut listener = listener::bind(host, port)?;
+        let poll = Poll::new()?;
+        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+        let now = Instant::now();
+        let mut network = Self {
+            simulated_rtt: Duration::from_micros(cluster.settings.simulated_rtt_us),
+            clients_max: limits::clients_max(cluster.nodes().count()),
+            cluster,
+            node,
+            tls,
+            poll,
+            events: Events::with_capacity(EVENTS_PER_TURN),
+            listener,
+            acceptable: false,
+            resolver: Resolver::default(),
+            scratch: vec![0; READ_BYTES].into(),
+            connections: HashMap::default(),
+            last_id: 0,
+            strangers: BTreeSet::new(),
+            routes: HashMap::default(),
+            clients: 0,
+            agenda: Agenda::default(),
+            incoming: Vec::new(),
+            complaints: Complaints::new(now),
+        };
+        network.look_up_machines(now);
+        Ok(network)
+    }
+
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Lets other threads end a [`wait`](Self::wait). There can be only one.
+    pub fn waker(&self) -> io::Result<Waker> {
+        Waker::new(self.poll.registry(), WAKER)
+    }
+
+    /// Sleeps until there is something to do, but not much past `until`. The kernel counts whole
+    /// milliseconds and rounds up, so this never spins.
+    pub fn wait(&mut self, until: Instant) -> io::Result<()> {
+        let until = self.agenda.wakes.first().map_or(until, |&(wake, _)| wake.min(until));
+        let mut timeout = until.saturating_duration_since(Instant::now());
+        if self.acceptable || self.agenda.has_reads() || !self.incoming.is_empty() {
+            timeout = Duration::ZERO;
+        }
+        // A process that was paused must see what arrived meanwhile before its timers fire.
+        while let Err(error) = self.poll.poll(&mut self.events, Some(timeout)) {
+            if error.kind() != ErrorKind::Interrupted {
+                return Err(error);
+            }
+            timeout = Duration::ZERO;
+        }
+        let events = mem::replace(&mut self.events, Events::with_capacity(0));
+        events.iter().for_each(|event| self.handle_event(event));
+        self.events = events;
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: &mio::event::Event) {
+        self.acceptable |= event.token() == LISTENER;
+        let id = event.token().0 as Id;
+        let Some(connection) = self.connections.get_mut(&id) else { return };
+        if connection.stream.handle_event(event) {
+            if let Party::Dialled(_) = connection.party {
+                // The dial has got through, and a busy peer may take a while to answer.
+                connection.deadline = Some(Instant::now() + GREETING_TIMEOUT);
+            }
+            self.plan_write(id);
+        }
+        self.refile(id);
+    }
+
+    /// Reads all that peers have sent, and a bounded part of what clients have.
+    pub fn receive(&mut self, now: Instant) -> vec::Drain<'_, Incoming<M>> {
+        if self.acceptable {
+            self.accept(now);
+        }
+        for _ in 0..self.agenda.peers_to_read.len() {
+            let id = self.agenda.peers_to_read.pop_front().expect("it was counted");
+            self.read(now, id, |network| network.read_peer(now, id));
+        }
+        let mut work = 0;
+        for _ in 0..self.agenda.clients_to_read.len() {
+            let id = self.agenda.clients_to_read.pop_front().expect("it was counted");
+            work += self.read(now, id, |network| network.read_client(now, id)).unwrap_or(0);
+            if work >= CLIENTS_WORK_PER_TURN {
+                break;
+            }
+        }
+        self.incoming.drain(..)
+    }
+
+    fn read<T>(
+        &mut self,
+        now: Instant,
+        id: Id,
+        read: impl FnOnce(&mut Self) -> Result<T, Hangup>,
+    ) -> Option<T> {
+        self.connections.get(&id)?;
+        let result = read(self).map_err(|hangup| self.close(now, id, hangup)).ok()?;
+        let connection = self.connection(id);
+        connection.filed.to_read = false;
+        // Reading drives the handshake, which may have something to say or have let `output` go.
+        if connection.stream.has_unsent() {
+            self.plan_write(id);
+        }
+        self.refile(id);
+        self.shed(now);
+        Some(result)
+    }
+
+    /// Writes once to each connection that has something due.
+    pub fn flush(&mut self, now: Instant) {
+        let due = self.agenda.wakes.range(..=(now, Id::MAX)).map(|&(_, id)| id);
+        for id in due.collect::<Vec<_>>() {
+            if self.connection(id).deadline.is_some_and(|deadline| deadline <= now) {
+                self.close(now, id, Hangup::TimedOut);
+            } else {
+                self.plan_write(id);
+            }
+        }
+        while let Some(id) = self.agenda.to_write.pop_front() {
+            let Some(connection) = self.connections.get_mut(&id) else { continue };
+            connection.filed.to_write = false;
+            match connection.write(now) {
+                Ok(()) => self.refile(id),
+                Err(hangup) => self.close(now, id, hangup),
+            }
+        }
+        self.shed(now);
+    }
+
+    /// Writes what is left for clients and peers, until `deadline` at the latest.
+    pub fn finish(&mut self, deadline: Instant) -> io::Result<()> {
+        loop {
+            let now = Instant::now();
+            self.agenda.to_write.extend(self.connections.keys());
+            self.flush(now);
+            let is_greeted = |connection: &&Connection| connection.deadline.is_none();
+            let mut greeted = self.connections.values().filter(is_greeted);
+            if now >= deadline || greeted.all(Connection::is_written) {
+                return Ok(());
+            }
+            std::thread::sleep(Duration::from_millis(1));
+            self.wait(now)?;
+        }
+    }
+
+    fn open(
+        &mut self,
+        mut socket: TcpStream,
+        tls: Option<rustls::Connection>,
+        address: SocketAddr,
+        party: Party,
+        deadline: Instant,
+    ) -> io::Result<Id> {
+        self.last_id += 1;
+        let id = self.last_id;
+        tcp::tune(&socket)?;
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(&mut socket, Token(id as usize), interest)?;
+        let stream = Stream::new(socket, tls);
+        self.connections.insert(id, Connection::new(stream, address, party, deadline));
+        self.refile(id);
+        Ok(id)
+    }
+
+    fn close(&mut self, now: Instant, id: Id, hangup: Hangup) {
+        let Connection { party, address, filed, .. } =
+            self.connections.remove(&id).expect("it is open");
+        self.agenda.forget(id, filed);
+        match party {
+            Party::Stranger => _ = self.strangers.remove(&id),
+            Party::Client { .. } => {
+                self.clients -= 1;
+                self.incoming.push(Incoming::ClientGone(id));
+            }
+            Party::Dialled(node) | Party::Unwelcoming(node) | Party::Peer(node) => {
+                self.remove_peer(now, id, node, &hangup);
+            }
+        }
+        let is_unanswered = matches!((party, &hangup), (Party::Dialled(_), Hangup::TimedOut));
+        if hangup.is_ordinary() || is_unanswered {
+            debug!(%address, ?party, why = %hangup, "a connection ended");
+        } else {
+            self.complaints.log(now, Some(address), &hangup);
+        }
+    }
+
+    fn connection(&mut self, id: Id) -> &mut Connection {
+        self.connections.get_mut(&id).expect("it is open")
+    }
+
+    fn plan_write(&mut self, id: Id) {
+        self.agenda.plan_write(id, self.connections.get_mut(&id).expect("it is open"));
+    }
+
+    fn refile(&mut self, id: Id) {
+        self.agenda.refile(id, self.connections.get_mut(&id).expect("it is open"));
+    }
+}

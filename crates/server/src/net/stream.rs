@@ -1,0 +1,105 @@
+//! A non-blocking TCP stream, with or without TLS, that makes no system call in vain.
+//!
+//! Readiness is edge-triggered. A short read means that the kernel's buffer is empty, so it is not
+//! followed by a second call just to hear `WouldBlock`.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+
+use mio::{event::Event, net::TcpStream};
+use tollgate_wire::tls;
+
+use super::{Hangup, buffer::Buffer};
+
+pub struct Stream {
+    socket: TcpStream,
+    tls: Option<Box<rustls::Connection>>,
+    readable: bool,
+    writable: bool,
+    /// The end of the stream has arrived, and no further event will announce it.
+    ending: bool,
+}
+
+impl Stream {
+    /// It waits for its first event, which also says that a dial has got through.
+    pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Self {
+        Self { socket, tls: tls.map(Box::new), readable: false, writable: false, ending: false }
+    }
+
+    /// Returns whether it has only now become writable.
+    pub fn handle_event(&mut self, event: &Event) -> bool {
+        self.ending |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.ending;
+        (event.is_writable() || self.ending) && !std::mem::replace(&mut self.writable, true)
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    /// Whether TLS has bytes of its own that the socket has not taken.
+    pub fn has_unsent(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.wants_write())
+    }
+
+    /// Whether the other end may speak for `machine`. Without TLS, anyone may.
+    pub fn is_replica_on(&self, machine: &str) -> bool {
+        self.tls.as_ref().is_none_or(|connection| tls::is_replica_on(connection, machine))
+    }
+
+    /// Reads once, by way of `scratch`, and appends what was said to `input`.
+    pub fn read(&mut self, scratch: &mut [u8], input: &mut Buffer) -> Result<(), Hangup> {
+        let count = match self.socket.read(scratch) {
+            Ok(0) => return Err(Hangup::Closed),
+            Ok(count) => count,
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            Err(error) => return Err(error.into()),
+        };
+        self.readable = count == scratch.len() || (self.ending && count > 0);
+        let mut received = &scratch[..count];
+        let Some(tls) = &mut self.tls else {
+            input.extend(received);
+            return Ok(());
+        };
+        // It takes nothing more once the other end has said goodbye.
+        while !received.is_empty() && tls.read_tls(&mut received)? > 0 {
+            if let Err(error) = tls.process_new_packets() {
+                // The alert tells the other end why.
+                tls.write_tls(&mut self.socket).ok();
+                return Err(error.into());
+            }
+            let mut reader = tls.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let count = plain.len();
+                input.extend(plain);
+                reader.consume(count);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes as much of `output` as the socket takes.
+    pub fn write(&mut self, output: &mut Buffer) -> Result<(), Hangup> {
+        while self.writable {
+            match self.write_once(output) {
+                Ok(0) => break,
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    fn write_once(&mut self, output: &mut Buffer) -> io::Result<usize> {
+        match &mut self.tls {
+            None if output.is_empty() => Ok(0),
+            None => self.socket.write(output.bytes()).inspect(|&count| output.consume(count)),
+            Some(tls) => {
+                if !tls.is_handshaking() && !output.is_empty() {
+                    output.consume(tls.writer().write(output.bytes())?);
+                }
+                if tls.wants_write() { tls.write_tls(&mut self.socket) } else { Ok(0) }
+            }
+        }
+    }
+}

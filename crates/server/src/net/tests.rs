@@ -1,0 +1,367 @@
+//! Networks on real sockets, with texts for messages and no replica behind them.
+
+use std::{
+    io::{Read, Write},
+    net::{TcpListener, TcpStream},
+};
+
+use tempfile::TempDir;
+use tollgate_wire::{
+    Machine, Placement, Refusal, Reply, Request, Response, Shard,
+    frame::{self, Hello, VERSION, Welcome},
+    tls::{Secrets, SecretsDir},
+};
+
+use super::{limits::*, *};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn node(seat: u8) -> Node {
+    Node { shard: 0, seat }
+}
+
+/// Three seats on three machines, and all that each has received.
+struct Shardlet {
+    networks: Vec<Network<String>>,
+    received: Vec<Vec<Incoming<String>>>,
+}
+
+impl Shardlet {
+    fn open() -> Self {
+        Self::start(|_| None)
+    }
+
+    /// Seat `n` holds the certificate of machine `certificates[n]`.
+    fn secure(certificates: [u8; 3]) -> Self {
+        let dir = TempDir::new().unwrap();
+        Secrets::generate(&cluster()).unwrap().write(dir.path()).unwrap();
+        let secrets = SecretsDir::new(dir.path());
+        Self::start(|seat| secrets.replica(&format!("m{}", certificates[usize::from(seat)])).ok())
+    }
+
+    fn start(tls: impl Fn(u8) -> Option<ReplicaTls>) -> Self {
+        let bind = |seat| Network::bind(cluster(), node(seat), tls(seat)).unwrap();
+        let mut networks: Vec<_> = (0..3).map(bind).collect();
+        let mut cluster = cluster();
+        for (placement, network) in cluster.shards[0].seats.iter_mut().zip(&networks) {
+            placement.port = network.listener.local_addr().unwrap().port();
+        }
+        networks.iter_mut().for_each(|each| each.reconfigure(Instant::now(), cluster.clone()));
+        Self { networks, received: vec![vec![], vec![], vec![]] }
+    }
+
+    fn send(&mut self, from: usize, to: u8, text: &str) {
+        self.networks[from].send(Instant::now(), node(to), &text.to_owned());
+    }
+
+    fn turn(&mut self, seat: usize) {
+        let network = &mut self.networks[seat];
+        network.wait(Instant::now() + Duration::from_micros(100)).unwrap();
+        self.received[seat].extend(network.receive(Instant::now()));
+        network.flush(Instant::now());
+    }
+
+    fn run_until(&mut self, mut done: impl FnMut(&mut Self) -> bool) {
+        let deadline = Instant::now() + PATIENCE;
+        while !done(self) {
+            assert!(Instant::now() < deadline, "it never happened");
+            (0..self.networks.len()).for_each(|seat| self.turn(seat));
+        }
+    }
+
+    fn run_until_heard(&mut self, seat: usize, from: u8, text: &str) {
+        let expected = Incoming::Peer(node(from), text.to_owned());
+        self.run_until(|all| all.received[seat].contains(&expected));
+    }
+
+    /// Connects to seat 0 without TLS.
+    fn connect(&self, bytes: &[u8]) -> TcpStream {
+        let mut socket =
+            TcpStream::connect(self.networks[0].listener.local_addr().unwrap()).unwrap();
+        socket.write_all(bytes).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    }
+
+    /// Everything that seat 0 says before it hangs up.
+    fn last_words(&mut self, mut socket: TcpStream) -> Vec<u8> {
+        let mut words = Vec::new();
+        self.run_until(|_| {
+            !socket.read_to_end(&mut words).is_err_and(|e| e.kind() == ErrorKind::WouldBlock)
+        });
+        words
+    }
+
+    /// A client of seat 0, and its session.
+    fn client(&mut self) -> (TcpStream, Id) {
+        let socket = self.connect(&[framed(&hello()), framed(&ping())].concat());
+        self.received[0].clear();
+        let call = |incoming: &Incoming<_>| match incoming {
+            Incoming::Call(id, _) => Some(*id),
+            _ => None,
+        };
+        self.run_until(|all| all.received[0].iter().any(|each| call(each).is_some()));
+        (socket, self.received[0].iter().find_map(call).unwrap())
+    }
+
+    fn respond(&mut self, id: Id, result: Result<Reply, Refusal>, patience: Duration) {
+        self.networks[0].respond(Instant::now(), id, &Response { request: 1, result }, patience);
+    }
+}
+
+fn cluster() -> Cluster {
+    let machine = |n: usize| Machine {
+        name: format!("m{n}"),
+        host: ["127.0.0.1", "127.0.0.1", "localhost"][n].into(),
+        zone: "a".into(),
+        gateway_port: 0,
+    };
+    let seat = |n| Placement { machine: format!("m{n}"), port: 0, generation: 0 };
+    let mut machines: Vec<_> = (0..3).map(machine).collect();
+    machines[1].gateway_port = 1;
+    Cluster {
+        id: "ours".into(),
+        revision: 1,
+        dev: false,
+        root_token_hash: None,
+        settings: Default::default(),
+        machines,
+        shards: vec![Shard { seats: (0..3).map(seat).collect() }],
+    }
+}
+
+fn hello() -> Hello {
+    Hello {
+        version: VERSION,
+        cluster: Some("ours".into()),
+        to: Some(node(0)),
+        from: None,
+        revision: 0,
+    }
+}
+
+fn ping() -> Call {
+    Call::Request(1, Request::Ping)
+}
+
+fn framed(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    frame::encode(message, &mut bytes);
+    bytes
+}
+
+fn megabyte() -> Result<Reply, Refusal> {
+    Err(Refusal::Invalid("x".repeat(1 << 20)))
+}
+
+#[test]
+fn one_connection_carries_both_directions_in_order() {
+    for mut all in [Shardlet::open(), Shardlet::secure([0, 1, 2])] {
+        let texts = ["first".to_owned(), "long".repeat(1 << 20), "last".to_owned()];
+        texts.iter().for_each(|text| all.send(1, 0, text));
+        all.run_until_heard(0, 1, "last");
+        assert!(all.received[0] == texts.map(|text| Incoming::Peer(node(1), text)));
+        all.send(0, 1, "answer");
+        all.run_until_heard(1, 0, "answer");
+        assert_eq!(all.networks[0].connections.len(), 1);
+    }
+}
+
+#[test]
+fn simultaneous_dials_lose_nothing_and_settle_on_one_connection() {
+    let mut all = Shardlet::secure([0, 1, 2]);
+    all.send(0, 1, "from 0");
+    all.send(1, 0, "from 1");
+    all.run_until_heard(0, 1, "from 1");
+    all.run_until_heard(1, 0, "from 0");
+    // Each has dialled its first connection, and accepted its second.
+    all.run_until(|all| all.networks[0].connections[&1].party == Party::Peer(node(1)));
+    all.send(0, 1, "again");
+    all.send(1, 0, "again");
+    assert!(!all.networks[0].connections[&1].output.is_empty());
+    assert!(!all.networks[1].connections[&2].output.is_empty());
+}
+
+#[test]
+fn a_dead_peer_is_reported_and_reached_again_by_name_when_it_returns() {
+    let mut all = Shardlet::open();
+    let reach = |all: &mut Shardlet| {
+        all.send(0, 2, "there?");
+        !std::mem::take(&mut all.received[2]).is_empty()
+    };
+    all.run_until(reach);
+    let cluster = all.networks.pop().unwrap().cluster;
+    all.run_until(|all| all.received[0].contains(&Incoming::PeerLost(node(2))));
+    all.networks.push(Network::bind(cluster, node(2), None).unwrap());
+    all.run_until(reach);
+}
+
+#[test]
+fn messages_for_a_stuck_peer_are_dropped() {
+    let mut all = Shardlet::open();
+    all.send(0, 1, "hello");
+    all.run_until_heard(1, 0, "hello");
+    for _ in 0..64 {
+        all.send(0, 1, &"x".repeat(1 << 20));
+        all.turn(0);
+        assert!(all.networks[0].agenda.peer_bytes < PEER_BYTES_MAX + (2 << 20));
+    }
+}
+
+#[test]
+fn a_certificate_speaks_only_for_the_seats_of_its_machine() {
+    let mut all = Shardlet::secure([0, 2, 2]);
+    all.send(1, 0, "I am seat 1");
+    all.run_until(|all| all.networks[1].connections.is_empty());
+    all.send(0, 1, "for seat 1 alone");
+    all.run_until(|all| all.networks[0].connections.is_empty());
+    assert!(!all.received.iter().flatten().any(|each| matches!(each, Incoming::Peer(..))));
+}
+
+#[test]
+fn a_replaced_replica_is_turned_away_and_shown_why() {
+    let mut all = Shardlet::open();
+    let mut later = all.networks[0].cluster.clone();
+    later.revision += 1;
+    later.shards[0].seats[1].generation += 1;
+    all.networks[0].reconfigure(Instant::now(), later.clone());
+    all.send(1, 0, "I am back");
+    all.run_until(|all| all.received[1].contains(&Incoming::Cluster(later.clone().into())));
+    assert_eq!(all.received[0], []);
+}
+
+#[test]
+fn a_wrong_hello_is_told_what_is_wrong() {
+    let mut all = Shardlet::open();
+    for (bytes, expected) in [
+        (framed(&Hello { version: 99, ..hello() }), "not 99"),
+        (framed(&(99u32, "a hello of the future")), "not 99"),
+        (framed(&Hello { cluster: Some("theirs".into()), ..hello() }), "cluster ours, not"),
+        (framed(&Hello { to: Some(node(1)), ..hello() }), "replica 0.0, not 0.1"),
+        (framed(&Hello { from: Some((node(7), 0)), ..hello() }), "no peer 0.7"),
+        (framed(&Hello { from: Some((node(0), 0)), ..hello() }), "no peer 0.0"),
+    ] {
+        let words = all.last_words(all.connect(&[bytes, framed(&ping())].concat()));
+        let welcome: Welcome = frame::decode(&mut &words[..], usize::MAX).unwrap().unwrap();
+        assert!(welcome.as_ref().is_err_and(|why| why.contains(expected)), "{welcome:?}");
+    }
+    assert_eq!(all.received[0], []);
+}
+
+#[test]
+fn garbage_ends_the_connection() {
+    let mut all = Shardlet::open();
+    for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0; 4], &[2, 0, 0, 0, 255, 255]] {
+        all.last_words(all.connect(garbage));
+        all.last_words(all.connect(&[&framed(&hello()), garbage].concat()));
+    }
+    assert!(all.received[0].iter().all(|each| matches!(each, Incoming::ClientGone(_))));
+    assert_eq!((all.networks[0].clients, all.networks[0].agenda.client_bytes), (0, 0));
+}
+
+#[test]
+fn a_silent_stranger_is_dropped_in_time() {
+    let mut all = Shardlet::open();
+    let socket = all.connect(&[]);
+    all.run_until(|all| all.networks[0].strangers.len() == 1);
+    all.networks[0].flush(Instant::now() + GREETING_TIMEOUT);
+    assert_eq!(all.last_words(socket), []);
+}
+
+#[test]
+fn a_peer_gets_in_past_any_number_of_strangers() {
+    let mut all = Shardlet::open();
+    let _sockets: Vec<_> = (0..STRANGERS_MAX + 20).map(|_| all.connect(&[])).collect();
+    all.send(1, 0, "let me in");
+    all.run_until_heard(0, 1, "let me in");
+    assert!(all.networks[0].connections.len() <= STRANGERS_MAX + 1);
+}
+
+#[test]
+fn clients_without_a_token_cannot_keep_others_out() {
+    let mut all = Shardlet::open();
+    all.networks[0].clients_max = 2;
+    let ((_known, known), (unknown, _)) = (all.client(), all.client());
+    all.respond(known, Ok(Reply::Done), Duration::ZERO);
+    let (_newcomer, newcomer) = all.client();
+    all.last_words(unknown);
+    all.respond(newcomer, Ok(Reply::Done), Duration::ZERO);
+    let words = all.last_words(all.connect(&framed(&hello())));
+    assert!(String::from_utf8_lossy(&words).contains("2 clients already"));
+}
+
+#[test]
+fn a_flood_takes_its_turn() {
+    let mut all = Shardlet::open();
+    let (mut flooder, _) = all.client();
+    flooder.write_all(&framed(&ping()).repeat(4 * CLIENT_WORK_PER_TURN)).unwrap();
+    let mut calls = 0;
+    all.received[0].clear();
+    all.run_until(|all| {
+        assert!(all.received[0].len() <= CLIENT_WORK_PER_TURN);
+        calls += all.received[0].drain(..).count();
+        calls == 4 * CLIENT_WORK_PER_TURN
+    });
+}
+
+#[test]
+fn a_client_that_does_not_read_is_not_read_from_and_then_dropped() {
+    let mut all = Shardlet::open();
+    let (mut socket, id) = all.client();
+    all.run_until(|all| {
+        all.respond(id, megabyte(), Duration::ZERO);
+        all.networks[0].agenda.client_bytes > CLIENT_BYTES_MAX / 2
+    });
+    all.received[0].clear();
+    socket.write_all(&framed(&ping())).unwrap();
+    all.run_until(|all| {
+        all.respond(id, megabyte(), Duration::ZERO);
+        !all.received[0].is_empty()
+    });
+    assert_eq!(all.received[0], [Incoming::ClientGone(id)]);
+}
+
+#[test]
+fn slow_clients_together_are_held_to_one_bound() {
+    let mut all = Shardlet::open();
+    let clients: Vec<_> = (0..12).map(|_| all.client()).collect();
+    for _ in 0..14 {
+        clients.iter().for_each(|(_, id)| all.respond(*id, megabyte(), Duration::ZERO));
+        all.turn(0);
+        assert!(all.networks[0].agenda.client_bytes <= CLIENTS_BYTES_MAX);
+    }
+    assert!((1..12).contains(&all.networks[0].clients));
+}
+
+#[test]
+fn a_patient_response_waits_for_the_next_write_or_its_time() {
+    let mut all = Shardlet::open();
+    let (_socket, id) = all.client();
+    let unsent = |all: &Shardlet| all.networks[0].connections[&id].unsent_bytes();
+    all.respond(id, Ok(Reply::Done), PATIENCE);
+    all.turn(0);
+    assert_ne!(unsent(&all), 0);
+    all.respond(id, Ok(Reply::Done), Duration::ZERO);
+    all.turn(0);
+    assert_eq!((unsent(&all), all.networks[0].agenda.wakes.len()), (0, 0));
+    all.respond(id, Ok(Reply::Done), Duration::from_millis(5));
+    all.run_until(|all| unsent(all) == 0);
+}
+
+#[test]
+fn a_simulated_network_delays_each_frame() {
+    let mut all = Shardlet::open();
+    all.networks[1].simulated_rtt = Duration::from_millis(100);
+    let start = Instant::now();
+    all.send(1, 0, "slowly");
+    all.run_until_heard(0, 1, "slowly");
+    assert!(start.elapsed() >= Duration::from_millis(50));
+}
+
+#[test]
+fn a_taken_port_names_the_remedy() {
+    let (taken, mut cluster) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster());
+    cluster.shards[0].seats[0].port = taken.local_addr().unwrap().port();
+    let error = Network::<String>::bind(cluster, node(0), None).err().unwrap();
+    assert!(error.to_string().contains("is taken; stop what is using it"));
+}

@@ -1,0 +1,181 @@
+//! The main loop: read everything that is ready, tell the replica, poll it once, write.
+//!
+//! Batching falls out of that order. Whatever arrives during one turn is the next turn's batch, so
+//! nothing waits for a batch to fill, and the busier the replica is the less each transfer costs.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, Result, bail};
+use tollgate_replica::{Haste, Output, PeerMessage, Replica};
+use tollgate_storage::{DiskArchive, Folder};
+use tollgate_wire::Node;
+use tracing::{info, warn};
+
+use crate::{
+    Exit,
+    faults::Faults,
+    log_writer::LogWriter,
+    net::{Incoming, Network},
+    revision::RevisionFile,
+    snapshot_writer::SnapshotWriter,
+};
+
+/// A signal may be taken by another thread, and is then noticed this much later at most.
+const SLEEP_MAX: Duration = Duration::from_millis(100);
+/// How long a replica that was told to stop may look for a successor.
+const DRAIN_MAX: Duration = Duration::from_secs(5);
+/// How long it then waits for slow sockets to take its last answers.
+const FINISH_MAX: Duration = Duration::from_millis(500);
+
+/// Nobody knows what a failed sync has kept, so only a fresh start can tell what is on the disk.
+const LOG_FAILED: &str = "cannot write the log; make room on the disk, or replace it";
+
+pub struct Server {
+    pub node: Node,
+    pub replica: Replica<DiskArchive>,
+    /// Empty between turns.
+    pub output: Output,
+    pub network: Network<PeerMessage>,
+    pub log: LogWriter,
+    pub snapshots: SnapshotWriter,
+    pub folder: Folder,
+    pub revisions: RevisionFile,
+    pub faults: Faults,
+    pub stop: Arc<AtomicBool>,
+}
+
+impl Server {
+    pub fn run(mut self) -> Result<Exit> {
+        let exit = self.serve()?;
+        self.network.finish(Instant::now() + FINISH_MAX)?;
+        info!(?exit, "stopped");
+        Ok(exit)
+    }
+
+    fn serve(&mut self) -> Result<Exit> {
+        let mut stop_by = None;
+        loop {
+            let now = Instant::now();
+            if stop_by.is_none() && self.stop.load(Ordering::Relaxed) {
+                info!("draining");
+                self.replica.drain(now);
+                stop_by = Some(now + DRAIN_MAX);
+            }
+            self.receive(now)?;
+            self.replica.poll(Instant::now(), wall_ms(), &mut self.output);
+            let has_moved = self.follow_revision()?;
+            self.send();
+            let has_synced = self.store()?;
+            if has_moved {
+                return Ok(Exit::Moved);
+            }
+            if stop_by.is_some_and(|deadline| self.is_done_draining(now, deadline)) {
+                return Ok(Exit::Drained);
+            }
+            // After a sync the acknowledgment must leave at once, but by way of the sockets: had the
+            // disk stalled, the replica would otherwise take its leader for silent.
+            let wake = if has_synced { now } else { self.replica.next_wake() };
+            self.network.wait(wake.min(now + SLEEP_MAX))?;
+        }
+    }
+
+    fn receive(&mut self, now: Instant) -> Result<()> {
+        while let Some(number) = self.log.poll_synced().context(LOG_FAILED)? {
+            self.replica.handle_synced(number);
+        }
+        if let Some(position) = self.snapshots.poll_saved()? {
+            self.replica.handle_snapshot_saved(now, position);
+        }
+        let (is_cut_off, is_dev) = (self.cut_off(), self.network.cluster().dev);
+        for incoming in self.network.receive(now) {
+            match incoming {
+                Incoming::Peer(node, _) | Incoming::PeerLost(node) if is_cut_off(node) => {}
+                Incoming::Peer(node, message) => self.replica.handle_peer(now, node, message),
+                Incoming::PeerLost(node) => self.replica.handle_peer_lost(now, node),
+                Incoming::Cluster(cluster) => self.replica.handle_cluster(now, *cluster),
+                Incoming::Call(session, call) => {
+                    if is_dev {
+                        self.faults.handle_call(session, &call);
+                    }
+                    self.replica.handle_call(now, session, call);
+                }
+                Incoming::ClientGone(session) => self.replica.handle_session_closed(session),
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves a new revision of the cluster file before anything that relies on it is sent.
+    /// Returns whether it takes this replica's seat away.
+    fn follow_revision(&mut self) -> Result<bool> {
+        let (old, new) = (self.network.cluster(), self.replica.cluster());
+        if new.revision == old.revision {
+            return Ok(false);
+        }
+        self.revisions.save(new)?;
+        info!(revision = new.revision, "the cluster file has been revised");
+        let has_moved = new.placement(self.node) != old.placement(self.node);
+        if !has_moved {
+            self.network.reconfigure(Instant::now(), new.clone());
+        }
+        Ok(has_moved)
+    }
+
+    fn send(&mut self) {
+        let responses = self.output.clients.iter();
+        let responses = responses.map(|(session, response, _)| (*session, response));
+        self.faults.handle_responses(responses, &self.log);
+
+        let (now, is_cut_off) = (Instant::now(), self.cut_off());
+        for (node, message) in self.output.peers.drain(..).filter(|(node, _)| !is_cut_off(*node)) {
+            self.network.send(now, node, &message);
+        }
+        let ride_along = Duration::from_millis(self.network.cluster().settings.ride_along_ms);
+        for (session, response, haste) in self.output.clients.drain(..) {
+            let patience = match haste {
+                Haste::Now => Duration::ZERO,
+                Haste::Soon => ride_along,
+            };
+            self.network.respond(now, session, &response, patience);
+        }
+        self.network.flush(now);
+    }
+
+    /// Returns whether the replica has been told of a sync.
+    fn store(&mut self) -> Result<bool> {
+        if self.output.diverged {
+            let why = "its books differ from those of most of its peers";
+            self.folder.mark_damaged(why).context("cannot mark the data folder as damaged")?;
+            bail!("{why}; start it again, and it will rebuild itself from them");
+        }
+        if let Some(snapshot) = self.output.snapshot.take() {
+            self.snapshots.save(snapshot)?;
+        }
+        let can_wait = !self.replica.is_leader();
+        let synced = self.log.write(&mut self.output.writes, can_wait).context(LOG_FAILED)?;
+        Ok(synced.map(|number| self.replica.handle_synced(number)).is_some())
+    }
+
+    fn is_done_draining(&self, now: Instant, deadline: Instant) -> bool {
+        let is_drained = self.replica.is_drained();
+        if !is_drained && now >= deadline {
+            warn!("stopping without a successor; tentative transfers may be reverted");
+        }
+        is_drained || now >= deadline
+    }
+
+    fn cut_off(&self) -> impl Fn(Node) -> bool + use<> {
+        let shard = self.faults.is_isolated.then_some(self.node.shard);
+        move |node| Some(node.shard) == shard
+    }
+}
+
+fn wall_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+}
