@@ -1,0 +1,24 @@
+//! The JSON of the HTTP API, in both directions, for the gateway and for programs that call it.
+//!
+//! The comments on these types are the descriptions in the OpenAPI document. Requests refuse
+//! fields that they do not know: a misspelt `key` would otherwise make a retry pay twice.
+
+mod event;
+mod fault;
+mod problem;
+mod scalar;
+mod status;
+mod transfer;
+mod wallet;
+
+pub use event::{Event, EventType, History, NewTerm, Place};
+pub use fault::{FaultDone, FaultRequest};
+pub use problem::{Code, Effect, Problem};
+pub(crate) use scalar::TierName;
+pub use scalar::{Positive, Sum, Text};
+pub use status::{Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard};
+pub use transfer::{
+    Batch, BatchResult, BatchResults, IssueRequest, Movement, Outcome, RedemptionRequest, Status,
+    TransferKind, TransferRequest,
+};
+pub use wallet::{Closed, OpenRequest, Opened, Range, Wallet};

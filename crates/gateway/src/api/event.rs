@@ -1,0 +1,186 @@
+//! Events, as the stream and a wallet's history tell them.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{ShardId, Step, Transfer, TransferId, WalletId};
+use tollgate_wire::Notice;
+use utoipa::ToSchema;
+
+use super::{Movement, Positive, Status, Text};
+
+/// What happened to a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum EventType {
+    /// For the payer: it was acknowledged as instant. Not committed.
+    Tentative,
+    /// For the payer: the amount went into escrow.
+    Debited,
+    /// For the payer: debit and credit are committed.
+    Completed,
+    /// For the payer: the money came back.
+    Refunded,
+    /// For the payer: it was undone.
+    Reverted,
+    /// For the payer: it was never accepted.
+    Rejected,
+    /// For the payee: it is shown as pending. Not committed.
+    Pending,
+    /// For the payee: the money is final.
+    Credited,
+    /// For the payee: it is shown as pending no longer. Not committed.
+    Withdrawn,
+}
+
+impl EventType {
+    /// The word that users see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Tentative => "tentative",
+            Self::Debited => "debited",
+            Self::Completed => "completed",
+            Self::Refunded => "refunded",
+            Self::Reverted => "reverted",
+            Self::Rejected => "rejected",
+            Self::Pending => "pending",
+            Self::Credited => "credited",
+            Self::Withdrawn => "withdrawn",
+        }
+    }
+
+    /// The transfer's status afterwards. A withdrawal proves none: the debit may yet commit.
+    fn status(self) -> Option<Status> {
+        match self {
+            Self::Tentative | Self::Pending => Some(Status::Tentative),
+            Self::Debited => Some(Status::Debited),
+            Self::Completed | Self::Credited => Some(Status::Completed),
+            Self::Refunded => Some(Status::Refunded),
+            Self::Reverted => Some(Status::Reverted),
+            Self::Rejected => Some(Status::Rejected),
+            Self::Withdrawn => None,
+        }
+    }
+}
+
+/// A step in a transfer's life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// What happened.
+    pub r#type: EventType,
+    /// To which transfer.
+    #[serde(flatten)]
+    pub transfer: Movement,
+    /// Its status after this step. Null for `withdrawn`, which proves none.
+    pub status: Option<Status>,
+    /// Why it was rejected, refunded or reverted.
+    #[schema(value_type = Option<String>)]
+    pub reason: Option<Cow<'static, str>>,
+    /// In a cascade: the transfer whose revert undid this one.
+    #[schema(value_type = Option<String>)]
+    pub caused_by: Option<Text<TransferId>>,
+    /// The wallet whose final balance this step lowered by `amount`.
+    pub debit: Option<Positive>,
+    /// The wallet whose final balance this step raised by `amount`.
+    pub credit: Option<Positive>,
+    /// Where it happened.
+    #[schema(value_type = u16)]
+    pub shard: ShardId,
+    /// Its number among that shard's committed events. Null if it is not committed.
+    pub number: Option<u64>,
+    /// When it was proposed, in Unix time. Null if it is not committed.
+    pub at_ms: Option<u64>,
+}
+
+/// Where and when an event was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Place {
+    /// On which shard.
+    #[schema(value_type = u16)]
+    pub shard: ShardId,
+    /// Its number there.
+    pub number: u64,
+    /// When it was proposed, in Unix time.
+    pub at_ms: u64,
+}
+
+impl Event {
+    /// A committed step, as `reader` sees it. Within one shard a single step pays and is paid: it
+    /// is `credited` to the payee, and `completed` to anyone else.
+    pub fn committed(at: Place, transfer: Transfer, step: Step, reader: Option<WalletId>) -> Self {
+        let (payer, payee) = (transfer.payer(), transfer.payee());
+        let (r#type, debit, credit) = match step {
+            Step::Completed if reader.is_some() && reader == payee => {
+                (EventType::Credited, payer, payee)
+            }
+            Step::Completed => (EventType::Completed, payer, payee),
+            Step::Debited(_) => (EventType::Debited, payer, None),
+            Step::Credited => (EventType::Credited, None, payee),
+            Step::Settled => (EventType::Completed, None, None),
+            Step::Refunded(_) => (EventType::Refunded, None, payer),
+            Step::Reverted(..) => (EventType::Reverted, None, None),
+            Step::Rejected(_) => (EventType::Rejected, None, None),
+        };
+        let (reason, cause) = match step {
+            Step::Refunded(reason) | Step::Rejected(reason) => (Some(reason), None),
+            Step::Reverted(reason, cause) => (Some(reason), cause),
+            _ => (None, None),
+        };
+        Self {
+            reason: reason.map(|reason| reason.name().into()),
+            caused_by: cause.map(|cause| Text(*cause)),
+            debit: debit.map(Positive::from),
+            credit: credit.map(Positive::from),
+            number: Some(at.number),
+            at_ms: Some(at.at_ms),
+            ..Self::new(r#type, at.shard, transfer)
+        }
+    }
+
+    /// News of speculation.
+    pub fn notice(shard: ShardId, notice: Notice, transfer: Transfer) -> Self {
+        let r#type = match notice {
+            Notice::Tentative => EventType::Tentative,
+            Notice::Pending => EventType::Pending,
+            Notice::Withdrawn => EventType::Withdrawn,
+        };
+        Self::new(r#type, shard, transfer)
+    }
+
+    fn new(r#type: EventType, shard: ShardId, transfer: Transfer) -> Self {
+        Self {
+            r#type,
+            transfer: transfer.into(),
+            status: r#type.status(),
+            reason: None,
+            caused_by: None,
+            debit: None,
+            credit: None,
+            shard,
+            number: None,
+            at_ms: None,
+        }
+    }
+}
+
+/// A shard has a new leader. Every transfer that the shard had acknowledged as tentative, and that
+/// has no committed event before this one, is reverted. The pending value that the shard showed is
+/// gone; whatever still stands is announced again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename = "term")]
+pub struct NewTerm {
+    /// The new leader's term.
+    pub term: u64,
+    /// Where and when.
+    #[serde(flatten)]
+    pub place: Place,
+}
+
+/// One page of a wallet's committed events.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    /// Newest first.
+    pub events: Vec<Event>,
+    /// The `cursor` for the next page. Null on the last.
+    pub next: Option<String>,
+}

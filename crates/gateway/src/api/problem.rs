@@ -1,0 +1,224 @@
+//! Errors, as RFC 9457 problems.
+
+use std::{borrow::Cow, fmt};
+
+use axum::{
+    http::{HeaderValue, StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use serde::{Deserialize, Serialize};
+use tollgate_client::{self as client, ErrorKind};
+use tollgate_ledger::TransferId;
+use tollgate_wire::Refusal;
+use utoipa::ToSchema;
+
+use super::Text;
+
+/// What went wrong, for programs. These never change their meaning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The body is not JSON.
+    MalformedJson,
+    /// A field or a parameter is missing, unknown or out of range.
+    InvalidInput,
+    /// The ticket was not given for this transfer by this cluster.
+    InvalidTicket,
+    /// The cursor was not given for this stream by this cluster.
+    InvalidCursor,
+    /// Too many transfers or wallets in one request.
+    BatchTooLarge,
+    /// Too many bytes in one request.
+    BodyTooLarge,
+    /// The body did not arrive in time, or broke off.
+    BodyIncomplete,
+    /// No token, or one that is unknown or revoked.
+    Unauthenticated,
+    /// The token lacks the scope.
+    Forbidden,
+    /// A web page of another origin sent it.
+    ForeignOrigin,
+    /// No such transfer or wallet.
+    NotFound,
+    /// No such path.
+    UnknownPath,
+    /// The path does not take this method.
+    MethodNotAllowed,
+    /// The ID belongs to a transfer with another payee or amount.
+    Conflict,
+    /// The wallet has a balance, or transfers under way.
+    WalletNotEmpty,
+    /// The wallet was closed, which is for good.
+    WalletClosed,
+    /// A cap on instant transfers is reached, and the request forbade a downgrade.
+    Capped,
+    /// Too many transfers are waiting for the payee's shard.
+    WindowFull,
+    /// The funds are reserved by an instant transfer that is not decided.
+    FundsReserved,
+    /// The gateway or a shard has too much to do.
+    Overloaded,
+    /// A shard did not answer in time.
+    Unavailable,
+}
+
+impl Code {
+    /// The HTTP status that goes with it.
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::MalformedJson | Self::BodyIncomplete => StatusCode::BAD_REQUEST,
+            Self::InvalidInput
+            | Self::InvalidTicket
+            | Self::InvalidCursor
+            | Self::BatchTooLarge
+            | Self::BodyTooLarge => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Forbidden | Self::ForeignOrigin => StatusCode::FORBIDDEN,
+            Self::NotFound | Self::UnknownPath => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::Conflict | Self::WalletNotEmpty | Self::WalletClosed => StatusCode::CONFLICT,
+            Self::Capped | Self::WindowFull | Self::FundsReserved | Self::Overloaded => {
+                StatusCode::TOO_MANY_REQUESTS
+            }
+            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+}
+
+impl fmt::Display for Code {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// What a request that failed did. `none`: it surely moved no money, and never will, which says
+/// nothing of an earlier request with the same key. `unknown`: the transfer may have happened or
+/// may yet happen, so send it again with the same key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "documented together")]
+pub enum Effect {
+    None,
+    Unknown,
+}
+
+/// Why a request was not answered.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Problem {
+    /// The HTTP status.
+    pub status: u16,
+    /// Its usual name.
+    #[schema(value_type = String)]
+    pub title: Cow<'static, str>,
+    /// What went wrong, for programs.
+    pub code: Code,
+    /// What went wrong and what to do about it, for people.
+    pub detail: String,
+    /// Present whenever the request was meant to move money.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub effect: Option<Effect>,
+    /// The transfer, if the request could be read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub id: Option<Box<Text<TransferId>>>,
+    /// With `capped`: which cap.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub cap: Option<Cow<'static, str>>,
+}
+
+impl Problem {
+    /// A problem that says nothing about a transfer.
+    pub fn new(code: Code, detail: impl fmt::Display) -> Self {
+        // Details quote the input, and an answer must not be a way to have megabytes echoed.
+        const DETAIL_CHARS_MAX: usize = 400;
+        let status = code.status();
+        Self {
+            status: status.as_u16(),
+            title: status.canonical_reason().unwrap_or_default().into(),
+            code,
+            detail: detail.to_string().chars().take(DETAIL_CHARS_MAX).collect(),
+            effect: None,
+            id: None,
+            cap: None,
+        }
+    }
+
+    /// Says that the request went no further than the gateway.
+    pub(crate) fn without_effect(self) -> Self {
+        Self { effect: Some(Effect::None), ..self }
+    }
+
+    /// Why the transfer `id` got no acknowledgment.
+    pub(crate) fn of_transfer(id: TransferId, error: client::Error) -> Self {
+        let effect = match error.effect {
+            client::Effect::None => Effect::None,
+            client::Effect::Unknown => Effect::Unknown,
+        };
+        Self { effect: Some(effect), id: Some(Box::new(Text(id))), ..error.into() }
+    }
+
+    /// Whether the same request may succeed a little later.
+    pub fn is_transient(&self) -> bool {
+        matches!(self.status, 429 | 503)
+    }
+}
+
+impl From<client::Error> for Problem {
+    fn from(error: client::Error) -> Self {
+        match error.kind {
+            ErrorKind::Refused(refusal) => refusal.into(),
+            ErrorKind::Backlog => Self::new(Code::Overloaded, error),
+            kind => Self::new(Code::Unavailable, kind),
+        }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        let code = match refusal {
+            Refusal::Capped(cap) => {
+                return Self { cap: Some(cap.name().into()), ..Self::new(Code::Capped, refusal) };
+            }
+            Refusal::NotLeader(_)
+            | Refusal::Deposed(_)
+            | Refusal::Undecided
+            | Refusal::CheckpointGone(_) => Code::Unavailable,
+            Refusal::Overloaded => Code::Overloaded,
+            Refusal::WindowFull => Code::WindowFull,
+            Refusal::FundsReserved => Code::FundsReserved,
+            Refusal::Conflict => Code::Conflict,
+            Refusal::NotFound => Code::NotFound,
+            Refusal::NotEmpty => Code::WalletNotEmpty,
+            Refusal::ForgedTicket => Code::InvalidTicket,
+            Refusal::Invalid(_) => Code::InvalidInput,
+            Refusal::Unauthenticated => Code::Unauthenticated,
+            Refusal::Forbidden(_) => Code::Forbidden,
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl fmt::Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} ({})", self.detail, self.code)
+    }
+}
+
+impl std::error::Error for Problem {}
+
+impl IntoResponse for Problem {
+    fn into_response(self) -> Response {
+        let kind = [(header::CONTENT_TYPE, HeaderValue::from_static("application/problem+json"))];
+        let mut response = (self.code.status(), kind, axum::Json(&self)).into_response();
+        let headers = response.headers_mut();
+        if self.is_transient() {
+            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        } else if self.code == Code::Unauthenticated {
+            headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        // For the count of problems by code.
+        response.extensions_mut().insert(self.code);
+        response
+    }
+}

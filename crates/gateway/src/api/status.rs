@@ -1,0 +1,225 @@
+//! The cluster's health, and its checkpoints.
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{Cut, ShardId, Totals};
+use tollgate_wire::{Cluster, Counters, Role, Seat};
+use utoipa::ToSchema;
+
+use super::Sum;
+
+/// The whole cluster, within the last second or so.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// The cluster's ID.
+    pub id: String,
+    /// Whether it is a dev cluster, which takes faults.
+    pub dev: bool,
+    /// When the replicas were asked, in Unix time.
+    pub at_ms: u64,
+    /// Whether every shard has a leader, every replica serves, and no channel has halted.
+    pub healthy: bool,
+    /// What each shard is held to.
+    pub caps: Limits,
+    /// In order.
+    pub shards: Vec<Shard>,
+    /// The upper bounds of the latency buckets. One more bucket has none.
+    pub latency_bounds_us: Vec<u64>,
+    /// The latest checkpoint that this gateway has summed.
+    pub checkpoint: Option<Checkpoint>,
+    /// For `/v1/events`: misses nothing that was committed after this status.
+    pub cursor: String,
+}
+
+/// Each shard's caps.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Limits {
+    /// On one instant transfer.
+    pub amount: Sum,
+    /// On `exposure`.
+    pub total: Sum,
+    /// On `exposure_count`.
+    pub count: u32,
+    /// On `incoming`.
+    pub incoming: Sum,
+    /// On the receipts in escrow for any one other shard.
+    pub window: u32,
+}
+
+impl From<&Cluster> for Limits {
+    fn from(cluster: &Cluster) -> Self {
+        let caps = cluster.settings.caps;
+        Self {
+            amount: caps.amount.into(),
+            total: caps.total.into(),
+            count: caps.count,
+            incoming: caps.incoming.into(),
+            window: cluster.settings.window(cluster.shard_count()),
+        }
+    }
+}
+
+/// One shard. What only a leader knows is zero or empty while `leader` is null.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Shard {
+    /// Its number.
+    #[schema(value_type = u16)]
+    pub shard: ShardId,
+    /// The seat of its leader.
+    #[schema(value_type = Option<u8>)]
+    pub leader: Option<Seat>,
+    /// The highest term among its replicas.
+    pub term: u64,
+    /// How many wallets were ever opened on it.
+    pub wallets: u64,
+    /// The value acknowledged as instant and not committed.
+    pub exposure: Sum,
+    /// The number of such transfers.
+    pub exposure_count: u32,
+    /// How many of them spent pending value, and are held until that is final.
+    pub held: u32,
+    /// The value shown from other shards ahead of its receipts.
+    pub incoming: Sum,
+    /// The sum of its wallets' pending value.
+    pub pending: Sum,
+    /// The value debited here whose credit has not been reported.
+    pub escrow: Sum,
+    /// The number of such receipts.
+    pub escrow_count: u64,
+    /// The age of the oldest.
+    pub escrow_age_ms: u64,
+    /// The shards to which it has no live link.
+    pub links_down: Vec<u16>,
+    /// The shards whose channel has halted because its ends disagree.
+    pub halted: Vec<u16>,
+    /// By seat.
+    pub replicas: Vec<Replica>,
+}
+
+/// One replica.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Replica {
+    /// Its place in its shard.
+    #[schema(value_type = u8)]
+    pub seat: Seat,
+    /// Where it runs.
+    pub machine: String,
+    /// Whether it answered.
+    pub up: bool,
+    /// `leader`, `follower`, `candidate` or `rejoining`. Null if it did not answer.
+    #[schema(value_type = Option<String>)]
+    pub role: Option<Role>,
+    /// How many log entries it has yet to apply, against the furthest of its shard.
+    pub lag: Option<u64>,
+    /// Whether most of its peers have other books than its own.
+    pub diverged: bool,
+    /// What it has done as a leader since it started. Null if it has not led.
+    pub activity: Option<Activity>,
+}
+
+/// Counts that only grow, until the replica restarts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Activity {
+    /// Acknowledgments in each latency bucket, for instant, fast and safe.
+    pub latency: Vec<Vec<u64>>,
+    /// Instant requests downgraded.
+    pub downgraded: u64,
+    /// Transfers refused.
+    pub refused: u64,
+    /// Transfers reverted because their leader was lost.
+    pub reverted_roots: u64,
+    /// Transfers reverted because pending value was withdrawn.
+    pub reverted_dependents: u64,
+    /// Lots withdrawn.
+    pub lots_withdrawn: u64,
+}
+
+impl From<&Counters> for Activity {
+    fn from(counters: &Counters) -> Self {
+        Self {
+            latency: counters.latency.iter().map(|tier| tier.buckets.to_vec()).collect(),
+            downgraded: counters.downgraded.iter().sum(),
+            refused: counters.refused,
+            reverted_roots: counters.reverted_roots,
+            reverted_dependents: counters.reverted_dependents,
+            lots_withdrawn: counters.lots_withdrawn,
+        }
+    }
+}
+
+/// The equation at one checkpoint: `final + escrow = issued`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Checkpoint {
+    /// The checkpoint's number.
+    pub number: u64,
+    /// When the last shard cut it, in Unix time.
+    pub at_ms: u64,
+    /// Issued less redeemed.
+    pub issued: Sum,
+    /// The sum of all final balances.
+    pub r#final: Sum,
+    /// The sum of the receipts in flight.
+    pub escrow: Sum,
+    /// Whether the equation holds, and both ends of every channel agree.
+    pub balanced: bool,
+}
+
+impl Checkpoint {
+    /// Sums every shard's cut of checkpoint `number`.
+    pub fn of(number: u64, cuts: &[Cut]) -> Self {
+        let totals = Totals::of(cuts);
+        Self {
+            number,
+            at_ms: cuts.iter().map(|cut| cut.at_ms).max().unwrap_or(0),
+            issued: Sum(cuts.iter().map(|cut| cut.issued).sum()),
+            r#final: cuts.iter().map(|cut| cut.balances).sum::<u128>().into(),
+            escrow: totals.map_or(0, |totals| totals.escrow).into(),
+            balanced: totals.is_ok_and(|totals| totals.is_balanced()),
+        }
+    }
+}
+
+/// A fresh checkpoint, with pending value checked apart.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Audit {
+    /// The checkpoint's number.
+    pub number: u64,
+    /// Issued less redeemed.
+    pub issued: Sum,
+    /// The sum of all final balances.
+    pub r#final: Sum,
+    /// The sum of the receipts in flight.
+    pub escrow: Sum,
+    /// The sum of all pending value. It is a view, and no part of the equation.
+    pub pending: Sum,
+    /// Whether `final + escrow = issued`, and a debit backs all pending value.
+    pub balanced: bool,
+    /// What is wrong, if it is not balanced.
+    pub findings: Vec<String>,
+}
+
+impl From<tollgate_client::Audit> for Audit {
+    fn from(audit: tollgate_client::Audit) -> Self {
+        const FINDINGS_MAX: usize = 100;
+        let torn = audit.torn.iter().map(ToString::to_string);
+        let is_equal = u128::try_from(audit.issued) == Ok(audit.r#final + audit.escrow);
+        let unequal = (!is_equal).then(|| "final + escrow is not what was issued".into());
+        let halted = (audit.halted.iter())
+            .map(|(shard, peer)| format!("shard {shard} has halted its channel with {peer}"));
+        let unbacked = (audit.unbacked.iter())
+            .map(|lot| format!("nothing backs the pending value of {}", lot.transfer.id));
+        Self {
+            number: audit.checkpoint,
+            issued: Sum(audit.issued),
+            r#final: audit.r#final.into(),
+            escrow: audit.escrow.into(),
+            pending: audit.pending.into(),
+            balanced: audit.balanced,
+            findings: torn
+                .chain(unequal)
+                .chain(halted)
+                .chain(unbacked)
+                .take(FINDINGS_MAX)
+                .collect(),
+        }
+    }
+}

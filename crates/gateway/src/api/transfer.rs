@@ -1,0 +1,237 @@
+//! Transfers: what is asked, and what became of it.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{self as ledger, Key, Kind, Tier, Transfer, TransferId};
+use tollgate_wire::Ticket;
+use utoipa::ToSchema;
+use uuid::Uuid;
+
+use super::{Positive, Problem, Sum, Text, TierName};
+
+/// A payment from one wallet to another.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(example = json!({"key": "order-17", "from": 1, "to": 2, "amount": 25, "tier": "fast"}))]
+pub struct TransferRequest {
+    /// Names it within the payer's wallet, so that sending it again cannot pay twice. Without a
+    /// key it gets a fresh one, and **a retry would be a second payment**.
+    #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9_.-]{1,64}$")]
+    pub key: Option<Text<Key>>,
+    /// The payer.
+    pub from: Positive,
+    /// The payee.
+    pub to: Positive,
+    /// In the currency's smallest unit.
+    pub amount: Positive,
+    /// `safe` unless given.
+    #[schema(value_type = Option<TierName>)]
+    pub tier: Option<Text<Tier>>,
+    /// Whether an instant transfer beyond a cap becomes fast, as it does unless this is false, or
+    /// is refused.
+    pub downgrade: Option<bool>,
+}
+
+/// New money.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(example = json!({"key": "deposit-1", "to": 1, "amount": 1000}))]
+pub struct IssueRequest {
+    /// Names it within the wallet that it funds. Without one, a retry would issue again.
+    #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9_.-]{1,64}$")]
+    pub key: Option<Text<Key>>,
+    /// The wallet to fund.
+    pub to: Positive,
+    /// In the currency's smallest unit.
+    pub amount: Positive,
+    /// Makes no difference: an issue is always safe.
+    #[schema(value_type = Option<TierName>)]
+    pub tier: Option<Text<Tier>>,
+}
+
+/// Money out of the ledger, from final funds only.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(example = json!({"key": "payout-1", "from": 1, "amount": 10}))]
+pub struct RedemptionRequest {
+    /// Names it within the wallet. Without one, a retry would redeem again.
+    #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9_.-]{1,64}$")]
+    pub key: Option<Text<Key>>,
+    /// The wallet to take it from.
+    pub from: Positive,
+    /// In the currency's smallest unit.
+    pub amount: Positive,
+    /// Makes no difference: a redemption is always safe.
+    #[schema(value_type = Option<TierName>)]
+    pub tier: Option<Text<Tier>>,
+}
+
+fn transfer(wallet: Positive, key: Option<Text<Key>>, kind: Kind, amount: Positive) -> Transfer {
+    let key = key.map_or_else(|| Uuid::now_v7().into(), |key| key.0);
+    Transfer { id: TransferId { wallet: wallet.into(), key }, kind, amount: amount.into() }
+}
+
+impl From<TransferRequest> for Transfer {
+    fn from(request: TransferRequest) -> Self {
+        transfer(request.from, request.key, Kind::Payment(request.to.into()), request.amount)
+    }
+}
+
+impl From<IssueRequest> for Transfer {
+    fn from(request: IssueRequest) -> Self {
+        transfer(request.to, request.key, Kind::Issue, request.amount)
+    }
+}
+
+impl From<RedemptionRequest> for Transfer {
+    fn from(request: RedemptionRequest) -> Self {
+        transfer(request.from, request.key, Kind::Redemption, request.amount)
+    }
+}
+
+/// Up to 10,000 payments, each decided by itself. A bare array is taken too.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Batch {
+    /// The payments.
+    #[schema(min_items = 1, max_items = 10_000)]
+    pub transfers: Vec<TransferRequest>,
+}
+
+/// What became of a batch.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BatchResults {
+    /// One for each payment, in the order sent.
+    pub results: Vec<BatchResult>,
+}
+
+/// What one payment of a batch would have been answered by itself. Only a problem has a `code`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(untagged)]
+pub enum BatchResult {
+    /// It was decided.
+    Outcome(Outcome),
+    /// It was not.
+    Problem(Problem),
+}
+
+/// Where a transfer's money comes from and goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum TransferKind {
+    Payment,
+    Issue,
+    Redemption,
+}
+
+/// What a transfer is, whatever becomes of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Movement {
+    /// `<from>:<key>`, or `<to>:<key>` for an issue.
+    #[schema(value_type = String, example = "1:order-17")]
+    pub id: Text<TransferId>,
+    /// The client's name for it.
+    #[schema(value_type = String)]
+    pub key: Text<Key>,
+    /// What it does.
+    pub kind: TransferKind,
+    /// The payer; null for an issue.
+    pub from: Option<Positive>,
+    /// The payee; null for a redemption.
+    pub to: Option<Positive>,
+    /// In the currency's smallest unit.
+    pub amount: Sum,
+}
+
+impl From<Transfer> for Movement {
+    fn from(transfer: Transfer) -> Self {
+        Self {
+            kind: match transfer.kind {
+                Kind::Payment(_) => TransferKind::Payment,
+                Kind::Issue => TransferKind::Issue,
+                Kind::Redemption => TransferKind::Redemption,
+            },
+            from: transfer.payer().map(Positive::from),
+            to: transfer.payee().map(Positive::from),
+            amount: transfer.amount.into(),
+            key: Text(transfer.id.key.clone()),
+            id: Text(transfer.id),
+        }
+    }
+}
+
+/// How far a transfer has got. All but `tentative` and `debited` are terminal, and never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+#[allow(missing_docs, reason = "they are the ledger's")]
+pub enum Status {
+    Tentative,
+    Debited,
+    Completed,
+    Refunded,
+    Reverted,
+    Rejected,
+}
+
+impl From<&ledger::Status> for Status {
+    fn from(status: &ledger::Status) -> Self {
+        match status {
+            ledger::Status::Tentative => Self::Tentative,
+            ledger::Status::Debited => Self::Debited,
+            ledger::Status::Completed => Self::Completed,
+            ledger::Status::Refunded(_) => Self::Refunded,
+            ledger::Status::Reverted { .. } => Self::Reverted,
+            ledger::Status::Rejected(_) => Self::Rejected,
+        }
+    }
+}
+
+/// A transfer, and how far it has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Outcome {
+    /// What it is.
+    #[serde(flatten)]
+    pub transfer: Movement,
+    /// How far it has got.
+    pub status: Status,
+    /// The tier given.
+    #[schema(value_type = TierName)]
+    pub tier: Tier,
+    /// The cap that moved it from instant to fast: `amount`, `total`, `count`, `age`, `depth`,
+    /// `allowance` or `handover`.
+    #[schema(value_type = Option<String>)]
+    pub downgraded: Option<Cow<'static, str>>,
+    /// Why it was rejected, refunded or reverted, such as `insufficient_funds`.
+    #[schema(value_type = Option<String>)]
+    pub reason: Option<Cow<'static, str>>,
+    /// In a cascade: the transfer whose revert undid this one.
+    #[schema(value_type = Option<String>)]
+    pub caused_by: Option<Text<TransferId>>,
+    /// Given while it is tentative. Keep it until the status is terminal: if the leader is lost,
+    /// a lookup with the ticket says `reverted`, where one without says only that it is not found.
+    #[schema(value_type = Option<String>)]
+    pub ticket: Option<Text<Ticket>>,
+    /// While it is tentative: the transfers whose pending value it spent.
+    #[schema(value_type = Vec<String>)]
+    pub depends_on: Vec<Text<TransferId>>,
+}
+
+impl From<tollgate_client::Outcome> for Outcome {
+    fn from(outcome: tollgate_client::Outcome) -> Self {
+        Self {
+            transfer: outcome.transfer.into(),
+            status: (&outcome.status).into(),
+            tier: outcome.tier,
+            downgraded: outcome.downgraded.map(|cap| cap.name().into()),
+            reason: outcome.status.reason().map(|reason| reason.name().into()),
+            caused_by: match outcome.status {
+                ledger::Status::Reverted { cause, .. } => cause.map(|cause| Text(*cause)),
+                _ => None,
+            },
+            ticket: outcome.ticket.map(Text),
+            depends_on: outcome.depends_on.into_iter().map(Text).collect(),
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Wallets.
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::{TransferId, WalletId};
+use tollgate_wire::Balance;
+use utoipa::ToSchema;
+
+use super::{Positive, Sum, Text};
+
+/// The wallets to open. Give exactly one of the three fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[schema(example = json!({"id": 7}))]
+pub struct OpenRequest {
+    /// One wallet.
+    pub id: Option<Positive>,
+    /// Up to 100,000 wallets.
+    pub ids: Option<Vec<Positive>>,
+    /// Up to 100,000 wallets in a row.
+    pub range: Option<Range>,
+}
+
+/// Wallets in a row, both ends included.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Range {
+    /// The lowest.
+    pub first: Positive,
+    /// The highest.
+    pub last: Positive,
+}
+
+/// The wallets are open.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Opened {
+    /// The wallet, if the request had an `id`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<Positive>,
+    /// How many the request named, whether or not they were open before.
+    pub count: usize,
+}
+
+/// The wallet is closed, for good.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Closed {
+    /// Which.
+    pub id: Positive,
+    /// Always true.
+    pub closed: bool,
+}
+
+/// A wallet, now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Wallet {
+    /// Its number.
+    pub id: Positive,
+    /// The committed balance, read linearizably.
+    pub r#final: Sum,
+    /// The part of `final` that is promised to debits that have not committed.
+    pub reserved: Sum,
+    /// Incoming value that is neither final nor spent onward. It may be withdrawn.
+    pub pending: Sum,
+    /// The transfers behind `pending`; the oldest, if there are very many.
+    #[schema(value_type = Vec<String>)]
+    pub depends_on: Vec<Text<TransferId>>,
+    /// Whether it has been closed.
+    pub closed: bool,
+}
+
+impl Wallet {
+    /// The JSON for what a leader said of wallet `id`.
+    pub fn new(id: WalletId, balance: Balance) -> Self {
+        Self {
+            id: id.into(),
+            r#final: balance.r#final.into(),
+            reserved: balance.reserved.into(),
+            pending: balance.pending.into(),
+            depends_on: balance.depends_on.into_iter().map(Text).collect(),
+            closed: balance.closed,
+        }
+    }
+}

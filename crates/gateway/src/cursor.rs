@@ -1,0 +1,89 @@
+//! A reader's place in the event stream: the last committed event seen on each of a run of shards.
+//!
+//! The reader keeps it, so any gateway can resume a stream. Its text ends in a checksum that is
+//! seeded with the cluster's ID, because a mangled or foreign cursor would skip events silently.
+
+use std::ops::Range;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use tollgate_ledger::ShardId;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// The text that stands for the beginning of every shard.
+const START: &str = "start";
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StreamCursor {
+    seed: u64,
+    first: ShardId,
+    events: Vec<u64>,
+}
+
+impl StreamCursor {
+    /// Just after these events, one for each shard from `first` on.
+    pub fn new(cluster_id: &str, first: ShardId, events: Vec<u64>) -> Self {
+        Self { seed: xxh3_64(cluster_id.as_bytes()), first, events }
+    }
+
+    /// The part of the cursor in `text` that is about `shards`, if it covers them.
+    pub fn parse(text: &str, cluster_id: &str, shards: Range<ShardId>) -> Option<Self> {
+        let start = Self::new(cluster_id, shards.start, vec![0; shards.len()]);
+        if text == START {
+            return Some(start);
+        }
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
+        let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| start.sum(body) == **sum)?;
+        let (first, events): (ShardId, Vec<u64>) = postcard::from_bytes(body).ok()?;
+        let skip = usize::from(shards.start.checked_sub(first)?);
+        Some(Self { events: events.get(skip..skip + shards.len())?.to_vec(), ..start })
+    }
+
+    /// The last event seen on `shard`.
+    pub fn event(&self, shard: ShardId) -> u64 {
+        self.events[usize::from(shard - self.first)]
+    }
+
+    /// Notes that `shard`'s events have been seen through `event`.
+    pub fn advance(&mut self, shard: ShardId, event: u64) {
+        let seen = &mut self.events[usize::from(shard - self.first)];
+        *seen = event.max(*seen);
+    }
+
+    /// What the reader is given.
+    pub fn text(&self) -> String {
+        let mut bytes = postcard::to_stdvec(&(self.first, &self.events)).expect("only numbers");
+        bytes.extend(self.sum(&bytes));
+        BASE64_URL_SAFE_NO_PAD.encode(bytes)
+    }
+
+    fn sum(&self, body: &[u8]) -> [u8; 4] {
+        (xxh3_64_with_seed(body, self.seed) as u32).to_le_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cursor_serves_the_shards_that_it_covers_and_no_others() {
+        let text = StreamCursor::new("a", 2, vec![20, 30, 40]).text();
+        let part = |shards| StreamCursor::parse(&text, "a", shards).map(|cursor| cursor.events);
+        assert_eq!(part(2..5), Some(vec![20, 30, 40]));
+        assert_eq!(part(3..4), Some(vec![30]));
+        assert_eq!(part(1..3), None);
+        assert_eq!(part(4..6), None);
+    }
+
+    #[test]
+    fn a_mangled_or_foreign_cursor_is_refused() {
+        let text = StreamCursor::new("a", 0, vec![1_000, 2_000]).text();
+        assert_eq!(StreamCursor::parse(&text, "b", 0..2), None);
+        for at in 0..text.len() {
+            let mut mangled = text.clone();
+            mangled.replace_range(at..=at, if &text[at..=at] == "A" { "B" } else { "A" });
+            assert_eq!(StreamCursor::parse(&mangled, "a", 0..2), None, "{mangled}");
+            assert_eq!(StreamCursor::parse(&text[..at], "a", 0..2), None);
+        }
+    }
+}

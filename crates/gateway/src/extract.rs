@@ -1,0 +1,123 @@
+//! Reading a request. Whatever is wrong with one comes out as a [`Problem`].
+
+use std::sync::Arc;
+
+use axum::{
+    extract::{self, FromRequest, FromRequestParts, Request},
+    http::{Method, header, request::Parts},
+};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use serde::{Deserialize, de::DeserializeOwned};
+use tollgate_client::Client;
+use tollgate_wire::Token;
+
+use crate::{
+    Gateway,
+    api::{Code, Problem},
+};
+
+/// Far longer than any real token. It is passed on, so it must not be allowed to fill a frame.
+const TOKEN_BYTES_MAX: usize = 256;
+
+/// The client, with the caller's rights. The gateway has none of its own: replicas check tokens.
+pub struct Caller(pub Client);
+
+impl FromRequestParts<Arc<Gateway>> for Caller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Problem> {
+        if state.is_open {
+            return Ok(Self(state.client.clone()));
+        }
+        let token = (parts.headers.get(header::AUTHORIZATION))
+            .and_then(|value| value.to_str().ok()?.split_once(' '))
+            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+            .filter(|(_, token)| token.len() <= TOKEN_BYTES_MAX);
+        match token {
+            Some((_, token)) => Ok(Self(state.client.with_token(Some(Token::from(token))))),
+            None => {
+                let detail = "send a token, as `Authorization: Bearer <token>`";
+                Err(turned_away(&parts.method, Problem::new(Code::Unauthenticated, detail)))
+            }
+        }
+    }
+}
+
+/// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as
+/// news of the transfer that it asked about.
+pub fn turned_away(method: &Method, problem: Problem) -> Problem {
+    if method.is_safe() { problem } else { problem.without_effect() }
+}
+
+/// The body's bytes, which the door has already read and limited.
+pub struct Raw(pub Bytes);
+
+impl<S: Sync> FromRequest<S> for Raw {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
+        let body = request.into_body().collect().await;
+        let body = body.map_err(|error| Problem::new(Code::BodyIncomplete, error).without_effect());
+        Ok(Self(body?.to_bytes()))
+    }
+}
+
+/// A JSON object, whatever the content type says, so that a plain `curl -d` works.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequest<S> for Body<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Problem> {
+        decode_object(&Raw::from_request(request, state).await?.0).map(Self)
+    }
+}
+
+/// Decodes a JSON object. Serde alone would also fill a struct from an array, by position.
+pub fn decode_object<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
+    if json.trim_ascii_start().starts_with(b"{") {
+        return decode(json);
+    }
+    decode::<serde::de::IgnoredAny>(json)?;
+    Err(Problem::new(Code::InvalidInput, "expected a JSON object").without_effect())
+}
+
+/// Decodes JSON.
+pub fn decode<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T, Problem> {
+    serde_json::from_slice(json).map_err(|error| {
+        if !error.is_data() {
+            return Problem::new(Code::MalformedJson, format_args!("not JSON: {error}"))
+                .without_effect();
+        }
+        // Keeping track of the field costs allocations, so only input that is bad pays for it.
+        let mut again = serde_json::Deserializer::from_slice(json);
+        let traced = serde_path_to_error::deserialize::<_, T>(&mut again).err();
+        let detail = traced.map_or_else(|| error.to_string(), |traced| traced.to_string());
+        Problem::new(Code::InvalidInput, detail).without_effect()
+    })
+}
+
+/// The path's parameter.
+pub struct Path<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for Path<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
+        let path = extract::Path::from_request_parts(parts, state).await;
+        path.map(|path| Self(path.0)).map_err(|bad| Problem::new(Code::InvalidInput, bad))
+    }
+}
+
+/// The query's parameters.
+pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Self(query.0)).map_err(|bad| Problem::new(Code::InvalidInput, bad))
+    }
+}

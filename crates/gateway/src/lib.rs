@@ -1,0 +1,127 @@
+//! The HTTP API and the dashboard, on the client library.
+//!
+//! A gateway keeps no state and holds no authority. It passes each caller's token to the replicas,
+//! and tickets and cursors are kept by callers, so any gateway can take any request and one can die
+//! at any time. A request goes from `listener` through `door` to one of the `routes`.
+
+pub mod api;
+mod cursor;
+mod door;
+mod extract;
+mod feed;
+mod listener;
+mod metrics;
+mod origin;
+mod routes;
+mod survey;
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use anyhow::{Context, ensure};
+use tokio::sync::Semaphore;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tollgate_client::Client;
+use tollgate_wire::{Cluster, tls::SecretsDir};
+
+use crate::{door::Door, metrics::Meters, survey::Surveyor};
+
+/// How long a request may take. It outlasts a failover several times over.
+const DEADLINE: Duration = Duration::from_secs(5);
+/// The most feeds followed at once. A stream follows one for each shard that it covers.
+const FEEDS_MAX: usize = 2_048;
+
+/// How to run a gateway.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The cluster to serve.
+    pub cluster: Cluster,
+    /// Where to listen.
+    pub listen: SocketAddr,
+    /// The machine that it runs on: whose certificate it shows, and whose replicas its metrics
+    /// tell of. With none, the first machine's certificate and every replica.
+    pub machine: Option<String>,
+    /// The folder of certificates, for a cluster with TLS.
+    pub secrets: Option<PathBuf>,
+    /// Serve a cluster that has neither TLS nor tokens, though it is not a dev cluster.
+    pub insecure: bool,
+    /// Where a dev cluster's supervisor takes faults.
+    pub dev_control: Option<SocketAddr>,
+}
+
+/// What requests share.
+struct Gateway {
+    /// Has no token.
+    client: Client,
+    /// Whether the cluster has no tokens.
+    is_open: bool,
+    is_dev: bool,
+    everywhere: Surveyor,
+    nearby: Surveyor,
+    meters: Meters,
+    feeds: Arc<Semaphore>,
+    stopping: CancellationToken,
+}
+
+/// Serves until `shutdown`, and then until the requests in flight are answered.
+pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> {
+    options.check()?;
+    let (tls, ca_pem) = options.tls()?.unzip();
+    let Options { cluster, listen, machine, dev_control, .. } = options;
+    let is_dev = cluster.dev;
+    let client_options =
+        tollgate_client::Options { ca_pem, deadline: DEADLINE, ..Default::default() };
+    let gateway = Arc::new(Gateway {
+        is_open: cluster.root_token_hash.is_none(),
+        is_dev,
+        client: Client::new(cluster, client_options)?,
+        everywhere: Surveyor::new(None),
+        nearby: Surveyor::new(machine),
+        meters: Meters::new(),
+        feeds: Arc::new(Semaphore::new(FEEDS_MAX)),
+        stopping: CancellationToken::new(),
+    });
+    let router = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
+    let door = Arc::new(Door::new(gateway.clone(), router));
+    let listener = listener::bind(listen)
+        .with_context(|| format!("the gateway cannot listen on {listen}; choose another port"))?;
+    tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");
+
+    let stop = async {
+        shutdown.await;
+        gateway.stopping.cancel();
+    };
+    tokio::join!(stop, listener::serve(listener, tls, door, &gateway.stopping));
+    Ok(())
+}
+
+impl Options {
+    fn check(&self) -> anyhow::Result<()> {
+        let Self { cluster, listen, .. } = self;
+        ensure!(
+            !cluster.dev || listen.ip().is_loopback(),
+            "a dev cluster listens on loopback only, not on {listen}"
+        );
+        ensure!(
+            cluster.dev || cluster.root_token_hash.is_some() || self.insecure,
+            "this cluster has neither TLS nor tokens, so anyone who can reach it can issue money; \
+             make it with `tollgate init`, or pass --insecure"
+        );
+        if let Some(name) = &self.machine {
+            cluster.machine(name).with_context(|| format!("the cluster has no machine {name}"))?;
+        }
+        Ok(())
+    }
+
+    /// If the cluster has TLS: how to accept callers, and the authority to trust replicas by.
+    fn tls(&self) -> anyhow::Result<Option<(TlsAcceptor, Vec<u8>)>> {
+        if self.cluster.root_token_hash.is_none() {
+            return Ok(None);
+        }
+        let dir =
+            self.secrets.as_ref().context("this cluster has TLS; pass its --secrets folder")?;
+        let secrets = SecretsDir::new(dir);
+        let machine = self.machine.as_ref().unwrap_or(&self.cluster.machines[0].name);
+        Ok(Some((Arc::new(secrets.gateway(machine)?).into(), secrets.ca_pem()?)))
+    }
+}

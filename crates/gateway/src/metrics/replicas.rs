@@ -1,0 +1,173 @@
+//! A survey, as metrics. Every series names its shard and seat, so sums over gateways are right.
+
+use std::{fmt, sync::Arc};
+
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, EncodeMetric, MetricEncoder, NoLabelSet},
+    metrics::{MetricType, counter::ConstCounter},
+};
+use tollgate_ledger::Tier;
+use tollgate_wire::{Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role};
+
+use super::bounds_s;
+use crate::survey::Survey;
+
+/// A metric's name and help, and how to read it from a `T`.
+type Table<T, V> = &'static [(&'static str, &'static str, fn(&T) -> V)];
+
+const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
+    ("leader", "1 if it leads its shard", |of| of.leader.is_some().into()),
+    ("rejoining", "1 until it is sure of its disk", |of| (of.role == Role::Rejoining).into()),
+    ("diverged", "1 if most of its peers have other books", |of| of.diverged.into()),
+    ("term", "Its term", |of| of.leadership.term),
+    ("applied_index", "Its last log entry applied; lag is the gap to its shard's highest", |of| {
+        of.applied_index
+    }),
+    ("wallets", "Wallets ever opened on its shard", |of| of.wallets),
+];
+
+const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
+    ("exposure", "Value acknowledged as instant and not committed", |of| of.exposure.0 as f64),
+    ("exposure_transfers", "The number of such transfers", |of| of.exposure_count.into()),
+    ("incoming", "Value shown from other shards ahead of its receipts", |of| of.incoming.0 as f64),
+    ("pending", "The sum of the shard's pending value", |of| of.pending.0 as f64),
+    ("escrow", "Value debited whose credit is not reported", |of| of.escrow as f64),
+    ("escrow_receipts", "The number of such receipts", |of| of.escrow_count as f64),
+    ("escrow_fullest_channel", "Receipts for the peer with most", |of| of.escrow_count_max as f64),
+    ("escrow_age_seconds", "The age of the oldest receipt", |of| of.escrow_age_ms as f64 / 1e3),
+    ("links_down", "Peers without a live link", |of| of.links_down.len() as f64),
+    ("channels_halted", "Channels whose ends disagree", |of| of.halted.len() as f64),
+];
+
+const COUNTERS: Table<Counters, u64> = &[
+    ("refused", "Transfers refused", |of| of.refused),
+    ("rejected", "Transfers rejected", |of| of.rejected),
+    ("refunded", "Transfers refunded", |of| of.refunded),
+    ("held", "Instant transfers that spent pending value", |of| of.held),
+    ("reverted_roots", "Transfers reverted because their leader was lost", |of| of.reverted_roots),
+    ("reverted_dependents", "Transfers reverted in a cascade", |of| of.reverted_dependents),
+    ("reverted_value", "The value of all transfers reverted", |of| of.reverted_value),
+    ("lots_withdrawn", "Lots withdrawn", |of| of.lots_withdrawn),
+    ("elections_won", "Terms in which it led", |of| of.elections_won),
+    ("rounds", "Log entries proposed", |of| of.rounds),
+    ("snapshots_fetched", "Snapshots fetched from a peer", |of| of.snapshots_fetched),
+];
+
+/// Tells what a machine's replicas said.
+pub struct Relay {
+    pub cluster: Arc<Cluster>,
+    pub survey: Arc<Survey>,
+}
+
+impl fmt::Debug for Relay {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Relay").finish_non_exhaustive()
+    }
+}
+
+impl Collector for Relay {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        self.encode_gauges(&mut out)?;
+        self.encode_counters(&mut out)?;
+        self.encode_latency(&mut out)?;
+        self.encode_caps(&mut out)?;
+        self.encode_checkpoint(&mut out)
+    }
+}
+
+impl Relay {
+    fn encode_gauges(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let mut up = gauge(out, "replica_up", "1 if it answered")?;
+        for (&node, status) in &self.survey.replicas {
+            up.encode_family(&labels(node))?.encode_gauge(&u32::from(status.is_some()))?;
+        }
+        for (name, help, read) in REPLICA_GAUGES {
+            let mut metric = gauge(out, name, help)?;
+            for status in self.survey.up() {
+                metric.encode_family(&labels(status.node))?.encode_gauge(&read(status))?;
+            }
+        }
+        for (name, help, read) in LEADER_GAUGES {
+            let mut metric = gauge(out, name, help)?;
+            for status in self.survey.up() {
+                let Some(leader) = &status.leader else { continue };
+                metric.encode_family(&labels(status.node))?.encode_gauge(&read(leader))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_counters(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        for (name, help, read) in COUNTERS {
+            let mut metric = out.encode_descriptor(name, help, None, MetricType::Counter)?;
+            for status in self.survey.up() {
+                let count = ConstCounter::new(read(&status.counters));
+                count.encode(metric.encode_family(&labels(status.node))?)?;
+            }
+        }
+        let help = "Instant requests moved to fast, by the cap that did it";
+        let mut metric = out.encode_descriptor("downgraded", help, None, MetricType::Counter)?;
+        for status in self.survey.up() {
+            for (cap, count) in Cap::ALL.into_iter().zip(status.counters.downgraded) {
+                let labels = (labels(status.node), [("cap", cap.name())]);
+                ConstCounter::new(count).encode(metric.encode_family(&labels)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_latency(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let help = "From a transfer's arrival at its leader to its acknowledgment, by tier given";
+        let mut metric =
+            out.encode_descriptor("latency_seconds", help, None, MetricType::Histogram)?;
+        for status in self.survey.up().filter(|status| status.counters.elections_won > 0) {
+            for (tier, latency) in Tier::ALL.into_iter().zip(&status.counters.latency) {
+                let buckets: Vec<_> =
+                    bounds_s().chain([f64::INFINITY]).zip(latency.buckets).collect();
+                let sum_s = latency.sum_us as f64 / 1e6;
+                metric
+                    .encode_family(&(labels(status.node), [("tier", tier.name())]))?
+                    .encode_histogram::<NoLabelSet>(sum_s, latency.count(), &buckets, None)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn encode_caps(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let settings = &self.cluster.settings;
+        let window = settings.window(self.cluster.shard_count());
+        let caps = [
+            ("exposure_cap", "The cap on each shard's exposure", settings.caps.total.0),
+            ("exposure_transfers_cap", "The cap on its transfers", settings.caps.count.into()),
+            ("incoming_cap", "The cap on each shard's incoming value", settings.caps.incoming.0),
+            ("window", "The most receipts in escrow for one peer", window.into()),
+            ("shards", "How many shards the cluster has", self.cluster.shard_count().into()),
+        ];
+        caps.iter().try_for_each(|(name, help, cap)| gauge(out, name, help)?.encode_gauge(cap))
+    }
+
+    fn encode_checkpoint(&self, out: &mut DescriptorEncoder) -> fmt::Result {
+        let Some(last) = &self.survey.checkpoint else { return Ok(()) };
+        let terms = [
+            ("checkpoint_balanced", "1 if final + escrow = issued, exactly", last.balanced.into()),
+            ("checkpoint_issued", "Issued less redeemed", last.issued.0 as f64),
+            ("checkpoint_final", "The sum of all final balances", last.r#final.0 as f64),
+            ("checkpoint_escrow", "The sum of the receipts in flight", last.escrow.0 as f64),
+            ("checkpoint_timestamp_seconds", "When it was cut", last.at_ms as f64 / 1e3),
+        ];
+        terms.iter().try_for_each(|(name, help, term)| gauge(out, name, help)?.encode_gauge(term))
+    }
+}
+
+fn gauge<'a>(
+    out: &'a mut DescriptorEncoder,
+    name: &'a str,
+    help: &str,
+) -> Result<MetricEncoder<'a>, fmt::Error> {
+    out.encode_descriptor(name, help, None, MetricType::Gauge)
+}
+
+fn labels(node: Node) -> [(&'static str, u16); 2] {
+    [("shard", node.shard), ("seat", node.seat.into())]
+}

@@ -1,0 +1,90 @@
+//! Every path, and the OpenAPI document that is generated from the same list.
+
+mod cluster;
+mod events;
+mod faults;
+mod transfers;
+mod wallets;
+
+use std::{net::SocketAddr, sync::Arc};
+
+use axum::{Router, http::header, routing::get};
+use bytes::Bytes;
+use utoipa::{
+    OpenApi,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{
+    Gateway,
+    api::{Code, NewTerm, Problem},
+};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Tollgate",
+        description = "A sharded wallet ledger in which each transfer picks how much certainty to \
+            wait for. A transfer that was decided, even as rejected, is a 200 with its `status`."
+    ),
+    security(("token" = [])),
+    components(schemas(Problem, NewTerm))
+)]
+struct Document;
+
+/// The whole API. It takes faults only if there is a dev `supervisor` to pass them to.
+pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> Router {
+    let mut api = OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(transfers::transfer))
+        .routes(routes!(transfers::batch))
+        .routes(routes!(transfers::lookup))
+        .routes(routes!(transfers::issue))
+        .routes(routes!(transfers::redeem))
+        .routes(routes!(wallets::open))
+        .routes(routes!(wallets::wallet, wallets::close))
+        .routes(routes!(wallets::history))
+        .routes(routes!(events::events))
+        .routes(routes!(cluster::status))
+        .routes(routes!(cluster::checkpoint))
+        .routes(routes!(cluster::describe))
+        .routes(routes!(cluster::metrics))
+        .routes(routes!(cluster::healthz));
+    if let Some(supervisor) = supervisor {
+        api = api.merge(OpenApiRouter::new().routes(routes!(faults::fault)).with_state(supervisor));
+    }
+    let (router, document) = api.split_for_parts();
+    let document = ([(header::CONTENT_TYPE, "application/json")], finish(document));
+    router
+        .route("/openapi.json", get(document))
+        .fallback(async || Problem::new(Code::UnknownPath, "no such path; see /openapi.json"))
+        .method_not_allowed_fallback(async || {
+            Problem::new(Code::MethodNotAllowed, "this path does not take that method")
+        })
+        .with_state(gateway)
+}
+
+/// Adds what is true of every operation: the token, and that every error is a problem.
+fn finish(mut document: openapi::OpenApi) -> Bytes {
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let errors = [
+        ("4XX", "It was refused. A 429 has `Retry-After`"),
+        ("503", "A shard did not answer in time. Has `Retry-After`"),
+    ];
+    let paths = document.paths.paths.values_mut();
+    let operations = paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.delete]);
+    for operation in operations.flatten() {
+        for (status, description) in errors {
+            let problem = Content::new(Some(Ref::from_schema_name("Problem")));
+            let response = ResponseBuilder::new()
+                .description(description)
+                .content("application/problem+json", problem);
+            operation.responses.responses.insert(status.into(), response.into());
+        }
+    }
+    document.to_pretty_json().expect("the document is JSON").into()
+}

@@ -1,0 +1,140 @@
+//! The cluster as a whole: its shape, its health and its audit.
+
+use std::sync::Arc;
+
+use axum::{Json, extract::State, http::header, response::IntoResponse};
+use serde_json::{Value, json};
+use tollgate_ledger::ShardId;
+use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, Node, Role};
+
+use crate::{
+    Gateway,
+    api::{Audit, ClusterStatus, Problem, Replica, Shard},
+    cursor::StreamCursor,
+    extract::Caller,
+    survey::Survey,
+};
+
+/// Is the gateway up?
+///
+/// It says nothing of the shards, so that a load balancer does not drop every gateway because one
+/// shard is down. Needs no token.
+#[utoipa::path(get, path = "/healthz", tag = "cluster", security(()),
+    responses((status = 200, description = "It is", body = Object)))]
+pub async fn healthz() -> Json<Value> {
+    Json(json!({"status": "ok"}))
+}
+
+/// Read the cluster file
+///
+/// Native clients find the replicas with it. It holds no secret, and needs no token.
+#[utoipa::path(get, path = "/v1/cluster", tag = "cluster", security(()),
+    responses((status = 200, description = "The cluster file", body = Object)))]
+pub async fn describe(State(gateway): State<Arc<Gateway>>) -> Json<Arc<Cluster>> {
+    Json(gateway.client.cluster())
+}
+
+/// See how every shard and replica is
+///
+/// The answer may be up to half a second old. Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/status", tag = "cluster",
+    responses((status = 200, description = "Healthy or not", body = ClusterStatus)))]
+pub async fn status(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+) -> Result<Json<ClusterStatus>, Problem> {
+    let survey = gateway.everywhere.survey(&client).await?;
+    let cluster = client.cluster();
+    let numbers = 0..cluster.shard_count();
+    let shards: Vec<_> = numbers.clone().map(|number| shard(&cluster, &survey, number)).collect();
+    let ends = numbers.map(|shard| survey.of_shard(shard).map(|each| each.last_event).max());
+    let ends = ends.map(Option::unwrap_or_default).collect();
+    Ok(Json(ClusterStatus {
+        id: cluster.id.clone(),
+        dev: cluster.dev,
+        at_ms: survey.at_ms,
+        healthy: shards.iter().all(is_healthy),
+        caps: cluster.as_ref().into(),
+        shards,
+        latency_bounds_us: LATENCY_BOUNDS_US.to_vec(),
+        checkpoint: survey.checkpoint.clone(),
+        cursor: StreamCursor::new(&cluster.id, 0, ends).text(),
+    }))
+}
+
+fn is_healthy(shard: &Shard) -> bool {
+    let serves = |replica: &Replica| {
+        matches!(replica.role, Some(Role::Leader | Role::Follower)) && !replica.diverged
+    };
+    shard.leader.is_some() && shard.halted.is_empty() && shard.replicas.iter().all(serves)
+}
+
+fn shard(cluster: &Cluster, survey: &Survey, shard: ShardId) -> Shard {
+    let (up, leader) = (survey.of_shard(shard), survey.leader(shard));
+    let furthest = up.clone().map(|each| each.applied_index).max().unwrap_or(0);
+    let replica = |seat| {
+        let node = Node { shard, seat };
+        let status = survey.replicas.get(&node).and_then(Option::as_deref);
+        let counters = status.map(|status| &status.counters);
+        Replica {
+            seat,
+            machine: cluster.placement(node).map(|at| at.machine.clone()).unwrap_or_default(),
+            up: status.is_some(),
+            role: status.map(|status| status.role),
+            lag: status.map(|status| furthest - status.applied_index),
+            diverged: status.is_some_and(|status| status.diverged),
+            activity: counters.filter(|counters| counters.elections_won > 0).map(Into::into),
+        }
+    };
+    let leading = leader.and_then(|leader| leader.leader.clone()).unwrap_or_default();
+    Shard {
+        shard,
+        leader: leader.map(|leader| leader.node.seat),
+        term: up.clone().map(|each| each.leadership.term).max().unwrap_or(0),
+        wallets: up.map(|each| each.wallets).max().unwrap_or(0),
+        exposure: leading.exposure.into(),
+        exposure_count: leading.exposure_count,
+        held: leading.held,
+        incoming: leading.incoming.into(),
+        pending: leading.pending.into(),
+        escrow: leading.escrow.into(),
+        escrow_count: leading.escrow_count,
+        escrow_age_ms: leading.escrow_age_ms,
+        links_down: leading.links_down,
+        halted: leading.halted,
+        replicas: (0..cluster.seat_count()).map(replica).collect(),
+    }
+}
+
+/// Take a checkpoint, and audit it
+///
+/// Sums the real balances and receipts of every shard at one consistent cut, and checks pending
+/// value against what backs it. If a shard cannot be reached the answer is 503, never a pass. Needs
+/// the `admin` scope.
+#[utoipa::path(post, path = "/v1/checkpoints", tag = "cluster",
+    responses((status = 200, description = "Balanced or not", body = Audit)))]
+pub async fn checkpoint(Caller(client): Caller) -> Result<Json<Audit>, Problem> {
+    let audit = client.audit().await;
+    let Some((_, first)) = audit.unreachable.first() else { return Ok(Json(audit.into())) };
+    let problem = Problem::from(first.clone());
+    let shards: Vec<_> = audit.unreachable.iter().map(|(shard, _)| shard).collect();
+    let detail = format_args!("{}; no audit without shards {shards:?}", problem.detail);
+    Err(Problem::new(problem.code, detail))
+}
+
+/// Scrape metrics
+///
+/// This gateway's, and those of the replicas on its machine, so that scraping every gateway counts
+/// everything once. Needs the `read` scope.
+#[utoipa::path(get, path = "/metrics", tag = "cluster",
+    responses((status = 200, description = "For Prometheus", content_type = "text/plain",
+        body = String)))]
+pub async fn metrics(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+) -> Result<impl IntoResponse, Problem> {
+    let survey = gateway.nearby.survey(&client).await?;
+    let feeds = crate::FEEDS_MAX - gateway.feeds.available_permits();
+    let text = gateway.meters.render(client.cluster(), survey, feeds);
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
+}

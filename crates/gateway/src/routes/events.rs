@@ -1,0 +1,226 @@
+//! The event stream: the feeds of several shards, merged, as server-sent events.
+//!
+//! Every message's `id` is a cursor that covers exactly what has been sent up to and including it,
+//! so a reader that resumes from the last `id` that it saw misses nothing and repeats nothing.
+
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+
+use axum::{
+    extract::State,
+    http::{HeaderMap, header},
+    response::{
+        IntoResponse,
+        sse::{self, Sse},
+    },
+};
+use futures::{
+    Stream, StreamExt,
+    future::join_all,
+    stream::{self, BoxStream, SelectAll},
+};
+use serde::{Deserialize, Serialize, de::value::StrDeserializer};
+use serde_json::json;
+use tokio::{sync::OwnedSemaphorePermit, time::Interval};
+use tollgate_client::Client;
+use tollgate_ledger::{Fact, ShardId, WalletId};
+use tollgate_wire::{Cursor, FeedItem};
+use utoipa::IntoParams;
+
+use crate::{
+    Gateway,
+    api::{Code, Event, EventType, NewTerm, Place, Positive, Problem},
+    cursor::StreamCursor,
+    extract::{Caller, Query},
+    feed::{self, News},
+};
+
+/// How often the cursor is repeated, which also shows that the stream is alive.
+const HEARTBEAT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Subscription {
+    /// Only what concerns this wallet.
+    wallet: Option<Positive>,
+    /// Only this shard, so that several readers can share the work.
+    #[param(value_type = Option<u16>)]
+    shard: Option<ShardId>,
+    /// Only these types of transfer event, separated by commas.
+    #[param(example = "reverted,withdrawn")]
+    types: Option<String>,
+    /// Go on after the message with this `id`, or from the beginning with `start`. A
+    /// `Last-Event-ID` header overrides it. With neither, the stream starts now.
+    cursor: Option<String>,
+}
+
+/// Follow events
+///
+/// Server-sent events, each named by its `type`. The data of a transfer's event is an `Event`, and
+/// that of `term` a `NewTerm`. `cursor` comes first and then every 10 s, `stalled` says that a
+/// shard cannot be reached, and `error` carries a `Problem` and ends the stream. A reader that
+/// resumes from the last `id` misses no committed event. Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/events", tag = "events", params(Subscription),
+    responses((status = 200, description = "An endless stream", content_type = "text/event-stream",
+        body = String)))]
+pub async fn events(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+    Query(query): Query<Subscription>,
+    headers: HeaderMap,
+) -> Result<impl IntoResponse, Problem> {
+    let (cluster, wallet) = (client.cluster(), query.wallet.map(WalletId::from));
+    let shards = query.shards(cluster.shard_count())?;
+    let types = query.types.as_deref().map(parse_types).transpose()?;
+    let header = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
+    let resumed = header.as_deref().filter(|id| !id.is_empty()).or(query.cursor.as_deref());
+    let resumed =
+        resumed.map(|text| parse_cursor(text, &cluster.id, shards.clone())).transpose()?;
+
+    let room = gateway.feeds.clone().try_acquire_many_owned(shards.len() as u32);
+    let room = room.map_err(|_| Problem::new(Code::Overloaded, "too many streams are open"))?;
+    let starts = starts(&client, shards.clone(), resumed.as_ref()).await?;
+    let events = starts.iter().map(|start| start.event).collect();
+    let feeds = shards.clone().zip(starts).map(|(shard, start)| {
+        feed::follow(client.clone(), shard, start, wallet).map(move |news| (shard, news)).boxed()
+    });
+    let reader = Reader {
+        feeds: stream::select_all(feeds),
+        cursor: StreamCursor::new(&cluster.id, shards.start, events),
+        heartbeat: heartbeat(),
+        wallet,
+        types,
+        _room: room,
+    };
+    let messages = reader.into_stream().take_until(gateway.stopping.clone().cancelled_owned());
+    // Proxies that buffer would hold a revert back.
+    Ok(([(header::HeaderName::from_static("x-accel-buffering"), "no")], Sse::new(messages)))
+}
+
+impl Subscription {
+    fn shards(&self, count: u16) -> Result<Range<ShardId>, Problem> {
+        let shard = match (self.wallet, self.shard) {
+            (None, None) => return Ok(0..count),
+            (Some(wallet), None) => WalletId::from(wallet).shard(count),
+            (None, Some(shard)) if shard < count => shard,
+            _ => {
+                let detail = format_args!("give a wallet, or a shard below {count}, or neither");
+                return Err(Problem::new(Code::InvalidInput, detail));
+            }
+        };
+        Ok(shard..shard + 1)
+    }
+}
+
+fn parse_types(list: &str) -> Result<Vec<EventType>, Problem> {
+    let parse =
+        |name| EventType::deserialize(StrDeserializer::<serde::de::value::Error>::new(name));
+    let types: Result<_, _> = list.split(',').map(parse).collect();
+    types.map_err(|error| Problem::new(Code::InvalidInput, format_args!("types: {error}")))
+}
+
+fn parse_cursor(text: &str, id: &str, shards: Range<ShardId>) -> Result<StreamCursor, Problem> {
+    let detail = "that cursor is not from this stream; pass an `id` as it was given, or `start`";
+    StreamCursor::parse(text, id, shards).ok_or_else(|| Problem::new(Code::InvalidCursor, detail))
+}
+
+/// Where each shard's feed starts. Notices are for those who are there, so they always start now.
+async fn starts(
+    client: &Client,
+    shards: Range<ShardId>,
+    resumed: Option<&StreamCursor>,
+) -> Result<Vec<Cursor>, Problem> {
+    let ends = join_all(shards.clone().map(|shard| feed::end(client, shard))).await;
+    let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
+    let none_answered = ends.iter().all(Result::is_err);
+    if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {
+        return Err(problem.clone());
+    }
+    let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
+        let event = match (resumed, &end) {
+            (Some(resumed), _) => resumed.event(shard),
+            (None, Ok(end)) => end.event,
+            (None, Err(_)) => feed::before_end(client, shard).await,
+        };
+        Cursor { event, ..end.unwrap_or_default() }
+    };
+    Ok(join_all(shards.zip(ends).map(start)).await)
+}
+
+fn heartbeat() -> Interval {
+    let mut interval = tokio::time::interval_at(tokio::time::Instant::now() + HEARTBEAT, HEARTBEAT);
+    interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    interval
+}
+
+struct Reader {
+    feeds: SelectAll<BoxStream<'static, (ShardId, News)>>,
+    cursor: StreamCursor,
+    heartbeat: Interval,
+    wallet: Option<WalletId>,
+    types: Option<Vec<EventType>>,
+    _room: OwnedSemaphorePermit,
+}
+
+impl Reader {
+    fn into_stream(self) -> impl Stream<Item = Result<sse::Event, Infallible>> {
+        let first = stream::iter([self.cursor_message()]);
+        let rest =
+            stream::unfold(self, |mut reader| async { Some((reader.next().await?, reader)) });
+        first.chain(rest).map(Ok)
+    }
+
+    async fn next(&mut self) -> Option<sse::Event> {
+        loop {
+            // Transfers share this thread, and must not wait for a reader to catch up.
+            tokio::task::consume_budget().await;
+            let (shard, news) = tokio::select! {
+                news = self.feeds.next() => news?,
+                _ = self.heartbeat.tick() => return Some(self.cursor_message()),
+            };
+            if let Some(message) = self.tell(shard, news) {
+                return Some(message);
+            }
+        }
+    }
+
+    fn tell(&mut self, shard: ShardId, news: News) -> Option<sse::Event> {
+        let event = match news {
+            News::Item(FeedItem::Notice(notice, transfer)) => {
+                Event::notice(shard, notice, transfer)
+            }
+            News::Item(FeedItem::Event(number, event)) => {
+                self.cursor.advance(shard, number);
+                let place = Place { shard, number, at_ms: event.at_ms };
+                match event.fact {
+                    Fact::Term(term) => return Some(self.message("term", NewTerm { term, place })),
+                    Fact::Transfer { transfer, step, .. } => {
+                        Event::committed(place, transfer, step, self.wallet)
+                    }
+                }
+            }
+            News::Through(event) => {
+                self.cursor.advance(shard, event);
+                return None;
+            }
+            News::Stalled => {
+                return Some(self.message("stalled", json!({"type": "stalled", "shard": shard})));
+            }
+            News::Refused(problem) => {
+                self.feeds.clear();
+                return Some(self.message("error", problem));
+            }
+        };
+        let wanted = self.types.as_ref().is_none_or(|types| types.contains(&event.r#type));
+        wanted.then(|| self.message(event.r#type.name(), event))
+    }
+
+    fn cursor_message(&self) -> sse::Event {
+        self.message("cursor", json!({"type": "cursor", "cursor": self.cursor.text()}))
+    }
+
+    fn message(&self, name: &str, data: impl Serialize) -> sse::Event {
+        let data = serde_json::to_string(&data).expect("the API's types are JSON");
+        sse::Event::default().id(self.cursor.text()).event(name).data(data)
+    }
+}

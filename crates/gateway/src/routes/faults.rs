@@ -1,0 +1,51 @@
+//! Faults. The route exists on a dev cluster only, whose supervisor does the work.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use axum::{Json, extract::State};
+use serde::Deserialize;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    net::TcpStream,
+};
+
+use crate::{
+    api::{Code, FaultDone, FaultRequest, Problem},
+    extract::Body,
+};
+
+const SUPERVISOR_TIME_MAX: Duration = Duration::from_secs(60);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Verdict {
+    Ok(String),
+    Error(String),
+}
+
+/// Make trouble for a shard
+///
+/// What a fault stops stays stopped until `heal`. On a dev cluster only.
+#[utoipa::path(post, path = "/v1/faults", tag = "cluster", request_body = FaultRequest,
+    responses((status = 200, description = "It is in place", body = FaultDone)))]
+pub async fn fault(
+    State(supervisor): State<SocketAddr>,
+    Body(request): Body<FaultRequest>,
+) -> Result<Json<FaultDone>, Problem> {
+    let verdict = tokio::time::timeout(SUPERVISOR_TIME_MAX, ask(supervisor, &request)).await;
+    match verdict.unwrap_or_else(|late| Err(late.into())) {
+        Ok(Verdict::Ok(ok)) => Ok(Json(FaultDone { ok })),
+        Ok(Verdict::Error(why)) => Err(Problem::new(Code::InvalidInput, why)),
+        Err(error) => {
+            Err(Problem::new(Code::Unavailable, format_args!("the dev supervisor: {error}")))
+        }
+    }
+}
+
+async fn ask(supervisor: SocketAddr, request: &FaultRequest) -> io::Result<Verdict> {
+    let mut stream = TcpStream::connect(supervisor).await?;
+    stream.write_all((serde_json::to_string(request)? + "\n").as_bytes()).await?;
+    let mut line = String::new();
+    BufReader::new(stream).read_line(&mut line).await?;
+    Ok(serde_json::from_str(&line)?)
+}

@@ -1,0 +1,203 @@
+//! Moving money, and asking what became of it.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{Json, extract::State};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tollgate_client::Client;
+use tollgate_ledger::{Tier, Transfer, TransferId};
+use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
+use utoipa::IntoParams;
+
+use crate::{
+    Gateway,
+    api::{
+        Batch, BatchResult, BatchResults, Code, Effect, IssueRequest, Outcome, Problem,
+        RedemptionRequest, Text, TierName, TransferRequest,
+    },
+    extract::{Body, Caller, Path, Query, Raw, decode, decode_object},
+};
+
+const WAIT_MS_DEFAULT: u64 = 8_000;
+const WAIT_MS_MAX: u64 = 60_000;
+/// For the present status, once a wait has run out.
+const LAST_LOOK: Duration = Duration::from_secs(1);
+
+/// Pay from one wallet to another
+///
+/// Answers once the transfer has reached its tier, or has been rejected. Sending the same transfer
+/// again never pays twice, and gives its present status. Needs the `transfer` scope.
+#[utoipa::path(post, path = "/v1/transfers", tag = "transfers", request_body = TransferRequest,
+    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome)))]
+pub async fn transfer(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+    Body(request): Body<TransferRequest>,
+) -> Result<Json<Outcome>, Problem> {
+    let (arrived, asked) = (Instant::now(), request.tier.as_ref().map(|tier| tier.0));
+    let outcome = pay(&client, request).await?;
+    gateway.meters.time_transfer(asked.unwrap_or(Tier::Safe), arrived.elapsed());
+    Ok(Json(outcome))
+}
+
+/// Make many payments at once
+///
+/// A batch is not atomic: each payment has its own outcome or problem. With a key on each, the
+/// whole batch is safe to send again. Needs the `transfer` scope.
+#[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", request_body = Batch,
+    responses((status = 200, description = "A result for each", body = BatchResults)))]
+pub async fn batch(Caller(client): Caller, Raw(json): Raw) -> Result<Json<BatchResults>, Problem> {
+    let mut sent = Vec::new();
+    for item in split(&json)? {
+        sent.push(decode_object(item.get().as_bytes()).map(|request| pay(&client, request)));
+        // Single transfers share this thread, and must not wait for a whole payroll.
+        tokio::task::consume_budget().await;
+    }
+    let mut results = Vec::with_capacity(sent.len());
+    for payment in sent {
+        let result = async { payment?.await }.await;
+        results.push(result.map_or_else(BatchResult::Problem, BatchResult::Outcome));
+    }
+    Ok(Json(BatchResults { results: unless_unauthorised(results)? }))
+}
+
+/// A batch's items, unread, so that a bad one spoils no other.
+pub(crate) fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Wrapped<'a> {
+        #[serde(borrow)]
+        transfers: Vec<&'a RawValue>,
+    }
+    let items: Vec<_> = match json.trim_ascii_start() {
+        [b'[', ..] => decode(json)?,
+        _ => decode_object::<Wrapped>(json)?.transfers,
+    };
+    let code = match items.len() {
+        1..=BATCH_MAX => return Ok(items),
+        0 => Code::InvalidInput,
+        _ => Code::BatchTooLarge,
+    };
+    Err(Problem::new(code, format_args!("a batch has 1 to {BATCH_MAX} transfers")).without_effect())
+}
+
+/// A token that was refused for every payment is the request's problem, and not each payment's.
+fn unless_unauthorised(results: Vec<BatchResult>) -> Result<Vec<BatchResult>, Problem> {
+    let refused = |result: &BatchResult| {
+        matches!(result, BatchResult::Problem(problem)
+            if matches!(problem.code, Code::Unauthenticated | Code::Forbidden)
+                && problem.effect == Some(Effect::None))
+    };
+    match results.first() {
+        Some(BatchResult::Problem(first)) if results.iter().all(refused) => {
+            Err(Problem { id: None, ..first.clone() })
+        }
+        _ => Ok(results),
+    }
+}
+
+/// Issue new money
+///
+/// Always safe. Needs the `issue` scope.
+#[utoipa::path(post, path = "/v1/issues", tag = "transfers", request_body = IssueRequest,
+    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome)))]
+pub async fn issue(
+    Caller(client): Caller,
+    Body(request): Body<IssueRequest>,
+) -> Result<Json<Outcome>, Problem> {
+    submit(&client, request.into(), Tier::Safe, true).await.map(Json)
+}
+
+/// Take money out of the ledger
+///
+/// Always safe, and from final funds only. Needs the `issue` scope.
+#[utoipa::path(post, path = "/v1/redemptions", tag = "transfers", request_body = RedemptionRequest,
+    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome)))]
+pub async fn redeem(
+    Caller(client): Caller,
+    Body(request): Body<RedemptionRequest>,
+) -> Result<Json<Outcome>, Problem> {
+    submit(&client, request.into(), Tier::Safe, true).await.map(Json)
+}
+
+fn pay(
+    client: &Client,
+    request: TransferRequest,
+) -> impl Future<Output = Result<Outcome, Problem>> + use<> {
+    let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
+    let downgrade = request.downgrade.unwrap_or(true);
+    submit(client, request.into(), tier, downgrade)
+}
+
+/// Sends a transfer at once, and gives its acknowledgment when awaited. The client library follows
+/// a ticket from there by itself, so a revert is committed and told even if nobody asks.
+fn submit(
+    client: &Client,
+    transfer: Transfer,
+    tier: Tier,
+    downgrade: bool,
+) -> impl Future<Output = Result<Outcome, Problem>> + use<> {
+    let id = transfer.id.clone();
+    let sent = match transfer.flaw() {
+        Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
+        None => Ok(client.submit(transfer, tier, downgrade)),
+    };
+    async move {
+        let acknowledged = sent?.acknowledged().await;
+        acknowledged.map(Outcome::from).map_err(|error| Problem::of_transfer(id, error))
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Lookup {
+    /// The ticket from a tentative answer. With it, a transfer that was lost with its leader is
+    /// `reverted`; without, it may be not found.
+    ticket: Option<String>,
+    /// Wait until the status satisfies this tier: `safe` waits until it is terminal.
+    #[param(value_type = Option<TierName>)]
+    wait: Option<Text<Tier>>,
+    /// How long to wait: 8,000 unless given.
+    #[param(minimum = 1, maximum = 60_000)]
+    timeout_ms: Option<u64>,
+}
+
+/// Look a transfer up
+///
+/// When a wait runs out, the answer is the present status, which may not be terminal yet: ask
+/// again. Needs the `read` scope, or with a ticket the `transfer` scope.
+#[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers",
+    params(("id" = String, Path, description = "`<from>:<key>`", example = "1:order-17",
+        pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$"), Lookup),
+    responses((status = 200, description = "Its status", body = Outcome)))]
+pub async fn lookup(
+    Caller(client): Caller,
+    Path(Text(id)): Path<Text<TransferId>>,
+    Query(query): Query<Lookup>,
+) -> Result<Json<Outcome>, Problem> {
+    let ticket = query.ticket.map(|text| ticket_for(&id, &text)).transpose()?;
+    let wait = query.wait.map_or(Tier::Instant, |tier| tier.0);
+    let timeout_ms = query.timeout_ms.unwrap_or(WAIT_MS_DEFAULT);
+    if !(1..=WAIT_MS_MAX).contains(&timeout_ms) {
+        let detail = format_args!("timeout_ms is from 1 to {WAIT_MS_MAX}");
+        return Err(Problem::new(Code::InvalidInput, detail));
+    }
+    let look = async |wait, deadline| {
+        let found = client.with_deadline(deadline).lookup(id.clone(), ticket.clone(), wait).await;
+        found.map(|outcome| Json(outcome.into())).map_err(Problem::from)
+    };
+    match look(wait, Duration::from_millis(timeout_ms)).await {
+        Err(problem) if problem.is_transient() => look(Tier::Instant, LAST_LOOK).await,
+        answer => answer,
+    }
+}
+
+fn ticket_for(id: &TransferId, text: &str) -> Result<Ticket, Problem> {
+    let ticket: Ticket = text.parse().map_err(|bad| Problem::new(Code::InvalidTicket, bad))?;
+    if ticket.transfer.id == *id { Ok(ticket) } else { Err(Refusal::ForgedTicket.into()) }
+}

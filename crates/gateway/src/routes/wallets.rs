@@ -1,0 +1,126 @@
+//! Opening, reading and closing wallets.
+
+use axum::Json;
+use serde::Deserialize;
+use tollgate_ledger::{Fact, WalletId};
+use utoipa::IntoParams;
+
+use crate::{
+    api::{
+        Closed, Code, Event, History, OpenRequest, Opened, Place, Positive, Problem, Range, Text,
+        Wallet,
+    },
+    extract::{Body, Caller, Path, Query},
+};
+
+const OPEN_MAX: usize = 100_000;
+const PAGE_DEFAULT: u16 = 100;
+const PAGE_MAX: u16 = 1_000;
+
+/// Open wallets
+///
+/// Opening one that is open changes nothing. One that was closed stays closed: the answer is then
+/// `wallet_closed`, and the others are open. Needs the `transfer` scope.
+#[utoipa::path(post, path = "/v1/wallets", tag = "wallets", request_body = OpenRequest,
+    responses((status = 200, description = "They are open", body = Opened)))]
+pub async fn open(
+    Caller(client): Caller,
+    Body(request): Body<OpenRequest>,
+) -> Result<Json<Opened>, Problem> {
+    let wallets = named(&request).map_err(Problem::without_effect)?;
+    let count = wallets.len();
+    match client.open(wallets).await?.as_slice() {
+        [] => Ok(Json(Opened { id: request.id, count })),
+        closed => {
+            let some: Vec<_> = closed.iter().take(10).map(WalletId::to_string).collect();
+            let (count, some) = (closed.len(), some.join(", "));
+            let detail = format_args!("a closed wallet cannot reopen; {count} closed: {some}");
+            Err(Problem::new(Code::WalletClosed, detail))
+        }
+    }
+}
+
+pub(crate) fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
+    let wallets: Vec<_> = match (request.id, &request.ids, request.range) {
+        (Some(id), None, None) => vec![id.into()],
+        (None, Some(ids), None) => ids.iter().copied().map(WalletId::from).collect(),
+        (None, None, Some(Range { first, last })) => {
+            (first.0.get()..=last.0.get()).filter_map(WalletId::new).take(OPEN_MAX + 1).collect()
+        }
+        _ => return Err(Problem::new(Code::InvalidInput, "give exactly one of id, ids and range")),
+    };
+    let code = match wallets.len() {
+        1..=OPEN_MAX => return Ok(wallets),
+        0 => Code::InvalidInput,
+        _ => Code::BatchTooLarge,
+    };
+    Err(Problem::new(code, format_args!("a request opens 1 to {OPEN_MAX} wallets")))
+}
+
+/// Read a wallet
+///
+/// Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/wallets/{id}", tag = "wallets",
+    params(("id" = Positive, Path, description = "The wallet's number")),
+    responses((status = 200, description = "Its balances", body = Wallet)))]
+pub async fn wallet(
+    Caller(client): Caller,
+    Path(id): Path<Positive>,
+) -> Result<Json<Wallet>, Problem> {
+    let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
+    Ok(Json(Wallet::new(id.into(), client.balance(id.into()).await?.ok_or_else(never)?)))
+}
+
+/// Close a wallet, for good
+///
+/// It must be empty, with no transfer under way. Needs the `transfer` scope.
+#[utoipa::path(delete, path = "/v1/wallets/{id}", tag = "wallets",
+    params(("id" = Positive, Path, description = "The wallet's number")),
+    responses((status = 200, description = "It is closed", body = Closed)))]
+pub async fn close(
+    Caller(client): Caller,
+    Path(id): Path<Positive>,
+) -> Result<Json<Closed>, Problem> {
+    client.close(id.into()).await?;
+    Ok(Json(Closed { id, closed: true }))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Paging {
+    /// The previous page's `next`.
+    #[param(value_type = Option<String>)]
+    cursor: Option<Text<u64>>,
+    /// The most events in the page: 100 unless given.
+    #[param(minimum = 1, maximum = 1_000)]
+    limit: Option<u16>,
+}
+
+/// Read a wallet's history
+///
+/// Its committed events, newest first. Needs the `read` scope.
+#[utoipa::path(get, path = "/v1/wallets/{id}/history", tag = "wallets",
+    params(("id" = Positive, Path, description = "The wallet's number"), Paging),
+    responses((status = 200, description = "One page", body = History)))]
+pub async fn history(
+    Caller(client): Caller,
+    Path(id): Path<Positive>,
+    Query(paging): Query<Paging>,
+) -> Result<Json<History>, Problem> {
+    let (wallet, limit) = (WalletId::from(id), paging.limit.unwrap_or(PAGE_DEFAULT));
+    if !(1..=PAGE_MAX).contains(&limit) {
+        return Err(Problem::new(
+            Code::InvalidInput,
+            format_args!("limit is from 1 to {PAGE_MAX}"),
+        ));
+    }
+    let page = client.history(wallet, paging.cursor.map(|cursor| cursor.0), limit).await?;
+    let shard = client.shard_of(wallet);
+    let events = page.events.into_iter().filter_map(|(number, event)| {
+        let Fact::Transfer { transfer, step, .. } = event.fact else { return None };
+        let place = Place { shard, number, at_ms: event.at_ms };
+        Some(Event::committed(place, transfer, step, Some(wallet)))
+    });
+    Ok(Json(History { events: events.collect(), next: page.next.map(|next| next.to_string()) }))
+}

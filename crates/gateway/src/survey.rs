@@ -1,0 +1,149 @@
+//! Asking replicas how they are, no more often than they can bear.
+//!
+//! A survey is made with one caller's token and then shown to others, so each caller's token is
+//! first checked by a replica: the gateway cannot do that itself.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::{Duration, Instant, SystemTime},
+};
+
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
+use tokio::sync::Mutex;
+use tollgate_client::Client;
+use tollgate_ledger::ShardId;
+use tollgate_wire::{Node, ReplicaStatus, Reply, Request};
+
+use crate::api::{Checkpoint, Code, Problem};
+
+/// How long a survey is shown.
+const FRESH: Duration = Duration::from_millis(400);
+/// A replica that takes longer counts as down.
+const REPLICA_WAIT: Duration = Duration::from_secs(1);
+/// How many replicas are asked to check a token when a leader will not.
+const WITNESSES: usize = 8;
+
+/// What some replicas said.
+pub struct Survey {
+    /// When they were asked, in Unix time.
+    pub at_ms: u64,
+    /// Each one asked, and its answer if it gave one.
+    pub replicas: BTreeMap<Node, Option<Box<ReplicaStatus>>>,
+    /// The latest checkpoint summed, if it falls to this survey to tell it.
+    pub checkpoint: Option<Checkpoint>,
+    finished: Instant,
+}
+
+impl Survey {
+    /// Those that answered.
+    pub fn up(&self) -> impl Iterator<Item = &ReplicaStatus> + Clone {
+        self.replicas.values().filter_map(Option::as_deref)
+    }
+
+    /// Those of one shard that answered.
+    pub fn of_shard(&self, shard: ShardId) -> impl Iterator<Item = &ReplicaStatus> + Clone {
+        let seats = Node { shard, seat: 0 }..=Node { shard, seat: u8::MAX };
+        self.replicas.range(seats).filter_map(|(_, status)| status.as_deref())
+    }
+
+    /// A shard's leader. One that a later term has deposed may not know it yet.
+    pub fn leader(&self, shard: ShardId) -> Option<&ReplicaStatus> {
+        let term = self.of_shard(shard).map(|status| status.leadership.term).max()?;
+        self.of_shard(shard).find(|each| each.leader.is_some() && each.leadership.term == term)
+    }
+}
+
+/// Surveys the replicas of one machine, or of all.
+pub struct Surveyor {
+    machine: Option<String>,
+    latest: Mutex<Option<Arc<Survey>>>,
+    turn: AtomicUsize,
+}
+
+impl Surveyor {
+    pub fn new(machine: Option<String>) -> Self {
+        Self { machine, latest: Mutex::default(), turn: AtomicUsize::new(0) }
+    }
+
+    /// A recent survey, if `caller` may read.
+    pub async fn survey(&self, caller: &Client) -> Result<Arc<Survey>, Problem> {
+        let caller = caller.with_deadline(REPLICA_WAIT);
+        if caller.cluster().root_token_hash.is_some() {
+            self.check_token(&caller).await?;
+        }
+        // Held throughout, so that however many ask, one survey is under way.
+        let mut latest = self.latest.lock().await;
+        if let Some(survey) = latest.as_ref().filter(|survey| survey.finished.elapsed() < FRESH) {
+            return Ok(survey.clone());
+        }
+        let known = latest.as_ref().and_then(|survey| survey.checkpoint.clone());
+        Ok(latest.insert(Arc::new(self.ask_all(&caller, known).await)).clone())
+    }
+
+    /// Asks a leader, since it knows of the latest revocation. But status matters most when there
+    /// is none, so then any replica's word will do.
+    async fn check_token(&self, caller: &Client) -> Result<(), Problem> {
+        let verdict = |reply: Result<Reply, tollgate_client::Error>| {
+            Some(reply.map(drop).map_err(Problem::from))
+                .filter(|verdict| !verdict.as_ref().is_err_and(Problem::is_transient))
+        };
+        let nodes: Vec<_> = caller.cluster().nodes().collect();
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % nodes.len();
+        if let Some(verdict) = verdict(caller.ask(nodes[turn].shard, Request::Status).await) {
+            return verdict;
+        }
+        let spread = nodes.iter().cycle().skip(turn).step_by(nodes.len() / WITNESSES + 1);
+        let mut replies: FuturesUnordered<_> =
+            spread.take(WITNESSES).map(|&node| caller.ask_node(node, Request::Status)).collect();
+        while let Some(reply) = replies.next().await {
+            if let Some(verdict) = verdict(reply) {
+                return verdict;
+            }
+        }
+        Err(Problem::new(Code::Unavailable, "no replica could be reached to check the token"))
+    }
+
+    async fn ask_all(&self, caller: &Client, known: Option<Checkpoint>) -> Survey {
+        let cluster = caller.cluster();
+        let is_ours = |&node: &Node| {
+            self.machine.is_none()
+                || self.machine.as_ref() == cluster.placement(node).map(|place| &place.machine)
+        };
+        let ask = async |node| match caller.ask_node(node, Request::Status).await {
+            Ok(Reply::Status(status)) => (node, Some(status)),
+            _ => (node, None),
+        };
+        let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let replicas =
+            join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();
+        let mut survey = Survey { at_ms, replicas, checkpoint: None, finished: Instant::now() };
+
+        // Among the machines, the one that leads shard 0 tells the equation.
+        if self.machine.is_none() || survey.leader(0).is_some() {
+            let leaders = survey.up().filter(|status| status.leader.is_some());
+            let number = leaders.map(|leader| leader.checkpoint).min().unwrap_or(0);
+            let is_new = number > known.as_ref().map_or(0, |known| known.number);
+            let summed = if is_new { sum(caller, number).await } else { None };
+            survey.checkpoint = summed.or(known);
+        }
+        Survey { finished: Instant::now(), ..survey }
+    }
+}
+
+/// The equation at a checkpoint, if every shard has cut it and can be reached.
+async fn sum(caller: &Client, number: u64) -> Option<Checkpoint> {
+    let ask = async |shard| match caller.ask(shard, Request::Checkpoint(number)).await {
+        Ok(Reply::Cut(cut)) => Ok(*cut),
+        _ => Err(()),
+    };
+    let cuts = try_join_all((0..caller.cluster().shard_count()).map(ask)).await.ok()?;
+    Some(Checkpoint::of(number, &cuts))
+}
