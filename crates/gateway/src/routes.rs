@@ -1,6 +1,7 @@
 //! Every path, and the OpenAPI document that is generated from the same list.
 
 mod cluster;
+mod dashboard;
 mod events;
 mod faults;
 mod transfers;
@@ -60,6 +61,7 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> Router {
     let document = ([(header::CONTENT_TYPE, "application/json")], finish(document));
     router
         .route("/openapi.json", get(document))
+        .merge(dashboard::router())
         .fallback(async || Problem::new(Code::UnknownPath, "no such path; see /openapi.json"))
         .method_not_allowed_fallback(async || {
             Problem::new(Code::MethodNotAllowed, "this path does not take that method")

@@ -1,0 +1,72 @@
+// Reverts as they happen, each under the transfer that caused it.
+//
+// Following every shard's feed all day would tax a busy cluster. So the page watches the counters
+// in the status, and reads the stream, from a cursor just before, only while they are moving.
+
+import { events } from "./api.js";
+import { byId, count, fill, h, link, total, whole, words } from "./dom.js";
+
+const LINGER_MS = 4000;
+const KEPT_MAX = 50_000;
+const SHOWN_MAX = 60;
+
+/** By ID, oldest first. */
+const reverts = new Map();
+let reading = null;
+let drawing = false;
+
+/** Call with a cursor from before `change`. */
+export function watchReverts(cursor, change) {
+  if (!change.shards.some((shard) => shard.undone)) return;
+  reading ??= read(cursor);
+  reading.extend();
+}
+
+function read(cursor) {
+  const abort = new AbortController();
+  let timer;
+  const extend = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => abort.abort(), LINGER_MS);
+  };
+  const follow = async () => {
+    for await (const event of events({ cursor, types: "reverted" }, abort.signal)) {
+      if (event.type !== "reverted") continue;
+      keep(event);
+      extend();
+    }
+  };
+  follow().catch(() => {}).finally(() => (reading = null));
+  return { extend };
+}
+
+function keep(event) {
+  reverts.set(event.id, event);
+  if (reverts.size > KEPT_MAX) reverts.delete(reverts.keys().next().value);
+  if (!drawing) setTimeout(draw, 200);
+  drawing = true;
+}
+
+function draw() {
+  drawing = false;
+  const all = [...reverts.values()];
+  const byCause = Map.groupBy(all, ({ caused_by }) => (reverts.has(caused_by) ? caused_by : null));
+  let room = SHOWN_MAX;
+  const tree = (list) => list && h("ul", list.map((each) => room-- > 0 && h("li", line(each), tree(byCause.get(each.id)))));
+  fill(byId("cascade"),
+    tree(byCause.get(null)?.toReversed()),
+    all.length > SHOWN_MAX && h("p.quiet", `and ${whole(all.length - SHOWN_MAX)} more`));
+
+  const dependents = all.filter((each) => each.caused_by).length;
+  const shards = new Set(all.map((each) => each.shard)).size;
+  byId("cascade-summary").textContent =
+    `${whole(all.length - dependents)} lost with a leader · ${whole(dependents)} in cascade · ` +
+    `${count(shards, "shard")} · value ${whole(total(all.map((each) => each.amount)))}`;
+}
+
+function line({ id, from, to, amount, shard, reason }) {
+  return [
+    link(id), ` ${whole(amount)} from `, link(from), " to ", link(to), " ",
+    h("span.pill.reverted", words(reason)), h("span.quiet", ` shard ${shard}`),
+  ];
+}

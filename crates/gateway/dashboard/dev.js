@@ -1,0 +1,67 @@
+// On a dev cluster: sending payments and making trouble.
+
+import { get, post } from "./api.js";
+import { byId } from "./dom.js";
+import { tickets } from "./lookup.js";
+
+/** How long a leader that is cut off stays in office: time enough to pay through it by hand. */
+const HOLD_MS = 4000;
+const STAGE_WALLETS = 1_000_000_000;
+
+export function startDev() {
+  onSubmit(byId("pay"), async (fields) => {
+    const { id, status, tier, downgraded } = await pay(fields);
+    location.hash = id;
+    return `Answered ${status} at the ${tier} tier${downgraded ? `, downgraded by the ${downgraded} cap` : ""}.`;
+  });
+  onSubmit(byId("fault"), ({ action, shard }) => fault(action, Number(shard)));
+  byId("stage").onclick = ({ target }) => run(target, stageCascade);
+}
+
+function onSubmit(form, act) {
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    run(event.submitter, () => act(Object.fromEntries(new FormData(form, event.submitter))));
+  };
+}
+
+async function run(button, act) {
+  const result = act().catch((error) => error.message);
+  button.disabled = true;
+  byId("dev-result").textContent = await result;
+  button.disabled = false;
+}
+
+async function pay(fields) {
+  const outcome = await post("transfers", { key: `web-${crypto.randomUUID().slice(0, 8)}`, ...fields });
+  if (outcome.ticket) tickets.set(outcome.id, outcome.ticket);
+  return outcome;
+}
+
+async function fault(action, shard) {
+  const hold = action === "isolate-leader" ? { hold_ms: HOLD_MS } : {};
+  return (await post("faults", { action, shard, ...hold })).ok;
+}
+
+/** Pays through a leader that is cut off, spends that onward, and lets it all unwind. */
+async function stageCascade() {
+  const shard = Number(byId("fault").elements.shard.value);
+  const shards = (await get("status")).shards.length;
+  const first = (STAGE_WALLETS + 8 * Math.floor(Math.random() * 1e6)) * shards + shard;
+  const wallets = [0, 1, 2, 3, 6].map((step) => first + step);
+  await post("wallets", { ids: wallets });
+  await post("issues", { to: first, amount: 100 });
+  await fault("isolate-leader", shard);
+  try {
+    const [a, b, c, d, e] = wallets;
+    const paid = [];
+    for (const [from, to, amount] of [[a, b, 80], [b, c, 50], [c, d, 20], [b, e, 10]]) {
+      paid.push(await pay({ from, to, amount, tier: "instant", downgrade: false }));
+    }
+    location.hash = paid[2].id;
+    for (const { id, ticket } of paid) if (ticket) await get(`transfers/${id}?wait=safe&ticket=${ticket}`);
+    return `Shard ${shard}'s leader was cut off, and what it had accepted unwound. The shard is healed.`;
+  } finally {
+    await fault("heal", shard);
+  }
+}

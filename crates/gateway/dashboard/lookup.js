@@ -1,0 +1,98 @@
+// A wallet or a transfer, named in the address after "#", and kept fresh while it may change.
+
+import { get } from "./api.js";
+import { byId, clock, fill, h, link, pill, table, whole, words } from "./dom.js";
+
+const HISTORY_SHOWN = 8;
+/** How far back in each wallet's history a transfer's steps are looked for. */
+const HISTORY_SEARCHED = 1000;
+
+/** Tickets of the payments sent from this page, without which a lost one is only "not found". */
+export const tickets = new Map();
+let settled = null;
+
+const wanted = () => decodeURIComponent(location.hash.slice(1));
+
+export function startLookup() {
+  const input = byId("lookup").elements.name;
+  byId("lookup").onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = input.value.trim();
+  };
+  window.onhashchange = () => {
+    [input.value, settled] = [wanted(), null];
+    refreshLookup();
+  };
+  input.value = wanted();
+}
+
+export async function refreshLookup() {
+  const name = wanted();
+  if (!name) return fill(byId("found"));
+  if (name === settled) return;
+  const view = name.includes(":") ? transfer(name) : wallet(name);
+  const content = await view.catch((error) => h("p.bad", error.message));
+  if (name === wanted()) fill(byId("found"), content);
+}
+
+const history = async (id, limit) =>
+  (await get(`wallets/${encodeURIComponent(id)}/history?limit=${limit}`)).events;
+
+const dependencies = (ids) => ids.length > 0 && [
+  h("h3", "Depends on"), ids.slice(0, 20).map((id) => h("div", link(id))),
+  ids.length > 20 && h("p.quiet", `and ${ids.length - 20} more`),
+];
+
+async function wallet(id) {
+  const [found, events] = await Promise.all([get(`wallets/${encodeURIComponent(id)}`), history(id, HISTORY_SHOWN)]);
+  const change = ({ debit, credit, amount }) =>
+    debit === found.id ? `−${whole(amount)}` : credit === found.id ? `+${whole(amount)}` : "";
+  return [
+    h("h3", `Wallet ${found.id} `, found.closed && pill("closed")),
+    table(null, [
+      ["Final", h("b", whole(found.final))],
+      ["Reserved", whole(found.reserved)],
+      ["Pending", h(found.pending ? "b.pending" : "span", whole(found.pending))],
+    ]),
+    dependencies(found.depends_on),
+    events.length > 0 && [
+      h("h3", "Latest events"),
+      table(null, events.map((each) => [clock(each.at_ms).slice(0, 8), link(each.id), pill(each.type), change(each)])),
+    ],
+  ];
+}
+
+async function transfer(id) {
+  const ticket = tickets.has(id) ? `?ticket=${tickets.get(id)}` : "";
+  const found = await get(`transfers/${encodeURIComponent(id)}${ticket}`);
+  const steps = await timeline(found);
+  // A safe transfer is answered a moment before its last step is committed.
+  const hasEnded = steps.length === 0 || steps.at(-1).type === found.status;
+  if (hasEnded && !["tentative", "debited"].includes(found.status)) settled = id;
+  return [
+    h("h3", `${found.id} `, pill(found.status)),
+    table(null, [
+      found.from && ["From", link(found.from)],
+      found.to && ["To", link(found.to)],
+      [`Amount (${found.kind})`, h("b", whole(found.amount))],
+      found.reason && ["Reason", words(found.reason)],
+      found.caused_by && ["Caused by", link(found.caused_by)],
+    ].filter(Boolean)),
+    dependencies(found.depends_on),
+    h("h3", "Timeline"),
+    steps.length > 0
+      ? table(null, steps.map((step) => [clock(step.at_ms), pill(step.type), `shard ${step.shard}`]))
+      : h("p.quiet", found.status === "tentative"
+        ? "Acknowledged, and not committed yet."
+        : `Its steps are not among its wallets' last ${whole(HISTORY_SEARCHED)} events.`),
+  ];
+}
+
+/** A transfer's committed steps, in the order of cause, which two shards' clocks may not show. */
+async function timeline({ id, from, to }) {
+  const wallets = [from, to].filter(Boolean);
+  const pages = await Promise.all(wallets.map((each) => history(each, HISTORY_SEARCHED).catch(() => [])));
+  const steps = new Map(pages.reverse().flat().filter((each) => each.id === id).map((each) => [`${each.shard}.${each.number}`, each]));
+  const rank = ({ type }) => ({ debited: 0, credited: 1 })[type] ?? 2;
+  return [...steps.values()].sort((a, b) => rank(a) - rank(b));
+}
