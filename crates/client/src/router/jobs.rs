@@ -58,9 +58,12 @@ impl Jobs {
         alike < limit.min(OUTSTANDING_MAX)
     }
 
-    /// Whether any job needs a leader.
-    pub fn need_leader(&self) -> bool {
-        self.flying + self.ready.len() + self.paused.len() > 0
+    pub fn any_for_leader(&self) -> bool {
+        self.for_leader() > 0
+    }
+
+    pub fn any_for_seats(&self) -> bool {
+        self.for_leader() < self.len()
     }
 
     pub fn awaited(&self) -> Awaited {
@@ -135,13 +138,12 @@ impl Jobs {
         self.next_resume.get_or_insert(now + RESUME_GAP);
     }
 
-    /// Gives up on the answers owed by a leader in one of these seats, and queues their jobs.
-    pub fn recall(&mut self, from: impl Fn(Seat) -> bool) {
+    /// Gives up on the answers that the leader owes, and queues their jobs.
+    pub fn recall(&mut self) {
         if self.flying == 0 {
             return;
         }
-        let owed = |job: &Job| job.is_for_leader() && job.flight.is_some_and(|it| from(it.seat));
-        for slot in self.slots(owed) {
+        for slot in self.slots(|job| job.is_for_leader() && job.flight.is_some()) {
             self.all[slot].in_doubt = true;
             self.requeue(slot);
         }
@@ -170,6 +172,10 @@ impl Jobs {
         let first = self.all.iter().filter_map(|(_, job)| job.expires).min();
         self.next_sweep = first.map(|first| first.max(now + SWEEP_GAP));
         expired
+    }
+
+    fn for_leader(&self) -> usize {
+        self.flying + self.ready.len() + self.paused.len()
     }
 
     fn land(&mut self, slot: Slot) {

@@ -88,7 +88,7 @@ pub struct Router {
     outstanding_max: usize,
     lines: Vec<Line>,
     scout: Scout,
-    /// The leader that orders were last sent to.
+    /// The leader that orders were last sent to. No other owes an answer.
     served: Option<Seat>,
     jobs: Jobs,
     arrivals: u64,
@@ -153,9 +153,13 @@ impl Router {
     pub fn handle_lost(&mut self, now: Instant, seat: Seat, loss: Loss) {
         self.actions.retain(|action| !matches!(action, Action::Send(to, _) if *to == seat));
         self.scout.lose(now, seat);
-        self.jobs.recall(|leader| leader == seat);
+        if self.served == Some(seat) {
+            self.jobs.recall();
+        }
         let error = Error::unknown(self.describe(seat, &loss));
-        self.fail_all(&error, |job| job.order.route == Route::Seat(seat));
+        if self.jobs.any_for_seats() {
+            self.fail_all(&error, |job| job.order.route == Route::Seat(seat));
+        }
         self.lines[usize::from(seat)] = Line { loss: Some(loss), ..Line::default() };
 
         // One stranger may have taken a dead replica's port. A majority means that we are lost.
@@ -174,7 +178,7 @@ impl Router {
         }
         self.hang_up_on_silence(now);
         self.jobs.resume(now);
-        if !self.jobs.need_leader() {
+        if !self.jobs.any_for_leader() {
             return self.scout.reassure(now, Awaited::Nothing);
         }
         if let Some(leader) = self.scout.leader() {
@@ -268,7 +272,7 @@ impl Router {
     /// Sends the leader all that is ready, and all that an earlier one still owes.
     fn serve(&mut self, now: Instant, leader: Seat) {
         if self.served.replace(leader) != Some(leader) {
-            self.jobs.recall(|seat| seat != leader);
+            self.jobs.recall();
         }
         let mut sent = false;
         while let Some(slot) = self.jobs.pop_ready() {

@@ -1,1 +1,425 @@
+//! Stories of one router and five seats that say what the test tells them to.
 
+use tollgate_ledger::{Amount, Kind, Reason, Term, Tier, Transfer};
+use tollgate_wire::{Answer, Cap, Seal};
+
+use super::*;
+use crate::{Effect, Outcome};
+
+const DEADLINE_MS: u64 = 2_000;
+
+/// A request that reached a seat.
+#[derive(Clone, Debug)]
+struct Sent {
+    seat: Seat,
+    number: u64,
+    request: Request,
+    token: Option<Token>,
+}
+
+struct Stage {
+    router: Router,
+    now: Instant,
+    /// What each seat answers to a ping. None is silent.
+    opinions: [Option<Leadership>; 5],
+    tokens: [Option<Token>; 5],
+    pings: usize,
+    hang_ups: Vec<Seat>,
+    sent: Vec<Sent>,
+    progress: Vec<Progress>,
+    replies: Vec<Result<Reply, Error>>,
+}
+
+fn led_by(leader: Seat, term: Term) -> Leadership {
+    Leadership { term, leader: Some(leader) }
+}
+
+fn transfer(key: u64) -> Transfer {
+    let id = format!("1:{key}").parse().unwrap();
+    Transfer { id, kind: Kind::Payment("2".parse().unwrap()), amount: Amount(5) }
+}
+
+fn tentative(key: u64) -> Answer {
+    Answer { seal: Some(Seal::new(&[0; 32], 1, &transfer(key))), ..Status::Tentative.into() }
+}
+
+fn order(request: Request, route: Route) -> Order {
+    Order { request, route, token: None, deadline: Duration::from_millis(DEADLINE_MS) }
+}
+
+impl Stage {
+    /// Seat 0 leads in term 1.
+    fn new(outstanding_max: usize) -> Self {
+        Self {
+            router: Router::new(0, 5, outstanding_max),
+            now: Instant::now(),
+            opinions: [Some(led_by(0, 1)); 5],
+            tokens: Default::default(),
+            pings: 0,
+            hang_ups: Vec::new(),
+            sent: Vec::new(),
+            progress: Vec::new(),
+            replies: Vec::new(),
+        }
+    }
+
+    fn run(&mut self) {
+        self.router.poll(self.now);
+        while let Some(action) = self.router.poll_action() {
+            match action {
+                Action::Send(seat, Call::Request(PING, _)) => {
+                    self.pings += 1;
+                    if let Some(opinion) = self.opinions[usize::from(seat)] {
+                        let result = Ok(Reply::Leadership(opinion));
+                        self.router.handle_response(
+                            self.now,
+                            seat,
+                            Response { request: PING, result },
+                        );
+                        self.router.poll(self.now);
+                    }
+                }
+                Action::Send(seat, Call::Request(number, request)) => {
+                    let token = self.tokens[usize::from(seat)].clone();
+                    self.sent.push(Sent { seat, number, request, token });
+                }
+                Action::Send(seat, Call::Token(token)) => self.tokens[usize::from(seat)] = token,
+                Action::HangUp(seat) => self.hang_ups.push(seat),
+                Action::Progress(_, progress) => self.progress.push(progress),
+                Action::Reply(_, result) => self.replies.push(result),
+            }
+        }
+    }
+
+    /// Lets time pass, waking the router only when it asks to be.
+    fn wait(&mut self, ms: u64) {
+        let end = self.now + Duration::from_millis(ms);
+        while let Some(wake) = self.router.next_wake().filter(|&wake| wake <= end) {
+            assert!(wake > self.now, "the router would spin");
+            self.now = wake;
+            self.run();
+        }
+        self.now = end;
+    }
+
+    fn give(&mut self, order: Order) {
+        self.router.handle_order(self.now, 0, order);
+        self.run();
+    }
+
+    fn pay(&mut self, key: u64, tier: Tier) {
+        let request = Request::Submit { transfer: transfer(key), tier, downgrade: true };
+        self.give(order(request, Route::Leader));
+    }
+
+    fn respond(&mut self, to: &Sent, result: Result<Reply, Refusal>) {
+        self.router.handle_response(self.now, to.seat, Response { request: to.number, result });
+        self.run();
+    }
+
+    fn answer(&mut self, to: &Sent, answer: impl Into<Answer>) {
+        self.respond(to, Ok(Reply::Answer(answer.into())));
+    }
+
+    fn lose(&mut self, seat: Seat, loss: Loss) {
+        (self.opinions[usize::from(seat)], self.tokens[usize::from(seat)]) = (None, None);
+        self.router.handle_lost(self.now, seat, loss);
+        self.run();
+    }
+
+    fn kill(&mut self, seat: Seat) {
+        self.lose(seat, Loss::Broken("reset".into()));
+    }
+
+    /// All but seat 0 follow a new leader.
+    fn elect(&mut self, leader: Seat, term: Term) {
+        self.opinions[1..].fill(Some(led_by(leader, term)));
+    }
+
+    #[track_caller]
+    fn only_sent(&mut self) -> Sent {
+        assert_eq!(self.sent.len(), 1, "{:?}", self.sent);
+        self.sent.remove(0)
+    }
+
+    fn told(&self) -> Vec<&'static str> {
+        let name = |progress: &Progress| match progress.clone().into_result() {
+            Ok(outcome) => outcome.status.name(),
+            Err(_) => "failed",
+        };
+        self.progress.iter().map(name).collect()
+    }
+
+    #[track_caller]
+    fn last(&self) -> Result<Outcome, Error> {
+        self.progress.last().unwrap().clone().into_result()
+    }
+}
+
+#[test]
+fn a_healthy_leader_costs_one_ping_and_an_idle_router_has_no_timer() {
+    let mut stage = Stage::new(10);
+    for key in 0..100 {
+        stage.pay(key, Tier::Safe);
+        stage.wait(50);
+        let sent = stage.only_sent();
+        stage.answer(&sent, Status::Completed);
+        assert_eq!((sent.seat, stage.router.next_wake()), (0, None));
+    }
+    assert_eq!((stage.pings, stage.told()), (1, vec!["completed"; 100]));
+}
+
+#[test]
+fn a_hint_is_followed_at_once_and_a_follower_gets_no_orders() {
+    let mut stage = Stage::new(10);
+    stage.opinions = [Some(led_by(3, 2)); 5];
+    stage.pay(1, Tier::Safe);
+    assert_eq!(stage.only_sent().seat, 3);
+}
+
+#[test]
+fn a_paused_leader_is_sent_nothing_twice_and_left_soon_after_the_election() {
+    let mut stage = Stage::new(10);
+    (0..3).for_each(|key| stage.pay(key, Tier::Safe));
+    let first = std::mem::take(&mut stage.sent);
+    stage.opinions[0] = None;
+    stage.wait(400);
+    assert!(stage.sent.is_empty() && stage.pings < 100, "{} pings", stage.pings);
+
+    stage.elect(2, 2);
+    stage.wait(20);
+    let again: Vec<_> = stage.sent.iter().map(|sent| (sent.seat, &sent.request)).collect();
+    assert_eq!(again, first.iter().map(|sent| (2, &sent.request)).collect::<Vec<_>>());
+    stage.answer(&first[0], Status::Completed);
+    assert!(stage.progress.is_empty(), "the old leader is no longer heard");
+}
+
+#[test]
+fn a_leader_that_acknowledges_and_commits_nothing_is_left_and_its_tickets_shown() {
+    let mut stage = Stage::new(100);
+    stage.pay(0, Tier::Instant);
+    stage.elect(1, 2);
+    for key in 0..10 {
+        let sent = stage.only_sent();
+        stage.answer(&sent, tentative(key));
+        stage.wait(9);
+        stage.pay(key + 1, Tier::Instant);
+    }
+    stage.sent.clear();
+    stage.wait(10);
+    let is_lookup = |sent: &Sent| matches!(sent.request, Request::Lookup { ticket: Some(_), .. });
+    let again: Vec<_> = stage.sent.iter().map(|sent| (sent.seat, is_lookup(sent))).collect();
+    assert_eq!(again, [vec![(1, true); 10], vec![(1, false)]].concat());
+
+    stage.sent.clear();
+    stage.wait(1_000);
+    assert!(stage.sent.is_empty(), "the old leader's claim, in its old term, moves nothing");
+}
+
+#[test]
+fn a_higher_term_without_a_leader_does_not_fence_out_the_real_one() {
+    let mut stage = Stage::new(10);
+    stage.opinions[4] = Some(Leadership { term: 9, leader: None });
+    stage.pay(1, Tier::Safe);
+    stage.wait(300);
+    stage.pay(2, Tier::Safe);
+    assert_eq!(stage.sent.iter().map(|sent| sent.seat).collect::<Vec<_>>(), [0, 0]);
+}
+
+#[test]
+fn a_ticket_is_followed_long_past_the_deadline() {
+    let mut stage = Stage::new(10);
+    stage.pay(1, Tier::Instant);
+    let sent = stage.only_sent();
+    stage.answer(&sent, tentative(1));
+    let ticket = stage.last().unwrap().ticket.map(Box::new);
+    stage.kill(0);
+    stage.wait(30 * DEADLINE_MS);
+    stage.elect(1, 2);
+    stage.wait(100);
+
+    let lookup = Request::Lookup { id: transfer(1).id, ticket, wait: Tier::Safe };
+    for refusal in [Refusal::Overloaded, Refusal::Undecided] {
+        let sent = stage.only_sent();
+        assert_eq!(sent.request, lookup);
+        stage.respond(&sent, Err(refusal));
+        stage.wait(10);
+    }
+    let sent = stage.only_sent();
+    stage.answer(&sent, Status::Reverted { reason: Reason::LeaderLost, cause: None });
+    assert_eq!((stage.told(), stage.router.outstanding()), (vec!["tentative", "reverted"], 0));
+}
+
+#[test]
+fn a_status_never_goes_back_or_repeats_and_a_downgrade_is_remembered() {
+    let mut stage = Stage::new(10);
+    stage.pay(1, Tier::Instant);
+    let sent = stage.only_sent();
+    stage.answer(&sent, Answer { downgraded: Some(Cap::Total), ..Status::Debited.into() });
+    stage.elect(1, 2);
+    stage.kill(0);
+    let sent = stage.only_sent();
+    for answer in [tentative(1), Status::Debited.into(), Status::Completed.into()] {
+        stage.answer(&sent, answer);
+    }
+    assert_eq!(stage.told(), ["debited", "completed"]);
+    let outcome = stage.last().unwrap();
+    assert_eq!((outcome.tier, outcome.downgraded), (Tier::Fast, Some(Cap::Total)));
+}
+
+#[test]
+fn the_caller_is_told_to_back_off_if_every_sending_was_refused() {
+    let busy = [Refusal::Overloaded, Refusal::WindowFull, Refusal::FundsReserved];
+    for refusal in busy.into_iter().chain([Refusal::Capped(Cap::Age)]) {
+        let mut stage = Stage::new(10);
+        stage.pay(1, Tier::Instant);
+        let sent = stage.only_sent();
+        stage.elect(1, 2);
+        stage.respond(&sent, Err(Refusal::NotLeader(led_by(1, 2))));
+        let sent = stage.only_sent();
+        stage.respond(&sent, Err(refusal.clone()));
+        let error = stage.last().unwrap_err();
+        assert_eq!((error.refusal(), error.effect), (Some(&refusal), Effect::None));
+        assert!(error.retry_after().is_some());
+    }
+}
+
+#[test]
+fn after_a_sending_in_doubt_no_refusal_proves_anything() {
+    let doubts: [fn(&mut Stage, &Sent); 4] = [
+        |stage, _| stage.kill(0),
+        |stage, _| stage.wait(100),
+        |stage, sent| stage.respond(sent, Err(Refusal::Undecided)),
+        |stage, sent| stage.respond(sent, Err(Refusal::Deposed(led_by(1, 2)))),
+    ];
+    for doubt in doubts {
+        for refusal in [Refusal::WindowFull, Refusal::Unauthenticated] {
+            let mut stage = Stage::new(10);
+            stage.pay(1, Tier::Safe);
+            let sent = stage.only_sent();
+            stage.elect(1, 2);
+            doubt(&mut stage, &sent);
+            while stage.progress.is_empty() {
+                stage.wait(10);
+                stage.sent.pop().inspect(|sent| stage.respond(sent, Err(refusal.clone())));
+            }
+            let error = stage.last().unwrap_err();
+            assert_eq!(error.effect, Effect::Unknown);
+            assert_eq!(error.kind == ErrorKind::Deadline, refusal == Refusal::WindowFull);
+        }
+    }
+}
+
+#[test]
+fn with_no_leader_the_deadline_is_kept_and_the_effect_unknown() {
+    let mut stage = Stage::new(10);
+    stage.opinions = [Some(Leadership { term: 1, leader: None }); 5];
+    stage.pay(1, Tier::Safe);
+    stage.wait(DEADLINE_MS - 1);
+    assert!(stage.progress.is_empty() && stage.sent.is_empty());
+    stage.wait(1);
+    let error = stage.last().unwrap_err();
+    assert!(matches!(error, Error { kind: ErrorKind::Unreachable(_), effect: Effect::Unknown }));
+    assert_eq!(stage.router.next_wake(), None);
+}
+
+#[test]
+fn a_leader_that_does_not_speak_yet_is_tried_at_a_bounded_rate() {
+    let mut stage = Stage::new(10);
+    stage.pay(1, Tier::Safe);
+    let mut tries = 0;
+    for _ in 0..150 {
+        while let Some(sent) = stage.sent.pop() {
+            tries += 1;
+            assert!(tries <= 12);
+            stage.respond(&sent, Err(Refusal::NotLeader(led_by(0, 1))));
+        }
+        stage.wait(1);
+    }
+    assert!(tries >= 10 && stage.progress.is_empty());
+}
+
+#[test]
+fn transfers_beyond_the_limit_are_refused_and_reads_are_not() {
+    let mut stage = Stage::new(2);
+    (0..3).for_each(|key| stage.pay(key, Tier::Safe));
+    stage.give(order(Request::Lots, Route::Leader));
+    assert_eq!(stage.last().unwrap_err().kind, ErrorKind::Backlog);
+    assert_eq!(stage.sent.len(), 3);
+}
+
+#[test]
+fn many_tickets_ride_out_an_overloaded_leader_without_a_stampede() {
+    const TICKETS: u64 = 20_000;
+    let mut stage = Stage::new(TICKETS as usize);
+    for key in 0..TICKETS {
+        stage.pay(key, Tier::Instant);
+        let sent = stage.only_sent();
+        stage.answer(&sent, tentative(key));
+    }
+    stage.elect(1, 2);
+    stage.kill(0);
+    let mut asked = 0;
+    for _ in 0..20 {
+        for (place, sent) in std::mem::take(&mut stage.sent).iter().enumerate() {
+            asked += 1;
+            match place {
+                ..1_000 => stage.answer(sent, Status::Completed),
+                _ => stage.respond(sent, Err(Refusal::Overloaded)),
+            }
+        }
+        stage.wait(10);
+    }
+    assert_eq!(stage.router.outstanding(), 0);
+    assert!(asked < 3 * TICKETS, "{asked} lookups");
+}
+
+#[test]
+fn each_request_goes_under_its_own_token_also_on_a_new_connection() {
+    let mut stage = Stage::new(10);
+    let tokens = [Some("a"), Some("a"), None, Some("b")].map(|token| token.map(Token::from));
+    for token in tokens.clone() {
+        stage.give(Order { token: token.map(Arc::new), ..order(Request::Lots, Route::Leader) });
+    }
+    stage.kill(0);
+    stage.opinions[0] = Some(led_by(0, 1));
+    stage.router.handle_lost(stage.now, 0, Loss::Broken("refused".into()));
+    stage.wait(20);
+    let used: Vec<_> = stage.sent.iter().map(|sent| sent.token.clone()).collect();
+    assert_eq!(used, [tokens.clone(), tokens].concat());
+}
+
+#[test]
+fn a_silent_connection_is_made_anew() {
+    let mut stage = Stage::new(10);
+    stage.opinions[3] = None;
+    stage.give(Order { deadline: Duration::MAX, ..order(Request::Status, Route::Seat(3)) });
+    stage.wait(3_000);
+    assert_eq!(stage.hang_ups, [3]);
+    assert!(matches!(stage.replies[..], [Err(Error { kind: ErrorKind::Unreachable(_), .. })]));
+}
+
+#[test]
+fn waiting_for_the_feed_is_no_reason_for_doubt() {
+    let mut stage = Stage::new(10);
+    for _ in 0..5 {
+        stage.give(order(Request::Feed { after: None, wallet: None }, Route::Leader));
+        stage.wait(1_000);
+        let sent = stage.only_sent();
+        stage.respond(&sent, Ok(Reply::Done));
+    }
+    assert_eq!(stage.pings, 1);
+}
+
+#[test]
+fn it_takes_a_majority_of_strangers_to_fail_at_once() {
+    let mut stage = Stage::new(10);
+    stage.opinions = [None; 5];
+    stage.pay(1, Tier::Safe);
+    for seat in 0..3 {
+        assert!(stage.progress.is_empty());
+        stage.lose(seat, Loss::Mismatch("this is cluster b".into()));
+    }
+    let error = stage.last().unwrap_err();
+    assert_eq!(error.to_string(), "replica 0.2 does not match this client: this is cluster b");
+}

@@ -1,0 +1,242 @@
+//! The client over real sockets, against replicas that say what the test tells them to. That lets
+//! the audit meet books that no real cluster would keep.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
+use tollgate_client::{Audit, Client, ErrorKind, Options};
+use tollgate_ledger::{Amount, Attempt, ChannelCut, Cut, Kind, Status, Tier, Transfer, WalletId};
+use tollgate_wire::{
+    Answer, BATCH_MAX, Balance, Call, Cluster, LeaderStatus, Leadership, Lot, Machine, Node,
+    Placement, Refusal, ReplicaStatus, Reply, Request, Response, Role, Settings, Shard,
+    frame::{self, CALL_BYTES_MAX, Hello, Welcome},
+};
+
+type Script = Arc<dyn Fn(Request) -> Result<Reply, Refusal> + Send + Sync>;
+
+/// Starts a replica that believes `leader` leads, and gives its port.
+async fn replica(
+    welcome: Welcome,
+    leader: u8,
+    script: impl Fn(Request) -> Result<Reply, Refusal> + Send + Sync + 'static,
+) -> u16 {
+    let script: Script = Arc::new(move |request| match request {
+        Request::Ping => Ok(Reply::Leadership(Leadership { term: 1, leader: Some(leader) })),
+        request => script(request),
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let port = listener.local_addr().unwrap().port();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            tokio::spawn(serve(socket, welcome.clone(), script.clone()));
+        }
+    });
+    port
+}
+
+async fn serve(mut socket: TcpStream, welcome: Welcome, script: Script) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    let (mut inbound, mut outbound, mut greeted) = (Vec::with_capacity(1 << 16), Vec::new(), false);
+    while socket.read_buf(&mut inbound).await? > 0 {
+        let mut rest = &inbound[..];
+        if !greeted && frame::decode::<Hello>(&mut rest, CALL_BYTES_MAX).unwrap().is_some() {
+            greeted = true;
+            frame::encode(&welcome, &mut outbound);
+        }
+        while let Some(call) = frame::decode(&mut rest, CALL_BYTES_MAX).unwrap() {
+            if let Call::Request(request, asked) = call {
+                frame::encode(&Response { request, result: script(asked) }, &mut outbound);
+            }
+        }
+        inbound.drain(..inbound.len() - rest.len());
+        socket.write_all(&std::mem::take(&mut outbound)).await?;
+    }
+    Ok(())
+}
+
+/// A cluster whose shards' seats are at these ports.
+fn cluster(shards: &[&[u16]]) -> Cluster {
+    let seat = |&port: &u16| Placement { machine: "here".into(), port, generation: 0 };
+    let (name, host, zone) = ("here".into(), "127.0.0.1".into(), "a".into());
+    Cluster {
+        id: "test".into(),
+        revision: 1,
+        dev: true,
+        root_token_hash: None,
+        settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
+        machines: vec![Machine { name, host, zone, gateway_port: 0 }],
+        shards: shards
+            .iter()
+            .map(|ports| Shard { seats: ports.iter().map(seat).collect() })
+            .collect(),
+    }
+}
+
+/// A port that nobody listens on.
+const DEAD: u16 = 1;
+
+fn client(shards: &[&[u16]]) -> Client {
+    Client::new(cluster(shards), Options::default()).unwrap()
+}
+
+fn transfer(key: u64) -> Transfer {
+    let id = format!("1:{key}").parse().unwrap();
+    Transfer { id, kind: Kind::Payment("2".parse().unwrap()), amount: Amount(5) }
+}
+
+fn completes(_: Request) -> Result<Reply, Refusal> {
+    Ok(Reply::Answer(Status::Completed.into()))
+}
+
+#[tokio::test]
+async fn transfers_are_seen_through_after_the_client_is_dropped() {
+    let cluster = cluster(&[&[replica(Ok(1), 0, completes).await]]);
+    let options = Options { write_gap: Duration::from_millis(2), ..Options::default() };
+    let client = Client::new(cluster, options).unwrap();
+    let submit = |key| client.submit(transfer(key), Tier::Safe, false);
+    submit(0).settled().await.unwrap();
+    let handles: Vec<_> = (0..50_000).map(submit).collect();
+    drop(client);
+    for (key, handle) in (0..).zip(handles) {
+        assert_eq!(handle.acknowledged().await.unwrap().transfer, transfer(key));
+        assert_eq!(handle.settled().await.unwrap().status, Status::Completed);
+    }
+}
+
+#[test]
+fn nobody_waits_for_a_runtime_that_has_shut_down() {
+    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let first = runtime();
+    let client = first.block_on(async { client(&[&[DEAD]]) });
+    let before = client.submit(transfer(1), Tier::Safe, false);
+    drop(first);
+    for handle in [before, client.submit(transfer(2), Tier::Safe, false)] {
+        assert_eq!(runtime().block_on(handle.settled()).unwrap_err().kind, ErrorKind::Closed);
+    }
+}
+
+#[tokio::test]
+async fn bulk_reads_are_split_and_put_back_in_order() {
+    let echo = |shard| {
+        replica(Ok(1), 0, move |request| {
+            let Request::Balances(wallets) = request else { panic!("{request:?}") };
+            assert!(wallets.len() <= BATCH_MAX && wallets.iter().all(|id| id.shard(2) == shard));
+            let balance =
+                |id: &WalletId| Balance { r#final: Amount(id.get()), ..Balance::default() };
+            Ok(Reply::Balances(wallets.iter().map(balance).map(Some).collect()))
+        })
+    };
+    let client = client(&[&[echo(0).await], &[echo(1).await]]);
+    let numbers = (1..45_000).rev();
+    let balances = client.balances(numbers.clone().filter_map(WalletId::new)).await.unwrap();
+    assert!(balances.into_iter().map(|balance| balance.unwrap().r#final.0).eq(numbers));
+}
+
+#[tokio::test]
+async fn a_leader_that_has_moved_is_found() {
+    let new_home = replica(Ok(2), 0, completes).await;
+    let moved = Cluster { revision: 2, ..cluster(&[&[new_home, 2, 3]]) };
+    let follower = replica(Ok(2), 0, move |_| Ok(Reply::Cluster(moved.clone().into()))).await;
+    let client = client(&[&[DEAD, follower, 3]]);
+    client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+    assert_eq!(client.cluster().revision, 2);
+}
+
+#[tokio::test]
+async fn another_cluster_is_a_clear_error() {
+    let client = client(&[&[replica(Err("this is cluster b".into()), 0, completes).await]]);
+    let error = client.ping(0).await.unwrap_err();
+    assert!(matches!(error.kind, ErrorKind::Mismatch(why) if why.ends_with("this is cluster b")));
+}
+
+/// What a shard of a cluster of one tells an audit.
+#[derive(Clone)]
+struct Books {
+    balances: u128,
+    unspent: u64,
+    /// What it says of the transfer behind its one lot.
+    source: Option<(Transfer, Status)>,
+    halted: Vec<u16>,
+}
+
+impl Books {
+    fn sound() -> Self {
+        let source = Some((transfer(1), Status::Tentative));
+        Self { balances: 100, unspent: 3, source, halted: Vec::new() }
+    }
+
+    fn reply(self, request: Request) -> Result<Reply, Refusal> {
+        Ok(match request {
+            Request::Status => Reply::Status(Box::new(ReplicaStatus {
+                node: Node { shard: 0, seat: 0 },
+                role: Role::Leader,
+                leadership: Leadership::default(),
+                last_index: 0,
+                applied_index: 0,
+                last_event: 0,
+                wallets: 0,
+                checkpoint: 6,
+                diverged: false,
+                leader: Some(LeaderStatus { halted: self.halted, ..LeaderStatus::default() }),
+                counters: Default::default(),
+            })),
+            Request::Checkpoint(number) => Reply::Cut(Box::new(Cut {
+                number,
+                at_ms: 0,
+                issued: 100,
+                balances: self.balances,
+                last_event: 0,
+                channels: vec![ChannelCut { settled: 0, outbox: Vec::new(), received: 0 }],
+                digest: 0,
+            })),
+            Request::Lots => Reply::Lots(vec![Lot {
+                transfer: transfer(1),
+                attempt: Attempt { term: 1, number: 1 },
+                unspent: Amount(self.unspent),
+            }]),
+            _ => {
+                let (transfer, status) = self.source.ok_or(Refusal::NotFound)?;
+                Reply::Answer(Answer { transfer: Some(transfer.into()), ..status.into() })
+            }
+        })
+    }
+
+    async fn port(self) -> u16 {
+        replica(Ok(1), 0, move |request| self.clone().reply(request)).await
+    }
+
+    async fn audit(self) -> Audit {
+        client(&[&[self.port().await]]).audit().await
+    }
+}
+
+#[tokio::test]
+async fn the_audit_passes_sound_books_and_no_others() {
+    let audit = Books::sound().audit().await;
+    assert!(audit.balanced);
+    assert_eq!((audit.checkpoint, audit.issued, audit.r#final, audit.pending), (7, 100, 100, 3));
+
+    let rejected = Status::Rejected(tollgate_ledger::Reason::InsufficientFunds);
+    let smaller = Transfer { amount: Amount(4), ..transfer(1) };
+    let unsound = [
+        Books { balances: 101, ..Books::sound() },
+        Books { halted: vec![1], ..Books::sound() },
+        Books { unspent: 6, ..Books::sound() },
+        Books { source: None, ..Books::sound() },
+        Books { source: Some((transfer(1), rejected)), ..Books::sound() },
+        Books { source: Some((smaller, Status::Debited)), ..Books::sound() },
+    ];
+    let audits = futures::future::join_all(unsound.map(Books::audit)).await;
+    let found: Vec<_> = audits.iter().map(|audit| (audit.balanced, audit.unbacked.len())).collect();
+    assert_eq!(found, [0, 0, 1, 1, 1, 1].map(|unbacked| (false, unbacked)));
+}
+
+#[tokio::test]
+async fn the_audit_names_a_shard_that_it_cannot_reach() {
+    let client = client(&[&[Books::sound().port().await], &[DEAD]]);
+    let audit = client.with_deadline(Duration::from_secs(1)).audit().await;
+    assert!(!audit.balanced && audit.unreachable.iter().any(|(shard, _)| *shard == 1));
+}
