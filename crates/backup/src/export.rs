@@ -1,0 +1,187 @@
+//! A backup as three CSV files that reconcile: each wallet's changes in `history.csv` add up to
+//! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued.
+//!
+//! No field can hold a comma, a quote or a line break, so none is ever quoted.
+
+use std::{
+    fmt::{self, Display},
+    fs::File,
+    io::{BufWriter, Write},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use tollgate_ledger::{
+    Books, Event, Fact, Kind, Reason, Receipt, ShardId, Step, Transfer, TransferId, WalletId,
+};
+
+use crate::{
+    Backup,
+    file::{create_empty, unwritable},
+};
+
+/// How many rows were written to each file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[allow(missing_docs, reason = "they are named for the files")]
+pub struct Exported {
+    pub balances: u64,
+    pub history: u64,
+    pub escrow: u64,
+}
+
+const TRANSFER_COLUMNS: &str = "id,kind,from,to,amount";
+
+impl Backup {
+    /// Writes the files to `dir`, which must be new or empty.
+    pub fn export(&self, dir: &Path) -> Result<Exported> {
+        create_empty(dir)?;
+        let mut balances = Table::create(dir, "balances", format_args!("wallet,final,closed"))?;
+        let columns =
+            format_args!("wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event");
+        let mut history = Table::create(dir, "history", columns)?;
+        let mut escrow = Escrow::default();
+        for shard in 0..self.manifest.shards.len() as ShardId {
+            let books = self.books(shard)?;
+            write_balances(&mut balances, &books)?;
+            escrow.add(&books);
+            for (number, event) in (1..).zip(self.events(shard)?) {
+                write_event(&mut history, number, &event?)?;
+            }
+        }
+        let escrow = escrow.write(dir)?.finish()?;
+        Ok(Exported { balances: balances.finish()?, history: history.finish()?, escrow })
+    }
+}
+
+fn write_balances(table: &mut Table, books: &Books) -> Result<()> {
+    let mut wallets: Vec<_> = books.wallets().collect();
+    wallets.sort_unstable_by_key(|&(id, _)| id);
+    wallets
+        .into_iter()
+        .try_for_each(|(id, it)| table.row(format_args!("{id},{},{}", it.balance, it.closed)))
+}
+
+/// One row for each wallet that the event concerns.
+fn write_event(table: &mut Table, number: u64, event: &Event) -> Result<()> {
+    let Fact::Transfer { transfer, step, .. } = &event.fact else { return Ok(()) };
+    let (name, reason, cause) = describe(step);
+    let (reason, cause, at_ms) = (Blank(reason.map(Reason::name)), Blank(cause), event.at_ms);
+    let columns = Columns(transfer);
+    for (wallet, change) in changes(transfer, step).into_iter().flatten() {
+        table.row(format_args!(
+            "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number}"
+        ))?;
+    }
+    Ok(())
+}
+
+/// What a step did to the final balances of the wallets that it concerns.
+fn changes(transfer: &Transfer, step: &Step) -> [Option<(WalletId, i128)>; 2] {
+    let amount = i128::from(transfer.amount.0);
+    let debit = transfer.payer().map(|payer| (payer, -amount));
+    let credit = transfer.payee().map(|payee| (payee, amount));
+    match step {
+        Step::Completed => [debit, credit],
+        Step::Debited(_) => [debit, None],
+        Step::Credited => [None, credit],
+        Step::Refunded(_) => [Some((transfer.id.wallet, amount)), None],
+        Step::Settled | Step::Reverted(..) | Step::Rejected(_) => {
+            [Some((transfer.id.wallet, 0)), None]
+        }
+    }
+}
+
+fn describe(step: &Step) -> (&'static str, Option<Reason>, Option<&TransferId>) {
+    match step {
+        Step::Completed => ("completed", None, None),
+        Step::Debited(_) => ("debited", None, None),
+        Step::Credited => ("credited", None, None),
+        Step::Settled => ("settled", None, None),
+        Step::Refunded(reason) => ("refunded", Some(*reason), None),
+        Step::Reverted(reason, cause) => ("reverted", Some(*reason), cause.as_deref()),
+        Step::Rejected(reason) => ("rejected", Some(*reason), None),
+    }
+}
+
+/// Both ends of every channel. A receipt in an outbox is in escrow unless its peer has applied it.
+#[derive(Default)]
+struct Escrow {
+    /// With their sources and destinations.
+    unsettled: Vec<(ShardId, ShardId, Receipt)>,
+    /// By destination and source.
+    received: Vec<Vec<u64>>,
+}
+
+impl Escrow {
+    fn add(&mut self, books: &Books) {
+        let channels = (0..books.shards()).map(|peer| (peer, books.channel(peer)));
+        self.received.push(channels.clone().map(|(_, it)| it.received.sequence).collect());
+        self.unsettled.extend(channels.flat_map(|(peer, channel)| {
+            channel.outbox.iter().map(move |it| (books.shard(), peer, it.receipt.clone()))
+        }));
+    }
+
+    fn write(self, dir: &Path) -> Result<Table> {
+        let mut table = Table::create(dir, "escrow", format_args!("{TRANSFER_COLUMNS},returning"))?;
+        for (from, to, receipt) in self.unsettled {
+            if receipt.head.sequence > self.received[usize::from(to)][usize::from(from)] {
+                let returning = receipt.refund.is_some();
+                table.row(format_args!("{},{returning}", Columns(&receipt.transfer)))?;
+            }
+        }
+        Ok(table)
+    }
+}
+
+/// A file that gets its name once it is whole.
+struct Table {
+    path: PathBuf,
+    draft: PathBuf,
+    file: BufWriter<File>,
+    lines: u64,
+}
+
+impl Table {
+    fn create(dir: &Path, name: &str, header: fmt::Arguments<'_>) -> Result<Self> {
+        let (path, draft) = (dir.join(format!("{name}.csv")), dir.join(format!("{name}.draft")));
+        let file = BufWriter::new(File::create(&draft).with_context(|| unwritable(&draft))?);
+        let mut table = Self { path, draft, file, lines: 0 };
+        table.row(header).map(|()| table)
+    }
+
+    fn row(&mut self, row: fmt::Arguments<'_>) -> Result<()> {
+        self.lines += 1;
+        writeln!(self.file, "{row}").with_context(|| unwritable(&self.draft))
+    }
+
+    /// Gives the number of rows below the header.
+    fn finish(mut self) -> Result<u64> {
+        let synced = self.file.flush().and_then(|()| self.file.get_ref().sync_all());
+        let named = synced.and_then(|()| std::fs::rename(&self.draft, &self.path));
+        named.with_context(|| unwritable(&self.path)).map(|()| self.lines - 1)
+    }
+}
+
+/// A transfer, as [`TRANSFER_COLUMNS`].
+struct Columns<'a>(&'a Transfer);
+
+impl Display for Columns<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Transfer { id, kind, amount } = self.0;
+        let kind = match kind {
+            Kind::Payment(_) => "payment",
+            Kind::Issue => "issue",
+            Kind::Redemption => "redemption",
+        };
+        write!(f, "{id},{kind},{},{},{amount}", Blank(self.0.payer()), Blank(self.0.payee()))
+    }
+}
+
+/// A field that may be empty.
+struct Blank<T>(Option<T>);
+
+impl<T: Display> Display for Blank<T> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.as_ref().map_or(Ok(()), |value| value.fmt(f))
+    }
+}

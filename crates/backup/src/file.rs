@@ -1,0 +1,128 @@
+//! A shard's files: items in the wire's frames, under one hash that the manifest keeps.
+
+use std::{
+    fs::File,
+    io::{Read, Seek},
+    marker::PhantomData,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::io::AsyncWriteExt;
+use tollgate_ledger::ShardId;
+use tollgate_wire::frame::{self, FRAME_BYTES_MAX};
+
+const READ_BYTES: u64 = 1 << 20;
+
+/// Only their owner may read a backup's files: the books hold the secret that seals tickets.
+pub(crate) const PRIVATE: u32 = 0o600;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Part {
+    Books,
+    Events,
+}
+
+impl Part {
+    pub fn path(self, dir: &Path, shard: ShardId) -> PathBuf {
+        dir.join(match self {
+            Self::Books => format!("shard-{shard}.books"),
+            Self::Events => format!("shard-{shard}.events"),
+        })
+    }
+}
+
+pub(crate) struct Writer {
+    path: PathBuf,
+    file: tokio::fs::File,
+    hasher: blake3::Hasher,
+}
+
+impl Writer {
+    pub async fn create(path: PathBuf) -> Result<Self> {
+        let mut options = tokio::fs::File::options();
+        let file = options.write(true).create(true).truncate(true).mode(PRIVATE).open(&path).await;
+        Ok(Self {
+            file: file.with_context(|| unwritable(&path))?,
+            path,
+            hasher: Default::default(),
+        })
+    }
+
+    pub async fn append(&mut self, items: &[impl Serialize]) -> Result<()> {
+        let mut bytes = Vec::new();
+        items.iter().for_each(|item| frame::encode(item, &mut bytes));
+        self.hasher.update(&bytes);
+        self.file.write_all(&bytes).await.with_context(|| unwritable(&self.path))
+    }
+
+    /// Makes the file durable, and gives its hash.
+    pub async fn finish(mut self) -> Result<String> {
+        self.file.flush().await.with_context(|| unwritable(&self.path))?;
+        self.file.sync_all().await.with_context(|| unwritable(&self.path))?;
+        Ok(self.hasher.finalize().to_string())
+    }
+}
+
+pub(crate) struct Reader<T> {
+    path: PathBuf,
+    file: File,
+    /// Its first `used` bytes have been given out.
+    buffer: Vec<u8>,
+    used: usize,
+    item: PhantomData<T>,
+}
+
+impl<T: DeserializeOwned> Reader<T> {
+    pub fn open(path: PathBuf, hash: &str) -> Result<Self> {
+        let mut hasher = blake3::Hasher::new();
+        let file = File::open(&path).and_then(|mut file| {
+            hasher.update_reader(&file)?;
+            file.rewind().map(|()| file)
+        });
+        let file = file.with_context(|| unreadable(&path))?;
+        let sound = hasher.finalize().to_string() == hash;
+        ensure!(sound, "{} is damaged, or of another backup; use another copy", path.display());
+        Ok(Self { path, file, buffer: Vec::new(), used: 0, item: PhantomData })
+    }
+
+    fn read(&mut self) -> Result<Option<T>> {
+        loop {
+            let mut rest = &self.buffer[self.used..];
+            if let Some(item) = frame::decode(&mut rest, FRAME_BYTES_MAX)? {
+                self.used = self.buffer.len() - rest.len();
+                return Ok(Some(item));
+            }
+            self.buffer.drain(..std::mem::take(&mut self.used));
+            if (&self.file).take(READ_BYTES).read_to_end(&mut self.buffer)? == 0 {
+                ensure!(self.buffer.is_empty(), "it ends within a frame");
+                return Ok(None);
+            }
+        }
+    }
+}
+
+impl<T: DeserializeOwned> Iterator for Reader<T> {
+    type Item = Result<T>;
+
+    fn next(&mut self) -> Option<Result<T>> {
+        self.read().with_context(|| unreadable(&self.path)).transpose()
+    }
+}
+
+/// Creates a folder to write into, unless something is in it already.
+pub(crate) fn create_empty(dir: &Path) -> Result<()> {
+    let entries = std::fs::create_dir_all(dir).and_then(|()| dir.read_dir());
+    let is_empty = entries.with_context(|| unwritable(dir))?.next().is_none();
+    ensure!(is_empty, "{} is not empty; name a new folder", dir.display());
+    Ok(())
+}
+
+pub(crate) fn unwritable(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}
+
+fn unreadable(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}

@@ -1,0 +1,76 @@
+//! A whole cluster at one checkpoint, as a folder: taking it, restoring it, and exporting it.
+//!
+//! ```text
+//! manifest.json    what the backup holds, and each file's hash. Written last
+//! shard-0.books    the pages of the books as they were cut
+//! shard-0.events   every event up to the cut: the history, and the memory of every ID
+//! ```
+//!
+//! A checkpoint is a consistent cut: no shard has applied a receipt that its source has not yet
+//! written. So books restored from it are a state that the cluster could have been in, had every
+//! replica stopped at once, and the escrow in flight resolves as it does after any restart.
+
+mod export;
+mod file;
+mod manifest;
+mod restore;
+mod take;
+#[cfg(test)]
+mod tests;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+pub use export::Exported;
+pub use manifest::{Manifest, ShardManifest};
+use tollgate_client::Checkpoint;
+use tollgate_ledger::{Binder, Books, Event, ShardId, Survey};
+
+use crate::file::{Part, Reader};
+
+/// A finished backup. Nothing is read from one of its files before the file's hash is checked.
+#[derive(Clone, Debug)]
+pub struct Backup {
+    dir: PathBuf,
+    manifest: Manifest,
+}
+
+impl Backup {
+    /// Reads a backup's manifest. Only the files of the shards that are used need be there.
+    pub fn open(dir: &Path) -> Result<Self> {
+        Ok(Self { dir: dir.into(), manifest: Manifest::read(dir)? })
+    }
+
+    /// What it holds.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// Reads all of it, and gives the checkpoint as added up anew from its books.
+    pub fn verify(&self) -> Result<Checkpoint> {
+        let mut cuts = Vec::new();
+        for (shard, listed) in (0..).zip(&self.manifest.shards) {
+            let cut = Survey::new(self.books(shard)?).advance(usize::MAX).expect("it saw them all");
+            ensure!(cut.digest == listed.digest, "shard {shard}'s books are not those it cut");
+            let events =
+                self.events(shard)?.try_fold(0, |count, event| event.map(|_| count + 1))?;
+            ensure!(cut.last_event == events, "shard {shard}'s events do not end at its cut");
+            cuts.push(cut);
+        }
+        Ok(Checkpoint { number: self.manifest.checkpoint, cuts })
+    }
+
+    fn books(&self, shard: ShardId) -> Result<Books> {
+        let hash = &self.manifest.shards[usize::from(shard)].books_hash;
+        let mut binder = Binder::default();
+        for page in Reader::<bytes::Bytes>::open(Part::Books.path(&self.dir, shard), hash)? {
+            binder.add(&page?)?;
+        }
+        binder.finish().with_context(|| format!("cannot read shard {shard}'s books"))
+    }
+
+    fn events(&self, shard: ShardId) -> Result<Reader<Event>> {
+        let hash = &self.manifest.shards[usize::from(shard)].events_hash;
+        Reader::open(Part::Events.path(&self.dir, shard), hash)
+    }
+}

@@ -1,0 +1,100 @@
+//! What a backup holds. It is written last, so a folder that has a manifest is whole.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::Term;
+
+use crate::file::{PRIVATE, unwritable};
+
+const NAME: &str = "manifest.json";
+
+/// The version of everything in the folder, the encodings of books and events included.
+const FORMAT: u32 = 1;
+
+/// What a backup holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The ID of the cluster that it was taken from.
+    pub cluster: String,
+    /// The number of its checkpoint.
+    pub checkpoint: u64,
+    /// When the last shard cut that, in Unix time.
+    pub at_ms: u64,
+    /// In the order of shards.
+    pub shards: Vec<ShardManifest>,
+}
+
+/// One shard's part of a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardManifest {
+    /// The digest that the shard itself gave for its cut.
+    pub digest: u64,
+    /// How many events it has.
+    pub events: u64,
+    /// The last term that began before the cut.
+    pub term: Term,
+    /// The BLAKE3 hash of its file of books.
+    pub books_hash: String,
+    /// The BLAKE3 hash of its file of events.
+    pub events_hash: String,
+}
+
+/// The file. The format is read first, since the rest may be of any shape.
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    format: u32,
+    id: String,
+    backup: T,
+}
+
+impl Manifest {
+    /// The backup's name: a hash of the manifest, and so of every file.
+    pub fn id(&self) -> String {
+        let bytes = serde_json::to_vec(self).expect("a manifest can be encoded");
+        blake3::hash(&bytes).to_hex()[..32].into()
+    }
+
+    pub(crate) fn read(dir: &Path) -> Result<Self> {
+        let path = dir.join(NAME);
+        let bytes = fs::read(&path).with_context(|| {
+            format!("{} is not a finished backup: cannot read its {NAME}", dir.display())
+        })?;
+        let damaged = || format!("{} is damaged; use another copy", path.display());
+        let Envelope { format, id, backup } =
+            serde_json::from_slice(&bytes).with_context(damaged)?;
+        ensure!(
+            format == FORMAT,
+            "the backup has format {format} and this program reads format {FORMAT}; \
+             run the version that wrote it"
+        );
+        let manifest = serde_json::from_value(backup).ok();
+        manifest.filter(|manifest: &Self| manifest.id() == id).with_context(damaged)
+    }
+
+    pub(crate) fn write(&self, dir: &Path) -> Result<()> {
+        let text = serde_json::to_string_pretty(&Envelope {
+            format: FORMAT,
+            id: self.id(),
+            backup: self,
+        })?;
+        let (draft, path) = (dir.join("manifest.draft"), dir.join(NAME));
+        let write = || {
+            let mut file =
+                File::options().write(true).create_new(true).mode(PRIVATE).open(&draft)?;
+            writeln!(file, "{text}")?;
+            file.sync_all()?;
+            // The other files' names must be durable before this one is.
+            File::open(dir)?.sync_all()?;
+            fs::rename(&draft, &path)?;
+            File::open(dir)?.sync_all()
+        };
+        write().with_context(|| unwritable(&path))
+    }
+}

@@ -1,0 +1,50 @@
+//! Founding the replicas of a new cluster on a backup.
+//!
+//! Books remember the terms of other shards' leaders, and tickets those of their own, so a cluster
+//! that began again at term 1 would fence out its own leaders. The upper half of a term is
+//! therefore an epoch, and a restored cluster starts in the next one: above every term that its
+//! ancestor reached, also after the cut.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tollgate_consensus::Position;
+use tollgate_wire::{Cluster, Node};
+
+use crate::Backup;
+
+const EPOCH_SHIFT: u32 = 32;
+
+impl Backup {
+    /// Fails unless `cluster` is one that this backup may found.
+    pub fn check_heir(&self, cluster: &Cluster) -> Result<()> {
+        ensure!(
+            cluster.id != self.manifest.cluster,
+            "the cluster file is of the cluster that was backed up, whose replicas would take the \
+             restored ones for their peers; make a new one with `tollgate init`"
+        );
+        let (ours, theirs) = (self.manifest.shards.len(), cluster.shards.len());
+        ensure!(ours == theirs, "the backup has {ours} shards and the cluster file has {theirs}");
+        Ok(())
+    }
+
+    /// Formats `dir` as the data folder of one replica of `cluster`.
+    pub fn restore(&self, cluster: &Cluster, node: Node, dir: &Path) -> Result<()> {
+        self.check_heir(cluster)?;
+        let books = self.books(node.shard)?;
+        let mut unreadable = Ok(());
+        let events = (self.events(node.shard)?)
+            .map_while(|event| event.map_err(|error| unreadable = Err(error)).ok());
+        let founded =
+            tollgate_storage::found_from(dir, cluster, node, self.start(), &books, events);
+        unreadable?;
+        founded.with_context(|| format!("cannot restore replica {node} to {}", dir.display()))
+    }
+
+    /// Where every restored log starts. It is past index 0, so that a replica that was left out is
+    /// sent the books, and not the log alone.
+    pub(crate) fn start(&self) -> Position {
+        let epochs = self.manifest.shards.iter().map(|shard| shard.term >> EPOCH_SHIFT);
+        Position { term: (epochs.max().unwrap_or(0) + 1) << EPOCH_SHIFT, index: 1 }
+    }
+}

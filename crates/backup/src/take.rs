@@ -1,0 +1,133 @@
+//! Taking a backup of a running cluster, as any client with the admin and read scopes could.
+//!
+//! A shard keeps the books of a cut only until later checkpoints displace them, and its events for
+//! good. So all books are fetched first, and the events, which are far larger, at leisure. Each
+//! shard is asked for one piece at a time, which is what keeps a backup from crowding out payments.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use tollgate_client::{Checkpoint, Client};
+use tollgate_ledger::{Cut, Fact, PAGES, ShardId, Term};
+use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
+
+use crate::{
+    Backup, Manifest, ShardManifest,
+    file::{Part, Writer, create_empty},
+};
+
+const SHARDS_AT_ONCE_MAX: usize = 64;
+
+/// How many checkpoints are tried, if each is displaced before its books have been fetched.
+const TRIES_MAX: usize = 5;
+
+impl Backup {
+    /// Cuts a checkpoint and writes it to `dir`, which must be new or empty. It holds everything
+    /// that was committed before the call, and has been read back when this returns.
+    pub async fn take(client: &Client, dir: &Path) -> Result<(Self, Checkpoint)> {
+        create_empty(dir)?;
+        let (checkpoint, books_hashes) = fetch_all_books(client, dir).await?;
+        let shards = each_shard(&checkpoint, |shard, cut| {
+            let books_hash = books_hashes[usize::from(shard)].clone();
+            async move {
+                let (events_hash, term) = fetch_events(client, dir, shard, cut.last_event).await?;
+                let (digest, events) = (cut.digest, cut.last_event);
+                Ok(ShardManifest { digest, events, term, books_hash, events_hash })
+            }
+        });
+        let manifest = Manifest {
+            cluster: client.cluster().id.clone(),
+            checkpoint: checkpoint.number,
+            at_ms: checkpoint.at_ms(),
+            shards: shards.await?,
+        };
+        let backup = Self { dir: dir.into(), manifest };
+        let finish = move || {
+            let checkpoint = backup.verify()?;
+            backup.manifest.write(&backup.dir)?;
+            Ok((backup, checkpoint))
+        };
+        tokio::task::spawn_blocking(finish).await?
+    }
+}
+
+/// Gives the checkpoint that it got, and the hash of each shard's file.
+async fn fetch_all_books(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<String>)> {
+    for _ in 0..TRIES_MAX {
+        let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
+        let hashes = each_shard(&checkpoint, |shard, cut| fetch_books(client, dir, shard, cut));
+        // Every shard runs to its end, so that no write is under way when its file is made anew.
+        if let Some(hashes) = hashes.await?.into_iter().collect() {
+            return Ok((checkpoint, hashes));
+        }
+    }
+    bail!("checkpoints are cut faster than the books can be fetched; raise checkpoint_interval_ms")
+}
+
+async fn each_shard<'a, T, F: Future<Output = Result<T>>>(
+    checkpoint: &'a Checkpoint,
+    fetch: impl Fn(ShardId, &'a Cut) -> F,
+) -> Result<Vec<T>> {
+    let with_context = |(shard, cut)| {
+        let fetched = fetch(shard, cut);
+        async move { fetched.await.with_context(|| format!("cannot back up shard {shard}")) }
+    };
+    let fetches: Vec<_> = (0..).zip(&checkpoint.cuts).map(with_context).collect();
+    stream::iter(fetches).buffered(SHARDS_AT_ONCE_MAX).try_collect().await
+}
+
+/// Gives the file's hash, or none if the shard no longer has the cut.
+async fn fetch_books(
+    client: &Client,
+    dir: &Path,
+    shard: ShardId,
+    cut: &Cut,
+) -> Result<Option<String>> {
+    let mut file = Writer::create(Part::Books.path(dir, shard)).await?;
+    let mut from = 0;
+    while from < PAGES {
+        let request = Request::Pages { checkpoint: cut.number, from: from as u32 };
+        match client.insist(shard, request).await {
+            Ok(Reply::Pages(pages)) if !pages.is_empty() => {
+                file.append(&pages).await?;
+                from += pages.len();
+            }
+            Ok(_) => bail!("it sent no pages"),
+            Err(error) if matches!(error.refusal(), Some(Refusal::CheckpointGone(_))) => {
+                return file.finish().await.map(|_| None);
+            }
+            Err(error) => bail!(error),
+        }
+    }
+    file.finish().await.map(Some)
+}
+
+/// Gives the file's hash, and the last term in it.
+async fn fetch_events(
+    client: &Client,
+    dir: &Path,
+    shard: ShardId,
+    last: u64,
+) -> Result<(String, Term)> {
+    let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
+    let (mut cursor, mut fetched, mut term) = (Cursor::default(), 0, 0);
+    while fetched < last {
+        let feed = client.feed(shard, Some(cursor), None).await?;
+        let mut events = Vec::new();
+        for item in feed.items {
+            let FeedItem::Event(number, event) = item else { continue };
+            if fetched < last {
+                fetched += 1;
+                ensure!(number == fetched, "its feed gave event {number} in place of {fetched}");
+                if let Fact::Term(began) = event.fact {
+                    term = began;
+                }
+                events.push(event);
+            }
+        }
+        file.append(&events).await?;
+        cursor = feed.cursor;
+    }
+    Ok((file.finish().await?, term))
+}

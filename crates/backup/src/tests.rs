@@ -1,0 +1,112 @@
+//! A backup of two shards, made by hand, with every kind of step and escrow in it.
+
+use std::fs;
+
+use tempfile::TempDir;
+use tollgate_ledger::{Amount, Archive, Kind, MemoryArchive, Op, PAGES, Reason, Transfer};
+
+use super::*;
+use crate::file::Writer;
+
+const TERM: u64 = (2 << 32) + 7;
+
+fn transfer(id: &str, to: Option<&str>, amount: u64) -> Transfer {
+    let kind = to.map_or(Kind::Issue, |to| Kind::Payment(to.parse().unwrap()));
+    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount) }
+}
+
+async fn backup() -> TempDir {
+    let mut shards = [0, 1].map(|shard| (Books::new(shard, 2), MemoryArchive::default()));
+    let apply = |(books, archive): &mut (Books, MemoryArchive), op| {
+        books.apply(&op, 9, archive).unwrap();
+    };
+    let open = |ids: &[&str]| Op::Open(ids.iter().map(|id| id.parse().unwrap()).collect());
+    apply(&mut shards[0], open(&["2", "4"]));
+    apply(&mut shards[1], open(&["1"]));
+    let posts = [("a", None, 100), ("b", Some("4"), 1), ("c", Some("1"), 2)];
+    for (key, to, amount) in posts.into_iter().chain([("d", Some("9"), 4), ("e", Some("1"), 8)]) {
+        apply(&mut shards[0], Op::Post(transfer(&format!("2:{key}"), to, amount), None));
+    }
+    apply(&mut shards[0], Op::Reject(transfer("4:f", Some("2"), 50), Reason::InsufficientFunds));
+    for slot in 0..2 {
+        let receipt = shards[0].0.channel(1).outbox[slot].receipt.clone();
+        apply(&mut shards[1], Op::Credit { source: 0, term: TERM, receipt });
+    }
+
+    let dir = TempDir::new().unwrap();
+    let mut manifest = Manifest { cluster: "old".into(), checkpoint: 0, at_ms: 9, shards: vec![] };
+    for (books, archive) in shards {
+        let create = |part: Part| Writer::create(part.path(dir.path(), books.shard()));
+        let mut pages = create(Part::Books).await.unwrap();
+        pages.append(&(0..PAGES).map(|page| books.page(page)).collect::<Vec<_>>()).await.unwrap();
+        let mut events = create(Part::Events).await.unwrap();
+        events.append(&archive.read(1, usize::MAX)).await.unwrap();
+        manifest.shards.push(ShardManifest {
+            events: books.last_event(),
+            digest: Survey::new(books).advance(usize::MAX).unwrap().digest,
+            term: TERM,
+            books_hash: pages.finish().await.unwrap(),
+            events_hash: events.finish().await.unwrap(),
+        });
+    }
+    manifest.write(dir.path()).unwrap();
+    dir
+}
+
+#[tokio::test]
+async fn an_export_reconciles() {
+    let (dir, out) = (backup().await, TempDir::new().unwrap());
+    let backup = Backup::open(dir.path()).unwrap();
+    let totals = backup.verify().unwrap().totals().unwrap();
+    assert_eq!((totals.issued, totals.balances, totals.escrow), (100, 88, 12));
+
+    assert_eq!(backup.export(out.path()).unwrap(), Exported { balances: 3, history: 8, escrow: 2 });
+    let read = |name| fs::read_to_string(out.path().join(name)).unwrap();
+    assert_eq!(read("balances.csv"), "wallet,final,closed\n2,85,false\n4,1,false\n1,2,false\n");
+    assert_eq!(
+        read("escrow.csv"),
+        "id,kind,from,to,amount,returning\n2:e,payment,2,1,8,false\n2:d,payment,2,9,4,true\n"
+    );
+    assert_eq!(
+        read("history.csv"),
+        "wallet,change,step,id,kind,from,to,amount,reason,cause,at_ms,event\n\
+         2,100,completed,2:a,issue,,2,100,,,9,1\n\
+         2,-1,completed,2:b,payment,2,4,1,,,9,2\n\
+         4,1,completed,2:b,payment,2,4,1,,,9,2\n\
+         2,-2,debited,2:c,payment,2,1,2,,,9,3\n\
+         2,-4,debited,2:d,payment,2,9,4,,,9,4\n\
+         2,-8,debited,2:e,payment,2,1,8,,,9,5\n\
+         4,0,rejected,4:f,payment,4,2,50,insufficient_funds,,9,6\n\
+         1,2,credited,2:c,payment,2,1,2,,,9,1\n"
+    );
+}
+
+#[tokio::test]
+async fn damage_to_any_file_is_found() {
+    let dir = backup().await;
+    let verify = || Backup::open(dir.path()).and_then(|backup| backup.verify());
+    for path in dir.path().read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let sound = fs::read(&path).unwrap();
+        let mut flipped = sound.clone();
+        flipped[sound.len() / 2] ^= 1;
+        for damaged in [&flipped, &sound[..sound.len() / 2]] {
+            fs::write(&path, damaged).unwrap();
+            let error = verify().unwrap_err().to_string();
+            assert!(error.contains(&format!("{} is damaged", path.display())), "{error}");
+        }
+        fs::write(&path, sound).unwrap();
+    }
+    verify().unwrap();
+}
+
+#[tokio::test]
+async fn another_format_is_not_mistaken_for_damage() {
+    let dir = backup().await;
+    fs::write(dir.path().join("manifest.json"), r#"{"format":2,"id":"","backup":[]}"#).unwrap();
+    assert!(Backup::open(dir.path()).unwrap_err().to_string().contains("has format 2"));
+}
+
+#[tokio::test]
+async fn a_restored_cluster_starts_in_the_next_epoch() {
+    assert_eq!(Backup::open(backup().await.path()).unwrap().start().term, 3 << 32);
+}
