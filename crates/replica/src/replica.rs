@@ -331,7 +331,9 @@ impl<A: Archive> Replica<A> {
     }
 
     pub(crate) fn leadership(&self) -> Leadership {
-        Leadership { term: self.consensus.term(), leader: self.consensus.leader() }
+        // Clients send their whole backlog to a seat that names itself, so it waits until it speaks.
+        let is_ready = |&seat: &_| seat != self.node.seat || self.is_leader();
+        Leadership { term: self.consensus.term(), leader: self.consensus.leader().filter(is_ready) }
     }
 
     /// Whether it answers clients. It may have been deposed without knowing it.
