@@ -1,0 +1,43 @@
+//! `tollgate check`.
+
+use std::{
+    fs::File,
+    io::{BufRead, BufReader},
+    path::PathBuf,
+    process::ExitCode,
+};
+
+use anyhow::Context;
+
+use super::Checker;
+
+/// The flags of `tollgate check`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// A history, as `tollgate bench --history` or `tollgate drill --history` writes it
+    file: PathBuf,
+    /// Report as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+/// Checks a history's file, and fails if it breaks a promise.
+pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+    let path = args.file.display();
+    let file = File::open(&args.file).with_context(|| format!("cannot open {path}"))?;
+    let mut checker = Checker::default();
+    for (line, number) in BufReader::new(file).lines().zip(1..) {
+        let line = line.with_context(|| format!("cannot read {path}"))?;
+        if !line.trim().is_empty() {
+            let record = serde_json::from_str(&line);
+            checker.add(record.with_context(|| format!("line {number} of {path} is no record"))?);
+        }
+    }
+    let verdict = checker.finish();
+    if args.json {
+        println!("{}", serde_json::to_string_pretty(&verdict)?);
+    } else {
+        println!("{verdict}");
+    }
+    Ok(if verdict.count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

@@ -1,0 +1,147 @@
+//! The rules that tie together what was said about one transfer, one ID, or one chain.
+
+use std::collections::BTreeMap;
+
+use tollgate_ledger::{ShardId, Term, Tier, TransferId};
+
+use super::{
+    Rule, Verdict,
+    stories::{NEVER, Stories, Story},
+};
+use crate::history::{Header, Stage};
+
+pub fn check(header: &Header, stories: &Stories, verdict: &mut Verdict) {
+    for story in &stories.all {
+        verdict.transfers += 1;
+        verdict.undecided += u64::from(!story.was_seen() && !story.disclaimed());
+        let flaws = own_flaws(header, story)
+            .into_iter()
+            .chain(flaws_among_namesakes(story, stories))
+            .chain(flaws_in_chain(header, story, stories));
+        for (_, rule, flaw) in flaws.filter(|flaw| flaw.0) {
+            verdict.add(rule, format!("{story} {flaw}"));
+        }
+    }
+    for (id, asked_us) in &stories.not_found {
+        if stories.named(id).any(|story| story.debited_us.min(story.terminal_us) < *asked_us) {
+            verdict.add(Rule::NeverLess, format!("{id} was decided, and later not found"));
+        }
+    }
+    check_exposure(header, stories, verdict);
+}
+
+/// Whether it applies, the rule that it breaks, and how to say so.
+type Flaw = (bool, Rule, &'static str);
+
+fn own_flaws(header: &Header, story: &Story) -> [Flaw; 10] {
+    let asked_after = |asked_us: Option<u64>, known_us| asked_us.is_some_and(|at| at > known_us);
+    let tentative = story.calls.iter().any(|call| call.acknowledged == Some(Stage::Tentative));
+    let instant = story.calls.iter().any(|call| call.tier == Tier::Instant);
+    let ours = !story.earlier && !story.calls.is_empty();
+    [
+        (header.alone && !story.earlier && !ours, Rule::NeverSent, "was never sent"),
+        (story.disclaimed() && story.was_seen(), Rule::NoEffect, "was disclaimed, and happened"),
+        (story.was_acknowledged() && story.told_us.is_none(), Rule::Told, "was left hanging"),
+        (
+            story.fell_through() && story.debited_us != NEVER,
+            Rule::CommittedStays,
+            "was committed, and yet fell through",
+        ),
+        (
+            ours && !instant && story.stage() == Some(Stage::Reverted),
+            Rule::CommittedStays,
+            "was reverted, though never sent as instant",
+        ),
+        (
+            tentative && story.calls.len() == 1 && story.stage() == Some(Stage::Rejected),
+            Rule::Told,
+            "was accepted, and then said never to have been",
+        ),
+        (
+            story.credited_us != NEVER && story.stage() == Some(Stage::Refunded),
+            Rule::Once,
+            "was both credited and refunded",
+        ),
+        (
+            asked_after(story.tentative_asked_us, story.debited_us.min(story.terminal_us)),
+            Rule::NeverLess,
+            "was called tentative after it was known to be decided",
+        ),
+        (
+            asked_after(story.debited_asked_us, story.terminal_us),
+            Rule::NeverLess,
+            "was called debited after its end was known",
+        ),
+        (
+            tentative && story.transfer.amount > header.caps.amount,
+            Rule::Capped,
+            "went instant above the cap on amounts",
+        ),
+    ]
+}
+
+fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
+    let rivals = || stories.named(&story.transfer.id).filter(|s| s.transfer != story.transfer);
+    let rival_by = |at_us| rivals().any(|rival| rival.sent_us() <= at_us);
+    let owns_id = |story: &Story| {
+        story.debited_us != NEVER || (story.fate.is_some() && !story.because("superseded"))
+    };
+    [
+        (
+            owns_id(story) && rivals().any(owns_id),
+            Rule::Once,
+            "was decided, and so was another transfer under its ID",
+        ),
+        (
+            story.calls.iter().filter_map(|call| call.conflict_us).any(|at_us| !rival_by(at_us)),
+            Rule::Conflict,
+            "was called a conflict, though nothing else had its ID",
+        ),
+        (
+            story.because("superseded") && !rival_by(story.terminal_us),
+            Rule::Conflict,
+            "was called superseded, though nothing else had its ID",
+        ),
+    ]
+}
+
+fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories) -> [Flaw; 2] {
+    let payer = story.transfer.id.wallet;
+    let funders = |id| stories.named(id).filter(move |s| s.transfer.payee() == Some(payer));
+    let unknown = |id| funders(id).next().is_none();
+    let dead = |id| !unknown(id) && funders(id).all(Story::fell_through);
+    let cause: Option<&TransferId> = story.fate.as_ref().and_then(|fate| fate.cause.as_deref());
+    // A resend is a new attempt, and may find other funds.
+    let survived = story.calls.len() == 1 && story.debited_us != NEVER;
+    [
+        (
+            survived && story.depends_on.iter().any(dead),
+            Rule::Cascade,
+            "went through, though a transfer whose pending value it spent did not",
+        ),
+        (
+            header.alone && story.depends_on.iter().chain(cause).any(unknown),
+            Rule::Cascade,
+            "was said to rest on a transfer that never paid its payer",
+        ),
+    ]
+}
+
+/// What a leader's death reverted was all exposed at once, so together it must fit the caps.
+fn check_exposure(header: &Header, stories: &Stories, verdict: &mut Verdict) {
+    let mut lost = BTreeMap::<(ShardId, Term), (u128, u32)>::new();
+    for story in stories.all.iter().filter(|story| story.because("leader_lost")) {
+        if let Some(term) = story.calls.iter().filter_map(|call| call.ticket_term).max() {
+            let shard = story.transfer.id.wallet.shard(header.shards);
+            let (value, count) = lost.entry((shard, term)).or_default();
+            *value += u128::from(story.transfer.amount.0);
+            *count += 1;
+        }
+    }
+    for ((shard, term), (value, count)) in lost {
+        if value > header.caps.total.0.into() || count > header.caps.count {
+            let detail = format!("shard {shard} lost {count} worth {value} with term {term}");
+            verdict.add(Rule::Capped, detail);
+        }
+    }
+}

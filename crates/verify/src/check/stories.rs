@@ -1,0 +1,286 @@
+//! Gathers all that was said about each transfer, and checks what can be checked on the spot.
+
+use std::fmt;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+use tollgate_ledger::{Kind, Term, Tier, Transfer, TransferId};
+
+use super::{Rule, Verdict};
+use crate::history::{Failed, Lookup, Outcome, Sent, Stage, Step, Told};
+
+/// The time of what never happened.
+pub const NEVER: u64 = u64::MAX;
+
+/// All that is known of one transfer. An ID that was sent with two payees or amounts has two.
+pub struct Story {
+    pub transfer: Transfer,
+    /// Decided before the history began.
+    pub earlier: bool,
+    pub calls: SmallVec<[Call; 1]>,
+    /// The first terminal status heard.
+    pub fate: Option<Outcome>,
+    /// When anybody first knew that the debit was committed.
+    pub debited_us: u64,
+    /// When anybody first knew that the credit was.
+    pub credited_us: u64,
+    /// When the payer's shard first gave a terminal status.
+    pub terminal_us: u64,
+    /// When a client, and not only a feed, last got one.
+    pub told_us: Option<u64>,
+    /// The start of the latest request that was answered `tentative`, and `debited`.
+    pub tentative_asked_us: Option<u64>,
+    pub debited_asked_us: Option<u64>,
+    /// The transfers whose pending value it was said to have spent.
+    pub depends_on: Vec<TransferId>,
+    /// Its events and their numbers.
+    pub steps: SmallVec<[(Step, u64); 1]>,
+}
+
+/// One submission of a transfer.
+pub struct Call {
+    pub sent_us: u64,
+    pub tier: Tier,
+    downgrade: bool,
+    /// The first answer and the last.
+    pub acknowledged: Option<Stage>,
+    latest: Option<Stage>,
+    pub ticket_term: Option<Term>,
+    pub no_effect: bool,
+    pub conflict_us: Option<u64>,
+}
+
+impl Story {
+    fn new(transfer: Transfer) -> Self {
+        Self {
+            transfer,
+            earlier: false,
+            calls: SmallVec::new(),
+            fate: None,
+            debited_us: NEVER,
+            credited_us: NEVER,
+            terminal_us: NEVER,
+            told_us: None,
+            tentative_asked_us: None,
+            debited_asked_us: None,
+            depends_on: Vec::new(),
+            steps: SmallVec::new(),
+        }
+    }
+
+    /// When it could first have reached the cluster.
+    pub fn sent_us(&self) -> u64 {
+        let first = self.calls.iter().map(|call| call.sent_us).min();
+        if self.earlier { 0 } else { first.unwrap_or(NEVER) }
+    }
+
+    pub fn stage(&self) -> Option<Stage> {
+        self.fate.as_ref().map(|fate| fate.status)
+    }
+
+    /// Whether its fate was given with this reason.
+    pub fn because(&self, reason: &str) -> bool {
+        self.fate.as_ref().is_some_and(|fate| fate.reason.as_deref() == Some(reason))
+    }
+
+    /// Whether it ended without its debit ever committing.
+    pub fn fell_through(&self) -> bool {
+        matches!(self.stage(), Some(Stage::Reverted | Stage::Rejected))
+    }
+
+    /// Whether every call of it was said to have changed nothing.
+    pub fn disclaimed(&self) -> bool {
+        !self.earlier && !self.calls.is_empty() && self.calls.iter().all(|call| call.no_effect)
+    }
+
+    /// Whether the cluster ever said that it had it.
+    pub fn was_seen(&self) -> bool {
+        self.fate.is_some()
+            || self.debited_us != NEVER
+            || self.tentative_asked_us.is_some()
+            || self.was_acknowledged()
+    }
+
+    pub fn was_acknowledged(&self) -> bool {
+        self.calls.iter().any(|call| call.acknowledged.is_some())
+    }
+
+    /// Notes that at `at_us` somebody knew of this status.
+    pub fn learn(&mut self, at_us: u64, outcome: Outcome, verdict: &mut Verdict) {
+        let stage = outcome.status;
+        if matches!(stage, Stage::Debited | Stage::Completed | Stage::Refunded) {
+            self.debited_us = self.debited_us.min(at_us);
+        }
+        if stage == Stage::Completed {
+            self.credited_us = self.credited_us.min(at_us);
+        }
+        if !stage.is_terminal() {
+            return;
+        }
+        self.terminal_us = self.terminal_us.min(at_us);
+        match &self.fate {
+            // A feed's record carries no reason, so only two that have one are compared in full.
+            Some(fate)
+                if fate.status == stage && (outcome.reason.is_none() || *fate == outcome) => {}
+            Some(fate) if fate.status != stage || fate.reason.is_some() => {
+                let detail = format!("{self} was {} and then {}", Said(fate), Said(&outcome));
+                verdict.add(Rule::TerminalStays, detail);
+            }
+            _ => self.fate = Some(outcome),
+        }
+    }
+
+    /// Notes the answer to a client's request that left at `asked_us`.
+    fn hear(&mut self, asked_us: Option<u64>, at_us: u64, outcome: Outcome, verdict: &mut Verdict) {
+        match outcome.status {
+            Stage::Tentative => self.tentative_asked_us = self.tentative_asked_us.max(asked_us),
+            Stage::Debited => self.debited_asked_us = self.debited_asked_us.max(asked_us),
+            _ => self.told_us = self.told_us.max(Some(at_us)),
+        }
+        self.learn(at_us, outcome, verdict);
+    }
+}
+
+impl fmt::Display for Story {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Transfer { id, kind, amount } = &self.transfer;
+        match kind {
+            Kind::Payment(payee) => write!(f, "{id} ({amount} to {payee})"),
+            Kind::Issue => write!(f, "{id} (an issue of {amount})"),
+            Kind::Redemption => write!(f, "{id} (a redemption of {amount})"),
+        }
+    }
+}
+
+struct Said<'a>(&'a Outcome);
+
+impl fmt::Display for Said<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}", self.0.status)?;
+        self.0.reason.iter().try_for_each(|reason| write!(f, " ({reason})"))?;
+        self.0.cause.iter().try_for_each(|cause| write!(f, " because of {cause}"))
+    }
+}
+
+/// Every story, in the order of first mention.
+#[derive(Default)]
+pub struct Stories {
+    pub all: Vec<Story>,
+    by_id: HashMap<TransferId, SmallVec<[u32; 2]>>,
+    /// From a call's number to its story, and its place there.
+    calls: HashMap<u64, (u32, u32)>,
+    /// When each lookup that found nothing began.
+    pub not_found: Vec<(TransferId, u64)>,
+}
+
+impl Stories {
+    /// The stories that share an ID.
+    pub fn named(&self, id: &TransferId) -> impl Iterator<Item = &Story> {
+        self.by_id.get(id).into_iter().flatten().map(|&index| &self.all[index as usize])
+    }
+
+    /// Where the story of `transfer` is, beginning one if need be.
+    pub fn index(&mut self, transfer: Transfer) -> usize {
+        let namesakes = self.by_id.entry(transfer.id.clone()).or_default();
+        let known = namesakes.iter().find(|&&index| self.all[index as usize].transfer == transfer);
+        known.map(|&index| index as usize).unwrap_or_else(|| {
+            namesakes.push(self.all.len() as u32);
+            self.all.push(Story::new(transfer));
+            self.all.len() - 1
+        })
+    }
+
+    pub fn earlier(&mut self, transfer: Transfer, outcome: Outcome, verdict: &mut Verdict) {
+        let index = self.index(transfer);
+        self.all[index].earlier = true;
+        self.all[index].hear(None, 0, outcome, verdict);
+    }
+
+    pub fn sent(&mut self, sent: Sent, verdict: &mut Verdict) {
+        let index = self.index(sent.transfer);
+        let calls = &mut self.all[index].calls;
+        if self.calls.insert(sent.call, (index as u32, calls.len() as u32)).is_some() {
+            verdict.add(Rule::Malformed, format!("two calls have the number {}", sent.call));
+        }
+        calls.push(Call {
+            sent_us: sent.at_us,
+            tier: sent.tier,
+            downgrade: sent.downgrade,
+            acknowledged: None,
+            latest: None,
+            ticket_term: None,
+            no_effect: false,
+            conflict_us: None,
+        });
+    }
+
+    fn call(&mut self, number: u64, verdict: &mut Verdict) -> Option<(&mut Story, usize)> {
+        let Some(&(story, call)) = self.calls.get(&number) else {
+            verdict.add(Rule::Malformed, format!("call {number} was answered before it was sent"));
+            return None;
+        };
+        Some((&mut self.all[story as usize], call as usize))
+    }
+
+    pub fn told(&mut self, told: Told, verdict: &mut Verdict) {
+        let Some((story, place)) = self.call(told.call, verdict) else { return };
+        let (call, stage) = (&story.calls[place], told.outcome.status);
+        if let Some((rule, flaw)) = flaw_in_answer(call, &told) {
+            verdict.add(rule, format!("{story}, sent as {} and told {stage:?}, {flaw}", call.tier));
+        }
+        let call = &mut story.calls[place];
+        // A leader that acknowledges from memory cannot know that it has been replaced. So that
+        // one answer may be stale, and it promises nothing: its ticket leads to the truth.
+        let from_memory = call.acknowledged.is_none() && stage == Stage::Tentative;
+        let asked_us = (!from_memory).then_some(call.sent_us);
+        call.acknowledged.get_or_insert(stage);
+        call.latest = Some(stage);
+        call.ticket_term = call.ticket_term.or(told.ticket_term);
+        if story.depends_on.is_empty() {
+            story.depends_on = told.depends_on;
+        }
+        story.hear(asked_us, told.at_us, told.outcome, verdict);
+    }
+
+    pub fn failed(&mut self, failed: &Failed, verdict: &mut Verdict) {
+        let Some((story, place)) = self.call(failed.call, verdict) else { return };
+        story.calls[place].no_effect = failed.no_effect;
+        story.calls[place].conflict_us = (failed.code == Failed::CONFLICT).then_some(failed.at_us);
+    }
+
+    pub fn looked_up(&mut self, lookup: Lookup, verdict: &mut Verdict) {
+        let Some(found) = lookup.found else {
+            return self.not_found.push((lookup.id, lookup.asked_us));
+        };
+        if found.transfer.id != lookup.id {
+            let detail = format!("a lookup of {} gave {}", lookup.id, found.transfer.id);
+            verdict.add(Rule::NeverSent, detail);
+        }
+        let index = self.index(found.transfer);
+        self.all[index].hear(Some(lookup.asked_us), lookup.at_us, found.outcome, verdict);
+    }
+}
+
+/// What is wrong with an answer, going by its own call alone.
+fn flaw_in_answer(call: &Call, told: &Told) -> Option<(Rule, &'static str)> {
+    let (stage, downgraded) = (told.outcome.status, told.downgraded.is_some());
+    let certainty = |stage: Stage| match stage {
+        Stage::Tentative => Tier::Instant,
+        Stage::Debited => Tier::Fast,
+        _ => Tier::Safe,
+    };
+    let tentative = stage == Stage::Tentative;
+    let flaws = [
+        (certainty(stage) < call.tier, Rule::Tier, "is less certain than that tier"),
+        (tentative && told.ticket_term.is_none(), Rule::Told, "has no ticket"),
+        (downgraded && tentative, Rule::Capped, "was downgraded and yet not committed"),
+        (downgraded && !call.downgrade, Rule::Capped, "was downgraded against its will"),
+        (downgraded && call.tier != Tier::Instant, Rule::Capped, "was downgraded"),
+        (
+            call.latest.is_some_and(|latest| certainty(stage) < certainty(latest)),
+            Rule::NeverLess,
+            "had been told more before",
+        ),
+    ];
+    flaws.into_iter().find(|flaw| flaw.0).map(|(_, rule, flaw)| (rule, flaw))
+}

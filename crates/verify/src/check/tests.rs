@@ -1,0 +1,281 @@
+//! Hand-made histories: sound ones that must pass, and for each rule some that must not.
+//!
+//! A history is written as steps between semicolons, a millisecond apart. There are two shards;
+//! wallet 1 starts with 100 and the others with nothing. Calls are numbered from 1.
+
+use tollgate_ledger::{Amount, Kind, Transfer};
+use tollgate_wire::{Caps, Settings};
+
+use super::{Rule, Verdict, check};
+use crate::history::*;
+
+fn word<T: serde::de::DeserializeOwned>(text: &str) -> T {
+    serde_json::from_value(text.into()).unwrap()
+}
+
+fn transfer(id: &str, to: &str, amount: &str) -> Transfer {
+    let kind = if to == "issue" { Kind::Issue } else { Kind::Payment(to.parse().unwrap()) };
+    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount.parse().unwrap()) }
+}
+
+fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
+    let (words, options): (Vec<_>, Vec<_>) =
+        step.split_whitespace().partition(|w| !w.contains('='));
+    let option = |name| options.iter().find_map(|o| o.strip_prefix(name)?.strip_prefix('='));
+    let number = |text: &str| text.parse::<u64>().unwrap();
+    let figure = |name| option(name).map_or(0, number);
+    let depends_on = option("on").into_iter().map(|id| id.parse().unwrap()).collect();
+    let outcome = |status| Outcome {
+        status: word(status),
+        reason: option("reason").map(Into::into),
+        cause: option("cause").map(|id| Box::new(id.parse().unwrap())),
+    };
+    let (asked_us, reader) = (at_us - 1 - figure("took") * 1_000, figure("reader") as u32);
+    let event = |shard: &str, n, news| {
+        let shard = shard.parse().unwrap();
+        Record::Event(Event { at_us, reader, shard, number: number(n), news })
+    };
+    match words[..] {
+        ["send", id, to, amount, tier] => {
+            *calls += 1;
+            let (transfer, downgrade) = (transfer(id, to, amount), option("downgrade").is_none());
+            Record::Sent(Sent { at_us, call: *calls, transfer, tier: word(tier), downgrade })
+        }
+        ["told", call, status] => Record::Told(Told {
+            at_us,
+            call: number(call),
+            outcome: outcome(status),
+            downgraded: option("cap").map(Into::into),
+            ticket_term: option("ticket").is_none().then_some(1),
+            depends_on,
+        }),
+        ["fail", call, code, effect] => {
+            let no_effect = effect == "none";
+            Record::Failed(Failed { at_us, call: number(call), code: code.into(), no_effect })
+        }
+        ["lookup", id, ref found @ ..] => {
+            let found = found.first_chunk().map(|[to, amount, status]| Found {
+                transfer: transfer(id, to, amount),
+                outcome: outcome(status),
+            });
+            Record::Lookup(Lookup { asked_us, at_us, id: id.parse().unwrap(), found })
+        }
+        ["earlier", id, to, amount, status] => {
+            Record::Earlier { transfer: transfer(id, to, amount), outcome: outcome(status) }
+        }
+        ["read", wallet, shown] => Record::Read(Read {
+            asked_us,
+            at_us,
+            wallet: wallet.parse().unwrap(),
+            r#final: number(shown),
+            reserved: figure("reserved"),
+            pending: figure("pending"),
+            depends_on,
+        }),
+        ["audit", issued, balances, escrow] => Record::Audit(Audit {
+            asked_us,
+            at_us,
+            issued: number(issued).into(),
+            r#final: number(balances).into(),
+            escrow: number(escrow).into(),
+            balanced: option("balanced").is_none(),
+        }),
+        ["follow", shard] => {
+            Record::Following { at_us, reader, shard: shard.parse().unwrap(), after: 0 }
+        }
+        ["event", shard, n, "term", term] => event(shard, n, News::Term(number(term))),
+        ["event", shard, n, step, id, to, amount] => {
+            event(shard, n, News::Step(word(step), transfer(id, to, amount)))
+        }
+        ["drained", shard] => Record::CaughtUp { asked_us, reader, shard: shard.parse().unwrap() },
+        ["wait"] => Record::Note { at_us, text: "ten seconds pass".into() },
+        _ => panic!("no such step: {step}"),
+    }
+}
+
+/// Checks a history after a trip through its file format.
+fn verdict(steps: &str) -> Verdict {
+    let caps = Caps { amount: Amount(80), total: Amount(90), ..Caps::default() };
+    let header = Header::new(2, &Settings { caps, ..Settings::default() }, true);
+    let opening = Record::Opening { wallet: "1".parse().unwrap(), balance: 100 };
+    let mut records = vec![Record::Header(header), opening];
+    let (mut at_us, mut calls) = (1_000_000, 0);
+    for step in steps.split(';') {
+        at_us += if step.trim() == "wait" { 10_000_000 } else { 1_000 };
+        records.push(record(step, at_us, &mut calls));
+    }
+    check(records.into_iter().map(|record| {
+        let line = serde_json::to_string(&record).unwrap();
+        assert_eq!(serde_json::from_str::<Record>(&line).unwrap(), record, "{line}");
+        record
+    }))
+}
+
+#[track_caller]
+fn sound(steps: &str) {
+    assert_eq!(verdict(steps).violations, [], "{steps}");
+}
+
+#[track_caller]
+fn breaks(rule: Rule, steps: &str) {
+    let verdict = verdict(steps);
+    assert_eq!(verdict.by_rule.keys().collect::<Vec<_>>(), [&rule], "{steps}\n{verdict}");
+}
+
+const PAID: &str = "send 1:a 2 80 safe; told 1 completed";
+const TENTATIVE: &str = "send 1:a 2 80 instant; told 1 tentative";
+const LOST: &str = "told 1 reverted reason=leader_lost";
+
+#[test]
+fn a_final_balance_is_exact_once_the_outcomes_are_known() {
+    assert_eq!(verdict(&format!("{PAID}; read 1 20; read 2 80")).exact_reads, 2);
+    breaks(Rule::FinalBalance, &format!("{PAID}; read 2 160"));
+    breaks(Rule::FinalBalance, &format!("{PAID}; read 1 100"));
+    breaks(Rule::FinalBalance, &format!("read 2 80; {PAID}"));
+    breaks(Rule::FinalBalance, "read 3 1");
+}
+
+#[test]
+fn a_read_may_fall_on_either_side_of_a_transfer_that_it_overlaps() {
+    sound(&format!("{PAID}; read 2 0 took=1"));
+    sound("send 1:a 2 80 fast; told 1 debited; read 1 20; read 2 0; read 2 80; told 1 completed");
+    breaks(Rule::FinalBalance, "send 1:a 2 80 fast; told 1 debited; read 1 100; told 1 completed");
+}
+
+#[test]
+fn an_unknown_outcome_may_go_either_way_but_only_one() {
+    let unknown = "send 1:a 2 80 safe; fail 1 deadline unknown";
+    sound(&format!("{unknown}; read 2 0; read 2 80"));
+    breaks(Rule::FinalStays, &format!("{unknown}; read 2 80; read 2 0"));
+}
+
+#[test]
+fn a_refund_leaves_and_comes_back() {
+    let refunded = "told 1 refunded reason=unknown_payee";
+    sound(&format!("send 1:a 2 80 fast; told 1 debited; read 1 20; {refunded}; read 1 100"));
+    breaks(Rule::FinalBalance, &format!("send 1:a 2 80 fast; {refunded}; read 1 20"));
+    let credited = "follow 0; send 1:a 2 80 fast; event 0 1 credited 1:a 2 80";
+    breaks(Rule::Once, &format!("{credited}; {refunded}"));
+}
+
+#[test]
+fn what_is_reverted_was_never_final() {
+    breaks(Rule::FinalBalance, &format!("{TENTATIVE}; read 2 80; {LOST}"));
+    breaks(Rule::CommittedStays, &format!("{TENTATIVE}; told 1 debited; {LOST}"));
+    breaks(Rule::CommittedStays, &format!("send 1:a 2 80 fast; {LOST}"));
+}
+
+#[test]
+fn pending_value_needs_a_living_debit() {
+    sound(&format!("{TENTATIVE}; read 2 0 pending=80 on=1:a; {LOST}; read 2 0 pending=80"));
+    breaks(Rule::PendingBacked, &format!("{TENTATIVE}; read 2 0 pending=81; {LOST}"));
+    breaks(Rule::PendingBacked, &format!("{TENTATIVE}; {LOST}; wait; read 2 0 pending=80"));
+    breaks(Rule::PendingBacked, &format!("{TENTATIVE}; read 2 80 pending=80; told 1 completed"));
+    breaks(Rule::PendingBacked, &format!("{PAID}; read 2 80 pending=80"));
+    breaks(Rule::PendingBacked, &format!("{TENTATIVE}; read 2 0 pending=80 on=1:z; {LOST}"));
+    breaks(Rule::PendingBacked, "audit 100 100 0 balanced=no");
+}
+
+#[test]
+fn a_revert_takes_what_was_built_on_it() {
+    let chain = format!("{TENTATIVE}; send 2:b 3 50 instant; told 2 tentative on=1:a; {LOST}");
+    sound(&format!("{chain}; told 2 reverted reason=funds_withdrawn cause=1:a; read 1 100"));
+    breaks(Rule::Cascade, &format!("{chain}; told 2 reverted reason=funds_withdrawn cause=1:z"));
+    let other_funds = "send 2:i issue 50 safe; told 3 completed";
+    breaks(Rule::Cascade, &format!("{chain}; {other_funds}; told 2 completed"));
+}
+
+#[test]
+fn a_committed_debit_needs_final_funds() {
+    breaks(Rule::FinalFunds, &format!("{TENTATIVE}; send 2:b 3 50 safe; told 2 completed; {LOST}"));
+    breaks(Rule::FinalFunds, "read 1 100 reserved=101");
+}
+
+#[test]
+fn a_rejection_needs_a_shortfall() {
+    let payroll = "send 1:b 3 50 safe; told 2 rejected reason=insufficient_funds";
+    sound(&format!("{PAID}; {payroll}"));
+    breaks(Rule::FalseRejection, &format!("{TENTATIVE}; {payroll}; {LOST}"));
+}
+
+#[test]
+fn every_accepted_transfer_is_told_its_end() {
+    breaks(Rule::Told, TENTATIVE);
+    breaks(Rule::Told, "send 1:a 2 80 instant; told 1 tentative ticket=none; told 1 completed");
+    breaks(Rule::Told, &format!("{TENTATIVE}; told 1 rejected reason=unknown_payer"));
+    sound(&format!("{TENTATIVE}; fail 1 deadline unknown; lookup 1:a 2 80 completed"));
+}
+
+#[test]
+fn an_acknowledgment_fits_its_tier_and_the_caps() {
+    breaks(Rule::Tier, "send 1:a 2 80 safe; told 1 debited; told 1 completed");
+    breaks(Rule::Tier, "send 1:a 2 80 fast; told 1 tentative; told 1 completed");
+    sound("send 1:a 2 81 instant; told 1 debited cap=amount; told 1 completed");
+    breaks(Rule::Capped, "send 1:a 2 81 instant; told 1 tentative; told 1 completed");
+    breaks(Rule::Capped, "send 1:a 2 81 instant downgrade=no; told 1 completed cap=amount");
+    let second = "send 1:b 2 11 instant; told 2 tentative; told 2 reverted reason=leader_lost";
+    breaks(Rule::Capped, &format!("{TENTATIVE}; {second}; {LOST}"));
+}
+
+#[test]
+fn answers_only_ever_advance() {
+    let refunded = "send 1:a 2 80 safe; told 1 refunded reason=unknown_payee";
+    breaks(
+        Rule::TerminalStays,
+        &format!("{refunded}; lookup 1:a 2 80 refunded reason=payee_closed"),
+    );
+    breaks(Rule::TerminalStays, &format!("{TENTATIVE}; {LOST}; lookup 1:a 2 80 rejected"));
+    breaks(Rule::NeverLess, &format!("{PAID}; lookup 1:a 2 80 debited"));
+    breaks(Rule::NeverLess, &format!("{PAID}; lookup 1:a 2 80 tentative"));
+    breaks(Rule::NeverLess, &format!("{PAID}; lookup 1:a"));
+    breaks(Rule::NeverLess, &format!("{TENTATIVE}; told 1 completed; told 1 debited"));
+    sound(&format!("{PAID}; lookup 1:a 2 80 debited took=1"));
+    sound(&format!("{PAID}; send 1:a 2 80 instant; told 2 tentative; told 2 completed; read 2 80"));
+}
+
+#[test]
+fn an_id_belongs_to_one_transfer() {
+    sound(&format!("{PAID}; send 1:a 3 5 safe; fail 2 conflict none; read 1 20"));
+    breaks(Rule::Once, &format!("{PAID}; send 1:a 3 5 safe; told 2 completed"));
+    breaks(Rule::Conflict, &format!("{PAID}; send 1:a 2 80 safe; fail 2 conflict none"));
+    let superseded = "told 1 reverted reason=superseded";
+    sound(&format!("{TENTATIVE}; send 1:a 3 5 safe; told 2 completed; {superseded}; read 1 95"));
+    breaks(Rule::Conflict, &format!("{TENTATIVE}; {superseded}"));
+    sound(&format!("earlier 1:a 2 80 completed; {PAID}; read 1 100"));
+}
+
+#[test]
+fn only_what_was_sent_and_not_disclaimed_happens() {
+    let refused = "send 1:a 2 80 safe; fail 1 overloaded none";
+    breaks(Rule::NoEffect, &format!("{refused}; lookup 1:a 2 80 completed"));
+    breaks(Rule::FinalBalance, &format!("{refused}; read 2 80"));
+    breaks(Rule::NeverSent, "lookup 1:a 2 80 completed");
+    breaks(Rule::Malformed, "told 1 completed");
+}
+
+#[test]
+fn audits_balance_and_follow_the_issues() {
+    sound("audit 100 20 80; send 2:i issue 5 safe; told 1 completed; audit 105 105 0");
+    breaks(Rule::Conservation, "audit 100 20 79");
+    breaks(Rule::Conservation, "audit 100 100 0; audit 105 105 0");
+}
+
+#[test]
+fn a_feed_tells_everything_once() {
+    let paid = format!("follow 0; follow 1; {PAID}");
+    let (debit, credit) = ("event 1 1 debited 1:a 2 80", "event 0 1 credited 1:a 2 80");
+    sound(&format!("{paid}; {debit}; {credit}; drained 0; drained 1"));
+    breaks(Rule::Feed, &format!("{paid}; {debit}; drained 0; drained 1"));
+    breaks(Rule::Feed, &format!("{paid}; {credit}; drained 0; drained 1"));
+    breaks(Rule::Feed, &format!("{paid}; {debit}; {debit}"));
+    breaks(Rule::Feed, &format!("{paid}; event 1 2 debited 1:a 2 80"));
+    breaks(Rule::Feed, &format!("{paid}; {debit}; follow 1 reader=1; event 1 1 term 2 reader=1"));
+    breaks(Rule::Once, &format!("{paid}; {credit}; event 0 2 credited 1:a 2 80"));
+    let risen = "event 1 1 term 2; event 1 2 debited 1:a 2 80; told 1 completed";
+    breaks(Rule::Feed, &format!("follow 1; {TENTATIVE}; {risen}"));
+}
+
+#[test]
+fn an_empty_history_proves_nothing() {
+    assert_eq!(check([]).violations[0].rule, Rule::Malformed);
+}
