@@ -1,0 +1,203 @@
+//! The books on their own, fed ops by hand: also the ops that no correct leader would propose.
+
+use tollgate_ledger::{
+    Amount, Archive, Binder, Books, Breach, Cut, Kind, MemoryArchive, Op, PAGES, Reason, Receipt,
+    Status, Survey, Torn, Totals, Transfer, TransferId, WalletId,
+};
+
+/// On shard 0 of two.
+const ALICE: u64 = 2;
+const BOB: u64 = 4;
+/// On shard 1. Nobody never opens a wallet.
+const CAROL: u64 = 1;
+const NOBODY: u64 = 3;
+
+fn wallet(number: u64) -> WalletId {
+    WalletId::new(number).unwrap()
+}
+
+fn transfer(from: u64, key: &str, kind: Kind, amount: u64) -> Transfer {
+    let id = TransferId { wallet: wallet(from), key: key.parse().unwrap() };
+    Transfer { id, kind, amount: Amount(amount) }
+}
+
+fn pay(from: u64, key: &str, to: u64, amount: u64) -> Transfer {
+    transfer(from, key, Kind::Payment(wallet(to)), amount)
+}
+
+fn post(transfer: Transfer) -> Op {
+    Op::Post(transfer, None)
+}
+
+struct Shard {
+    books: Books,
+    archive: MemoryArchive,
+}
+
+impl Shard {
+    /// Both shards, with 100 in Alice's wallet.
+    fn pair() -> (Self, Self) {
+        let new = |shard| Self { books: Books::new(shard, 2), archive: MemoryArchive::default() };
+        let (mut ours, mut theirs) = (new(0), new(1));
+        ours.apply(Op::Open(vec![wallet(ALICE), wallet(BOB)])).unwrap();
+        ours.apply(post(transfer(ALICE, "fund", Kind::Issue, 100))).unwrap();
+        theirs.apply(Op::Open(vec![wallet(CAROL)])).unwrap();
+        (ours, theirs)
+    }
+
+    fn apply(&mut self, op: Op) -> Result<(), Breach> {
+        self.books.apply(&op, 0, &mut self.archive)
+    }
+
+    fn peer(&self) -> u16 {
+        1 - self.books.shard()
+    }
+
+    fn last_receipt(&self) -> Receipt {
+        self.books.channel(self.peer()).outbox.back().unwrap().receipt.clone()
+    }
+
+    fn credit(&mut self, receipt: Receipt) -> Result<(), Breach> {
+        self.apply(Op::Credit { source: self.peer(), term: 1, receipt })
+    }
+
+    fn settle(&mut self, with: &Self) -> Result<(), Breach> {
+        self.apply(Op::Settle(self.peer(), with.books.channel(with.peer()).report()))
+    }
+
+    fn balance(&self, number: u64) -> u64 {
+        self.books.wallet(wallet(number)).unwrap().balance.0
+    }
+
+    fn status(&self, id: &str) -> Status {
+        self.books.outcome(&id.parse().unwrap(), &self.archive).unwrap().1
+    }
+
+    fn cut(&self) -> Cut {
+        Survey::new(self.books.clone()).advance(usize::MAX).unwrap()
+    }
+}
+
+fn escrow(ours: &Shard, theirs: &Shard) -> u128 {
+    let totals = Totals::of(&[ours.cut(), theirs.cut()]).unwrap();
+    assert!(totals.is_balanced(), "{totals:?}");
+    totals.escrow
+}
+
+#[test]
+fn a_breach_changes_nothing() {
+    let table = [
+        (post(pay(ALICE, "k", BOB, 101)), "an overdraft"),
+        (post(pay(ALICE, "k", CAROL, 101)), "an overdraft"),
+        (post(transfer(ALICE, "k", Kind::Redemption, 101)), "an overdraft"),
+        (post(pay(ALICE, "fund", BOB, 1)), "an ID decided twice"),
+        (Op::Reject(pay(ALICE, "fund", BOB, 1), Reason::InsufficientFunds), "an ID decided twice"),
+        (Op::Revert(pay(ALICE, "fund", BOB, 1), Reason::LeaderLost, None), "an ID decided twice"),
+        (post(pay(ALICE, "k", BOB, 0)), "the amount must be at least 1"),
+        (post(pay(ALICE, "k", ALICE, 1)), "a wallet cannot pay itself"),
+        (post(pay(ALICE, "k", 6, 1)), "no such open wallet"),
+        (post(pay(6, "k", ALICE, 1)), "no such open wallet"),
+        (post(pay(CAROL, "k", ALICE, 1)), "another shard's transfer"),
+        (post(transfer(BOB, "k", Kind::Issue, u64::MAX / 2)), "an issue beyond the supply limit"),
+        (Op::Open(vec![wallet(8), wallet(CAROL)]), "another shard's wallet"),
+        (Op::Close(wallet(ALICE)), "closing would destroy money"),
+        (Op::Cut(0), "a checkpoint was cut twice"),
+    ];
+    for (op, breach) in table {
+        let (mut shard, _) = Shard::pair();
+        let before = shard.books.clone();
+        assert_eq!(shard.apply(op.clone()), Err(Breach(breach)), "{op:?}");
+        assert!(shard.books == before, "{op:?} changed the books");
+    }
+}
+
+#[test]
+fn money_crosses_shards_through_escrow_once() {
+    let (mut ours, mut theirs) = Shard::pair();
+    ours.apply(post(pay(ALICE, "k", CAROL, 30))).unwrap();
+    assert_eq!((ours.balance(ALICE), escrow(&ours, &theirs)), (70, 30));
+
+    theirs.credit(ours.last_receipt()).unwrap();
+    assert_eq!(theirs.credit(ours.last_receipt()), Err(Breach("a receipt out of sequence")));
+    assert_eq!((theirs.balance(CAROL), escrow(&ours, &theirs)), (30, 0));
+    assert_eq!(ours.status("2:k"), Status::Debited);
+
+    ours.settle(&theirs).unwrap();
+    assert_eq!(ours.status("2:k"), Status::Completed);
+}
+
+#[test]
+fn an_altered_receipt_is_not_credited() {
+    let (mut ours, mut theirs) = Shard::pair();
+    ours.apply(post(pay(ALICE, "k", CAROL, 30))).unwrap();
+    let altered = Receipt { transfer: pay(ALICE, "k", CAROL, 31), ..ours.last_receipt() };
+    assert_eq!(theirs.credit(altered), Err(Breach("a receipt out of sequence")));
+}
+
+#[test]
+fn a_refund_comes_home_before_its_report_counts() {
+    let (mut ours, mut theirs) = Shard::pair();
+    ours.apply(post(pay(ALICE, "k", NOBODY, 100))).unwrap();
+    theirs.credit(ours.last_receipt()).unwrap();
+    assert_eq!(escrow(&ours, &theirs), 100);
+    assert_eq!(ours.settle(&theirs), Err(Breach("a settlement before a refund")));
+    assert_eq!(ours.apply(Op::Close(wallet(ALICE))), Err(Breach("a refund could lose its home")));
+
+    ours.credit(theirs.last_receipt()).unwrap();
+    ours.settle(&theirs).unwrap();
+    assert_eq!(ours.status("2:k"), Status::Refunded(Reason::UnknownPayee));
+    assert_eq!((ours.balance(ALICE), escrow(&ours, &theirs)), (100, 0));
+}
+
+#[test]
+fn the_equation_can_fail() {
+    let (mut ours, mut theirs) = Shard::pair();
+    let forgetful = ours.cut();
+    ours.apply(post(pay(ALICE, "k", CAROL, 30))).unwrap();
+    theirs.credit(ours.last_receipt()).unwrap();
+    assert_eq!(Totals::of(&[forgetful, theirs.cut()]), Err(Torn { from: 0, to: 1 }));
+
+    let richer = Cut { balances: 71, ..ours.cut() };
+    assert!(!Totals::of(&[richer, theirs.cut()]).unwrap().is_balanced());
+}
+
+#[test]
+fn history_is_a_chain_through_the_events() {
+    let (mut shard, _) = Shard::pair();
+    shard.apply(post(pay(ALICE, "a", BOB, 10))).unwrap();
+    shard.apply(Op::Reject(pay(ALICE, "b", BOB, 999), Reason::InsufficientFunds)).unwrap();
+    shard.apply(post(pay(BOB, "c", CAROL, 5))).unwrap();
+    let history = |id| {
+        let newest = shard.books.wallet(wallet(id)).unwrap().last_event;
+        let earlier = |&number: &u64| shard.archive.read(number, 1)[0].earlier(wallet(id));
+        std::iter::successors(Some(newest), |number| earlier(number).filter(|&it| it > 0))
+            .collect::<Vec<_>>()
+    };
+    assert_eq!((history(ALICE), history(BOB)), (vec![3, 2, 1], vec![4, 2]));
+}
+
+#[test]
+fn replaying_against_an_archive_that_is_ahead_gives_the_same_books() {
+    let (mut shard, _) = Shard::pair();
+    let snapshot = shard.books.clone();
+    shard.apply(post(pay(ALICE, "k", BOB, 10))).unwrap();
+
+    let mut restarted = Shard { books: snapshot, archive: shard.archive.clone() };
+    restarted.apply(post(pay(ALICE, "k", BOB, 10))).unwrap();
+    assert!(restarted.books == shard.books);
+    assert_eq!(restarted.archive.last(), shard.archive.last());
+}
+
+#[test]
+fn frozen_books_stay_as_they_were_and_survive_paging() {
+    let (mut shard, _) = Shard::pair();
+    shard.apply(post(pay(ALICE, "a", CAROL, 10))).unwrap();
+    let (frozen, digest) = (shard.books.clone(), shard.cut().digest);
+    shard.apply(post(pay(ALICE, "b", BOB, 10))).unwrap();
+    assert_ne!(shard.cut().digest, digest);
+
+    let mut binder = Binder::default();
+    (0..PAGES).for_each(|page| binder.add(&frozen.page(page)).unwrap());
+    shard.books = binder.finish().unwrap();
+    assert_eq!((shard.balance(ALICE), shard.cut().digest), (90, digest));
+}
