@@ -153,18 +153,18 @@ fn a_read_that_meets_damage_ends_the_process_and_marks_the_folder() {
     const VICTIM: &str = "TOLLGATE_TEST_VICTIM";
     if let Some(dir) = env::var_os(VICTIM).map(PathBuf::from) {
         let archive = open(&dir).archive;
-        files_under(&dir.join("archive/events/tables")).iter().for_each(|file| flip(file, 100));
-        archive.read(1, 1);
+        // In the middle, since opening has cached both ends.
+        flip(&files_under(&dir.join("archive/events/tables"))[0], 25_000);
+        archive.read(1, 1_000);
         return;
     }
-    let (_root, dir) = used_folder();
-    // Opening caches the last block, so the first must be another.
-    let mut archive = open(&dir).archive;
+    let dir = TempDir::new().unwrap();
+    let mut archive = open(dir.path()).archive;
     grow(&mut archive, 1_000);
     archive.handle().make_durable(1_000);
     drop(archive);
     let mut child = Command::new(env::current_exe().unwrap());
-    let child = child.arg("a_read_that_meets_damage").env(VICTIM, &dir).output().unwrap();
+    let child = child.arg("a_read_that_meets_damage").env(VICTIM, dir.path()).output().unwrap();
     assert_eq!(child.status.code(), Some(EXIT_ARCHIVE_FAILED));
-    assert!(open(&dir).damage.unwrap().contains("marked"));
+    assert!(open(dir.path()).damage.unwrap().contains("marked"));
 }
