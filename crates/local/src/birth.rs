@@ -1,0 +1,41 @@
+//! A new cluster: its ID, its certificates and its root token.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use tollgate_wire::{Cluster, Machine, Settings, Shard, Token, tls::Secrets};
+
+/// The first revision of a new cluster, open to all until it is [`secure`]d. It is not checked.
+pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -> Cluster {
+    let id = format!("{:032x}", rand::random::<u128>());
+    Cluster { id, revision: 1, dev: false, root_token_hash: None, settings, machines, shards }
+}
+
+/// Turns on TLS and tokens, and writes the certificates and the root token to `secrets`.
+pub fn secure(cluster: &mut Cluster, secrets: &Path) -> Result<()> {
+    let token = Token::from_entropy(rand::random());
+    cluster.root_token_hash = Some(token.hash().map(|byte| format!("{byte:02x}")).concat());
+    Secrets::generate(cluster)?.write(secrets)?;
+    let path = root_token_path(secrets);
+    let write =
+        |mut file: File| writeln!(file, "{}", token.expose()).and_then(|()| file.sync_all());
+    let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
+    file.and_then(write).with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Where [`secure`] leaves the root token.
+pub fn root_token_path(secrets: &Path) -> PathBuf {
+    secrets.join("root.token")
+}
+
+/// Reads the root token back.
+pub fn root_token(secrets: &Path) -> Result<Token> {
+    let path = root_token_path(secrets);
+    let text = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()));
+    Ok(text?.as_str().into())
+}

@@ -1,0 +1,323 @@
+//! A whole cluster of real processes on this machine, for development, drills and tests.
+
+use std::{
+    fs,
+    net::Ipv4Addr,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use tokio::{net::TcpStream, time::sleep};
+use tollgate_client::{Client, Options};
+use tollgate_ledger::ShardId;
+use tollgate_wire::{
+    Cluster, Machine, Node, Placement, Seat, Settings, Shard, Token, tls::SecretsDir,
+};
+
+use crate::{
+    Action, FaultRequest, Folder, Host, Launch, Process, State, birth, control::Control,
+    fault::Saboteur, ports::Ports,
+};
+
+const MACHINE: &str = "local";
+/// Hundreds of processes on two busy cores start slowly; this is for those that never will.
+const START_MAX: Duration = Duration::from_secs(600);
+/// A process that has crashed this often in a row is not going to start.
+const CRASHES_MAX: u32 = 4;
+/// How long each step of stopping may take. Nothing committed depends on any of them.
+const STOP_GRACE: Duration = Duration::from_secs(1);
+const POLL: Duration = Duration::from_millis(20);
+
+/// What cluster to run.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The `tollgate` binary.
+    pub binary: PathBuf,
+    /// Its folder. If a cluster has run there, it resumes.
+    pub dir: PathBuf,
+    /// How many shards.
+    pub shards: u16,
+    /// How many replicas each has.
+    pub replicas: u8,
+    /// The gateway's port; 0 for any.
+    pub port: u16,
+    /// Its settings, which may differ from those that it last ran with.
+    pub settings: Settings,
+    /// Whether it has TLS and tokens.
+    pub secure: bool,
+    /// Whether to start the gateway.
+    pub gateway: bool,
+    /// Whether its processes log in JSON.
+    pub json_logs: bool,
+}
+
+impl Config {
+    /// Four shards of five, open, with a gateway on any port.
+    pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
+        let (binary, dir, settings) = (binary.into(), dir.into(), Settings::default());
+        let (secure, gateway, json_logs) = (false, true, false);
+        Self { binary, dir, shards: 4, replicas: 5, port: 0, settings, secure, gateway, json_logs }
+    }
+}
+
+/// A running dev cluster. Dropping it kills its processes, and leaves its folder.
+pub struct LocalCluster {
+    control: Control,
+    saboteur: Arc<Saboteur>,
+    host: Host,
+    client: Client,
+    root_token: Option<Token>,
+    is_new: bool,
+    _ports: Ports,
+}
+
+impl LocalCluster {
+    /// Starts or resumes a cluster, and waits until it is [ready](Self::ready).
+    pub async fn start(config: Config) -> Result<Self> {
+        let folder = Folder::new(std::path::absolute(&config.dir)?);
+        let lock = folder.lock()?;
+        let saved = folder.saved_cluster()?;
+        let is_new = saved.is_none();
+        let (cluster, ports) = lay_out(&config, &folder, saved)?;
+        let secrets = config.secure.then(|| folder.secrets());
+        let root_token = secrets.as_deref().map(birth::root_token).transpose()?;
+        let ca_pem = secrets.as_ref().map(|dir| SecretsDir::new(dir).ca_pem()).transpose()?;
+        let options = Options { token: root_token.clone(), ca_pem, ..Options::default() };
+        let client = Client::new(cluster.clone(), options)?;
+
+        let Config { binary, json_logs, .. } = config;
+        let machine = MACHINE.into();
+        let launch = Launch { binary, folder, machine, secrets, insecure: false, json_logs };
+        let mut host = Host::with_lock(launch, cluster, lock)?;
+        host.check_ports()?;
+        if is_new {
+            host.found().await?;
+        }
+        host.start_replicas().await?;
+        let saboteur = Arc::new(Saboteur::new(&host, &client));
+        let control = Control::listen(saboteur.clone()).await?;
+        let mut this = Self { control, saboteur, host, client, root_token, is_new, _ports: ports };
+        this.ready().await?;
+        if config.gateway {
+            this.start_gateway().await?;
+        }
+        Ok(this)
+    }
+
+    /// Waits until no running replica is rejoining, and every shard has a leader with all its
+    /// links up, so that an instant transfer would not be downgraded.
+    pub async fn ready(&self) -> Result<()> {
+        let start = Instant::now();
+        // One shard at a time, so as not to slow what we wait for; and then all once more.
+        for shard in (0..2).flat_map(|_| 0..self.cluster().shard_count()) {
+            while let Some(lack) = self.saboteur.lack(shard).await {
+                self.check_crashes()?;
+                let logs = self.folder().logs();
+                ensure!(start.elapsed() < START_MAX, "{lack}; see the logs in {}", logs.display());
+                sleep(POLL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the gateway, and waits until it listens.
+    pub async fn start_gateway(&mut self) -> Result<()> {
+        self.host.start_gateway(Some(self.control.address())).await;
+        let start = Instant::now();
+        while TcpStream::connect((Ipv4Addr::LOCALHOST, self.port())).await.is_err() {
+            self.check_crashes()?;
+            ensure!(start.elapsed() < START_MAX, "the gateway does not listen");
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    fn check_crashes(&self) -> Result<()> {
+        for process in self.host.replicas().values().chain(self.host.gateway()) {
+            if let State::Crashed { times: CRASHES_MAX.., why } = process.state() {
+                bail!("a process cannot start ({why}); see {}", process.log().display());
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops the cluster, having let instant transfers that are under way commit.
+    pub async fn stop(self) {
+        join_all(self.host.gateway().map(|gateway| gateway.terminate_within(STOP_GRACE))).await;
+        let shards = (0..self.cluster().shard_count()).map(|shard| self.saboteur.quiet(shard));
+        let _ = tokio::time::timeout(STOP_GRACE, join_all(shards)).await;
+        let replicas = self.host.replicas().values();
+        join_all(replicas.map(|replica| replica.terminate_within(STOP_GRACE))).await;
+    }
+
+    /// The cluster file.
+    pub fn cluster(&self) -> &Cluster {
+        self.host.cluster()
+    }
+
+    /// The cluster's folder.
+    pub fn folder(&self) -> &Folder {
+        self.host.folder()
+    }
+
+    /// Whether the cluster was founded by this start.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// The gateway's port.
+    pub fn port(&self) -> u16 {
+        self.cluster().machines[0].gateway_port
+    }
+
+    /// The gateway's URL.
+    pub fn url(&self) -> String {
+        let scheme = if self.root_token.is_some() { "https" } else { "http" };
+        format!("{scheme}://127.0.0.1:{}", self.port())
+    }
+
+    /// A client with every right.
+    pub fn client(&self) -> Client {
+        self.client.clone()
+    }
+
+    /// On a secure cluster, the token that has every scope.
+    pub fn root_token(&self) -> Option<&Token> {
+        self.root_token.as_ref()
+    }
+
+    /// On a secure cluster, the certificate that clients must trust.
+    pub fn ca_path(&self) -> Option<PathBuf> {
+        self.root_token.as_ref().map(|_| SecretsDir::new(self.folder().secrets()).ca_path())
+    }
+
+    /// Makes a fault, and once it is in force says what was done.
+    pub async fn fault(&self, action: Action, shard: ShardId) -> Result<String> {
+        self.fault_with(FaultRequest::new(action, shard)).await
+    }
+
+    /// The same, with a fault's options.
+    pub async fn fault_with(&self, request: FaultRequest) -> Result<String> {
+        self.saboteur.strike(request).await
+    }
+
+    /// The shard's leader. If it has none, this waits for one.
+    pub async fn leader(&self, shard: ShardId) -> Result<Node> {
+        self.saboteur.leader(shard).await
+    }
+
+    /// The gateway's process, once it has been started.
+    pub fn gateway(&self) -> Option<&Process> {
+        self.host.gateway()
+    }
+
+    /// A replica's process.
+    pub fn process(&self, node: Node) -> &Process {
+        &self.host.replicas()[&node]
+    }
+
+    /// SIGKILL. It stays dead until it is restarted, or its shard is healed.
+    pub async fn kill(&self, node: Node) {
+        self.process(node).kill().await;
+    }
+
+    /// SIGTERM, and waits for it to end.
+    pub async fn terminate(&self, node: Node) {
+        self.process(node).terminate().await;
+    }
+
+    /// SIGSTOP.
+    pub async fn pause(&self, node: Node) {
+        self.process(node).pause().await;
+    }
+
+    /// Makes it run, whether it was paused or stopped.
+    pub async fn resume(&self, node: Node) {
+        self.process(node).start().await;
+    }
+
+    /// Starts it anew, killing it first if it is there.
+    pub async fn restart(&self, node: Node) {
+        self.kill(node).await;
+        self.resume(node).await;
+    }
+
+    /// Kills it and deletes its data. It stays dead, as after [`kill`](Self::kill).
+    pub async fn wipe(&self, node: Node) -> Result<()> {
+        self.saboteur.wipe(node).await
+    }
+
+    /// Its data folder.
+    pub fn dir_of(&self, node: Node) -> PathBuf {
+        self.folder().replica(self.cluster(), node)
+    }
+
+    /// Its PID, if it is running or paused.
+    pub fn pid_of(&self, node: Node) -> Option<u32> {
+        self.process(node).pid()
+    }
+}
+
+/// The cluster file for this start: a new one, or the saved one with new ports and settings.
+fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(Cluster, Ports)> {
+    let most = Cluster::SHARDS_MAX;
+    ensure!((1..=most).contains(&config.shards.into()), "--shards must be from 1 to {most}");
+    ensure!([1, 3, 5].contains(&config.replicas), "--replicas must be 1, 3 or 5");
+    if let Some(flaw) = config.settings.flaw() {
+        bail!("{flaw}");
+    }
+    let nodes = usize::from(config.shards) * usize::from(config.replicas);
+    let near = saved.as_ref().map(|saved| saved.shards[0].seats[0].port);
+    let ports = Ports::claim(nodes + 1, near, config.port)?;
+    let gateway_port = if config.port == 0 { ports.free[nodes] } else { config.port };
+    let (name, host) = (MACHINE.to_owned(), Ipv4Addr::LOCALHOST.to_string());
+    let machines = vec![Machine { zone: name.clone(), name, host, gateway_port }];
+    let seat = |&port: &u16| Placement { machine: MACHINE.into(), port, generation: 0 };
+    let shards = ports.free[..nodes].chunks(config.replicas.into());
+    let shards = shards.map(|ports| Shard { seats: ports.iter().map(seat).collect() }).collect();
+    let settings = config.settings.clone();
+
+    let Some(saved) = saved else {
+        clear_failed_start(folder)?;
+        let mut cluster = Cluster { dev: true, ..birth::cluster(machines, shards, settings) };
+        if config.secure {
+            birth::secure(&mut cluster, &folder.secrets())?;
+        }
+        return Ok((cluster, ports));
+    };
+    check_resumable(config, &saved)?;
+    let mut cluster = Cluster { machines, shards, settings, ..saved.clone() };
+    cluster.revision += u64::from(cluster != saved);
+    Ok((cluster, ports))
+}
+
+fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {
+    let dir = config.dir.display();
+    ensure!(saved.dev, "{dir} is not a dev cluster's; run it with `tollgate up`");
+    let (shards, replicas): (u16, Seat) = (saved.shard_count(), saved.seat_count());
+    ensure!(
+        (shards, replicas) == (config.shards, config.replicas),
+        "{dir} holds a cluster with --shards {shards} --replicas {replicas}, which cannot change; \
+         leave those flags out, or pass another --dir"
+    );
+    ensure!(
+        saved.root_token_hash.is_some() == config.secure,
+        "{dir} holds a cluster that was made {} --secure; pass another --dir",
+        if config.secure { "without" } else { "with" },
+    );
+    Ok(())
+}
+
+/// Removes what a first start that was interrupted has left, and nothing else.
+fn clear_failed_start(folder: &Folder) -> Result<()> {
+    let mark = folder.founding_file();
+    for leftover in [folder.replicas(), folder.secrets()].iter().filter(|path| path.exists()) {
+        let (shown, file) = (leftover.display(), folder.cluster_file());
+        ensure!(mark.exists(), "{shown} is there without {}; pass another --dir", file.display());
+        fs::remove_dir_all(leftover).with_context(|| format!("cannot remove {shown}"))?;
+    }
+    Ok(fs::write(mark, "")?)
+}

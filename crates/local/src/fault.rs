@@ -1,0 +1,328 @@
+//! Faults on a dev cluster.
+//!
+//! Deaths, pauses and wipes are done to real processes from outside. A partition or a slow disk
+//! would need privileges, so the replica imitates those itself when asked.
+
+use std::{
+    collections::BTreeMap,
+    fmt, fs, io,
+    path::PathBuf,
+    str::FromStr,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join_all, try_join_all};
+use serde::{Deserialize, Serialize};
+use tokio::{sync::Mutex, time::sleep};
+use tollgate_client::Client;
+use tollgate_ledger::ShardId;
+use tollgate_wire::{Fault, Node, ReplicaStatus, Reply, Request, Role, Seat};
+
+use crate::{Host, Process};
+
+/// How long a fault waits for a leader to strike, or for a replica to take it.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// How long one replica may take to say how it is.
+const ASK_MAX: Duration = Duration::from_secs(2);
+const POLL: Duration = Duration::from_millis(20);
+const SLOW_DISK_DEFAULT_MS: u64 = 500;
+const TIME_MAX_MS: u64 = 3_600_000;
+
+/// What to do to a shard. What a fault stops stays stopped until [`Heal`](Self::Heal).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Action {
+    /// Kills its leader, and ends a hold on its elections.
+    KillLeader,
+    /// Freezes its leader.
+    PauseLeader,
+    /// Cuts its leader from its own followers. Clients and other shards still reach it.
+    IsolateLeader,
+    /// Kills replicas, the leader first, until fewer than half are running.
+    LoseMajority,
+    /// Kills a follower and deletes its data.
+    WipeFollower,
+    /// Slows every sync of its replicas' logs.
+    SlowDisk,
+    /// Ends all of the above.
+    Heal,
+}
+
+impl Action {
+    /// Every action.
+    pub const ALL: [Self; 7] = [
+        Self::KillLeader,
+        Self::PauseLeader,
+        Self::IsolateLeader,
+        Self::LoseMajority,
+        Self::WipeFollower,
+        Self::SlowDisk,
+        Self::Heal,
+    ];
+
+    /// The word that users see.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::KillLeader => "kill-leader",
+            Self::PauseLeader => "pause-leader",
+            Self::IsolateLeader => "isolate-leader",
+            Self::LoseMajority => "lose-majority",
+            Self::WipeFollower => "wipe-follower",
+            Self::SlowDisk => "slow-disk",
+            Self::Heal => "heal",
+        }
+    }
+}
+
+impl FromStr for Action {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let found = Self::ALL.into_iter().find(|action| action.name() == text);
+        found.with_context(|| {
+            format!("an action is one of {}", Self::ALL.map(Self::name).join(", "))
+        })
+    }
+}
+
+impl fmt::Display for Action {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+/// A fault and its options. As JSON it is the body of `POST /v1/faults`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FaultRequest {
+    /// What to do.
+    pub action: Action,
+    /// To which shard.
+    pub shard: ShardId,
+    /// For `isolate-leader`, how long to hold off the election that would replace the leader. For
+    /// `slow-disk`, how long to hold up each sync.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hold_ms: Option<u64>,
+    /// For `wipe-follower` and `slow-disk`, which replica.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seat: Option<Seat>,
+}
+
+impl FaultRequest {
+    /// The fault with no options.
+    pub fn new(action: Action, shard: ShardId) -> Self {
+        Self { action, shard, hold_ms: None, seat: None }
+    }
+}
+
+/// Makes faults, and finds out whom to make them on.
+pub(crate) struct Saboteur {
+    client: Client,
+    replicas: BTreeMap<Node, (Process, PathBuf)>,
+    /// One fault at a time on each shard, and whether its elections may be on hold.
+    holds: Vec<Mutex<bool>>,
+}
+
+impl Saboteur {
+    pub fn new(host: &Host, client: &Client) -> Self {
+        let replicas = host.replicas().iter().map(|(&node, process)| {
+            (node, (process.clone(), host.folder().replica(host.cluster(), node)))
+        });
+        let holds = host.cluster().shards.iter().map(|_| Mutex::new(false)).collect();
+        Self { client: client.with_deadline(ASK_MAX), replicas: replicas.collect(), holds }
+    }
+
+    /// Makes a fault, and once it is in force says what was done.
+    pub async fn strike(&self, request: FaultRequest) -> Result<String> {
+        let FaultRequest { shard, hold_ms, seat, .. } = request;
+        self.check(request)?;
+        let mut held = self.holds[usize::from(shard)].lock().await;
+        match request.action {
+            Action::KillLeader => self.kill_leader(shard, std::mem::take(&mut held)).await,
+            Action::PauseLeader => {
+                let leader = self.leader(shard).await?;
+                self.process(leader).pause().await;
+                Ok(format!("paused replica {leader}, which led shard {shard}"))
+            }
+            Action::IsolateLeader => {
+                *held |= hold_ms.is_some();
+                self.isolate_leader(shard, hold_ms).await
+            }
+            Action::LoseMajority => Ok(self.lose_majority(shard).await),
+            Action::WipeFollower => self.wipe_follower(shard, seat).await,
+            Action::SlowDisk => {
+                let delay_ms = hold_ms.unwrap_or(SLOW_DISK_DEFAULT_MS);
+                let mut nodes = self.running(shard);
+                nodes.retain(|node| seat.is_none_or(|seat| seat == node.seat));
+                self.tell(&nodes, Fault::SlowDisk(delay_ms)).await?;
+                Ok(format!("each sync takes {delay_ms} ms longer on {}", listed(&nodes)))
+            }
+            Action::Heal => {
+                *held = false;
+                join_all(self.nodes(shard).map(|node| self.process(node).start())).await;
+                self.tell(&self.running(shard), Fault::Heal).await?;
+                Ok(format!("healed shard {shard}"))
+            }
+        }
+    }
+
+    fn check(&self, FaultRequest { action, shard, hold_ms, seat }: FaultRequest) -> Result<()> {
+        let (shards, seats) = (self.holds.len(), self.nodes(shard).count());
+        ensure!(seats > 0, "there is no shard {shard}; they are 0 to {}", shards - 1);
+        ensure!(usize::from(seat.unwrap_or(0)) < seats, "the seats are 0 to {}", seats - 1);
+        ensure!(hold_ms.unwrap_or(0) <= TIME_MAX_MS, "a hold may last an hour at most");
+        let needs_followers = matches!(action, Action::IsolateLeader | Action::WipeFollower);
+        ensure!(seats > 1 || !needs_followers, "{action} needs --replicas 3 or 5");
+        Ok(())
+    }
+
+    async fn kill_leader(&self, shard: ShardId, held: bool) -> Result<String> {
+        let leader = self.leader(shard).await?;
+        self.process(leader).kill().await;
+        if held {
+            self.tell(&self.running(shard), Fault::HoldElections(0)).await?;
+        }
+        Ok(format!("killed replica {leader}, which led shard {shard}"))
+    }
+
+    async fn isolate_leader(&self, shard: ShardId, hold_ms: Option<u64>) -> Result<String> {
+        let mut leader = self.leader(shard).await?;
+        let mut held = String::new();
+        if let Some(hold_ms) = hold_ms {
+            self.tell(&self.running(shard), Fault::HoldElections(hold_ms)).await?;
+            // It may have changed while the hold was on its way.
+            leader = self.leader(shard).await?;
+            held = format!("; it stays in office for {:?}", Duration::from_millis(hold_ms));
+        }
+        self.tell(&[leader], Fault::Isolate).await?;
+        Ok(format!("cut replica {leader}, which leads shard {shard}, from its followers{held}"))
+    }
+
+    async fn lose_majority(&self, shard: ShardId) -> String {
+        let leader = self.present_leader(shard).await.map(|status| status.node);
+        let mut victims = self.running(shard);
+        victims.sort_by_key(|&node| Some(node) != leader);
+        victims.truncate(victims.len().saturating_sub(self.nodes(shard).count() / 2));
+        join_all(victims.iter().map(|&node| self.process(node).kill())).await;
+        format!("killed {}, so shard {shard} has no majority", listed(&victims))
+    }
+
+    async fn wipe_follower(&self, shard: ShardId, seat: Option<Seat>) -> Result<String> {
+        // A leader has all that is committed, so while there is one this destroys no last copy.
+        let leader = self.leader(shard).await?;
+        let follower = match seat {
+            Some(seat) => Some(Node { shard, seat }).filter(|&node| node != leader),
+            None => self.running(shard).into_iter().rfind(|&node| node != leader),
+        };
+        let follower = follower.context("there is no such follower")?;
+        self.wipe(follower).await?;
+        Ok(format!("killed replica {follower} and deleted its data; `heal` brings it back empty"))
+    }
+
+    pub async fn wipe(&self, node: Node) -> Result<()> {
+        let (process, dir) = &self.replicas[&node];
+        process.kill().await;
+        match fs::remove_dir_all(dir) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(error).context(format!("cannot delete {}", dir.display()))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Has each of `nodes` take `fault`, waiting for those that are still starting.
+    async fn tell(&self, nodes: &[Node], fault: Fault) -> Result<()> {
+        let start = Instant::now();
+        let tell = async |node| {
+            while let Err(error) = self.client.ask_node(node, Request::Fault(fault)).await {
+                ensure!(start.elapsed() < PATIENCE, "replica {node} does not answer: {error}");
+                sleep(POLL).await;
+            }
+            Ok(())
+        };
+        try_join_all(nodes.iter().copied().map(tell)).await.map(drop)
+    }
+
+    pub async fn leader(&self, shard: ShardId) -> Result<Node> {
+        let start = Instant::now();
+        loop {
+            if let Some(status) = self.present_leader(shard).await {
+                return Ok(status.node);
+            }
+            let has_majority = self.running(shard).len() > self.nodes(shard).count() / 2;
+            if !has_majority || start.elapsed() > PATIENCE {
+                bail!("shard {shard} has no leader; try `tollgate fault heal --shard {shard}`");
+            }
+            sleep(POLL).await;
+        }
+    }
+
+    /// What keeps the shard from being ready, if anything does.
+    pub async fn lack(&self, shard: ShardId) -> Option<String> {
+        let statuses = self.statuses(shard).await;
+        let is_up =
+            |node: Node| statuses.iter().any(|s| s.node == node && s.role != Role::Rejoining);
+        let is_due = |node: &Node| self.process(*node).is_due();
+        if let Some(late) = self.nodes(shard).filter(is_due).find(|&node| !is_up(node)) {
+            return Some(format!("replica {late} has not come up"));
+        }
+        match leader_among(statuses).and_then(|status| status.leader) {
+            None => Some(format!("shard {shard} has no leader")),
+            Some(leader) => {
+                leader.links_down.first().map(|peer| format!("shard {shard} has no link to {peer}"))
+            }
+        }
+    }
+
+    /// Waits until the shard has no instant transfer that has not committed.
+    pub async fn quiet(&self, shard: ShardId) {
+        let exposure = async || Some(self.present_leader(shard).await?.leader?.exposure_count);
+        while exposure().await.is_some_and(|count| count > 0) {
+            sleep(POLL).await;
+        }
+    }
+
+    async fn present_leader(&self, shard: ShardId) -> Option<ReplicaStatus> {
+        leader_among(self.statuses(shard).await)
+    }
+
+    async fn statuses(&self, shard: ShardId) -> Vec<ReplicaStatus> {
+        let nodes = self.running(shard).into_iter();
+        let replies = join_all(nodes.map(|node| self.client.ask_node(node, Request::Status))).await;
+        let status = |reply| match reply {
+            Ok(Reply::Status(status)) => Some(*status),
+            _ => None,
+        };
+        replies.into_iter().filter_map(status).collect()
+    }
+
+    fn process(&self, node: Node) -> &Process {
+        &self.replicas[&node].0
+    }
+
+    fn nodes(&self, shard: ShardId) -> impl Iterator<Item = Node> {
+        let seats = Node { shard, seat: 0 }..=Node { shard, seat: Seat::MAX };
+        self.replicas.range(seats).map(|(&node, _)| node)
+    }
+
+    fn running(&self, shard: ShardId) -> Vec<Node> {
+        self.nodes(shard).filter(|&node| self.process(node).is_running()).collect()
+    }
+}
+
+/// A leader that is cut off may not know that it has been replaced, so the highest term decides.
+fn leader_among(statuses: Vec<ReplicaStatus>) -> Option<ReplicaStatus> {
+    let term = statuses.iter().map(|status| status.leadership.term).max()?;
+    statuses
+        .into_iter()
+        .find(|status| status.role == Role::Leader && status.leadership.term == term)
+}
+
+fn listed(nodes: &[Node]) -> String {
+    let names: Vec<_> = nodes.iter().map(Node::to_string).collect();
+    match names.len() {
+        0 => "no replica".into(),
+        1 => format!("replica {}", names[0]),
+        _ => format!("replicas {}", names.join(", ")),
+    }
+}

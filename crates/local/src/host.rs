@@ -1,0 +1,278 @@
+//! One machine's share of a cluster: its replicas and its gateway.
+//!
+//! The cluster file says which seats are this machine's. A host follows its revisions as the
+//! replicas report them, so a seat that is moved here starts, and one that is moved away stops,
+//! without anyone logging in.
+
+use std::{
+    collections::BTreeMap, ffi::OsString, fs::File, net::SocketAddr, path::PathBuf, time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use tokio::{process::Command, time::sleep};
+use tollgate_client::{Client, Options};
+use tollgate_wire::{Cluster, Node, Reply, Request, tls::SecretsDir};
+
+use crate::{
+    Folder, Process,
+    placement::nodes_on,
+    ports::{listen_ip, try_bind},
+    process::Recipe,
+    supervisor::Supervisor,
+    write_cluster,
+};
+
+/// How often a host asks a replica for the latest revision.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a machine's processes are started with.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// The `tollgate` binary.
+    pub binary: PathBuf,
+    /// Where data and logs go.
+    pub folder: Folder,
+    /// This machine's name in the cluster file.
+    pub machine: String,
+    /// The certificates, if the cluster has TLS.
+    pub secrets: Option<PathBuf>,
+    /// Whether the operator has agreed to run without TLS and tokens.
+    pub insecure: bool,
+    /// Whether to log in JSON.
+    pub json_logs: bool,
+}
+
+/// The processes of one machine. Dropping it kills them.
+pub struct Host {
+    launch: Launch,
+    cluster: Cluster,
+    replicas: BTreeMap<Node, Process>,
+    gateway: Option<Process>,
+    // In this order, so that the folder is free only once no process is using it.
+    supervisor: Supervisor,
+    _lock: File,
+}
+
+impl Host {
+    /// Takes the folder for `cluster`, or for the later revision of it that the folder has seen.
+    /// Nothing runs yet.
+    pub fn open(launch: Launch, cluster: Cluster) -> Result<Self> {
+        let lock = launch.folder.lock()?;
+        let cluster = match launch.folder.saved_cluster()? {
+            Some(saved) => latest(&launch.folder, saved, cluster)?,
+            None => cluster,
+        };
+        Self::with_lock(launch, cluster, lock)
+    }
+
+    pub(crate) fn with_lock(launch: Launch, cluster: Cluster, lock: File) -> Result<Self> {
+        let names: Vec<_> = cluster.machines.iter().map(|each| each.name.as_str()).collect();
+        ensure!(
+            names.contains(&launch.machine.as_str()),
+            "the cluster file has no machine {}; pass --machine with one of: {}",
+            launch.machine,
+            names.join(", "),
+        );
+        if let Some(secrets) = &launch.secrets {
+            SecretsDir::new(secrets).replica(&launch.machine)?;
+        }
+        let supervisor = Supervisor::new().context("cannot start the supervisor")?;
+        Ok(Self {
+            launch,
+            cluster,
+            replicas: BTreeMap::new(),
+            gateway: None,
+            supervisor,
+            _lock: lock,
+        })
+    }
+
+    /// The latest revision that this host knows.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Its folder.
+    pub fn folder(&self) -> &Folder {
+        &self.launch.folder
+    }
+
+    /// Its replicas.
+    pub fn replicas(&self) -> &BTreeMap<Node, Process> {
+        &self.replicas
+    }
+
+    /// Its gateway, once that has been started.
+    pub fn gateway(&self) -> Option<&Process> {
+        self.gateway.as_ref()
+    }
+
+    /// Fails if another program has one of this machine's ports.
+    pub fn check_ports(&self) -> Result<()> {
+        let machine = self.cluster.machine(&self.launch.machine).expect("it was checked");
+        let nodes = nodes_on(&self.cluster, &machine.name);
+        let ports = nodes.iter().filter_map(|&node| Some(self.cluster.placement(node)?.port));
+        for port in ports.chain([machine.gateway_port]) {
+            try_bind((listen_ip(machine), port).into()).with_context(|| {
+                format!("cannot listen on port {port}; stop whatever has it, or choose another")
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Formats the replicas' folders for a cluster's very first start. Only founded replicas can
+    /// elect a first leader; any other empty folder waits to be filled by its peers.
+    pub async fn found(&self) -> Result<()> {
+        let Launch { binary, folder, machine, .. } = &self.launch;
+        ensure!(
+            !folder.cluster_file().exists(),
+            "{} has run this cluster before; start it without --found",
+            folder.path().display(),
+        );
+        ensure!(
+            self.cluster.revision == 1,
+            "this cluster has run before, for its file has been revised; start it without --found"
+        );
+        // The cluster file gets its name last, so a folder that has one is whole.
+        let draft = folder.founding_file();
+        write_cluster(&draft, &self.cluster)?;
+        let mut command = Command::new(binary);
+        command.args(["found", "--machine", machine]).arg("--cluster").arg(&draft);
+        let output = command.arg("--dir").arg(folder.path()).kill_on_drop(true).output().await;
+        let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
+        if !output.status.success() {
+            bail!(
+                "{}",
+                String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ")
+            );
+        }
+        Ok(std::fs::rename(draft, folder.cluster_file())?)
+    }
+
+    /// Starts each replica that belongs on this machine and that it does not have yet.
+    pub async fn start_replicas(&mut self) -> Result<()> {
+        write_cluster(&self.folder().cluster_file(), &self.cluster)?;
+        for node in nodes_on(&self.cluster, &self.launch.machine) {
+            if !self.replicas.contains_key(&node) {
+                let dir = self.folder().replica(&self.cluster, node);
+                let (shard, seat) = (node.shard.to_string(), node.seat.to_string());
+                let arguments = ["replica", "--shard", &shard, "--seat", &seat, "--dir"];
+                let arguments = arguments.map(OsString::from).into_iter().chain([dir.into()]);
+                let process = self.adopt(format!("replica-{node}"), arguments.collect());
+                process.start().await;
+                self.replicas.insert(node, process);
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the gateway. On a dev cluster it passes faults on to `dev_control`.
+    pub async fn start_gateway(&mut self, dev_control: Option<SocketAddr>) {
+        let mut arguments =
+            ["gateway", "--machine", &self.launch.machine].map(OsString::from).to_vec();
+        if let Some(address) = dev_control {
+            arguments.extend(["--dev-control".into(), address.to_string().into()]);
+        }
+        let gateway =
+            self.gateway.take().unwrap_or_else(|| self.adopt("gateway".into(), arguments));
+        self.gateway.insert(gateway).start().await;
+    }
+
+    fn adopt(&self, name: String, mut arguments: Vec<OsString>) -> Process {
+        let Launch { binary, folder, secrets, insecure, json_logs, .. } = &self.launch;
+        arguments.extend(["--cluster".into(), folder.cluster_file().into()]);
+        arguments.extend(secrets.iter().flat_map(|secrets| ["--secrets".into(), secrets.into()]));
+        arguments.extend(insecure.then(|| "--insecure".into()));
+        arguments.extend(json_logs.then(|| "--json-logs".into()));
+        let log = folder.logs().join(format!("{name}.log"));
+        self.supervisor.adopt(Recipe { name, binary: binary.clone(), arguments, log })
+    }
+
+    /// Follows the cluster's revisions. It returns only if it cannot go on.
+    pub async fn follow(&mut self) -> Result<()> {
+        let ca_pem = self.launch.secrets.as_ref().map(|dir| SecretsDir::new(dir).ca_pem());
+        let ca_pem = ca_pem.transpose()?;
+        loop {
+            let options = Options { ca_pem: ca_pem.clone(), ..Options::default() };
+            let client = Client::new(self.cluster.clone(), options)?.with_deadline(FOLLOW_INTERVAL);
+            let revised = self.next_revision(&client).await;
+            // A full disk must not stop the replicas that are running. This is tried again.
+            if let Err(error) = self.revise(revised).await {
+                tracing::error!("cannot take up the cluster's new revision: {error:#}");
+            }
+        }
+    }
+
+    /// Asks one replica for as long as it answers, and then another: they spread the news among
+    /// themselves. One of this machine's could have been cut off by the very revision that we want.
+    async fn next_revision(&self, client: &Client) -> Cluster {
+        let mut nodes: Vec<_> = self.cluster.nodes().collect();
+        if nodes.len() > self.replicas.len() {
+            nodes.retain(|node| !self.replicas.contains_key(node));
+        }
+        let is_later = |cluster: &Cluster| {
+            cluster.id == self.cluster.id && cluster.revision > self.cluster.revision
+        };
+        loop {
+            let node = nodes[rand::random_range(0..nodes.len())];
+            loop {
+                sleep(FOLLOW_INTERVAL).await;
+                match client.ask_node(node, Request::Describe).await {
+                    Ok(Reply::Cluster(new)) if is_later(&new) && new.check().is_ok() => {
+                        return *new;
+                    }
+                    Ok(_) => {}
+                    Err(_) => break,
+                }
+            }
+        }
+    }
+
+    async fn revise(&mut self, revised: Cluster) -> Result<()> {
+        write_cluster(&self.folder().cluster_file(), &revised)?;
+        tracing::info!("the cluster file is now at revision {}", revised.revision);
+        let has_moved = |node: &Node| revised.placement(*node) != self.cluster.placement(*node);
+        let moved: Vec<_> = self.replicas.keys().copied().filter(has_moved).collect();
+        join_all(moved.iter().map(|node| self.replicas[node].terminate())).await;
+        for node in moved {
+            self.replicas.remove(&node);
+            let data = self.folder().replica(&self.cluster, node);
+            tracing::info!("replica {node} has moved; {} can be deleted", data.display());
+        }
+        self.cluster = revised;
+        self.start_replicas().await
+    }
+
+    /// Lets every process drain, and waits until all have ended.
+    pub async fn drain(&self) {
+        join_all(self.replicas.values().chain(&self.gateway).map(Process::terminate)).await;
+    }
+}
+
+/// Which of two cluster files to go by: the one that was given, unless the folder knows better.
+fn latest(folder: &Folder, saved: Cluster, given: Cluster) -> Result<Cluster> {
+    ensure!(
+        saved.id == given.id,
+        "{} belongs to cluster {}, and the cluster file is of {}; pass the right --cluster, or \
+         another --dir",
+        folder.path().display(),
+        saved.id,
+        given.id,
+    );
+    if saved.revision > given.revision {
+        tracing::warn!(
+            "the cluster file is at revision {}; going by revision {} in {}",
+            given.revision,
+            saved.revision,
+            folder.cluster_file().display(),
+        );
+        return Ok(saved);
+    }
+    ensure!(
+        saved.revision < given.revision || saved == given,
+        "the cluster file has been edited; raise its revision to {} for that to take effect",
+        saved.revision + 1,
+    );
+    Ok(given)
+}

@@ -1,0 +1,58 @@
+//! The flags by which a command finds a running cluster.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, Result};
+use tollgate_client::{Client, Options};
+use tollgate_wire::Token;
+
+use crate::read_cluster;
+
+/// Where a cluster is, and how to get in. Flatten it into a command's arguments.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct Remote {
+    /// A gateway of the cluster
+    #[arg(long, global = true, env = "TOLLGATE_URL", default_value = "http://127.0.0.1:7400")]
+    pub url: String,
+    /// A cluster file, to reach the replicas without asking a gateway where they are
+    #[arg(long, global = true, env = "TOLLGATE_CLUSTER", value_name = "FILE")]
+    pub cluster: Option<PathBuf>,
+    /// An API token. The environment keeps it out of the list of processes
+    #[arg(long, global = true, env = "TOLLGATE_TOKEN", hide_env_values = true)]
+    pub token: Option<Token>,
+    /// The cluster's ca.pem, if it has TLS
+    #[arg(long, global = true, env = "TOLLGATE_CA", value_name = "FILE")]
+    pub ca: Option<PathBuf>,
+}
+
+impl Remote {
+    /// A client's options, with the token and certificate filled in.
+    pub fn options(&self) -> Result<Options> {
+        let read =
+            |ca: &PathBuf| fs::read(ca).with_context(|| format!("cannot read {}", ca.display()));
+        let ca_pem = self.ca.as_ref().map(read).transpose()?;
+        Ok(Options { token: self.token.clone(), ca_pem, ..Options::default() })
+    }
+
+    /// A client of the cluster.
+    pub async fn connect(&self) -> Result<Client> {
+        self.connect_with(self.options()?).await
+    }
+
+    /// The same, with [`options`](Self::options) that the caller has changed.
+    pub async fn connect_with(&self, options: Options) -> Result<Client> {
+        if let Some(file) = &self.cluster {
+            return Ok(Client::new(read_cluster(file)?, options)?);
+        }
+        Client::connect(&self.url, options).await.with_context(|| self.unreachable())
+    }
+
+    /// What to tell someone whose gateway does not answer.
+    pub fn unreachable(&self) -> String {
+        format!(
+            "cannot reach a cluster at {} (start one with `tollgate dev`, or pass --url)",
+            self.url
+        )
+    }
+}
