@@ -1,7 +1,7 @@
-//! Asks a gateway for the cluster file.
+//! Single requests to a gateway: for the cluster file, and for what only a gateway offers.
 
 use http_body_util::{BodyExt, Limited};
-use hyper::{Request, Uri, body::Bytes, client::conn::http1, header::HOST};
+use hyper::{Method, Request, Uri, body::Bytes, client::conn::http1, header};
 use hyper_util::rt::TokioIo;
 use tollgate_wire::{Cluster, frame::FRAME_BYTES_MAX};
 
@@ -11,7 +11,34 @@ use crate::{
     router::Loss,
 };
 
+/// What a gateway answered.
+#[derive(Clone, Debug)]
+pub struct HttpAnswer {
+    /// The HTTP status.
+    pub status: u16,
+    /// The whole body.
+    pub body: Bytes,
+}
+
 pub(crate) async fn cluster(url: &str, options: &Options) -> Result<Cluster, Error> {
+    let anonymous = Options { token: None, ..options.clone() };
+    let why = match ask_gateway(url, "/v1/cluster", None, &anonymous).await? {
+        HttpAnswer { status: 200, body } => match serde_json::from_slice(&body) {
+            Ok(cluster) => return Ok(cluster),
+            Err(error) => error.to_string(),
+        },
+        HttpAnswer { status, .. } => format!("it answered {status}"),
+    };
+    Err(Error { kind: mismatch(url, why), effect: Effect::None })
+}
+
+/// Sends the gateway at `url` one request, once: a POST of `json`, or else a GET.
+pub async fn ask_gateway(
+    url: &str,
+    path: &str,
+    json: Option<String>,
+    options: &Options,
+) -> Result<HttpAnswer, Error> {
     let bad_url = || Error::config(format!("{url:?} is not a URL like http://127.0.0.1:7400"));
     let uri: Uri = url.parse().map_err(|_| bad_url())?;
     let host = uri.host().ok_or_else(bad_url)?.trim_matches(['[', ']']);
@@ -24,39 +51,44 @@ pub(crate) async fn cluster(url: &str, options: &Options) -> Result<Cluster, Err
         (Some("https"), None) => return Err(Error::config("https needs the cluster's ca.pem")),
         _ => return Err(bad_url()),
     };
-    let request = Request::get(format!("{}/v1/cluster", uri.path().trim_end_matches('/')))
-        .header(HOST, uri.authority().ok_or_else(bad_url)?.as_str())
-        .body(String::new())
-        .map_err(|_| bad_url())?;
+    let method = if json.is_some() { Method::POST } else { Method::GET };
+    let mut request = Request::builder()
+        .method(&method)
+        .uri(format!("{}{path}", uri.path().trim_end_matches('/')))
+        .header(header::HOST, uri.authority().ok_or_else(bad_url)?.as_str())
+        .header(header::CONTENT_TYPE, "application/json");
+    if let Some(token) = &options.token {
+        request = request.header(header::AUTHORIZATION, format!("Bearer {}", token.expose()));
+    }
+    let request = request.body(json.unwrap_or_default()).map_err(Error::config)?;
 
+    let mut effect = Effect::None;
     let fetch = async {
         let stream = dial::open(host, uri.port_u16().unwrap_or(usual_port), tls).await?;
-        let body = get(stream, request).await?;
-        serde_json::from_slice(&body).map_err(|error| Loss::Mismatch(error.to_string()))
+        effect = if method.is_safe() { Effect::None } else { Effect::Unknown };
+        exchange(stream, request).await
     };
     let kind = match tokio::time::timeout(options.deadline, fetch).await {
-        Ok(Ok(cluster)) => return Ok(cluster),
-        Ok(Err(Loss::Mismatch(why))) => {
-            ErrorKind::Mismatch(format!("{url} is not a gateway that this client can use: {why}"))
-        }
-        Ok(Err(Loss::Broken(why))) => {
-            ErrorKind::Unreachable(format!("cannot reach {url}: {why}; is the cluster running?"))
-        }
+        Ok(Ok(answer)) => return Ok(answer),
+        Ok(Err(Loss::Mismatch(why))) => mismatch(url, why),
+        Ok(Err(Loss::Broken(why))) => ErrorKind::Unreachable(format!("cannot reach {url}: {why}")),
         Err(_) => ErrorKind::Unreachable(format!("{url} did not answer before the deadline")),
     };
-    Err(Error { kind, effect: Effect::None })
+    Err(Error { kind, effect })
 }
 
-async fn get(stream: Stream, request: Request<String>) -> Result<Bytes, Loss> {
+fn mismatch(url: &str, why: String) -> ErrorKind {
+    ErrorKind::Mismatch(format!("{url} is not a gateway that this client can use: {why}"))
+}
+
+async fn exchange(stream: Stream, request: Request<String>) -> Result<HttpAnswer, Loss> {
     let (mut sender, connection) = http1::handshake(TokioIo::new(stream)).await.map_err(broken)?;
     // It ends when the sender is dropped.
     tokio::spawn(connection);
     let response = sender.send_request(request).await.map_err(broken)?;
-    if !response.status().is_success() {
-        return Err(Loss::Mismatch(format!("it answered {}", response.status())));
-    }
+    let status = response.status().as_u16();
     let body = Limited::new(response.into_body(), FRAME_BYTES_MAX);
-    Ok(body.collect().await.map_err(broken)?.to_bytes())
+    Ok(HttpAnswer { status, body: body.collect().await.map_err(broken)?.to_bytes() })
 }
 
 fn broken(error: impl ToString) -> Loss {

@@ -1,9 +1,9 @@
 //! The flags by which a command finds a running cluster.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
-use tollgate_client::{Client, Options};
+use anyhow::{Context, Result, anyhow};
+use tollgate_client::{Client, Error, ErrorKind, HttpAnswer, Options, ask_gateway};
 use tollgate_wire::Token;
 
 use crate::read_cluster;
@@ -45,14 +45,25 @@ impl Remote {
         if let Some(file) = &self.cluster {
             return Ok(Client::new(read_cluster(file)?, options)?);
         }
-        Client::connect(&self.url, options).await.with_context(|| self.unreachable())
+        Client::connect(&self.url, options).await.map_err(advise)
     }
 
-    /// What to tell someone whose gateway does not answer.
-    pub fn unreachable(&self) -> String {
-        format!(
-            "cannot reach a cluster at {} (start one with `tollgate dev`, or pass --url)",
-            self.url
-        )
+    /// Sends the gateway one request: a POST of `json`, or else a GET.
+    pub async fn ask_gateway(
+        &self,
+        path: &str,
+        json: Option<String>,
+        deadline: Duration,
+    ) -> Result<HttpAnswer> {
+        let options = Options { deadline, ..self.options()? };
+        ask_gateway(&self.url, path, json, &options).await.map_err(advise)
     }
+}
+
+fn advise(error: Error) -> anyhow::Error {
+    let advice = match error.kind {
+        ErrorKind::Unreachable(_) => "start a cluster with `tollgate dev`, or pass its --url",
+        _ => "check --url and --ca",
+    };
+    anyhow!("{error}; {advice}")
 }
