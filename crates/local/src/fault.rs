@@ -17,9 +17,12 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, time::sleep};
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Fault, Node, ReplicaStatus, Reply, Request, Role, Seat};
+use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role, Seat};
 
-use crate::{Host, Process};
+use crate::{
+    Host, Process,
+    survey::{leader_among, statuses},
+};
 
 /// How long a fault waits for a leader to strike, or for a replica to take it.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -287,13 +290,7 @@ impl Saboteur {
     }
 
     async fn statuses(&self, shard: ShardId) -> Vec<ReplicaStatus> {
-        let nodes = self.running(shard).into_iter();
-        let replies = join_all(nodes.map(|node| self.client.ask_node(node, Request::Status))).await;
-        let status = |reply| match reply {
-            Ok(Reply::Status(status)) => Some(*status),
-            _ => None,
-        };
-        replies.into_iter().filter_map(status).collect()
+        statuses(&self.client, self.running(shard)).await
     }
 
     fn process(&self, node: Node) -> &Process {
@@ -308,14 +305,6 @@ impl Saboteur {
     fn running(&self, shard: ShardId) -> Vec<Node> {
         self.nodes(shard).filter(|&node| self.process(node).is_running()).collect()
     }
-}
-
-/// A leader that is cut off may not know that it has been replaced, so the highest term decides.
-fn leader_among(statuses: Vec<ReplicaStatus>) -> Option<ReplicaStatus> {
-    let term = statuses.iter().map(|status| status.leadership.term).max()?;
-    statuses
-        .into_iter()
-        .find(|status| status.role == Role::Leader && status.leadership.term == term)
 }
 
 fn listed(nodes: &[Node]) -> String {

@@ -189,11 +189,11 @@ impl Host {
         self.supervisor.adopt(Recipe { name, binary: binary.clone(), arguments, log })
     }
 
-    /// Follows the cluster's revisions. It returns only if it cannot go on.
+    /// Follows the cluster's revisions. It returns once this machine has been taken out of it.
     pub async fn follow(&mut self) -> Result<()> {
         let ca_pem = self.launch.secrets.as_ref().map(|dir| SecretsDir::new(dir).ca_pem());
         let ca_pem = ca_pem.transpose()?;
-        loop {
+        while self.cluster.machine(&self.launch.machine).is_some() {
             let options = Options { ca_pem: ca_pem.clone(), ..Options::default() };
             let client = Client::new(self.cluster.clone(), options)?.with_deadline(FOLLOW_INTERVAL);
             let revised = self.next_revision(&client).await;
@@ -202,6 +202,8 @@ impl Host {
                 tracing::error!("cannot take up the cluster's new revision: {error:#}");
             }
         }
+        tracing::info!("this machine is no longer part of the cluster");
+        Ok(())
     }
 
     /// Asks one replica for as long as it answers, and then another: they spread the news among

@@ -16,7 +16,9 @@ pub mod placement;
 mod ports;
 mod process;
 mod remote;
+mod reshape;
 mod supervisor;
+mod survey;
 
 pub use dev::{Config, LocalCluster};
 pub use fault::{Action, FaultRequest};
@@ -25,4 +27,5 @@ pub use host::{Host, Launch};
 pub use ports::listen_ip;
 pub use process::{Process, State};
 pub use remote::Remote;
+pub use reshape::Reshaper;
 pub use supervisor::{die_with_supervisor, raise_open_files_limit};

@@ -25,6 +25,17 @@ impl fmt::Display for Node {
     }
 }
 
+impl FromStr for Node {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let node = |(shard, seat): (&str, &str)| {
+            Some(Self { shard: shard.parse().ok()?, seat: seat.parse().ok()? })
+        };
+        text.split_once('.').and_then(node).ok_or("a replica is SHARD.SEAT, such as 2.0")
+    }
+}
+
 /// A whole cluster.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
