@@ -95,6 +95,12 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
     Ok(())
 }
 
+/// What `GET /v1/status` would answer, asked of the replicas with no gateway between.
+pub async fn status(client: &Client) -> anyhow::Result<api::ClusterStatus> {
+    let status = routes::status_by(&Surveyor::new(None), client).await;
+    status.map_err(|problem| anyhow::anyhow!(problem.detail))
+}
+
 impl Options {
     fn check(&self) -> anyhow::Result<()> {
         let Self { cluster, listen, .. } = self;

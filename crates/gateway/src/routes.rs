@@ -7,6 +7,7 @@ mod faults;
 mod transfers;
 mod wallets;
 
+pub(crate) use cluster::status_by;
 use std::{net::SocketAddr, sync::Arc};
 
 use axum::{Router, http::header, routing::get};

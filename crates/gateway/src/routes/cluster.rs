@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
 use serde_json::{Value, json};
+use tollgate_client::Client;
 use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, Node, Role};
 
@@ -12,7 +13,7 @@ use crate::{
     api::{Audit, ClusterStatus, Problem, Replica, Shard},
     cursor::StreamCursor,
     extract::Caller,
-    survey::Survey,
+    survey::{Survey, Surveyor},
 };
 
 /// Is the gateway up?
@@ -43,13 +44,20 @@ pub async fn status(
     State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
 ) -> Result<Json<ClusterStatus>, Problem> {
-    let survey = gateway.everywhere.survey(&client).await?;
+    Ok(Json(status_by(&gateway.everywhere, &client).await?))
+}
+
+pub(crate) async fn status_by(
+    surveyor: &Surveyor,
+    client: &Client,
+) -> Result<ClusterStatus, Problem> {
+    let survey = surveyor.survey(client).await?;
     let cluster = client.cluster();
     let numbers = 0..cluster.shard_count();
     let shards: Vec<_> = numbers.clone().map(|number| shard(&cluster, &survey, number)).collect();
     let ends = numbers.map(|shard| survey.of_shard(shard).map(|each| each.last_event).max());
     let ends = ends.map(Option::unwrap_or_default).collect();
-    Ok(Json(ClusterStatus {
+    Ok(ClusterStatus {
         id: cluster.id.clone(),
         dev: cluster.dev,
         at_ms: survey.at_ms,
@@ -59,7 +67,7 @@ pub async fn status(
         latency_bounds_us: LATENCY_BOUNDS_US.to_vec(),
         checkpoint: survey.checkpoint.clone(),
         cursor: StreamCursor::new(&cluster.id, 0, ends).text(),
-    }))
+    })
 }
 
 fn is_healthy(shard: &Shard) -> bool {

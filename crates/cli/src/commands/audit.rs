@@ -1,0 +1,49 @@
+//! `tollgate audit`: does the money add up?
+
+use anyhow::Result;
+use tollgate_gateway::api;
+use tollgate_local::Remote;
+
+use crate::{
+    exit::Exit,
+    output::{DIM, Format, GREEN, RED, counted},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run(Args { format, remote }: Args) -> Result<Exit> {
+    let audit = remote.connect().await?.audit().await;
+    let mut report = api::Audit::from(audit.clone());
+    let missing = audit.unreachable.iter();
+    report
+        .findings
+        .extend(missing.map(|(shard, why)| format!("shard {shard} is unreachable: {why}")));
+
+    let is_whole = audit.unreachable.is_empty();
+    let mut lines = if is_whole { figures(&audit) } else { Vec::new() };
+    lines.push(match (audit.balanced, is_whole) {
+        (true, _) => format!("{GREEN}balanced{GREEN:#}"),
+        (false, true) => format!("{RED}NOT BALANCED{RED:#}"),
+        (false, false) => format!("{RED}NOT AUDITED{RED:#}: it needs every shard"),
+    });
+    lines.extend(report.findings.iter().map(|finding| format!("  {finding}")));
+    format.print(&report, lines.join("\n"))?;
+    Ok(if is_whole { Exit::unless(audit.balanced) } else { Exit::Failed })
+}
+
+fn figures(audit: &tollgate_client::Audit) -> Vec<String> {
+    let (receipts, lots) = (counted(audit.receipts, "receipt"), counted(audit.lots, "lot"));
+    vec![
+        format!("checkpoint {}", audit.checkpoint),
+        format!("    final   {:>14}", audit.r#final),
+        format!("  + escrow  {:>14}  {DIM}in {receipts}{DIM:#}", audit.escrow),
+        format!("  = issued  {:>14}", audit.issued),
+        format!("    pending {:>14}  {DIM}in {lots}; a view, never counted{DIM:#}", audit.pending),
+    ]
+}

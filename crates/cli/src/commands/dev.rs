@@ -1,0 +1,172 @@
+//! `tollgate dev`: a whole cluster on this machine.
+
+use std::{num::NonZero, path::PathBuf, time::Duration};
+
+use anstream::println;
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use tollgate_client::Client;
+use tollgate_ledger::{Amount, Kind, Status, Tier, Transfer, TransferId, WalletId};
+use tollgate_local::{Config, Folder, LocalCluster, birth};
+use tollgate_wire::{Cluster, Settings};
+
+use crate::{
+    exit::Exit,
+    logging::Logging,
+    output::{BOLD, counted},
+    settings::Overrides,
+    signals,
+};
+
+/// Far above the numbers that people, and the traffic that they replay, pick for their own.
+const WALLETS: [u64; 4] = [1_000_000_001, 1_000_000_002, 1_000_000_003, 1_000_000_004];
+const FUNDS: Amount = Amount(10_000);
+const FUNDING_MAX: Duration = Duration::from_secs(120);
+/// Up to this many replicas a core keep up with the default heartbeats.
+const REPLICAS_PER_CORE: usize = 8;
+/// However few the cores, this many replicas get the default timeouts.
+const REPLICAS_FEW: usize = 40;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many shards [default: 4, or as many as the folder has]
+    #[arg(long)]
+    shards: Option<u16>,
+    /// How many replicas a shard: 1, 3 or 5 [default: 5, or as many as the folder has]
+    #[arg(long)]
+    replicas: Option<u8>,
+    /// Where to keep data and logs. A cluster that has run there resumes, with its settings
+    #[arg(long, default_value = "tollgate-data")]
+    dir: PathBuf,
+    /// The gateway's port; 0 for any
+    #[arg(long, default_value_t = 7400)]
+    port: u16,
+    /// A round trip between replicas to imitate, such as 2ms
+    #[arg(long, value_parser = humantime::parse_duration)]
+    rtt: Option<Duration>,
+    /// Use TLS and tokens, as a real cluster does
+    #[arg(long)]
+    secure: bool,
+    #[command(flatten)]
+    overrides: Overrides,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub async fn run(args: Args) -> Result<Exit> {
+    args.logging.start();
+    let mut stop = Box::pin(signals::stop()?);
+    let config = configure(&args)?;
+    let shape =
+        format!("{} of {}", counted(config.shards, "shard"), counted(config.replicas, "replica"));
+    println!("Starting {shape} in {} ...", config.dir.display());
+    let cluster = tokio::select! {
+        cluster = start(config) => cluster?,
+        () = &mut stop => return Ok(Exit::Done),
+    };
+    greet(&cluster);
+    stop.await;
+    println!("Stopping.");
+    cluster.stop().await;
+    Ok(Exit::Done)
+}
+
+fn configure(args: &Args) -> Result<Config> {
+    let saved = Folder::new(&args.dir).saved_cluster()?;
+    let saved = saved.as_ref();
+    let new = Config::new(std::env::current_exe()?, &args.dir);
+    let shards = args.shards.or(saved.map(Cluster::shard_count)).unwrap_or(new.shards);
+    let replicas = args.replicas.or(saved.map(Cluster::seat_count)).unwrap_or(new.replicas);
+    let mut settings = match saved {
+        Some(saved) => saved.settings.clone(),
+        None => paced(usize::from(shards) * usize::from(replicas)),
+    };
+    if let Some(rtt) = args.rtt {
+        settings.simulated_rtt_us = rtt.as_micros().try_into()?;
+        // An election takes two round trips, and a debit one to commit.
+        let rtt_ms = settings.simulated_rtt_us / 1_000;
+        settings.election_timeout_ms = settings.election_timeout_ms.max(4 * rtt_ms);
+    }
+    Ok(Config {
+        shards,
+        replicas,
+        port: args.port,
+        settings: args.overrides.apply(settings)?,
+        secure: args.secure || saved.is_some_and(|saved| saved.root_token_hash.is_some()),
+        gateway: false,
+        json_logs: args.logging.json_logs,
+        ..new
+    })
+}
+
+/// Slows heartbeats and elections down if this machine could not keep up with them. Replicas that
+/// wait their turn for a core would otherwise depose leaders that are doing the same.
+fn paced(replicas: usize) -> Settings {
+    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let slowdown = replicas.div_ceil(REPLICAS_FEW.max(cores * REPLICAS_PER_CORE)).max(1) as u64;
+    let mut settings = Settings::default();
+    settings.heartbeat_ms *= slowdown;
+    settings.election_timeout_ms *= slowdown;
+    if slowdown > 1 {
+        println!(
+            "With {replicas} replicas on {}, heartbeat_ms is {} and election_timeout_ms {}; \
+             --set changes that.",
+            counted(cores as u64, "core"),
+            settings.heartbeat_ms,
+            settings.election_timeout_ms,
+        );
+    }
+    settings
+}
+
+/// The gateway comes last, so whoever waits for its port finds everything ready.
+async fn start(config: Config) -> Result<LocalCluster> {
+    let mut cluster = LocalCluster::start(config).await?;
+    if cluster.is_new() {
+        fund(&cluster.client().with_deadline(FUNDING_MAX)).await?;
+    }
+    cluster.start_gateway().await?;
+    Ok(cluster)
+}
+
+async fn fund(client: &Client) -> Result<()> {
+    let wallets = WALLETS.map(|number| WalletId::new(number).expect("it is not zero"));
+    client.open(wallets).await?;
+    let fund = async |wallet| {
+        let id = TransferId { wallet, key: "welcome".parse()? };
+        let issue = Transfer { id, kind: Kind::Issue, amount: FUNDS };
+        let status = client.submit(issue, Tier::Safe, false).settled().await?.status;
+        ensure!(status == Status::Completed, "funding wallet {wallet} was {status}");
+        Ok(())
+    };
+    try_join_all(wallets.map(fund)).await.map(drop)
+}
+
+fn greet(cluster: &LocalCluster) {
+    let [alice, bob, .., last] = WALLETS;
+    println!("{BOLD}Ready at {}{BOLD:#}", cluster.url());
+    if cluster.is_new() {
+        println!("Wallets {alice} to {last} are open, with {FUNDS} each.");
+    }
+    println!("\nIn another terminal, try:\n");
+    if let Ok(binary) = std::env::current_exe()
+        && let Some(folder) = binary.parent()
+        && !std::env::split_paths(&std::env::var_os("PATH").unwrap_or_default())
+            .any(|p| p == folder)
+    {
+        println!("  export PATH={}:$PATH", folder.display());
+    }
+    if cluster.url() != "http://127.0.0.1:7400" {
+        println!("  export TOLLGATE_URL={}", cluster.url());
+    }
+    if let Some(ca) = cluster.ca_path() {
+        let token = birth::root_token_path(&cluster.folder().secrets());
+        println!("  export TOLLGATE_CA={} TOLLGATE_TOKEN=$(cat {})", ca.display(), token.display());
+    }
+    println!("  tollgate transfer --from {alice} --to {bob} --amount 25 --tier instant --follow");
+    println!("  tollgate wallet show {bob}");
+    println!("  tollgate fault kill-leader --shard 0");
+    println!("  tollgate status");
+    println!("  tollgate audit");
+    println!("\nLogs are in {}. Ctrl-C stops everything.", cluster.folder().logs().display());
+}

@@ -1,0 +1,54 @@
+//! `tollgate gateway`: one gateway's process.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    path::PathBuf,
+};
+
+use anyhow::{Context, Result};
+use tollgate_local::{listen_ip, read_cluster};
+
+use crate::{exit::Exit, logging::Logging, signals};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file
+    #[arg(long, default_value = "cluster.toml", value_name = "FILE")]
+    cluster: PathBuf,
+    /// This machine's name in it
+    #[arg(long, env = "TOLLGATE_MACHINE")]
+    machine: String,
+    /// Where to listen [default: the machine's gateway port]
+    #[arg(long, value_name = "ADDRESS")]
+    listen: Option<SocketAddr>,
+    /// The folder of certificates, if the cluster has TLS
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
+    /// Agree to run without TLS and tokens
+    #[arg(long)]
+    insecure: bool,
+    /// How many cores it may use
+    #[arg(long, env = "TOLLGATE_GATEWAY_THREADS", default_value_t = 2)]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    pub threads: u16,
+    /// Where a dev cluster's supervisor takes faults
+    #[arg(long, hide = true)]
+    dev_control: Option<SocketAddr>,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub async fn run(args: Args) -> Result<Exit> {
+    let Args { machine: name, secrets, insecure, dev_control, .. } = args;
+    args.logging.start();
+    let stop = signals::stop()?;
+    let cluster = read_cluster(&args.cluster)?;
+    let machine = cluster.machine(&name).with_context(|| format!("there is no machine {name}"))?;
+    let ip: IpAddr = listen_ip(machine);
+    let listen = args.listen.unwrap_or((ip, machine.gateway_port).into());
+    let machine = Some(name);
+    let options =
+        tollgate_gateway::Options { cluster, machine, listen, secrets, insecure, dev_control };
+    tollgate_gateway::run(options, stop).await?;
+    Ok(Exit::Done)
+}

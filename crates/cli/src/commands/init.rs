@@ -1,0 +1,146 @@
+//! `tollgate init`: the cluster file and secrets for a list of machines.
+
+use std::{fs, path::PathBuf, str::FromStr};
+
+use anstream::println;
+use anyhow::{Context, Result, ensure};
+use tollgate_local::{Folder, birth, placement, write_cluster};
+use tollgate_wire::{Cluster, Machine, Settings};
+
+use crate::{
+    exit::Exit,
+    output::{counted, warn},
+    settings::Overrides,
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Each as [NAME=]HOST[:GATEWAY_PORT][@ZONE]. Without a zone, a machine is one of its own
+    #[arg(required = true, value_name = "MACHINE")]
+    machines: Vec<MachineSpec>,
+    /// How many shards. This cannot be changed later
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    shards: u16,
+    /// How many replicas a shard: 1, 3 or 5
+    #[arg(long, default_value_t = 5)]
+    replicas: u8,
+    /// Each machine's replicas listen from this port up
+    #[arg(long, default_value_t = 7401, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: u16,
+    /// The folder to write cluster.toml and secrets/ to
+    #[arg(long, default_value = ".")]
+    out: PathBuf,
+    /// No TLS and no tokens: whoever can reach a port can make money
+    #[arg(long)]
+    insecure: bool,
+    #[command(flatten)]
+    overrides: Overrides,
+}
+
+/// A machine, as it is written on the command line.
+#[derive(Clone)]
+pub struct MachineSpec(pub Machine);
+
+impl FromStr for MachineSpec {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        const GATEWAY_PORT: u16 = 7400;
+        let (text, zone) = text.split_once('@').map_or((text, None), |(at, zone)| (at, Some(zone)));
+        let (name, text) = text.split_once('=').map_or((None, text), |(name, at)| (Some(name), at));
+        let (host, gateway_port) = match text.rsplit_once(':').filter(|_| !text.ends_with(']')) {
+            Some((host, port)) => (host, port.parse().context("a port is a number")?),
+            None => (text, GATEWAY_PORT),
+        };
+        ensure!(host.starts_with('[') || !host.contains(':'), "write an IPv6 address in brackets");
+        let host = host.trim_matches(['[', ']']);
+        let name = name.unwrap_or(host);
+        let zone = zone.unwrap_or(name);
+        let is_word = |word: &str| {
+            !word.is_empty()
+                && word.chars().all(|c| c.is_ascii_alphanumeric() || "_.:-".contains(c))
+        };
+        let is_whole = [name, host, zone].into_iter().all(is_word) && gateway_port > 0;
+        ensure!(is_whole, "a machine is [NAME=]HOST[:GATEWAY_PORT][@ZONE]");
+        Ok(Self(Machine { name: name.into(), host: host.into(), zone: zone.into(), gateway_port }))
+    }
+}
+
+pub fn run(args: Args) -> Result<Exit> {
+    let out = Folder::new(&args.out);
+    for path in [out.cluster_file(), out.secrets()] {
+        ensure!(!path.exists(), "{} exists; pass another --out", path.display());
+    }
+    ensure!([1, 3, 5].contains(&args.replicas), "--replicas must be 1, 3 or 5");
+    let machines: Vec<_> = args.machines.into_iter().map(|spec| spec.0).collect();
+    let shards = placement::place(&machines, args.shards, args.replicas, args.base_port)?;
+    let mut cluster = birth::cluster(machines, shards, args.overrides.apply(Settings::default())?);
+    cluster.check()?;
+    fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
+    if !args.insecure {
+        birth::secure(&mut cluster, &out.secrets())?;
+    }
+    write_cluster(&out.cluster_file(), &cluster)?;
+    explain(&cluster, &out);
+    warn_of_single_points(&cluster);
+    Ok(Exit::Done)
+}
+
+fn explain(cluster: &Cluster, out: &Folder) {
+    println!(
+        "Wrote {}: {} of {} on {}.\n",
+        out.cluster_file().display(),
+        counted(cluster.shard_count(), "shard"),
+        counted(cluster.seat_count(), "replica"),
+        counted(cluster.machines.len() as u64, "machine"),
+    );
+    if cluster.root_token_hash.is_none() {
+        println!("Copy it to each machine, and start each for the first time with:\n");
+        println!("  tollgate up --machine NAME --found --insecure");
+        return;
+    }
+    let (secrets, Machine { host, gateway_port, .. }) = (out.secrets(), &cluster.machines[0]);
+    let token = birth::root_token_path(&secrets);
+    println!("Give each machine cluster.toml, secrets/ca.pem and its own secrets/machines/NAME/.");
+    println!("Keep secrets/ca.key and secrets/root.token to yourself.");
+    println!("Start each machine for the first time with:\n");
+    println!("  tollgate up --machine NAME --found\n\nThen, from here:\n");
+    println!("  export TOLLGATE_URL=https://{host}:{gateway_port}");
+    println!("  export TOLLGATE_CA={}", secrets.join("ca.pem").display());
+    println!("  export TOLLGATE_TOKEN=$(cat {})", token.display());
+    println!("  tollgate status");
+}
+
+/// Says so if one machine, or one zone, holds the majority of some shard.
+pub fn warn_of_single_points(cluster: &Cluster) {
+    let (machines, zones) = placement::single_points_of_failure(cluster);
+    let (kind, names) = if machines.is_empty() { ("zone", zones) } else { ("machine", machines) };
+    if !names.is_empty() {
+        let names = names.join(" or ");
+        warn(format!(
+            "a shard stops if {kind} {names} is lost; spread it over three {kind}s or more"
+        ));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_needs_only_its_host() {
+        for (text, expected) in [
+            ("db1", "db1 db1 7400 db1"),
+            ("10.0.0.1@east", "10.0.0.1 10.0.0.1 7400 east"),
+            ("a=127.0.0.1:8000@east", "a 127.0.0.1 8000 east"),
+            ("a=[::1]", "a ::1 7400 a"),
+            ("a=[::1]:8000", "a ::1 8000 a"),
+        ] {
+            let MachineSpec(Machine { name, host, gateway_port, zone }) = text.parse().unwrap();
+            assert_eq!(format!("{name} {host} {gateway_port} {zone}"), expected);
+        }
+        for text in ["", "a=", "a@", "a:port", "::1", "a,b", "../a=b"] {
+            assert!(text.parse::<MachineSpec>().is_err(), "{text:?}");
+        }
+    }
+}

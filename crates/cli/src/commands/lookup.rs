@@ -1,0 +1,32 @@
+//! `tollgate lookup`: what became of a transfer.
+
+use anyhow::{Context, Result};
+use tollgate_ledger::{Tier, TransferId};
+use tollgate_local::Remote;
+use tollgate_wire::Ticket;
+
+use super::transfer::tiers;
+use crate::{exit::Exit, output::Format};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The transfer, as WALLET:KEY. A ticket alone will do too
+    #[arg(required_unless_present = "ticket")]
+    id: Option<TransferId>,
+    /// Its ticket, without which an instant transfer that died with its leader is just not found
+    #[arg(long, allow_hyphen_values = true)]
+    ticket: Option<Ticket>,
+    /// Wait until its status would answer this tier; safe waits for the final outcome
+    #[arg(long, default_value = "instant", value_parser = tiers())]
+    wait: Tier,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run(Args { id, ticket, wait, format, remote }: Args) -> Result<Exit> {
+    let id = id.or_else(|| Some(ticket.as_ref()?.transfer.id.clone())).expect("one is required");
+    let outcome = remote.connect().await?.lookup(id.clone(), ticket, wait).await;
+    Ok(format.outcome(&outcome.with_context(|| id.to_string())?)?)
+}

@@ -1,0 +1,102 @@
+//! Every command. Each is a module with its `Args` and a `run`, and two lines here.
+
+mod audit;
+mod dev;
+mod fault;
+mod found;
+mod gateway;
+mod init;
+mod lookup;
+mod relocate;
+mod replica;
+mod status;
+mod transfer;
+mod trust_disk;
+mod up;
+mod wallet;
+mod watch;
+
+use anyhow::Result;
+use tokio::runtime;
+
+use crate::exit::Exit;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a whole cluster on this machine, until Ctrl-C
+    Dev(dev::Args),
+    /// Write the cluster file and secrets for a list of machines
+    Init(init::Args),
+    /// Run this machine's replicas and gateway, and restart any that crash
+    Up(up::Args),
+
+    /// Open, show or close wallets, or list one's history
+    Wallet(wallet::Args),
+    /// Make new money in a wallet
+    Issue(transfer::IssueArgs),
+    /// Take money out of the ledger
+    Redeem(transfer::RedeemArgs),
+    /// Pay from one wallet to another
+    Transfer(transfer::Args),
+    /// Find out what became of a transfer
+    Lookup(lookup::Args),
+    /// Print events as they happen
+    Watch(watch::Args),
+
+    /// Show every shard and replica
+    Status(status::Args),
+    /// Take a checkpoint, and fail unless it balances
+    Audit(audit::Args),
+    /// Move replicas to another machine
+    Move(relocate::MoveArgs),
+    /// Move every replica off a machine, and take it out of the cluster
+    Replace(relocate::ReplaceArgs),
+    /// Let a replica that cannot reach its peers go by its own disk
+    TrustDisk(trust_disk::Args),
+    /// Make trouble for a shard of a dev cluster
+    Fault(fault::Args),
+
+    /// Run one replica. `dev` and `up` do this for you
+    Replica(replica::Args),
+    /// Run one gateway. `dev` and `up` do this for you
+    Gateway(gateway::Args),
+    /// Format a new cluster's replicas on one machine. `dev` and `up --found` do this for you
+    #[command(hide = true)]
+    Found(found::Args),
+}
+
+impl Command {
+    pub fn run(self) -> Result<Exit> {
+        match self {
+            Self::Dev(args) => light(dev::run(args)),
+            Self::Init(args) => init::run(args),
+            Self::Up(args) => light(up::run(args)),
+            Self::Wallet(args) => light(wallet::run(args)),
+            Self::Issue(args) => light(transfer::issue(args)),
+            Self::Redeem(args) => light(transfer::redeem(args)),
+            Self::Transfer(args) => light(transfer::run(args)),
+            Self::Lookup(args) => light(lookup::run(args)),
+            Self::Watch(args) => light(watch::run(args)),
+            Self::Status(args) => light(status::run(args)),
+            Self::Audit(args) => light(audit::run(args)),
+            Self::Move(args) => light(relocate::run_move(args)),
+            Self::Replace(args) => light(relocate::replace(args)),
+            Self::TrustDisk(args) => light(trust_disk::run(args)),
+            Self::Fault(args) => light(fault::run(args)),
+            Self::Replica(args) => replica::run(args),
+            Self::Gateway(args) => on_threads(args.threads, gateway::run(args)),
+            Self::Found(args) => found::run(args),
+        }
+    }
+}
+
+/// Runs a command that mostly waits.
+fn light(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}
+
+/// Runs a command that has work for several cores.
+fn on_threads(threads: u16, command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
+    let mut builder = runtime::Builder::new_multi_thread();
+    builder.worker_threads(threads.into()).enable_all().build()?.block_on(command)
+}

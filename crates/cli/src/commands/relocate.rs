@@ -1,0 +1,116 @@
+//! `tollgate move` and `tollgate replace`: seats go to another machine while the cluster serves.
+
+use std::{path::PathBuf, time::Duration};
+
+use anstream::println;
+use anyhow::{Context, Result, ensure};
+use tokio::time::timeout;
+use tollgate_local::{Remote, Reshaper, placement::nodes_on};
+use tollgate_wire::{Machine, Node, tls::SecretsDir};
+
+use super::init::{MachineSpec, warn_of_single_points};
+use crate::exit::Exit;
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    /// The replicas to move, each as SHARD.SEAT
+    #[arg(required = true)]
+    replicas: Vec<Node>,
+    /// A machine's name, or a new machine as NAME=HOST[:GATEWAY_PORT][@ZONE]
+    #[arg(long, value_name = "MACHINE")]
+    to: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct ReplaceArgs {
+    /// The machine to give up, dead or alive
+    machine: String,
+    /// Its successor, as for `move --to` [default: share its seats among the other machines]
+    #[arg(long, value_name = "MACHINE")]
+    with: Option<String>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// The folder with ca.key, for a new machine's certificates [default: beside --cluster]
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
+    /// How long to wait for it all. Running the same command again carries on
+    #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run_move(MoveArgs { replicas, to, common }: MoveArgs) -> Result<Exit> {
+    common
+        .reshape(async |reshaper| {
+            let is_unknown = |node: &&Node| reshaper.cluster().placement(**node).is_none();
+            if let Some(node) = replicas.iter().find(is_unknown) {
+                anyhow::bail!("there is no replica {node}");
+            }
+            let to = common.destination(reshaper, &to).await?;
+            reshaper.move_seats(replicas, Some(&to)).await
+        })
+        .await
+}
+
+pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Result<Exit> {
+    common
+        .reshape(async |reshaper| {
+            reshaper.machine(&machine)?;
+            let mut to = None;
+            if let Some(with) = &with {
+                let name = with.split('=').next();
+                ensure!(name != Some(&machine), "a successor needs a name of its own");
+                to = Some(common.destination(reshaper, with).await?);
+            }
+            reshaper.move_seats(nodes_on(reshaper.cluster(), &machine), to.as_deref()).await?;
+            reshaper.remove_machine(&machine).await
+        })
+        .await
+}
+
+impl Common {
+    async fn reshape(&self, work: impl AsyncFnOnce(&mut Reshaper) -> Result<()>) -> Result<Exit> {
+        let mut reshaper = Reshaper::connect(&self.remote, |news| println!("{news}")).await?;
+        let late = "that took too long; see `tollgate status`, and run this again to carry on";
+        timeout(self.timeout, work(&mut reshaper)).await.ok().context(late)??;
+        println!("Done: the cluster is at revision {}.", reshaper.cluster().revision);
+        warn_of_single_points(reshaper.cluster());
+        Ok(Exit::Done)
+    }
+
+    /// The name of the machine that `text` means, once the cluster has it.
+    async fn destination(&self, reshaper: &mut Reshaper, text: &str) -> Result<String> {
+        if !text.contains('=') {
+            return Ok(reshaper.machine(text)?.name.clone());
+        }
+        let MachineSpec(machine) = text.parse()?;
+        match reshaper.cluster().machine(&machine.name) {
+            Some(known) => ensure!(*known == machine, "{} is another machine's name", known.name),
+            None => self.add(reshaper, &machine).await?,
+        }
+        Ok(machine.name)
+    }
+
+    async fn add(&self, reshaper: &mut Reshaper, machine: &Machine) -> Result<()> {
+        let file = self.remote.cluster.as_ref();
+        let file = file.context("a new machine needs the new cluster file; pass --cluster FILE")?;
+        let (name, mut files, mut flags) =
+            (&machine.name, file.display().to_string(), " --insecure");
+        if reshaper.cluster().root_token_hash.is_some() {
+            let dir = self.secrets.clone().unwrap_or_else(|| file.with_file_name("secrets"));
+            SecretsDir::new(&dir).add_machine(reshaper.cluster(), machine)?;
+            let dir = dir.display();
+            (files, flags) = (format!("{files}, {dir}/ca.pem and {dir}/machines/{name}/"), "");
+        }
+        reshaper.add_machine(machine.clone()).await?;
+        println!("Give {name} {files}, and run there:\n  tollgate up --machine {name}{flags}");
+        Ok(())
+    }
+}

@@ -1,0 +1,108 @@
+//! `tollgate status`: every shard and replica, with the dead in red.
+
+use std::fmt::Display;
+
+use anstyle::Style;
+use anyhow::Result;
+use tollgate_gateway::api::{ClusterStatus, Replica, Shard};
+use tollgate_local::Remote;
+use tollgate_wire::Role;
+
+use crate::{
+    exit::Exit,
+    output::{BOLD, Format, GREEN, RED, YELLOW, counted},
+};
+
+/// A follower that is fed lazily is always a few entries behind; that is not worth showing.
+const LAG_SHOWN_MIN: u64 = 100;
+const FIGURES: [&str; 5] = ["TERM", "WALLETS", "EXPOSURE", "PENDING", "ESCROW"];
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Exit with 3 unless every shard has a leader and every replica serves
+    #[arg(long)]
+    check: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+struct Cell(Style, String);
+
+fn plain(text: impl Display) -> Cell {
+    Cell(Style::new(), text.to_string())
+}
+
+pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
+    let client = remote.connect().await?;
+    let status = tollgate_gateway::status(&client).await?;
+    let named = client.cluster().machines.len() > 1;
+    format.print(&status, format_args!("{}\n{}", table(&status, named), summary(&status)))?;
+    Ok(Exit::unless(status.healthy || !check))
+}
+
+fn table(status: &ClusterStatus, named: bool) -> String {
+    let seats = (0..status.shards[0].replicas.len()).map(|seat| format!("SEAT {seat}"));
+    let titles = ["SHARD".into()].into_iter().chain(seats).chain(FIGURES.map(String::from));
+    let mut rows = vec![titles.map(|title| Cell(BOLD, title)).collect::<Vec<_>>()];
+    rows.extend(status.shards.iter().map(|shard| row(shard, named)));
+
+    let width =
+        |column: usize| rows.iter().map(|row| row.get(column).map_or(0, |cell| cell.1.len())).max();
+    let widths: Vec<_> = (0..rows[0].len()).filter_map(width).chain([0]).collect();
+    let line = |row: &Vec<Cell>| {
+        let cells = row.iter().zip(&widths);
+        let cells =
+            cells.map(|(Cell(style, text), width)| format!("{style}{text:width$}{style:#}"));
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
+
+fn row(shard: &Shard, named: bool) -> Vec<Cell> {
+    let mut cells = vec![plain(shard.shard)];
+    cells.extend(shard.replicas.iter().map(|replica| seat(shard, replica, named)));
+    cells.extend([plain(shard.term), plain(shard.wallets)]);
+    let sums = [shard.exposure, shard.pending, shard.escrow];
+    cells.extend(sums.map(|sum| if shard.leader.is_some() { plain(sum.0) } else { plain("-") }));
+    if shard.leader.is_none() {
+        cells.push(Cell(RED, "no leader".into()));
+    } else if !shard.halted.is_empty() {
+        cells.push(Cell(RED, format!("channel halted with {:?}", shard.halted)));
+    } else if !shard.links_down.is_empty() {
+        cells.push(Cell(YELLOW, format!("no link to {:?}", shard.links_down)));
+    }
+    cells
+}
+
+fn seat(shard: &Shard, replica: &Replica, named: bool) -> Cell {
+    let (style, role) = match replica.role {
+        _ if replica.diverged => (RED, "DIVERGED"),
+        None => (RED, "DOWN"),
+        Some(Role::Rejoining) => (YELLOW, "rejoining"),
+        Some(Role::Candidate) => (YELLOW, "candidate"),
+        Some(Role::Leader) if shard.leader == Some(replica.seat) => (GREEN, "leader"),
+        Some(Role::Leader) => (YELLOW, "deposed"),
+        Some(Role::Follower) => (Style::new(), "follower"),
+    };
+    let machine = if named { format!("{} ", replica.machine) } else { String::new() };
+    match replica.lag.filter(|&lag| lag >= LAG_SHOWN_MIN) {
+        Some(lag) => Cell(YELLOW, format!("{machine}{role} -{lag}")),
+        None => Cell(style, format!("{machine}{role}")),
+    }
+}
+
+fn summary(status: &ClusterStatus) -> String {
+    let replicas = status.shards.iter().flat_map(|shard| &shard.replicas);
+    let (up, all) = (replicas.clone().filter(|replica| replica.up).count(), replicas.count());
+    let led = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
+    let (style, verdict) = match status.healthy {
+        true => (GREEN, "healthy"),
+        false if led == status.shards.len() => (YELLOW, "degraded"),
+        false => (RED, "impaired"),
+    };
+    let (shards, all) =
+        (counted(status.shards.len() as u64, "shard"), counted(all as u64, "replica"));
+    format!("{style}{verdict}{style:#}: {led} of {shards} led, {up} of {all} up")
+}

@@ -1,0 +1,120 @@
+//! `tollgate transfer`, `issue` and `redeem`: the three ways in which money moves.
+
+use std::num::NonZeroU64;
+
+use anyhow::Result;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tollgate_client::{Effect, Error, new_key};
+use tollgate_ledger::{Amount, Key, Kind, Tier, Transfer, TransferId, WalletId};
+use tollgate_local::Remote;
+
+use crate::{exit::Exit, output::Format};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The payer
+    #[arg(long, value_name = "WALLET")]
+    from: WalletId,
+    /// The payee
+    #[arg(long, value_name = "WALLET")]
+    to: WalletId,
+    /// What to wait for: the payer's leader, the debit's commit, or the credit's too
+    #[arg(long, default_value = "safe", value_parser = tiers())]
+    tier: Tier,
+    /// Refuse an instant transfer that is beyond a cap, instead of making it fast
+    #[arg(long)]
+    no_downgrade: bool,
+    /// After the acknowledgment, wait for the final outcome and print that too
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct IssueArgs {
+    /// The wallet to fund
+    #[arg(long, value_name = "WALLET")]
+    to: WalletId,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct RedeemArgs {
+    /// The wallet to take it from
+    #[arg(long, value_name = "WALLET")]
+    from: WalletId,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// In the currency's smallest unit
+    #[arg(long, value_parser = amount, allow_negative_numbers = true)]
+    amount: Amount,
+    /// Names it within the wallet, so that sending it again cannot pay twice [default: a new one]
+    #[arg(long)]
+    key: Option<Key>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub fn tiers() -> impl TypedValueParser<Value = Tier> {
+    PossibleValuesParser::new(Tier::ALL.map(Tier::name)).try_map(|name| name.parse::<Tier>())
+}
+
+fn amount(text: &str) -> Result<Amount, String> {
+    let amount = text.parse().map(|amount: NonZeroU64| Amount(amount.get()));
+    amount.map_err(|_| format!("an amount is a whole number from 1 to {}", u64::MAX))
+}
+
+pub async fn run(args: Args) -> Result<Exit> {
+    let transfer = args.common.transfer(args.from, Kind::Payment(args.to));
+    args.common.send(transfer, args.tier, !args.no_downgrade, args.follow).await
+}
+
+pub async fn issue(IssueArgs { to, common }: IssueArgs) -> Result<Exit> {
+    common.send(common.transfer(to, Kind::Issue), Tier::Safe, false, false).await
+}
+
+pub async fn redeem(RedeemArgs { from, common }: RedeemArgs) -> Result<Exit> {
+    common.send(common.transfer(from, Kind::Redemption), Tier::Safe, false, false).await
+}
+
+impl Common {
+    fn transfer(&self, wallet: WalletId, kind: Kind) -> Transfer {
+        let id = TransferId { wallet, key: self.key.clone().unwrap_or_else(new_key) };
+        Transfer { id, kind, amount: self.amount }
+    }
+
+    async fn send(
+        &self,
+        transfer: Transfer,
+        tier: Tier,
+        downgrade: bool,
+        follow: bool,
+    ) -> Result<Exit> {
+        let id = transfer.id.clone();
+        let failed = |error: Error| {
+            let verdict = match error.effect {
+                Effect::None => format!("{id} was not made"),
+                Effect::Unknown => {
+                    format!("{id} may have been made (repeat with --key {})", id.key)
+                }
+            };
+            anyhow::Error::new(error).context(verdict)
+        };
+        let client = self.remote.connect().await?;
+        let handle = client.submit(transfer, tier, downgrade);
+        let acknowledgment = handle.acknowledged().await.map_err(failed)?;
+        let exit = self.format.outcome(&acknowledgment)?;
+        if !follow || acknowledgment.status.is_terminal() {
+            return Ok(exit);
+        }
+        Ok(self.format.outcome(&handle.settled().await.map_err(failed)?)?)
+    }
+}

@@ -1,0 +1,81 @@
+//! `tollgate up`: this machine's replicas and gateway, kept running.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use tollgate_local::{Folder, Host, Launch, read_cluster};
+use tollgate_wire::Cluster;
+
+use crate::{exit::Exit, logging::Logging, output::counted, signals};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The cluster file
+    #[arg(long, default_value = "cluster.toml", value_name = "FILE")]
+    cluster: PathBuf,
+    /// This machine's name in it
+    #[arg(long, env = "TOLLGATE_MACHINE")]
+    machine: String,
+    /// Where to keep data and logs
+    #[arg(long, default_value = "tollgate-data")]
+    dir: PathBuf,
+    /// The folder of certificates [default: secrets, beside the cluster file]
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
+    /// The cluster is new. Never for a machine that has lost its disk, or that joins later
+    #[arg(long)]
+    found: bool,
+    /// Agree to run a cluster that has no TLS and no tokens
+    #[arg(long)]
+    insecure: bool,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub async fn run(args: Args) -> Result<Exit> {
+    args.logging.start();
+    let stop = signals::stop()?;
+    let cluster = read_cluster(&args.cluster)?;
+    let mut host = Host::open(launch(&args, &cluster)?, cluster)?;
+    host.check_ports()?;
+    if args.found {
+        host.found().await?;
+    } else if !host.folder().cluster_file().exists() {
+        tracing::info!("the folder is new, so its replicas wait to be filled by their peers");
+        tracing::info!("(if the whole cluster is new, start it in an empty folder with --found)");
+    }
+    host.start_replicas().await?;
+    host.start_gateway(None).await;
+    let replicas = counted(host.replicas().len() as u64, "replica");
+    tracing::info!(
+        "running {replicas} and a gateway; logs are in {}",
+        host.folder().logs().display()
+    );
+
+    let followed = tokio::select! {
+        followed = host.follow() => followed,
+        () = stop => Ok(()),
+    };
+    tracing::info!("draining");
+    host.drain().await;
+    followed.map(|()| Exit::Done)
+}
+
+fn launch(args: &Args, cluster: &Cluster) -> Result<Launch> {
+    let is_secure = cluster.root_token_hash.is_some();
+    ensure!(!cluster.dev, "that is a dev cluster's file; run it with `tollgate dev --dir`");
+    ensure!(
+        is_secure || args.insecure,
+        "this cluster has no TLS and no tokens, so whoever can reach it can make money; pass \
+         --insecure if that is what you want"
+    );
+    let beside = || args.cluster.parent().unwrap_or(Path::new("")).join("secrets");
+    Ok(Launch {
+        binary: std::env::current_exe()?,
+        folder: Folder::new(&args.dir),
+        machine: args.machine.clone(),
+        secrets: is_secure.then(|| args.secrets.clone().unwrap_or_else(beside)),
+        insecure: args.insecure,
+        json_logs: args.logging.json_logs,
+    })
+}

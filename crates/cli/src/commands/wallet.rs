@@ -1,0 +1,153 @@
+//! `tollgate wallet`: open, show, close, history.
+
+use std::{ops::RangeInclusive, str::FromStr};
+
+use anyhow::{Context, Result, ensure};
+use tollgate_client::Client;
+use tollgate_gateway::api::{self, Place};
+use tollgate_ledger::{Fact, WalletId};
+use tollgate_local::Remote;
+use tollgate_wire::Balance;
+
+use crate::{
+    exit::Exit,
+    output::{BOLD, Format, counted, warn},
+};
+
+/// How many wallets of a range are in memory at once.
+const CHUNK: usize = 1_000_000;
+const HISTORY_PAGE: usize = 1_000;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Open wallets. Opening one twice changes nothing
+    Open(Wallets),
+    /// Show final, reserved and pending value
+    Show(Wallets),
+    /// Close empty wallets, for good
+    Close(Wallets),
+    /// List a wallet's committed events, newest first
+    History {
+        /// Which wallet
+        wallet: WalletId,
+        /// How many events at most
+        #[arg(long, default_value_t = 20)]
+        limit: usize,
+    },
+}
+
+#[derive(clap::Args)]
+struct Wallets {
+    /// Numbers such as 7, or ranges such as 100-199
+    #[arg(required = true, value_name = "WALLETS")]
+    spans: Vec<Span>,
+}
+
+#[derive(Clone)]
+struct Span(RangeInclusive<u64>);
+
+impl FromStr for Span {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        let (first, last): (WalletId, WalletId) = (first.parse()?, last.parse()?);
+        ensure!(first <= last, "a range goes upward");
+        Ok(Self(first.get()..=last.get()))
+    }
+}
+
+impl Wallets {
+    fn chunks(self) -> impl Iterator<Item = Vec<WalletId>> {
+        let mut all = self.spans.into_iter().flat_map(|span| span.0).filter_map(WalletId::new);
+        std::iter::repeat_with(move || all.by_ref().take(CHUNK).collect::<Vec<_>>())
+            .take_while(|chunk| !chunk.is_empty())
+    }
+}
+
+pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
+    let client = remote.connect().await?;
+    match command {
+        Command::Open(wallets) => open(&client, wallets, format).await,
+        Command::Show(wallets) => show(&client, wallets, format).await,
+        Command::Close(wallets) => close(&client, wallets, format).await,
+        Command::History { wallet, limit } => history(&client, wallet, limit, format).await,
+    }
+}
+
+async fn open(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
+    let (mut count, mut id, mut exit) = (0, None, Exit::Done);
+    for chunk in wallets.chunks() {
+        let closed = client.open(chunk.iter().copied()).await?;
+        for wallet in &closed {
+            warn(format_args!("wallet {wallet} was closed, which is for good"));
+            exit = Exit::No;
+        }
+        count += chunk.len() - closed.len();
+        id = matches!((count, chunk.len()), (1, 1)).then(|| chunk[0].into());
+    }
+    let text = format!("{} open", counted(count as u64, "wallet"));
+    format.print(&api::Opened { id, count }, text)?;
+    Ok(exit)
+}
+
+async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
+    let mut exit = Exit::Done;
+    for chunk in wallets.chunks() {
+        for (&wallet, balance) in chunk.iter().zip(client.balances(chunk.iter().copied()).await?) {
+            let Some(balance) = balance else {
+                warn(format_args!("there is no wallet {wallet}; `tollgate wallet open` makes it"));
+                exit = Exit::No;
+                continue;
+            };
+            format.print(&api::Wallet::new(wallet, balance.clone()), describe(wallet, &balance))?;
+        }
+    }
+    Ok(exit)
+}
+
+fn describe(wallet: WalletId, balance: &Balance) -> String {
+    let Balance { r#final: total, reserved, pending, depends_on, closed } = balance;
+    if *closed {
+        return format!("wallet {wallet}  closed");
+    }
+    let head = format!(
+        "wallet {wallet}  final {BOLD}{total}{BOLD:#}  reserved {reserved}  pending {pending}"
+    );
+    depends_on.iter().fold(head, |text, id| format!("{text}\n  depends on {id}"))
+}
+
+async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
+    for wallet in wallets.chunks().flatten() {
+        client.close(wallet).await.with_context(|| format!("cannot close wallet {wallet}"))?;
+        let closed = api::Closed { id: wallet.into(), closed: true };
+        format.print(&closed, format_args!("wallet {wallet}  closed"))?;
+    }
+    Ok(Exit::Done)
+}
+
+async fn history(client: &Client, wallet: WalletId, limit: usize, format: Format) -> Result<Exit> {
+    let (shard, mut from, mut left) = (client.shard_of(wallet), None, limit);
+    while left > 0 {
+        let page = client.history(wallet, from, left.min(HISTORY_PAGE) as u16).await;
+        let page = page.with_context(|| format!("wallet {wallet}"))?;
+        left = if page.next.is_some() { left.saturating_sub(page.events.len()) } else { 0 };
+        from = page.next;
+        for (number, event) in page.events {
+            let Fact::Transfer { transfer, step, .. } = event.fact else { continue };
+            let place = Place { shard, number, at_ms: event.at_ms };
+            format.event(&api::Event::committed(place, transfer, step, Some(wallet)))?;
+        }
+    }
+    Ok(Exit::Done)
+}

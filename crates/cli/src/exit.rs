@@ -1,0 +1,62 @@
+//! How a command ends, in a form that a script can act on.
+
+use std::{io, process::ExitCode};
+
+use anstream::eprintln;
+use tollgate_client::{Effect, ErrorKind};
+use tollgate_wire::Refusal;
+
+use crate::output::RED;
+
+pub const HELP: &str = "\
+Exit codes:
+  0  done
+  1  it could not be done
+  2  the command line is wrong
+  3  the answer is no: rejected, refunded, reverted, refused, or a check that failed
+  4  the outcome is unknown: send it again under the same key, or look it up";
+
+/// See [`HELP`]. Code 2 is the parser's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    Done = 0,
+    Failed = 1,
+    No = 3,
+    Unknown = 4,
+}
+
+impl Exit {
+    /// For a command that gives a verdict.
+    pub fn unless(passed: bool) -> Self {
+        if passed { Self::Done } else { Self::No }
+    }
+}
+
+impl From<Exit> for ExitCode {
+    fn from(exit: Exit) -> Self {
+        Self::from(exit as u8)
+    }
+}
+
+/// Prints an error, on one line so that a supervisor can quote it, and classifies it.
+pub fn report(error: &anyhow::Error) -> Exit {
+    // The reader of our output has seen enough, as `head` does.
+    if error.is::<io::Error>() && error.chain().count() == 1 && is_broken_pipe(error) {
+        return Exit::Done;
+    }
+    let cause = error.downcast_ref::<tollgate_client::Error>();
+    let remedy = match cause.and_then(|cause| cause.refusal()) {
+        Some(Refusal::Unauthenticated) => "; set TOLLGATE_TOKEN",
+        _ => "",
+    };
+    eprintln!("{RED}error:{RED:#} {error:#}{remedy}");
+    match cause.map(|cause| (&cause.kind, cause.effect)) {
+        Some((_, Effect::Unknown)) => Exit::Unknown,
+        Some((ErrorKind::Refused(_), Effect::None)) => Exit::No,
+        _ => Exit::Failed,
+    }
+}
+
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|e| e.kind() == io::ErrorKind::BrokenPipe)
+}

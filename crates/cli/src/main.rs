@@ -1,0 +1,32 @@
+//! The `tollgate` binary: a replica, a gateway, their supervisor, and every command for people.
+//!
+//! It parses, calls the crate that does the work, and prints. Each command is one file in
+//! [`commands`].
+
+mod commands;
+mod exit;
+mod logging;
+mod output;
+mod settings;
+mod signals;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A sharded, replicated wallet ledger in which each payment chooses how certain it must be
+#[derive(Parser)]
+#[command(name = "tollgate", version, after_help = exit::HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn main() -> ExitCode {
+    tollgate_local::die_with_supervisor();
+    tollgate_local::raise_open_files_limit();
+    Cli::parse().command.run().unwrap_or_else(|error| exit::report(&error)).into()
+}

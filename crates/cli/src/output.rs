@@ -1,0 +1,104 @@
+//! Printing, for people and as JSON. The JSON is the gateway's, so a script needs to learn one.
+
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anstyle::{AnsiColor, Style};
+use serde::Serialize;
+use tollgate_client::Outcome;
+use tollgate_gateway::api::{self, EventType};
+use tollgate_ledger::Status;
+
+use crate::exit::Exit;
+
+pub const BOLD: Style = Style::new().bold();
+pub const DIM: Style = Style::new().dimmed();
+pub const RED: Style = AnsiColor::Red.on_default().bold();
+pub const GREEN: Style = AnsiColor::Green.on_default();
+pub const YELLOW: Style = AnsiColor::Yellow.on_default();
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Format {
+    /// Print JSON, one object a line
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+impl Format {
+    /// Prints `json` or `text`, whichever was asked for. Colours go only to a terminal.
+    pub fn print(self, json: &impl Serialize, text: impl Display) -> io::Result<()> {
+        let line = if self.json { serde_json::to_string(json)? } else { text.to_string() };
+        writeln!(anstream::stdout(), "{line}")
+    }
+
+    /// Prints how far a transfer has got, and says whether that is good news.
+    pub fn outcome(self, outcome: &Outcome) -> io::Result<Exit> {
+        self.print(&api::Outcome::from(outcome.clone()), describe(outcome))?;
+        Ok(Exit::unless(outcome.status.reason().is_none()))
+    }
+
+    /// Prints a step in a transfer's life.
+    pub fn event(self, event: &api::Event) -> io::Result<()> {
+        let style = match event.r#type {
+            EventType::Completed | EventType::Credited => GREEN,
+            EventType::Tentative | EventType::Pending | EventType::Debited => YELLOW,
+            _ => RED,
+        };
+        let why = match (&event.caused_by, &event.reason) {
+            (Some(cause), _) => format!(", because of {}", cause.0),
+            (None, Some(reason)) => format!(", {reason}"),
+            (None, None) => String::new(),
+        };
+        let (time, name, id) = (time(event.at_ms), event.r#type.name(), &event.transfer.id.0);
+        let movement = movement(&event.transfer);
+        self.print(event, format_args!("{time}  {style}{name:9}{style:#}  {id}  {movement}{why}"))
+    }
+}
+
+fn describe(outcome: &Outcome) -> String {
+    let Outcome { transfer, status, tier, .. } = outcome;
+    let style = match status {
+        Status::Completed => GREEN,
+        Status::Tentative | Status::Debited => YELLOW,
+        _ => RED,
+    };
+    let movement = movement(&transfer.clone().into());
+    let mut lines = vec![format!("{style}{status}{style:#}  {}  {movement}", transfer.id)];
+    lines.extend(
+        outcome.downgraded.map(|cap| format!("  moved to {tier} by the {} cap", cap.name())),
+    );
+    lines.extend(outcome.depends_on.iter().map(|id| format!("  depends on {id}")));
+    lines.extend(outcome.ticket.iter().map(|ticket| format!("  ticket {ticket}")));
+    lines.join("\n")
+}
+
+fn movement(movement: &api::Movement) -> String {
+    let amount = movement.amount.0;
+    match (movement.from, movement.to) {
+        (Some(from), Some(to)) => format!("{amount} from {} to {}", from.0, to.0),
+        (None, Some(to)) => format!("{amount} issued to {}", to.0),
+        (Some(from), None) => format!("{amount} redeemed from {}", from.0),
+        (None, None) => amount.to_string(),
+    }
+}
+
+/// When an event was committed, or as wide a note that it is not.
+pub fn time(at_ms: Option<u64>) -> String {
+    let time = at_ms.map_or("(not committed)".into(), |at_ms| {
+        humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(at_ms)).to_string()
+    });
+    format!("{DIM}{time:24}{DIM:#}")
+}
+
+/// "1 shard", "2 shards".
+pub fn counted(count: impl Into<u64>, noun: &str) -> String {
+    let count = count.into();
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+pub fn warn(text: impl Display) {
+    anstream::eprintln!("{YELLOW}warning:{YELLOW:#} {text}");
+}

@@ -1,0 +1,11 @@
+//! Tollgate from outside: real processes, sockets and disks, driven by the client and the commands.
+//!
+//! It is one test binary so that it links once, and so that its tests can take turns with the
+//! cores. They assert what happens and never how fast: every wait is for a condition.
+
+mod caps;
+mod cascade;
+mod failover;
+#[allow(dead_code, unused_imports)]
+mod harness;
+mod tiers;
