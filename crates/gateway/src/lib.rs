@@ -9,6 +9,8 @@ mod cursor;
 mod door;
 mod extract;
 mod feed;
+#[cfg(test)]
+mod fuzz;
 mod listener;
 mod metrics;
 mod origin;

@@ -4,8 +4,8 @@ mod cluster;
 mod dashboard;
 mod events;
 mod faults;
-mod transfers;
-mod wallets;
+pub mod transfers;
+pub mod wallets;
 
 pub(crate) use cluster::status_by;
 use std::{net::SocketAddr, sync::Arc};

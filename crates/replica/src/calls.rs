@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_ledger::Archive;
+use tollgate_ledger::{Archive, Scope};
 use tollgate_wire::{Call, Fault, Refusal, Reply, Request};
 
 use crate::{Caller, Replica, Session};
@@ -48,7 +48,12 @@ impl<A: Archive> Replica<A> {
         if !for_any_replica && self.leader.is_none() {
             return Err(Refusal::NotLeader(self.leadership()));
         }
-        self.access.check(self.books(), caller.session, request.scope())?;
+        let scope = match request {
+            // Monitoring shows the last checkpoint's equation, and should not need to be admin.
+            Request::Checkpoint(number) if number <= self.books().checkpoint() => Some(Scope::Read),
+            _ => request.scope(),
+        };
+        self.access.check(self.books(), caller.session, scope)?;
         Ok(Some(match request {
             Request::Ping => Reply::Leadership(self.leadership()),
             Request::Status => Reply::Status(Box::new(self.status(now))),

@@ -61,7 +61,8 @@ pub enum Request {
         /// Only what concerns this wallet, and new terms.
         wallet: Option<WalletId>,
     },
-    /// Cuts the checkpoint with this number unless that was done, and gives the `Cut`.
+    /// Cuts the checkpoint with this number unless that was done, and gives the `Cut`. One that
+    /// was cut already needs only the read scope.
     Checkpoint(u64),
     /// Gives `Pages` of the books as they were at a recent checkpoint.
     Pages {

@@ -213,6 +213,9 @@ pub struct Outcome {
     /// a lookup with the ticket says `reverted`, where one without says only that it is not found.
     #[schema(value_type = Option<String>)]
     pub ticket: Option<Text<Ticket>>,
+    /// While it is tentative: the term of the leader that accepted it. If the payer's shard has a
+    /// `term` event for a higher one, and no event for this transfer before that, it is reverted.
+    pub term: Option<u64>,
     /// While it is tentative: the transfers whose pending value it spent.
     #[schema(value_type = Vec<String>)]
     pub depends_on: Vec<Text<TransferId>>,
@@ -230,6 +233,7 @@ impl From<tollgate_client::Outcome> for Outcome {
                 ledger::Status::Reverted { cause, .. } => cause.map(|cause| Text(*cause)),
                 _ => None,
             },
+            term: outcome.ticket.as_ref().map(|ticket| ticket.seal.term),
             ticket: outcome.ticket.map(Text),
             depends_on: outcome.depends_on.into_iter().map(Text).collect(),
         }

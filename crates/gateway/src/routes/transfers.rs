@@ -66,7 +66,7 @@ pub async fn batch(Caller(client): Caller, Raw(json): Raw) -> Result<Json<BatchR
 }
 
 /// A batch's items, unread, so that a bad one spoils no other.
-pub(crate) fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
+pub fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
     #[derive(Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Wrapped<'a> {

@@ -40,7 +40,8 @@ pub async fn open(
     }
 }
 
-pub(crate) fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
+/// The wallets that a request names.
+pub fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
     let wallets: Vec<_> = match (request.id, &request.ids, request.range) {
         (Some(id), None, None) => vec![id.into()],
         (None, Some(ids), None) => ids.iter().copied().map(WalletId::from).collect(),

@@ -1,0 +1,114 @@
+//! Every decoder, fed valid input that has been mutated.
+//!
+//! None may panic, every refusal must be the caller's fault and say that nothing happened, and what
+//! is accepted must be what a plain JSON parser sees in the same bytes.
+
+use proptest::{prelude::*, sample::Index};
+use serde_json::Value;
+use tollgate_ledger::Transfer;
+
+use crate::{
+    api::{
+        Effect, FaultRequest, IssueRequest, OpenRequest, Problem, RedemptionRequest,
+        TransferRequest,
+    },
+    cursor::StreamCursor,
+    extract::decode_object,
+    routes::{transfers::split, wallets::named},
+};
+
+const BODIES: [&str; 8] = [
+    r#"{"key":"order-17","from":1,"to":2,"amount":25,"tier":"instant","downgrade":false}"#,
+    r#"{"from":"18446744073709551615","to":9007199254740993,"amount":"1"}"#,
+    r#"{"key":"01890a5d-ac96-774b-bcce-b302099a8057","to":1,"amount":1000}"#,
+    r#"{"transfers":[{"from":1,"to":2,"amount":3},{"key":"k","from":4,"to":5,"amount":6}]}"#,
+    r#"[{"from":1,"to":2,"amount":3}]"#,
+    r#"{"ids":[1,2,"3"]}"#,
+    r#"{"range":{"first":1,"last":18446744073709551615}}"#,
+    r#"{"action":"heal","shard":1,"hold_ms":5}"#,
+];
+
+const SPLICES: [&str; 16] = [
+    "",
+    "0",
+    "-",
+    ".5",
+    "e9",
+    "9999999999",
+    "\"",
+    "\\u0000",
+    "\\ud800",
+    "null",
+    "[[[[",
+    "{}",
+    ",",
+    "é",
+    " ",
+    r#","amount":7"#,
+];
+
+fn mutated(originals: Vec<String>) -> impl Strategy<Value = Vec<u8>> {
+    let splice = prop_oneof![
+        3 => prop::sample::select(&SPLICES).prop_map(|text| text.as_bytes().to_vec()),
+        1 => prop::collection::vec(any::<u8>(), 1..3),
+    ];
+    let edits = prop::collection::vec((any::<Index>(), 0..3usize, splice), 0..3);
+    (prop::sample::select(originals), edits).prop_map(|(original, edits)| {
+        let mut bytes = original.into_bytes();
+        for (at, cut, splice) in edits {
+            let at = at.index(bytes.len() + 1);
+            bytes.splice(at..bytes.len().min(at + cut), splice);
+        }
+        bytes
+    })
+}
+
+fn accepted<T>(decoded: Result<T, Problem>) -> Option<T> {
+    let check = |problem: Problem| {
+        assert!(matches!(problem.status, 400 | 422), "{problem:?}");
+        assert_eq!(problem.effect, Some(Effect::None));
+    };
+    decoded.map_err(check).ok()
+}
+
+fn check_payment(json: &[u8]) {
+    let Some(request) = accepted(decode_object::<TransferRequest>(json)) else { return };
+    let (transfer, plain) =
+        (Transfer::from(request), serde_json::from_slice::<Value>(json).unwrap());
+    let field = |name: &str| plain[name].to_string().replace('"', "");
+    assert_eq!(transfer.id.wallet.to_string(), field("from"));
+    assert_eq!(transfer.payee().unwrap().to_string(), field("to"));
+    assert_eq!(transfer.amount.to_string(), field("amount"));
+    assert!(plain["key"].is_null() || transfer.id.key.to_string() == field("key"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(5_000))]
+
+    #[test]
+    fn bodies(json in mutated(BODIES.map(String::from).into())) {
+        check_payment(&json);
+        accepted(split(&json)).iter().flatten().for_each(|item| check_payment(item.get().as_bytes()));
+        accepted(decode_object::<IssueRequest>(&json)).map(Transfer::from);
+        accepted(decode_object::<RedemptionRequest>(&json)).map(Transfer::from);
+        accepted(decode_object::<FaultRequest>(&json));
+        if let Some(request) = accepted(decode_object::<OpenRequest>(&json)) {
+            prop_assert!(named(&request).map_or(0, |wallets| wallets.len()) <= 100_000);
+        }
+    }
+
+    #[test]
+    fn cursors(text in mutated(vec![StreamCursor::new("id", 0, vec![7, 1 << 40]).text()])) {
+        let cursor = StreamCursor::parse(&String::from_utf8_lossy(&text), "id", 0..2);
+        prop_assert!(cursor.is_none_or(|cursor| (cursor.event(0), cursor.event(1)) == (7, 1 << 40)));
+    }
+}
+
+#[test]
+fn nesting_without_end_does_not_overflow_the_stack() {
+    for opening in ["[", r#"{"transfers":"#, r#"{"ids":["#] {
+        let json = opening.repeat(200_000).into_bytes();
+        assert!(accepted(split(&json)).is_none());
+        assert!(accepted(decode_object::<OpenRequest>(&json)).is_none());
+    }
+}
