@@ -109,6 +109,7 @@ pub struct BatchResults {
 /// What one payment of a batch would have been answered by itself. Only a problem has a `code`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(untagged)]
+#[expect(clippy::large_enum_variant, reason = "nearly every result is an outcome")]
 pub enum BatchResult {
     /// It was decided.
     Outcome(Outcome),
