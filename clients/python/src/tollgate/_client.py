@@ -1,0 +1,266 @@
+"""The client.
+
+Every request can be repeated without harm, because every transfer has a key. So whatever fails
+for a passing reason is sent again, to the next gateway, until the deadline.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import random
+import ssl
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
+from urllib.parse import quote
+
+import httpx
+
+from ._types import Event, Json, Outcome, Payment, Tier, TollgateError, Wallet
+
+_BATCH_SIZE = 1_000
+_OPEN_SIZE = 100_000
+# Longer than a lookup's wait, and than the gap between a stream's heartbeats.
+_TIMEOUT = httpx.Timeout(15.0, connect=2.0)
+
+
+class Client:
+    """Talks to one gateway, or to any of several. Threads may share it.
+
+    `url`, `token` and `ca` default to TOLLGATE_URL, TOLLGATE_TOKEN and TOLLGATE_CA. No new try
+    starts once `deadline_s` has passed since a call began.
+    """
+
+    def __init__(
+        self,
+        url: str | Sequence[str] | None = None,
+        *,
+        token: str | None = None,
+        ca: str | None = None,
+        deadline_s: float = 30.0,
+        transport: httpx.BaseTransport | None = None,
+    ):
+        url = url or os.environ.get("TOLLGATE_URL", "http://127.0.0.1:7400")
+        token = token or os.environ.get("TOLLGATE_TOKEN")
+        ca = ca or os.environ.get("TOLLGATE_CA")
+        self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
+        self._turn = 0
+        self._deadline_s = deadline_s
+        self._http = httpx.Client(
+            headers={"Authorization": f"Bearer {token}"} if token else {},
+            verify=ssl.create_default_context(cafile=ca),
+            timeout=_TIMEOUT,
+            transport=transport,
+        )
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes its connections."""
+        self._http.close()
+
+    def open_wallets(self, ids: Iterable[int]) -> None:
+        """Opens those that are not open yet."""
+        ids = list(ids)
+        for at in range(0, len(ids), _OPEN_SIZE):
+            self._call("POST", "wallets", json={"ids": ids[at : at + _OPEN_SIZE]})
+
+    def close_wallet(self, id: int) -> None:
+        """Closes an empty wallet, for good."""
+        self._call("DELETE", f"wallets/{id}")
+
+    def wallet(self, id: int) -> Wallet:
+        """A wallet's balances."""
+        return Wallet.from_json(self._call("GET", f"wallets/{id}"))
+
+    def history(self, id: int) -> Iterator[Event]:
+        """A wallet's committed events, newest first."""
+        params: Json = {}
+        while True:
+            page = self._call("GET", f"wallets/{id}/history", params=params)
+            yield from map(Event.from_json, page["events"])
+            if page["next"] is None:
+                return
+            params = {"cursor": page["next"]}
+
+    def issue(self, *, key: str, to: int, amount: int) -> Outcome:
+        """Makes new money."""
+        body = {"key": key, "to": to, "amount": amount}
+        return Outcome.from_json(self._call("POST", "issues", json=body))
+
+    def redeem(self, *, key: str, payer: int, amount: int) -> Outcome:
+        """Takes final money out of the ledger."""
+        body = {"key": key, "from": payer, "amount": amount}
+        return Outcome.from_json(self._call("POST", "redemptions", json=body))
+
+    def transfer(
+        self,
+        *,
+        key: str,
+        payer: int,
+        payee: int,
+        amount: int,
+        tier: Tier = "safe",
+        downgrade: bool = True,
+    ) -> Outcome:
+        """Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal."""
+        payment = Payment(
+            key=key, payer=payer, payee=payee, amount=amount, tier=tier, downgrade=downgrade
+        )
+        return Outcome.from_json(self._call("POST", "transfers", json=payment.to_json()))
+
+    def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
+        """Makes any number of payments, and gives each one's outcome or error, in order."""
+        results = []
+        for at in range(0, len(payments), _BATCH_SIZE):
+            results += self._batch(payments[at : at + _BATCH_SIZE])
+        return results
+
+    def lookup(self, id: str, *, ticket: str | None = None, wait: Tier = "instant") -> Outcome:
+        """A transfer's status once it satisfies `wait`, or as it is when the deadline passes."""
+        params = {"wait": wait} | ({"ticket": ticket} if ticket else {})
+        too_early = {"instant": (), "fast": ("tentative",), "safe": ("tentative", "debited")}[wait]
+        tries = _Tries(self._deadline_s)
+        while True:
+            outcome = Outcome.from_json(self._call("GET", f"transfers/{quote(id)}", params=params))
+            if outcome.status not in too_early or not tries.pause():
+                return outcome
+            if outcome.ticket:
+                params.setdefault("ticket", outcome.ticket)
+
+    def settle(self, outcome: Outcome) -> Outcome:
+        """Follows a payment until it is terminal. If that raises, call it again."""
+        if outcome.ticket:
+            # Never by sending it again: after a failover that would be a new attempt.
+            outcome = self.lookup(outcome.id, ticket=outcome.ticket, wait="safe")
+        elif not outcome.terminal:
+            # Its debit is committed, so this only waits, and needs no scope that paying did not.
+            assert outcome.payer and outcome.payee
+            outcome = self.transfer(
+                key=outcome.key, payer=outcome.payer, payee=outcome.payee, amount=outcome.amount
+            )
+        if not outcome.terminal:
+            detail = f"{outcome.id} is still {outcome.status}"
+            raise TollgateError("unavailable", detail, status=503, may_have_happened=True)
+        return outcome
+
+    def events(self, *, wallet: int | None = None, cursor: str | None = None) -> Iterator[Event]:
+        """Events from `cursor`, from "start" or from now, reconnecting for ever and missing none
+        that is committed. The first is of type `cursor`, and says that the stream has begun."""
+        while True:
+            try:
+                for event in self._stream({"wallet": wallet, "cursor": cursor}):
+                    cursor = event.cursor
+                    yield event
+            except TollgateError as error:
+                if not error.transient:
+                    raise
+            self._turn += 1
+            time.sleep(random.uniform(0.1, 1.0))
+
+    def _stream(self, params: Json) -> Iterator[Event]:
+        params = {name: value for name, value in params.items() if value is not None}
+        try:
+            with self._http.stream("GET", self._url("events"), params=params) as response:
+                if response.is_error:
+                    raise _refusal(response)
+                fields: dict[str, str] = {}
+                for line in response.iter_lines():
+                    if line:
+                        name, _, value = line.partition(": ")
+                        fields[name] = value
+                    elif fields["event"] == "error":
+                        raise TollgateError.from_json(json.loads(fields["data"]))
+                    else:
+                        yield Event.from_json(json.loads(fields["data"]), fields["id"])
+        except httpx.TransportError as error:
+            raise _unreachable(error) from error
+
+    def _batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
+        results: dict[int, Outcome | TollgateError] = {}
+        unsure: set[int] = set()
+        left, tries = list(range(len(payments))), _Tries(self._deadline_s)
+        while True:
+            body = {"transfers": [payments[at].to_json() for at in left]}
+            try:
+                answers = self._send("POST", "transfers/batch", json=body)["results"]
+            except TollgateError as error:
+                answers = [_as_problem(error)] * len(left)
+            for at, answer in zip(left, answers, strict=True):
+                if "code" not in answer:
+                    results[at] = Outcome.from_json(answer)
+                    continue
+                results[at] = failure = TollgateError.from_json(answer)
+                if failure.may_have_happened:
+                    unsure.add(at)
+                failure.may_have_happened = at in unsure
+            left = [at for at in left if getattr(results[at], "transient", False)]
+            if not left or not tries.pause():
+                return [results[at] for at in range(len(payments))]
+
+    def _call(self, method: str, path: str, **content: Any) -> Json:
+        tries, unsure = _Tries(self._deadline_s), False
+        while True:
+            try:
+                return self._send(method, path, **content)
+            except TollgateError as error:
+                # One try's refusal says nothing of an earlier try whose answer was lost.
+                unsure = error.may_have_happened = unsure or error.may_have_happened
+                if not error.transient or not tries.pause():
+                    raise
+
+    def _send(self, method: str, path: str, **content: Any) -> Json:
+        try:
+            response = self._http.request(method, self._url(path), **content)
+        except httpx.TransportError as error:
+            self._turn += 1
+            raise _unreachable(error) from error
+        if response.is_error:
+            self._turn += response.is_server_error
+            raise _refusal(response)
+        answer: Json = response.json()
+        return answer
+
+    def _url(self, path: str) -> str:
+        return f"{self._urls[self._turn % len(self._urls)]}/v1/{path}"
+
+
+class _Tries:
+    """Pauses that double up to the gateway's Retry-After of a second, within a deadline."""
+
+    def __init__(self, deadline_s: float):
+        self._end = time.monotonic() + deadline_s
+        self._pause_s = 0.05
+
+    def pause(self) -> bool:
+        """Waits before another try, unless there is no time for one."""
+        pause_s = self._pause_s * random.uniform(1.0, 1.5)
+        self._pause_s = min(1.0, 2 * self._pause_s)
+        if time.monotonic() + pause_s > self._end:
+            return False
+        time.sleep(pause_s)
+        return True
+
+
+def _unreachable(error: httpx.TransportError) -> TollgateError:
+    unsent = isinstance(error, (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout))
+    return TollgateError("unreachable", repr(error), status=None, may_have_happened=not unsent)
+
+
+def _refusal(response: httpx.Response) -> TollgateError:
+    response.read()
+    if response.headers.get("content-type") == "application/problem+json":
+        return TollgateError.from_json(response.json())
+    # A proxy's answer, which proves nothing.
+    detail = f"HTTP {response.status_code}"
+    return TollgateError("unreachable", detail, status=response.status_code, may_have_happened=True)
+
+
+def _as_problem(error: TollgateError) -> Json:
+    effect = "unknown" if error.may_have_happened else "none"
+    return {"code": error.code, "detail": error.detail, "status": error.status, "effect": effect}

@@ -1,0 +1,152 @@
+"""What goes in and what comes back. Large numbers arrive as strings, and leave here as ints."""
+
+from __future__ import annotations
+
+import secrets
+import time
+import uuid
+from dataclasses import dataclass, field
+from typing import Any, Literal
+
+Json = dict[str, Any]
+Tier = Literal["instant", "fast", "safe"]
+Status = Literal["tentative", "debited", "completed", "refunded", "reverted", "rejected"]
+
+
+def new_key() -> str:
+    """A fresh UUIDv7. Store it before you send it, so that a restart sends the same one."""
+    now_ms = time.time_ns() // 1_000_000
+    bits = now_ms << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62)
+    return str(uuid.UUID(int=bits))
+
+
+def _optional(number: int | str | None) -> int | None:
+    return None if number is None else int(number)
+
+
+@dataclass(frozen=True, kw_only=True)
+class Payment:
+    """A payment to make. Its key names it within the payer's wallet."""
+
+    key: str
+    payer: int
+    payee: int
+    amount: int
+    tier: Tier = "safe"
+    downgrade: bool = True
+
+    def to_json(self) -> Json:
+        return {
+            "key": self.key,
+            "from": self.payer,
+            "to": self.payee,
+            "amount": self.amount,
+            "tier": self.tier,
+            "downgrade": self.downgrade,
+        }
+
+
+@dataclass(frozen=True, kw_only=True)
+class Outcome:
+    """How far a transfer has got. A rejection or a revert is an outcome, not an error."""
+
+    id: str
+    key: str
+    payer: int | None
+    payee: int | None
+    amount: int
+    status: Status
+    tier: Tier
+    downgraded: str | None
+    reason: str | None
+    caused_by: str | None
+    ticket: str | None
+    depends_on: tuple[str, ...]
+
+    @property
+    def terminal(self) -> bool:
+        """Whether the status will never change."""
+        return self.status not in ("tentative", "debited")
+
+    @classmethod
+    def from_json(cls, json: Json) -> Outcome:
+        same = ("id", "key", "status", "tier", "downgraded", "reason", "caused_by", "ticket")
+        return cls(
+            **{name: json[name] for name in same},
+            payer=_optional(json["from"]),
+            payee=_optional(json["to"]),
+            amount=int(json["amount"]),
+            depends_on=tuple(json["depends_on"]),
+        )
+
+
+@dataclass(frozen=True, kw_only=True)
+class Wallet:
+    """A wallet, now. Only `final` is money: `pending` may be withdrawn."""
+
+    id: int
+    final: int
+    reserved: int
+    pending: int
+    depends_on: tuple[str, ...]
+    closed: bool
+
+    @classmethod
+    def from_json(cls, json: Json) -> Wallet:
+        return cls(
+            **{name: int(json[name]) for name in ("id", "final", "reserved", "pending")},
+            depends_on=tuple(json["depends_on"]),
+            closed=json["closed"],
+        )
+
+
+@dataclass(frozen=True, kw_only=True)
+class Event:
+    """A step in a transfer's life, or news about the stream, which has no `id`."""
+
+    type: str
+    id: str | None
+    payer: int | None
+    payee: int | None
+    amount: int | None
+    reason: str | None
+    caused_by: str | None
+    cursor: str | None
+    """Store it along with what the event made you do, and resume from it. None in a history."""
+    json: Json = field(repr=False)
+
+    @classmethod
+    def from_json(cls, json: Json, cursor: str | None = None) -> Event:
+        return cls(
+            **{name: json.get(name) for name in ("id", "reason", "caused_by")},
+            type=json["type"],
+            payer=_optional(json.get("from")),
+            payee=_optional(json.get("to")),
+            amount=_optional(json.get("amount")),
+            cursor=cursor,
+            json=json,
+        )
+
+
+class TollgateError(Exception):
+    """A request that was refused, or that got no answer in time."""
+
+    def __init__(self, code: str, detail: str, *, status: int | None, may_have_happened: bool):
+        super().__init__(f"{detail} ({code})")
+        self.detail = detail
+        self.code = code
+        """The gateway's stable code, or `unreachable`."""
+        self.status = status
+        """The HTTP status, if there was an answer."""
+        self.may_have_happened = may_have_happened
+        """False only if every try of this call surely moved no money."""
+
+    @property
+    def transient(self) -> bool:
+        """Whether the same request may succeed later. A cap is what `downgrade=False` asks for."""
+        return self.code != "capped" and self.status in (None, 429, 502, 503, 504)
+
+    @classmethod
+    def from_json(cls, json: Json) -> TollgateError:
+        unproven = json.get("effect") != "none"
+        return cls(json["code"], json["detail"], status=json["status"], may_have_happened=unproven)
