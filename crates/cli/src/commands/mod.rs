@@ -10,6 +10,7 @@ mod lookup;
 mod relocate;
 mod replica;
 mod status;
+mod token;
 mod transfer;
 mod trust_disk;
 mod up;
@@ -47,6 +48,8 @@ pub enum Command {
     Status(status::Args),
     /// Take a checkpoint, and fail unless it balances
     Audit(audit::Args),
+    /// Create, list or revoke API tokens
+    Token(token::Args),
     /// Move replicas to another machine
     Move(relocate::MoveArgs),
     /// Move every replica off a machine, and take it out of the cluster
@@ -79,6 +82,7 @@ impl Command {
             Self::Watch(args) => light(watch::run(args)),
             Self::Status(args) => light(status::run(args)),
             Self::Audit(args) => light(audit::run(args)),
+            Self::Token(args) => light(token::run(args)),
             Self::Move(args) => light(relocate::run_move(args)),
             Self::Replace(args) => light(relocate::replace(args)),
             Self::TrustDisk(args) => light(trust_disk::run(args)),

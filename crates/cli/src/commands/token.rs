@@ -1,0 +1,153 @@
+//! `tollgate token`: create, list, revoke.
+//!
+//! A token is made here and only its hash is sent, so it exists nowhere but in this output.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Value, json};
+use tollgate_client::Client;
+use tollgate_ledger::{Grant, Scope, TokenHash};
+use tollgate_local::Remote;
+use tollgate_wire::{Reply, Request, Token};
+
+use crate::{
+    exit::Exit,
+    output::{Format, RED},
+};
+
+/// How much of its hash names a token.
+const ID_BYTES: usize = 6;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Make a token, and print it this once
+    Create {
+        /// What to call it, such as the service that will hold it
+        name: String,
+        /// What it may do: any of read, transfer, issue and admin. None implies another
+        #[arg(long, required = true, value_delimiter = ',', alias = "scope")]
+        scopes: Vec<Scope>,
+    },
+    /// List every token's ID, name and scopes
+    List,
+    /// Take a token's rights away, at once and for good
+    Revoke {
+        /// Its name or ID
+        token: String,
+    },
+}
+
+pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
+    let client = remote.connect().await?;
+    let root = client.cluster().root_token().context(
+        "this cluster is open, and has no tokens; `tollgate init` and `tollgate dev --secure` make \
+         ones that have",
+    )?;
+    let root = Grant { token: root, name: "root".into(), scopes: Scope::ALL.into() };
+    match command {
+        Command::Create { name, scopes } => create(&client, root, name, scopes, format).await?,
+        Command::List => {
+            for grant in with_root(root, client.grants().await?) {
+                format.print(&to_json(&grant), describe(&grant))?;
+            }
+        }
+        Command::Revoke { token } => {
+            revoke(&client, root, &token, remote.token.as_ref(), format).await?;
+        }
+    }
+    Ok(Exit::Done)
+}
+
+async fn create(
+    client: &Client,
+    root: Grant,
+    name: String,
+    mut scopes: Vec<Scope>,
+    format: Format,
+) -> Result<()> {
+    let grants = with_root(root, client.grants().await?);
+    ensure!(
+        !grants.iter().any(|grant| grant.name == name && !grant.scopes.is_empty()),
+        "there is a token called {name} already; revoke it, or choose another name"
+    );
+    scopes.sort_unstable();
+    scopes.dedup();
+    let token = Token::from_entropy(rand::random());
+    let grant = Grant { token: token.hash(), name, scopes };
+    let granted = client.grant(grant.clone()).await;
+    granted.context("no token was given out; if its name is listed, revoke it and start again")?;
+    let mut json = to_json(&grant);
+    json["token"] = token.expose().into();
+    Ok(format.print(&json, token.expose())?)
+}
+
+async fn revoke(
+    client: &Client,
+    root: Grant,
+    which: &str,
+    own: Option<&Token>,
+    format: Format,
+) -> Result<()> {
+    let mut grants = with_root(root, grants_anywhere(client).await?);
+    grants.retain(|grant| grant.name == which || id(&grant.token) == which);
+    ensure!(!grants.is_empty(), "there is no token {which}; `tollgate token list` shows them");
+    ensure!(
+        grants.iter().all(|grant| Some(grant.token) != own.map(Token::hash)),
+        "a token cannot revoke itself, lest none be left; use another that has the admin scope"
+    );
+    for grant in grants {
+        let revoked = client.revoke(grant.token, &grant.name).await;
+        revoked.context("it may still work on some shards; run this again")?;
+        let grant = Grant { scopes: Vec::new(), ..grant };
+        format.print(&to_json(&grant), describe(&grant))?;
+    }
+    Ok(())
+}
+
+/// The grants of whichever shards answer: one that is down must not delay a revocation elsewhere.
+async fn grants_anywhere(client: &Client) -> Result<Vec<Grant>> {
+    let mut replies = client.ask_all(Request::Grants).await;
+    if replies.iter().all(Result::is_err) {
+        replies.swap_remove(0)?;
+    }
+    let grants = replies.into_iter().flat_map(|reply| match reply {
+        Ok(Reply::Grants(grants)) => grants,
+        _ => Vec::new(),
+    });
+    Ok(grants.collect())
+}
+
+/// Each token once, by name. The books know the root token only once its rights have changed.
+fn with_root(root: Grant, grants: Vec<Grant>) -> Vec<Grant> {
+    let all = [root].into_iter().chain(grants).map(|grant| (grant.token, grant));
+    let mut grants: Vec<_> = all.collect::<BTreeMap<_, _>>().into_values().collect();
+    grants.sort_by(|a, b| a.name.cmp(&b.name));
+    grants
+}
+
+fn id(token: &TokenHash) -> String {
+    token[..ID_BYTES].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn to_json(Grant { token, name, scopes }: &Grant) -> Value {
+    json!({"id": id(token), "name": name, "scopes": scopes, "revoked": scopes.is_empty()})
+}
+
+fn describe(Grant { token, name, scopes }: &Grant) -> String {
+    let rights = match scopes.as_slice() {
+        [] => format!("{RED}revoked{RED:#}"),
+        scopes => scopes.iter().map(|scope| scope.name()).collect::<Vec<_>>().join(","),
+    };
+    format!("{}  {name:20}  {rights}", id(token))
+}
