@@ -9,6 +9,7 @@ use std::{
     error::Error,
     fs,
     path::Path,
+    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
@@ -18,7 +19,8 @@ use hdrhistogram::Histogram;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tollgate_consensus::{Entry, Position, Record, Write};
 use tollgate_ledger::{
-    Amount, Archive, Event, Fact, Kind, Mark, Step, Transfer, TransferId, WalletId,
+    Amount, Archive, Event, Fact, Kind, Mark, MemoryArchive, Op, Step, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_storage::{DiskArchive, Opened};
 use tollgate_wire::Node;
@@ -37,12 +39,15 @@ type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
 #[derive(Parser)]
 enum Bench {
-    /// Appends and syncs entries one at a time.
+    /// Appends and syncs entries one at a time, 1,000 a second, each timed from when it was due.
     Log {
-        #[arg(long, default_value_t = 50_000)]
+        #[arg(long, default_value_t = 10_000)]
         entries: u64,
         #[arg(long, default_value_t = 256)]
         bytes: usize,
+        /// Meanwhile saves a snapshot of this many wallets, twice a second.
+        #[arg(long, default_value_t = 0)]
+        wallets: u64,
     },
     /// Looks each transfer up, misses, and appends it, as a replica does. Then reads some back.
     Archive {
@@ -70,7 +75,10 @@ fn main() -> Result {
     let (bench, root) = (Bench::parse(), tempfile::tempdir()?);
     tollgate_storage::found(root.path(), &CLUSTER.parse()?, NODE)?;
     match bench {
-        Bench::Log { entries, bytes } => log(root.path(), entries, bytes),
+        Bench::Log { entries, bytes, wallets } => {
+            log(root.path(), entries, bytes, wallets)?;
+            open(root.path()).map(drop)
+        }
         Bench::Archive { transfers, keys, rate } => {
             fill_archive(root.path(), transfers, keys, rate)?;
             read_archive(root.path(), keys)
@@ -85,16 +93,31 @@ fn open(dir: &Path) -> Result<Opened<DiskArchive>> {
     Ok(opened)
 }
 
-fn log(dir: &Path, entries: u64, bytes: usize) -> Result {
-    let (mut opened, mut times) = (open(dir)?, Times::new());
+fn log(dir: &Path, entries: u64, bytes: usize, wallets: u64) -> Result {
+    let Opened { mut log, mut snapshots, mut books, .. } = open(dir)?;
+    let opening = Op::Open((1..=wallets).filter_map(|it| WalletId::new(it << 30)).collect());
+    books.apply(&opening, 0, &mut MemoryArchive::default())?;
+    let (running, finished) = mpsc::channel::<()>();
+    let saver = thread::spawn(move || {
+        let (mut times, pause) = (Times::new(), Duration::from_millis(500));
+        while wallets > 0 && finished.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+            times.take(|| snapshots.save(Position::default(), &books)).expect("it is saved");
+        }
+        times
+    });
+    let (mut times, mut due) = (Times::new(), Instant::now());
     for index in 1..=entries {
         let entry = Entry { position: Position { term: 1, index }, data: vec![7; bytes].into() };
         let write = Write { number: index, records: vec![Record::Entry(entry)] };
-        times.take(|| opened.log.append(&[write]))?;
+        due += Duration::from_millis(1);
+        thread::sleep(due.saturating_duration_since(Instant::now()));
+        log.append(&[write])?;
+        times.0 += due.elapsed().as_nanos() as u64;
     }
+    drop((log, running));
     times.print("append and sync");
-    drop(opened);
-    open(dir).map(drop)
+    saver.join().expect("it does not panic").print("save a snapshot");
+    Ok(())
 }
 
 fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Result {
@@ -173,6 +196,9 @@ impl Times {
     }
 
     fn print(&self, what: &str) {
+        if self.0.is_empty() {
+            return;
+        }
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|at| Duration::from_nanos(self.0.value_at_quantile(at)));
         let mean = Duration::from_nanos(self.0.mean() as u64);

@@ -1,5 +1,5 @@
-//! A run of consecutive events in memory, encoded, with their index. It makes four allocations
-//! however many events it holds.
+//! A run of consecutive events in memory, encoded, with their index. Its four allocations are
+//! used again and again, so that appending meets no allocator and no fresh page.
 
 use std::{hash::BuildHasher, iter, ops::Range};
 
@@ -7,7 +7,10 @@ use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use tollgate_ledger::Event;
 
-use super::{key::IndexKey, store::BLOCK_EVENTS};
+use super::{
+    key::{HighWater, IndexKey},
+    store::BLOCK_EVENTS,
+};
 
 /// A batch is full at either of these.
 const EVENTS_MAX: usize = 1 << 16;
@@ -23,6 +26,7 @@ pub(super) struct Batch {
     /// Offsets into `entries`.
     table: HashTable<u32>,
     hasher: RandomState,
+    high: HighWater,
 }
 
 impl Batch {
@@ -36,7 +40,21 @@ impl Batch {
             entries: Vec::with_capacity(BYTES_MAX),
             table: HashTable::with_capacity(EVENTS_MAX),
             hasher: RandomState::default(),
+            high: HighWater::default(),
         }
+    }
+
+    /// As [`new`](Self::new), in this batch's memory.
+    pub fn recycle(mut self, first: u64) -> Self {
+        self.encoded.clear();
+        self.ends.clear();
+        self.entries.clear();
+        self.table.clear();
+        Self { first, high: HighWater::default(), ..self }
+    }
+
+    pub fn high_water(&self) -> &HighWater {
+        &self.high
     }
 
     pub fn numbers(&self) -> Range<u64> {
@@ -57,12 +75,16 @@ impl Batch {
             self.entries.extend_from_slice(&(self.ends.len() as u32).to_le_bytes());
             let rehash = |&offset: &u32| self.hasher.hash_one(entry(&self.entries, offset).0);
             self.table.insert_unique(self.hasher.hash_one(&*key), offset, rehash);
+            self.high.raise(&key);
         }
         postcard::to_io(event, &mut self.encoded).expect("an event can be encoded");
         self.ends.push(self.encoded.len() as u32);
     }
 
     pub fn find(&self, key: &[u8]) -> Option<u64> {
+        if !self.high.covers(key) {
+            return None;
+        }
         let same = |&offset: &u32| entry(&self.entries, offset).0 == key;
         let offset = self.table.find(self.hasher.hash_one(key), same)?;
         Some(self.first + entry(&self.entries, *offset).1)

@@ -1,7 +1,7 @@
 //! The keys of the index: the client's key first and the wallet second, so that keys which grow
 //! with time arrive nearly sorted, and a new one is above all that the disk holds.
 
-use std::ops::Deref;
+use std::{cmp::Ordering, ops::Deref};
 
 use tollgate_ledger::{Mark, TransferId};
 
@@ -50,13 +50,21 @@ impl Deref for IndexKey {
     }
 }
 
+/// The order of bytes. The first 16 nearly always decide it, and compare as one number.
+pub(super) fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    match (a.first_chunk(), b.first_chunk()) {
+        (Some(a), Some(b)) if a != b => u128::from_be_bytes(*a).cmp(&u128::from_be_bytes(*b)),
+        _ => a.cmp(b),
+    }
+}
+
 /// The highest key of each kind in some set. No key above them can be in it.
 #[derive(Default)]
 pub(super) struct HighWater([Vec<u8>; KINDS]);
 
 impl HighWater {
     pub fn covers(&self, key: &[u8]) -> bool {
-        key <= &self.0[usize::from(key[0])][..]
+        compare(key, &self.0[usize::from(key[0])]).is_le()
     }
 
     pub fn raise(&mut self, key: &[u8]) {

@@ -29,9 +29,9 @@ use workers::{Shared, Workers};
 use crate::{Folder, error::Result};
 
 /// With this many batches waiting for the disk, new work should be turned away.
-const UNWRITTEN_BEHIND: usize = 2;
+const UNWRITTEN_BEHIND: usize = 4;
 /// With this many, appending waits.
-const UNWRITTEN_MAX: usize = 4;
+const UNWRITTEN_MAX: usize = 6;
 
 /// The archive of a data folder.
 ///

@@ -11,7 +11,9 @@ pub(super) struct Recent {
     open: Batch,
     /// Oldest first.
     unwritten: VecDeque<Arc<Batch>>,
-    written: Option<(Arc<Batch>, HighWater)>,
+    written: Option<Arc<Batch>>,
+    /// A retired batch, kept for its memory.
+    spare: Option<Batch>,
     /// Of the keys that are only on disk.
     retired: HighWater,
     /// The archive is being dropped.
@@ -28,7 +30,14 @@ pub(super) enum Lookup {
 impl Recent {
     pub fn new(last: u64, retired: HighWater) -> Self {
         let open = Batch::new(last + 1);
-        Self { open, unwritten: VecDeque::new(), written: None, retired, closing: false }
+        Self {
+            open,
+            unwritten: VecDeque::new(),
+            written: None,
+            spare: None,
+            retired,
+            closing: false,
+        }
     }
 
     pub fn last(&self) -> u64 {
@@ -56,27 +65,31 @@ impl Recent {
 
     /// Queues the open batch for the disk.
     pub fn seal(&mut self) {
-        let next = Batch::new(self.last() + 1);
+        let first = self.last() + 1;
+        let next = self.spare.take().map_or_else(|| Batch::new(first), |it| it.recycle(first));
         self.unwritten.push_back(Arc::new(mem::replace(&mut self.open, next)));
     }
 
-    pub fn next_to_write(&self) -> Option<Arc<Batch>> {
-        self.unwritten.front().cloned()
+    pub fn to_write(&self) -> Vec<Arc<Batch>> {
+        self.unwritten.iter().cloned().collect()
     }
 
-    /// Notes that the next batch, with keys up to `high`, is on disk. Returns the batch that this
-    /// retires, so that the caller can free it outside the lock.
-    pub fn note_written(&mut self, high: HighWater) -> Option<Arc<Batch>> {
-        let batch = self.unwritten.pop_front().expect("one was being written");
-        let (retired, high) = self.written.replace((batch, high))?;
-        self.retired.merge(&high);
-        Some(retired)
+    /// Notes that the oldest `count` unwritten batches are on disk. Returns those that this makes
+    /// needless, so that the caller can free them outside the lock.
+    pub fn note_written(&mut self, count: usize) -> Vec<Batch> {
+        let mut needless = Vec::new();
+        for batch in self.unwritten.drain(..count) {
+            if let Some(retired) = self.written.replace(batch) {
+                self.retired.merge(retired.high_water());
+                needless.extend(Arc::into_inner(retired));
+            }
+        }
+        self.spare = self.spare.take().or_else(|| needless.pop());
+        needless
     }
 
     pub fn find(&self, key: &[u8]) -> Lookup {
-        let written = self.written.iter().filter(|(_, high)| high.covers(key));
-        let mut batches = self.undurable().chain(written.map(|(batch, _)| &**batch));
-        match batches.find_map(|batch| batch.find(key)) {
+        match self.batches().find_map(|batch| batch.find(key)) {
             Some(number) => Lookup::Found(number),
             None if self.retired.covers(key) => Lookup::Unknown,
             None => Lookup::Absent,
@@ -85,8 +98,7 @@ impl Recent {
 
     /// Adds the first of `wanted` to `events`, and perhaps more, unless it is only on disk.
     pub fn read(&self, wanted: Range<u64>, events: &mut Vec<Event>) -> bool {
-        let mut batches = self.undurable().chain(self.written.iter().map(|(batch, _)| &**batch));
-        let Some(batch) = batches.find(|batch| batch.numbers().contains(&wanted.start)) else {
+        let Some(batch) = self.batches().find(|it| it.numbers().contains(&wanted.start)) else {
             return false;
         };
         for number in wanted.start..wanted.end.min(batch.numbers().end) {
@@ -95,7 +107,7 @@ impl Recent {
         true
     }
 
-    fn undurable(&self) -> impl Iterator<Item = &Batch> {
-        iter::once(&self.open).chain(self.unwritten.iter().map(Arc::as_ref))
+    fn batches(&self) -> impl Iterator<Item = &Batch> {
+        iter::once(&self.open).chain(self.unwritten.iter().chain(&self.written).map(Arc::as_ref))
     }
 }

@@ -6,15 +6,15 @@
 //! running can cause it. So each block names a *witness*, the last indexed event of its batch, and
 //! an index that does not know the last block's witness is damaged.
 
-use std::{ops::Range, path::Path};
+use std::{ops::Range, path::Path, sync::Arc};
 
 use tollgate_ledger::Event;
 
 use super::{
     batch::Batch,
-    key::{HighWater, IndexKey, KINDS},
+    key::{self, HighWater, IndexKey, KINDS},
     lsm::Lsm,
-    tree::{Tree, Usage},
+    tree::{Sink, Tree, Usage},
 };
 use crate::{
     Error,
@@ -109,51 +109,45 @@ impl Writer {
         self.last
     }
 
-    /// Adds the next batch to `store`, durably, and gives its highest keys.
-    pub fn write(&mut self, store: &Store, batch: &Batch) -> Result<HighWater> {
-        assert_eq!(batch.numbers().start, self.last + 1, "batches are written in order");
-        let high = self.write_index(store, batch)?;
-        self.write_events(store, batch)?;
-        self.last = batch.numbers().end - 1;
-        Ok(high)
+    /// Adds the next batches to `store`, durably. Any number of them take the same syncs.
+    pub fn write(&mut self, store: &Store, batches: Vec<Arc<Batch>>) -> Result<()> {
+        assert_eq!(batches[0].numbers().start, self.last + 1, "batches are written in order");
+        self.write_index(store, &batches)?;
+        self.write_events(store, &batches)
     }
 
-    fn write_index(&mut self, store: &Store, batch: &Batch) -> Result<HighWater> {
-        let mut entries: Vec<_> = batch.index().collect();
-        let mut high = HighWater::default();
-        let Some(&(_, witness)) = entries.last() else { return Ok(high) };
+    fn write_index(&mut self, store: &Store, batches: &[Arc<Batch>]) -> Result<()> {
+        let mut entries: Vec<_> = batches.iter().flat_map(|batch| batch.index()).collect();
+        let Some(&(_, witness)) = entries.last() else { return Ok(()) };
         self.witness = witness;
-        entries.sort_by_key(|&(key, _)| key);
-        for kind in entries.chunk_by(|(a, _), (b, _)| a[0] == b[0]) {
-            high.raise(kind[kind.len() - 1].0);
-        }
+        entries.sort_unstable_by(|(a, _), (b, _)| key::compare(a, b));
         store.index.ingest(&mut |sink| {
             let mut value = [0; 10];
             entries.iter().try_for_each(|(key, number)| {
                 sink(key, postcard::to_slice(number, &mut value).expect("any number fits"))
             })
-        })?;
-        Ok(high)
+        })
     }
 
-    fn write_events(&mut self, store: &Store, batch: &Batch) -> Result<()> {
+    fn write_events(&mut self, store: &Store, batches: &[Arc<Batch>]) -> Result<()> {
         store.events.ingest(&mut |sink| {
-            for number in batch.numbers() {
-                let event = batch.event(number);
+            for event in batches.iter().flat_map(|it| it.numbers().map(|number| it.event(number))) {
                 let length = u16::try_from(event.len()).expect("an event is small");
                 self.partial.extend_from_slice(&length.to_le_bytes());
                 self.partial.extend_from_slice(event);
-                let full = number.is_multiple_of(BLOCK_EVENTS);
-                if full || number + 1 == batch.numbers().end {
-                    let block = [&self.witness.to_le_bytes(), &self.partial[..]].concat();
-                    sink(&place(number).0.to_be_bytes(), &block)?;
-                }
-                if full {
+                self.last += 1;
+                if self.last.is_multiple_of(BLOCK_EVENTS) {
+                    self.write_block(sink)?;
                     self.partial.clear();
                 }
             }
-            Ok(())
+            if self.partial.is_empty() { Ok(()) } else { self.write_block(sink) }
         })
+    }
+
+    fn write_block(&self, sink: Sink) -> Result<()> {
+        let block = [&self.witness.to_le_bytes(), &self.partial[..]].concat();
+        sink(&place(self.last).0.to_be_bytes(), &block)
     }
 }
 

@@ -73,12 +73,14 @@ impl Shared {
         loop {
             let idle = |it: &mut Recent| !it.closing && (it.unwritten() == 0 || cluttered());
             let recent = self.wait_while(self.recent(), idle);
-            let Some(batch) = recent.next_to_write().filter(|_| !recent.closing) else {
+            if recent.closing {
                 return Ok(());
-            };
+            }
+            let batches = recent.to_write();
             drop(recent);
-            let high = writer.write(&self.store, &batch)?;
-            let _retired = self.recent().note_written(high);
+            let count = batches.len();
+            writer.write(&self.store, batches)?;
+            let _needless = self.recent().note_written(count);
             self.notify();
         }
     }

@@ -3,6 +3,7 @@
 mod archive;
 mod crashes;
 mod folder;
+mod kills;
 mod mutations;
 
 use tollgate_consensus::{Entry, Position, Record, Standing, Write};
