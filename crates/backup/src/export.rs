@@ -15,13 +15,10 @@ use tollgate_ledger::{
     Books, Event, Fact, Kind, Reason, Receipt, ShardId, Step, Transfer, TransferId, WalletId,
 };
 
-use crate::{
-    Backup,
-    file::{create_empty, unwritable},
-};
+use crate::{Backup, file::unwritable};
 
 /// How many rows were written to each file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "they are named for the files")]
 pub struct Exported {
     pub balances: u64,
@@ -32,15 +29,14 @@ pub struct Exported {
 const TRANSFER_COLUMNS: &str = "id,kind,from,to,amount";
 
 impl Backup {
-    /// Writes the files to `dir`, which must be new or empty.
+    /// Writes the files into `dir`.
     pub fn export(&self, dir: &Path) -> Result<Exported> {
-        create_empty(dir)?;
         let mut balances = Table::create(dir, "balances", format_args!("wallet,final,closed"))?;
         let columns =
             format_args!("wallet,change,step,{TRANSFER_COLUMNS},reason,cause,at_ms,event");
         let mut history = Table::create(dir, "history", columns)?;
         let mut escrow = Escrow::default();
-        for shard in 0..self.manifest.shards.len() as ShardId {
+        for shard in 0..self.shard_count() {
             let books = self.books(shard)?;
             write_balances(&mut balances, &books)?;
             escrow.add(&books);

@@ -112,7 +112,7 @@ impl<T: DeserializeOwned> Iterator for Reader<T> {
 }
 
 /// Creates a folder to write into, unless something is in it already.
-pub(crate) fn create_empty(dir: &Path) -> Result<()> {
+pub fn create_empty(dir: &Path) -> Result<()> {
     let entries = std::fs::create_dir_all(dir).and_then(|()| dir.read_dir());
     let is_empty = entries.with_context(|| unwritable(dir))?.next().is_none();
     ensure!(is_empty, "{} is not empty; name a new folder", dir.display());

@@ -22,6 +22,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 pub use export::Exported;
+pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
 use tollgate_client::Checkpoint;
 use tollgate_ledger::{Binder, Books, Event, ShardId, Survey};
@@ -44,6 +45,11 @@ impl Backup {
     /// What it holds.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// How many shards it has.
+    pub fn shard_count(&self) -> u16 {
+        self.manifest.shards.len() as u16
     }
 
     /// Reads all of it, and gives the checkpoint as added up anew from its books.

@@ -7,7 +7,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tollgate_consensus::Position;
 use tollgate_wire::{Cluster, Node};
 
@@ -18,12 +18,16 @@ const EPOCH_SHIFT: u32 = 32;
 impl Backup {
     /// Fails unless `cluster` is one that this backup may found.
     pub fn check_heir(&self, cluster: &Cluster) -> Result<()> {
-        ensure!(
-            cluster.id != self.manifest.cluster,
-            "the cluster file is of the cluster that was backed up, whose replicas would take the \
-             restored ones for their peers; make a new one with `tollgate init`"
-        );
-        let (ours, theirs) = (self.manifest.shards.len(), cluster.shards.len());
+        // Replicas that began with different books would take each other's logs for their own.
+        let id = self.manifest.id();
+        match &cluster.restored_from {
+            Some(wanted) => ensure!(
+                *wanted == id,
+                "the cluster file was made for backup {wanted}, and this is backup {id}"
+            ),
+            None => bail!("a backup needs a new cluster file: run `tollgate init --restore`"),
+        }
+        let (ours, theirs) = (self.shard_count(), cluster.shard_count());
         ensure!(ours == theirs, "the backup has {ours} shards and the cluster file has {theirs}");
         Ok(())
     }

@@ -66,6 +66,7 @@ fn cluster(shards: &[&[u16]]) -> Cluster {
         revision: 1,
         dev: true,
         root_token_hash: None,
+        restored_from: None,
         settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
         machines: vec![Machine { name, host, zone, gateway_port: 0 }],
         shards: shards

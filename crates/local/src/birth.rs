@@ -13,7 +13,16 @@ use tollgate_wire::{Cluster, Machine, Settings, Shard, Token, tls::Secrets};
 /// The first revision of a new cluster, open to all until it is [`secure`]d. It is not checked.
 pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -> Cluster {
     let id = format!("{:032x}", rand::random::<u128>());
-    Cluster { id, revision: 1, dev: false, root_token_hash: None, settings, machines, shards }
+    Cluster {
+        id,
+        revision: 1,
+        dev: false,
+        root_token_hash: None,
+        restored_from: None,
+        settings,
+        machines,
+        shards,
+    }
 }
 
 /// Turns on TLS and tokens, and writes the certificates and the root token to `secrets`.

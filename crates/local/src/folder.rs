@@ -72,7 +72,7 @@ impl Folder {
     }
 
     /// Creates the folder, and keeps other supervisors out of it until the result is dropped.
-    pub(crate) fn lock(&self) -> Result<File> {
+    pub fn lock(&self) -> Result<File> {
         let shown = self.0.display();
         let lock = fs::create_dir_all(self.logs()).and_then(|()| File::create(self.0.join("lock")));
         let lock = lock.with_context(|| format!("cannot write to {shown}"))?;

@@ -134,6 +134,10 @@ impl Host {
             self.cluster.revision == 1,
             "this cluster has run before, for its file has been revised; start it without --found"
         );
+        ensure!(
+            self.cluster.restored_from.is_none(),
+            "this cluster begins with a backup; run `tollgate restore`, and start it without --found"
+        );
         // The cluster file gets its name last, so a folder that has one is whole.
         let draft = folder.founding_file();
         write_cluster(&draft, &self.cluster)?;

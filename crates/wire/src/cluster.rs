@@ -50,6 +50,8 @@ pub struct Cluster {
     /// The hash, in hex, of the token that has every scope until it is revoked. A cluster with
     /// none has neither tokens nor TLS.
     pub root_token_hash: Option<String>,
+    /// The ID of the backup that its books begin with. No replica may be founded on anything else.
+    pub restored_from: Option<String>,
     /// What can be tuned.
     #[serde(default)]
     pub settings: Settings,

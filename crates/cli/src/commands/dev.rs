@@ -101,7 +101,7 @@ fn configure(args: &Args) -> Result<Config> {
 
 /// Slows heartbeats and elections down if this machine could not keep up with them. Replicas that
 /// wait their turn for a core would otherwise depose leaders that are doing the same.
-fn paced(replicas: usize) -> Settings {
+pub fn paced(replicas: usize) -> Settings {
     let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
     let slowdown = replicas.div_ceil(REPLICAS_FEW.max(cores * REPLICAS_PER_CORE)).max(1) as u64;
     let mut settings = Settings::default();

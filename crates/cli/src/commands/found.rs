@@ -28,16 +28,19 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Exit> {
     let (cluster, folder) = (read_cluster(&args.cluster)?, Folder::new(args.dir));
-    let found = |&node: &Node| {
+    in_parallel(&nodes_on(&cluster, &args.machine), |&node| {
         let dir = folder.replica(&cluster, node);
         tollgate_server::found(&dir, &cluster, node).with_context(|| format!("replica {node}"))
-    };
-    let nodes = nodes_on(&cluster, &args.machine);
+    })?;
+    Ok(Exit::Done)
+}
+
+/// Formats each of `nodes`.
+pub fn in_parallel(nodes: &[Node], format: impl Fn(&Node) -> Result<()> + Sync) -> Result<()> {
     thread::scope(|scope| {
         let shares = nodes.chunks(nodes.len().div_ceil(THREADS_MAX).max(1));
         let threads: Vec<_> =
-            shares.map(|share| scope.spawn(|| share.iter().try_for_each(found))).collect();
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(&format))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("formatting panicked"))
-    })?;
-    Ok(Exit::Done)
+    })
 }

@@ -4,6 +4,7 @@ use std::{fs, path::PathBuf, str::FromStr};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
+use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement, write_cluster};
 use tollgate_wire::{Cluster, Machine, Settings};
 
@@ -30,6 +31,9 @@ pub struct Args {
     /// The folder to write cluster.toml and secrets/ to
     #[arg(long, default_value = ".")]
     out: PathBuf,
+    /// Begin with this backup's books, and its number of shards. Only its manifest is read
+    #[arg(long, value_name = "BACKUP", conflicts_with = "shards")]
+    restore: Option<PathBuf>,
     /// No TLS and no tokens: whoever can reach a port can make money
     #[arg(long)]
     insecure: bool,
@@ -73,8 +77,11 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     ensure!([1, 3, 5].contains(&args.replicas), "--replicas must be 1, 3 or 5");
     let machines: Vec<_> = args.machines.into_iter().map(|spec| spec.0).collect();
-    let shards = placement::place(&machines, args.shards, args.replicas, args.base_port)?;
+    let backup = args.restore.as_deref().map(Backup::open).transpose()?;
+    let shards = backup.as_ref().map_or(args.shards, Backup::shard_count);
+    let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
     let mut cluster = birth::cluster(machines, shards, args.overrides.apply(Settings::default())?);
+    cluster.restored_from = backup.map(|backup| backup.manifest().id());
     cluster.check()?;
     fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
     if !args.insecure {
@@ -94,9 +101,13 @@ fn explain(cluster: &Cluster, out: &Folder) {
         counted(cluster.seat_count(), "replica"),
         counted(cluster.machines.len() as u64, "machine"),
     );
+    let start = match cluster.restored_from {
+        None => "tollgate up --machine NAME --found",
+        Some(_) => "tollgate restore BACKUP --machine NAME\n  tollgate up --machine NAME",
+    };
     if cluster.root_token_hash.is_none() {
         println!("Copy it to each machine, and start each for the first time with:\n");
-        println!("  tollgate up --machine NAME --found --insecure");
+        println!("  {start} --insecure");
         return;
     }
     let (secrets, Machine { host, gateway_port, .. }) = (out.secrets(), &cluster.machines[0]);
@@ -104,7 +115,7 @@ fn explain(cluster: &Cluster, out: &Folder) {
     println!("Give each machine cluster.toml, secrets/ca.pem and its own secrets/machines/NAME/.");
     println!("Keep secrets/ca.key and secrets/root.token to yourself.");
     println!("Start each machine for the first time with:\n");
-    println!("  tollgate up --machine NAME --found\n\nThen, from here:\n");
+    println!("  {start}\n\nThen, from here:\n");
     println!("  export TOLLGATE_URL=https://{host}:{gateway_port}");
     println!("  export TOLLGATE_CA={}", secrets.join("ca.pem").display());
     println!("  export TOLLGATE_TOKEN=$(cat {})", token.display());

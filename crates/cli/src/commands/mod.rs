@@ -1,7 +1,9 @@
 //! Every command. Each is a module with its `Args` and a `run`, and two lines here.
 
 mod audit;
+mod backup;
 mod dev;
+mod export;
 mod fault;
 mod found;
 mod gateway;
@@ -9,6 +11,7 @@ mod init;
 mod lookup;
 mod relocate;
 mod replica;
+mod restore;
 mod status;
 mod token;
 mod transfer;
@@ -50,6 +53,12 @@ pub enum Command {
     Audit(audit::Args),
     /// Create, list or revoke API tokens
     Token(token::Args),
+    /// Copy the whole cluster, as it is at one checkpoint, to a folder
+    Backup(backup::Args),
+    /// Found a new cluster's replicas on a backup
+    Restore(restore::Args),
+    /// Write balances, history and escrow at one checkpoint as CSV
+    Export(export::Args),
     /// Move replicas to another machine
     Move(relocate::MoveArgs),
     /// Move every replica off a machine, and take it out of the cluster
@@ -83,6 +92,9 @@ impl Command {
             Self::Status(args) => light(status::run(args)),
             Self::Audit(args) => light(audit::run(args)),
             Self::Token(args) => light(token::run(args)),
+            Self::Backup(args) => light(backup::run(args)),
+            Self::Restore(args) => restore::run(args),
+            Self::Export(args) => light(export::run(args)),
             Self::Move(args) => light(relocate::run_move(args)),
             Self::Replace(args) => light(relocate::replace(args)),
             Self::TrustDisk(args) => light(trust_disk::run(args)),

@@ -124,6 +124,7 @@ fn cluster() -> Cluster {
         revision: 1,
         dev: false,
         root_token_hash: None,
+        restored_from: None,
         settings: Default::default(),
         machines,
         shards: vec![Shard { seats: (0..3).map(seat).collect() }],

@@ -18,6 +18,7 @@ fn cluster() -> Cluster {
         revision: 1,
         dev: false,
         root_token_hash: None,
+        restored_from: None,
         settings: Default::default(),
         machines: vec![machine("a"), machine("b")],
         shards: Vec::new(),

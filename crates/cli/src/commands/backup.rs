@@ -1,0 +1,65 @@
+//! `tollgate backup`: the whole cluster at one checkpoint, in a folder.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use serde_json::json;
+use tollgate_backup::Backup;
+use tollgate_gateway::api::Sum;
+use tollgate_local::Remote;
+
+use crate::{
+    exit::Exit,
+    output::{Format, GREEN, RED, counted, time},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder to write, new or empty
+    dir: PathBuf,
+    /// Take no backup: read the one in the folder back, and check it
+    #[arg(long)]
+    verify: bool,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
+    let (backup, checkpoint) = if verify {
+        let backup = Backup::open(&dir)?;
+        backup.verify().map(|checkpoint| (backup, checkpoint))?
+    } else {
+        Backup::take(&remote.connect().await?, &dir).await?
+    };
+    let (manifest, totals) = (backup.manifest(), checkpoint.totals()?);
+    let (id, events) = (manifest.id(), manifest.shards.iter().map(|it| it.events).sum::<u64>());
+    let verdict = match totals.is_balanced() {
+        true => format!("{GREEN}balanced{GREEN:#}"),
+        false => format!("{RED}NOT BALANCED{RED:#}"),
+    };
+    let text = format!(
+        "backup {id} in {}\ncheckpoint {} at {}: {}, {}\n{verdict}: final {} + escrow {}, issued {}",
+        dir.display(),
+        manifest.checkpoint,
+        time(Some(manifest.at_ms)),
+        counted(backup.shard_count(), "shard"),
+        counted(events, "event"),
+        totals.balances,
+        totals.escrow,
+        totals.issued,
+    );
+    let report = json!({
+        "id": id,
+        "checkpoint": manifest.checkpoint,
+        "at_ms": manifest.at_ms,
+        "events": events,
+        "issued": Sum(totals.issued),
+        "final": Sum::from(totals.balances),
+        "escrow": Sum::from(totals.escrow),
+        "balanced": totals.is_balanced(),
+    });
+    format.print(&report, text)?;
+    Ok(Exit::unless(totals.is_balanced()))
+}

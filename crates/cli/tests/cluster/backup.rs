@@ -1,0 +1,188 @@
+//! Backups taken under load, the clusters restored from them, and their exports.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use futures::future::join_all;
+use tempfile::TempDir;
+use tollgate_client::{Client, Options};
+use tollgate_ledger::{Amount, Kind, Reason, Status, Tier, Transfer, WalletId};
+use tollgate_local::{Action, FaultRequest, birth, read_cluster};
+use tollgate_wire::{Node, Refusal};
+
+use crate::harness::{Daemon, Dev, Load, PATIENCE, Ran, SETTINGS, payment, tollgate, until};
+
+type Row = BTreeMap<String, String>;
+
+fn rows(file: &Path) -> Vec<Row> {
+    let text = fs::read_to_string(file).unwrap();
+    let mut lines = text.lines().map(|line| line.split(',').map(String::from));
+    let header = lines.next().unwrap();
+    lines.map(|fields| header.clone().zip(fields).collect()).collect()
+}
+
+/// Adds `column` of each row to the wallet in its column `wallet`.
+fn add(sums: &mut BTreeMap<WalletId, i64>, rows: &[Row], wallet: &str, column: &str) {
+    for row in rows {
+        *sums.entry(row[wallet].parse().unwrap()).or_default() +=
+            row[column].parse::<i64>().unwrap();
+    }
+}
+
+fn transfer(row: &Row) -> Transfer {
+    let kind = match row["kind"].as_str() {
+        "issue" => Kind::Issue,
+        _ => Kind::Payment(row["to"].parse().unwrap()),
+    };
+    Transfer {
+        id: row["id"].parse().unwrap(),
+        kind,
+        amount: Amount(row["amount"].parse().unwrap()),
+    }
+}
+
+async fn run(dir: &Path, line: &str) -> Ran {
+    Ran::of(tollgate(dir, line)).await
+}
+
+/// Stops a cluster, and starts another on `backup`.
+async fn replace(old: Dev, backup: &Path) -> Dev {
+    let shards = old.cluster().shard_count();
+    drop(old);
+    let dir = backup.with_extension("restored");
+    let line = format!("restore {} --dev --replicas 3 --dir {}", backup.display(), dir.display());
+    run(backup, &line).await.says(0, "tollgate dev --dir");
+    Dev::start_with(shards, 3, |config| config.dir = dir).await
+}
+
+#[tokio::test]
+async fn a_backup_under_load_restores_its_ids_and_resolves_its_escrow() {
+    let kept = TempDir::new().unwrap();
+    let (backup, csv) = (kept.path().join("backup"), kept.path().join("csv"));
+    let dev = Dev::start(3, 3).await;
+    let load = Load::start(&dev.client).await;
+    // So that some terms are not the first, and receipts for shard 1 stay in escrow for a while.
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    let slow = FaultRequest { hold_ms: Some(50), ..FaultRequest::new(Action::SlowDisk, 1) };
+    dev.fault_with(slow).await.unwrap();
+    load.advance(200).await;
+    let take = async || {
+        _ = fs::remove_dir_all(&backup);
+        dev.run(&format!("backup {} --json", backup.display())).await.says(0, "balanced").json()
+    };
+    let taken = until(take, |taken| taken["escrow"] != 0).await;
+    load.advance(100).await;
+    load.finish().await;
+
+    run(kept.path(), "export csv --from backup").await.says(0, "history.csv");
+    let [balances, history, escrow] =
+        ["balances.csv", "history.csv", "escrow.csv"].map(|name| rows(&csv.join(name)));
+    let (mut expected, mut changes) = Default::default();
+    add(&mut expected, &balances, "wallet", "final");
+    add(&mut changes, &history, "wallet", "change");
+    assert_eq!(expected, changes);
+    add(&mut expected, &escrow, "to", "amount");
+    assert_eq!(taken["issued"], expected.values().sum::<i64>());
+
+    let dev = replace(dev, &backup).await;
+    let resend = |row| dev.client.submit(transfer(row), Tier::Safe, false);
+    for (row, handle) in history.iter().zip(history.iter().map(resend).collect::<Vec<_>>()) {
+        let status = if row["step"] == "reverted" { "reverted" } else { "completed" };
+        assert_eq!(handle.acknowledged().await.unwrap().status.name(), status, "{row:?}");
+    }
+    for (wallet, expected) in expected {
+        assert_eq!(dev.finals([wallet]).await, [expected as u64], "wallet {wallet}");
+    }
+    let other = Transfer { amount: Amount(1_000), ..transfer(&escrow[0]) };
+    let refused = dev.client.submit(other, Tier::Safe, false).acknowledged().await.unwrap_err();
+    assert_eq!(refused.refusal(), Some(&Refusal::Conflict));
+    let audit = dev.run("audit --json").await.says(0, "balanced").json();
+    assert_eq!((&audit["final"], &audit["escrow"]), (&taken["issued"], &0.into()));
+}
+
+#[tokio::test]
+async fn tickets_outlive_two_restores_and_what_came_after_the_cut_is_reverted() {
+    let kept = TempDir::new().unwrap();
+    let mut dev = Dev::start(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    for generation in 1..=2 {
+        let backup = kept.path().join(generation.to_string());
+        let (before, handle) = dev.pay(alice, bob, 10, Tier::Instant).await;
+        handle.settled().await.unwrap();
+        dev.run(&format!("backup {}", backup.display())).await.says(0, "balanced");
+        let (after, handle) = dev.pay(alice, bob, 1, Tier::Instant).await;
+        handle.settled().await.unwrap();
+
+        dev = replace(dev, &backup).await;
+        let lost = Status::Reverted { reason: Reason::LeaderLost, cause: None };
+        for (told, status) in [(before, Status::Completed), (after, lost)] {
+            assert_eq!(told.ticket.as_ref().unwrap().seal.term >> 32, generation - 1);
+            let now = dev.client.lookup(told.transfer.id, told.ticket, Tier::Safe).await;
+            assert_eq!(now.unwrap().status, status);
+        }
+        assert_eq!(dev.finals([alice, bob]).await, [100 - 10 * generation, 10 * generation]);
+    }
+    let follower = Node { shard: 0, seat: 2 };
+    dev.wipe(follower).await.unwrap();
+    dev.resume(follower).await;
+    assert_eq!(dev.caught_up(follower).await.wallets, 1);
+
+    let csv = kept.path().join("csv");
+    dev.run(&format!("export {}", csv.display())).await.says(0, "2 rows");
+    assert_eq!(csv.read_dir().unwrap().count(), 3, "the backup behind it is gone");
+    dev.assert_balanced().await;
+}
+
+#[tokio::test]
+async fn machines_are_restored_one_at_a_time_and_only_from_the_same_sound_backup() {
+    let kept = TempDir::new().unwrap();
+    let dir = kept.path();
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    for name in ["good", "other"] {
+        dev.run(&format!("backup {}", dir.join(name).display())).await.says(0, "issued 100");
+    }
+    dev.run(&format!("backup {}", dir.join("good").display())).await.says(1, "is not empty");
+
+    // Addresses that no other test has, so that any port is free on them.
+    let [x, y] = rand::random::<[u8; 2]>().map(|byte| byte | 1);
+    let machines = format!("a=127.{x}.{y}.1:9000 b=127.{x}.{y}.2:9000 c=127.{x}.{y}.3:9000");
+    let init = format!("init {machines} --base-port 9001 --replicas 3 {SETTINGS}");
+    run(dir, &format!("{init} --restore good")).await.says(0, "tollgate restore");
+    run(dir, &format!("{init} --shards 2 --out plain")).await.says(0, "--found");
+
+    let events = dir.join("good/shard-1.events");
+    let sound = fs::read(&events).unwrap();
+    fs::write(&events, &sound[1..]).unwrap();
+    for (line, complaint) in [
+        ("backup good --verify", "shard-1.events is damaged"),
+        ("restore good --machine a --dir a", "shard-1.events is damaged"),
+        ("restore other --machine a --dir a", "was made for backup"),
+        ("restore good --machine a --dir a --cluster plain/cluster.toml", "init --restore"),
+        ("restore plain --dev", "not a finished backup"),
+        ("up --machine a --dir a --found", "begins with a backup"),
+    ] {
+        run(dir, line).await.says(1, complaint);
+    }
+    fs::write(&events, sound).unwrap();
+    for machine in ["a", "b", "c"] {
+        let line = format!("restore good --machine {machine} --dir {machine}");
+        run(dir, &line).await.says(0, "Restored 2 replicas");
+        run(dir, &line).await.says(1, "restore into a new --dir");
+    }
+
+    let up = |name| Daemon::start(tollgate(dir, &format!("up --machine {name} --dir {name}")));
+    let machines = ["a", "b", "c"].map(up);
+    let options = Options {
+        token: Some(birth::root_token(&dir.join("secrets")).unwrap()),
+        ca_pem: Some(fs::read(dir.join("secrets/ca.pem")).unwrap()),
+        deadline: PATIENCE,
+        ..Options::default()
+    };
+    let client = Client::new(read_cluster(&dir.join("cluster.toml")).unwrap(), options).unwrap();
+    let paid = client.submit(payment(alice, bob, 100), Tier::Safe, false).acknowledged().await;
+    assert_eq!(paid.unwrap().status, Status::Completed);
+    assert!(client.audit().await.balanced);
+    let as_old_root = client.with_token(dev.root_token().cloned()).balance(alice).await;
+    assert_eq!(as_old_root.unwrap_err().refusal(), Some(&Refusal::Unauthenticated));
+    join_all(machines.map(|machine| machine.stop(rustix::process::Signal::TERM))).await;
+}
