@@ -1,4 +1,18 @@
 //! Tollgate seen from outside: the load generator, the history checker and the drills.
+//!
+//! Everything here knows a cluster only as its clients do. [`bench`](mod@bench) offers a load and
+//! times it, [`history`] is the record of what was sent and heard, and [`check`] holds such a
+//! record against the promises.
 
+pub mod bench;
 pub mod check;
 pub mod history;
+mod load;
+
+use std::{fmt::Display, io::Write};
+
+/// Prints a report, for programs or for people.
+fn print(json: bool, report: &(impl serde::Serialize + Display)) -> anyhow::Result<()> {
+    let text = if json { serde_json::to_string_pretty(report)? } else { report.to_string() };
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}

@@ -22,6 +22,7 @@ mod watch;
 
 use anyhow::Result;
 use tokio::runtime;
+use tollgate_verify::{bench, check};
 
 use crate::exit::Exit;
 
@@ -68,6 +69,11 @@ pub enum Command {
     /// Make trouble for a shard of a dev cluster
     Fault(fault::Args),
 
+    /// Offer a load, time every answer, and check that the money came out right
+    Bench(Box<bench::Args>),
+    /// Hold a recorded history against the promises
+    Check(check::Args),
+
     /// Run one replica. `dev` and `up` do this for you
     Replica(replica::Args),
     /// Run one gateway. `dev` and `up` do this for you
@@ -99,6 +105,8 @@ impl Command {
             Self::Replace(args) => light(relocate::replace(args)),
             Self::TrustDisk(args) => light(trust_disk::run(args)),
             Self::Fault(args) => light(fault::run(args)),
+            Self::Bench(args) => light(async { bench::run(&args).await.map(Exit::unless) }),
+            Self::Check(args) => check::run(&args).map(Exit::unless),
             Self::Replica(args) => replica::run(args),
             Self::Gateway(args) => on_threads(args.threads, gateway::run(args)),
             Self::Found(args) => found::run(args),

@@ -4,7 +4,6 @@ use std::{
     fs::File,
     io::{BufRead, BufReader},
     path::PathBuf,
-    process::ExitCode,
 };
 
 use anyhow::Context;
@@ -21,8 +20,8 @@ pub struct Args {
     json: bool,
 }
 
-/// Checks a history's file, and fails if it breaks a promise.
-pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
+/// Checks a history's file, and gives whether it keeps the promises.
+pub fn run(args: &Args) -> anyhow::Result<bool> {
     let path = args.file.display();
     let file = File::open(&args.file).with_context(|| format!("cannot open {path}"))?;
     let mut checker = Checker::default();
@@ -34,10 +33,6 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         }
     }
     let verdict = checker.finish();
-    if args.json {
-        println!("{}", serde_json::to_string_pretty(&verdict)?);
-    } else {
-        println!("{verdict}");
-    }
-    Ok(if verdict.count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    crate::print(args.json, &verdict)?;
+    Ok(verdict.count == 0)
 }

@@ -5,7 +5,10 @@
 //! between the two. Records may come in any order, except that a call's [`Sent`] comes before its
 //! answers, and each reader's [`Event`]s come in the order in which it got them.
 
-mod spelling;
+mod recorder;
+pub(crate) mod spelling;
+
+pub(crate) use recorder::{Recorder, Recording};
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;

@@ -1,0 +1,141 @@
+//! Turns the flags into wallets, traffic and faults.
+
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Result, ensure};
+use tollgate_wire::Cluster;
+use uuid::Builder;
+
+use super::{
+    Args,
+    args::Via,
+    replay::{Replay, Saboteur},
+    result::Description,
+};
+use crate::load::{Grid, Listed, Population, Rig, Scoring, Script, Traffic, Workload, cores};
+
+const WARMUP: Duration = Duration::from_secs(2);
+
+/// The rate that one thread is given unless the flags say otherwise, well within what it can do.
+const NATIVE_RATE_PER_THREAD: f64 = 100_000.0;
+const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
+
+pub struct Plan {
+    pub description: Description,
+    pub population: Arc<dyn Population>,
+    pub traffic: Vec<Box<dyn Traffic>>,
+    pub saboteur: Saboteur,
+}
+
+impl Plan {
+    pub async fn new(args: &Args, rig: &Rig) -> Result<Self> {
+        match &args.replay {
+            Some(dir) => Self::replayed(args, rig, Replay::read(dir, rig.shards())?).await,
+            None => Self::drawn(args, rig),
+        }
+    }
+
+    fn drawn(args: &Args, rig: &Rig) -> Result<Self> {
+        let (drawn, warmup) = (&args.drawn, args.warmup.unwrap_or(WARMUP));
+        let (part, parts) = args.spread.part.unwrap_or((0, 1));
+        let mut grid = Grid::new(rig.shards(), drawn.first_wallet, drawn.wallets, (part, parts))?;
+        match args.spread.start_at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()) {
+            Some(at) => {
+                let key = Builder::from_unix_timestamp_millis(at.as_millis() as u64, &[0; 10]);
+                grid.shared_key = key.into_uuid().into();
+            }
+            None => ensure!(parts == 1 || args.setup_only, "--part needs --start-at"),
+        }
+        let mix = drawn.mix(rig.shards(), warmup)?;
+        let peak = mix.rate * if mix.burst.0.is_empty() { 1.0 } else { mix.burst.1 };
+        let threads = threads(args, peak / f64::from(parts));
+        let seed = drawn.seed.unwrap_or_else(|| rand::random::<u32>().into());
+        let share = 1.0 / (f64::from(parts) * threads as f64);
+        let lane = |thread| {
+            let lane = usize::from(part) * threads + thread;
+            let own = lane as f64 * share..(lane + 1) as f64 * share;
+            let payers = if drawn.split_by_shard { own } else { 0.0..1.0 };
+            let seed = seed ^ (u64::from(part) << 48 | (thread as u64) << 32);
+            Box::new(Workload::new(&mix, &grid, share, payers, seed)) as Box<dyn Traffic>
+        };
+        Ok(Self {
+            traffic: (0..threads).map(lane).collect(),
+            population: Arc::new(grid),
+            saboteur: Saboteur::default(),
+            description: Description {
+                seeds: vec![seed],
+                ..describe(args, rig, warmup, drawn.duration, threads)
+            },
+        })
+    }
+
+    async fn replayed(args: &Args, rig: &Rig, replay: Replay) -> Result<Self> {
+        let ended_before = replay.ended_before(rig).await?;
+        let Replay { funding, funding_key, orders, faults } = replay;
+        let warmup = args.warmup.unwrap_or_default();
+        let end = Duration::from_micros(orders.iter().map(|it| it.due_us + 1).max().unwrap_or(1));
+        ensure!(warmup < end, "the warm-up is longer than the replay");
+        let threads = threads(args, orders.len() as f64 / end.as_secs_f64().max(1.0));
+        let mut description = describe(args, rig, warmup, end - warmup, threads);
+        let apart = &mut description.scoring.apart;
+        if apart.is_empty() {
+            apart.extend(faults.iter().map(|(_, fault)| fault.shard));
+            apart.sort_unstable();
+            apart.dedup();
+        }
+        Ok(Self {
+            description,
+            saboteur: Saboteur::new(&gateways(args, &rig.client.cluster())[0], rig, faults)?,
+            population: Arc::new(Listed::new(funding, funding_key, &orders)),
+            traffic: Script::deal(orders, ended_before, threads, rig.shards()),
+        })
+    }
+}
+
+fn describe(
+    args: &Args,
+    rig: &Rig,
+    warmup: Duration,
+    duration: Duration,
+    threads: usize,
+) -> Description {
+    let (cluster, (part, parts)) = (rig.client.cluster(), args.spread.part.unwrap_or((0, 1)));
+    let warmup_us = warmup.as_micros() as u64;
+    Description {
+        cluster: cluster.id.clone(),
+        shards: cluster.shard_count(),
+        replicas: cluster.seat_count(),
+        via: if args.via == Via::Http { "http" } else { "native" }.into(),
+        scoring: Scoring { network: args.network, warmup_us, apart: args.apart.clone() },
+        duration_us: duration.as_micros() as u64,
+        start_at: args.spread.start_at,
+        part,
+        parts,
+        threads,
+        seeds: Vec::new(),
+    }
+}
+
+fn threads(args: &Args, rate: f64) -> usize {
+    let each = if args.via == Via::Http { HTTP_RATE_PER_THREAD } else { NATIVE_RATE_PER_THREAD };
+    args.threads.map_or_else(|| ((rate / each).ceil() as usize).clamp(1, cores()), usize::from)
+}
+
+/// The URLs of the gateways to use. There is at least one.
+pub fn gateways(args: &Args, cluster: &Cluster) -> Vec<String> {
+    let scheme = if cluster.root_token_hash.is_some() { "https" } else { "http" };
+    let url = |host: &str, port| match host.contains(':') {
+        true => format!("{scheme}://[{host}]:{port}"),
+        false => format!("{scheme}://{host}:{port}"),
+    };
+    if !args.gateways.is_empty() {
+        args.gateways.clone()
+    } else if args.remote.cluster.is_some() {
+        cluster.machines.iter().map(|machine| url(&machine.host, machine.gateway_port)).collect()
+    } else {
+        vec![args.remote.url.clone()]
+    }
+}

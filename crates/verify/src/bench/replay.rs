@@ -1,0 +1,232 @@
+//! A user's own traffic, from three CSV files, and the faults that go with it.
+//!
+//! Columns are found by their headers, and rows may be in any order. The same folder can be
+//! replayed twice on one cluster: it funds its wallets once, and its transfers are then resends.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    ops::Range,
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tollgate_ledger::{Amount, Key, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
+use tollgate_local::{Action, FaultRequest};
+use tollgate_wire::Refusal;
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::{
+    history::Record,
+    load::{Gateway, Order, Rig},
+};
+
+const LOOKUPS_AT_ONCE_MAX: usize = 2_048;
+
+/// Later than this, a time is more likely Unix time than an offset.
+const AT_US_MAX: u64 = 30 * 86_400 * 1_000_000;
+
+#[derive(Deserialize)]
+struct FundingRow {
+    wallet: WalletId,
+    amount: Amount,
+}
+
+#[derive(Deserialize)]
+struct TransferRow {
+    at_us: u64,
+    id: String,
+    from: WalletId,
+    to: WalletId,
+    amount: Amount,
+    tier: Option<Tier>,
+}
+
+#[derive(Deserialize)]
+struct FaultRow {
+    at_us: u64,
+    action: Action,
+    shard: ShardId,
+}
+
+pub struct Replay {
+    pub funding: BTreeMap<WalletId, Amount>,
+    /// Made from the files' contents.
+    pub funding_key: Key,
+    pub orders: Vec<Order>,
+    pub faults: Vec<(u64, FaultRequest)>,
+}
+
+impl Replay {
+    pub fn read(dir: &Path, shards: u16) -> Result<Self> {
+        let (mut funding, mut orders, mut faults) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut hash = Xxh3::new();
+        let offset = |at_us| {
+            ensure!(at_us <= AT_US_MAX, "at_us counts from the start of the replay");
+            Ok(at_us)
+        };
+        hash.update(&rows(&dir.join("funding.csv"), |FundingRow { wallet, amount }| {
+            let sum: &mut Amount = funding.entry(wallet).or_default();
+            *sum = sum.checked_add(amount).context("the wallet's funding is beyond 64 bits")?;
+            Ok(())
+        })?);
+        hash.update(&rows(&dir.join("transfers.csv"), |row: TransferRow| {
+            let id = TransferId { wallet: row.from, key: row.id.parse()? };
+            let transfer = Transfer { id, kind: Kind::Payment(row.to), amount: row.amount };
+            orders.push(Order::new(offset(row.at_us)?, transfer, row.tier.unwrap_or(Tier::Safe)));
+            Ok(())
+        })?);
+        if dir.join("faults.csv").exists() {
+            rows(&dir.join("faults.csv"), |FaultRow { at_us, action, shard }| {
+                ensure!(shard < shards, "the cluster's last shard is {}", shards - 1);
+                faults.push((offset(at_us)?, FaultRequest::new(action, shard)));
+                Ok(())
+            })?;
+        }
+        faults.sort_by_key(|&(at_us, _)| at_us);
+        let funding_key = format!("funding-{:016x}", hash.digest()).parse()?;
+        Ok(Self { funding, funding_key, orders, faults })
+    }
+
+    /// What the cluster has already decided under the replay's IDs.
+    pub async fn ended_before(&self, rig: &Rig) -> Result<Vec<Transfer>> {
+        let mut ids: Vec<_> = self.orders.iter().map(|order| &order.transfer.id).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        let by_payer = || ids.chunk_by(|one, next| one.wallet == next.wallet);
+        let balances = rig.client.balances(by_payer().map(|ids| ids[0].wallet)).await?;
+        // A wallet that set-up has yet to open has never paid anybody.
+        let suspects = by_payer().zip(balances).filter_map(|(ids, balance)| {
+            (balance.is_some() || !self.funding.contains_key(&ids[0].wallet)).then_some(ids)
+        });
+        let look_up = async |id: &TransferId| {
+            let outcome = match rig.client.lookup(id.clone(), None, Tier::Safe).await {
+                Err(error) if error.refusal() == Some(&Refusal::NotFound) => return Ok(None),
+                found => found.with_context(|| format!("cannot learn whether {id} was used"))?,
+            };
+            let (transfer, status) = (outcome.transfer, &outcome.status);
+            rig.recorder
+                .record(|| Record::Earlier { transfer: transfer.clone(), outcome: status.into() });
+            Ok(Some(transfer))
+        };
+        stream::iter(suspects.flatten())
+            .map(|id| look_up(id))
+            .buffer_unordered(LOOKUPS_AT_ONCE_MAX)
+            .try_filter_map(|found| std::future::ready(Ok(found)))
+            .try_collect()
+            .await
+    }
+}
+
+/// Passes each row of a file to `take`, and gives the file's bytes.
+fn rows<Row: DeserializeOwned>(
+    path: &Path,
+    mut take: impl FnMut(Row) -> Result<()>,
+) -> Result<Vec<u8>> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(&bytes[..]);
+    for (row, number) in reader.deserialize().zip(1..) {
+        let taken = row.map_err(anyhow::Error::from).and_then(&mut take);
+        taken.with_context(|| format!("row {number} of {} is wrong", path.display()))?;
+    }
+    Ok(bytes)
+}
+
+/// A fault that was asked for, and what came of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Struck {
+    /// When it was in force, since the start of the load.
+    pub at_ms: u64,
+    pub action: Action,
+    pub shard: ShardId,
+    /// Why it was not made, if it was not.
+    pub error: Option<String>,
+}
+
+/// Makes a replay's faults, through a dev cluster's gateway.
+#[derive(Default)]
+pub struct Saboteur {
+    gateway: Option<Gateway>,
+    faults: Vec<(u64, FaultRequest)>,
+}
+
+impl Saboteur {
+    pub fn new(url: &str, rig: &Rig, faults: Vec<(u64, FaultRequest)>) -> Result<Self> {
+        if faults.is_empty() {
+            return Ok(Self::default());
+        }
+        ensure!(rig.client.cluster().dev, "faults.csv needs a dev cluster; remove it, or use one");
+        Ok(Self { gateway: Some(Gateway::new(url, &rig.options)?), faults })
+    }
+
+    /// Makes each fault at its time. A shard that the file leaves broken is healed once the
+    /// traffic has ended, or its outcomes could never be checked.
+    pub async fn strike(&self, rig: &Rig, load_us: Range<u64>) -> Vec<Struck> {
+        let shards: BTreeSet<_> = self.faults.iter().map(|(_, fault)| fault.shard).collect();
+        // A fault may have to wait for a leader, which must not hold up those on other shards.
+        let on_shard = async |shard| {
+            let mut faults = self.faults.clone();
+            faults.retain(|(_, fault)| fault.shard == shard);
+            if faults.last().is_some_and(|(_, last)| last.action != Action::Heal) {
+                faults.push((load_us.end - load_us.start, FaultRequest::new(Action::Heal, shard)));
+            }
+            let mut struck = Vec::new();
+            for (at_us, fault @ FaultRequest { action, .. }) in faults {
+                rig.clock.sleep_until(load_us.start + at_us).await;
+                let error = self.make(fault).await.err().map(|error| format!("{error:#}"));
+                rig.note(&format!(
+                    "{action} on shard {shard}: {}",
+                    error.as_deref().unwrap_or("done")
+                ));
+                let at_ms = rig.clock.now_us().saturating_sub(load_us.start) / 1_000;
+                struck.push(Struck { at_ms, action, shard, error });
+            }
+            struck
+        };
+        let mut struck = futures::future::join_all(shards.into_iter().map(on_shard)).await.concat();
+        struck.sort_by_key(|struck| struck.at_ms);
+        struck
+    }
+
+    async fn make(&self, fault: FaultRequest) -> Result<()> {
+        let gateway = self.gateway.as_ref().expect("there are faults");
+        let (status, body) = gateway.post("/v1/faults", serde_json::to_string(&fault)?).await?;
+        let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
+        ensure!(status.is_success(), "{}", problem["detail"].as_str().unwrap_or(status.as_str()));
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(transfers: &str) -> Result<Replay> {
+        let dir = tempfile::tempdir()?;
+        fs::write(
+            dir.path().join("funding.csv"),
+            "\u{feff}amount,wallet\r\n5,1\r\n0,2\r\n6,1\r\n",
+        )?;
+        fs::write(dir.path().join("transfers.csv"), transfers)?;
+        Replay::read(dir.path(), 4)
+    }
+
+    #[test]
+    fn columns_are_found_by_name() {
+        let replay =
+            read("tier, to,note,from,amount,id,at_us\nfast, 2,x,1,3,007,9\n,1,,2,4,b,0").unwrap();
+        assert_eq!(Vec::from_iter(replay.funding.into_values()), [Amount(11), Amount(0)]);
+        let seen = |it: &Order| format!("{} {} {}", it.due_us, it.transfer.id, it.tier);
+        assert_eq!(Vec::from_iter(replay.orders.iter().map(seen)), ["9 1:007 fast", "0 2:b safe"]);
+    }
+
+    #[test]
+    fn a_bad_row_is_named() {
+        for row in ["0,a b,1,2,3,safe", "0,a,0,2,3,safe", "0,a,1,2,-3,safe", "0,a,1,2,3,soon"] {
+            let error = read(&format!("at_us,id,from,to,amount,tier\n0,a,1,2,3,safe\n{row}\n"));
+            assert!(error.err().unwrap().to_string().starts_with("row 2 of"), "{row}");
+        }
+    }
+}

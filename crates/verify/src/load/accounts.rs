@@ -1,0 +1,275 @@
+//! The wallets of a run: opening and funding them, and what each must hold at the end.
+//!
+//! A cluster may have been used before, so nothing is assumed. Each wallet's balance is read
+//! before the run, and moved here whenever a client is told that a transfer has completed.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc, Mutex,
+        atomic::{
+            AtomicU64, AtomicUsize,
+            Ordering::{AcqRel, Acquire, Relaxed},
+        },
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
+use tokio::{sync::mpsc, time::sleep};
+use tollgate_client::{Client, Progress};
+use tollgate_ledger::{Amount, Status, Tier, Transfer, WalletId};
+use tollgate_wire::Balance;
+
+use super::{Rig, cores};
+use crate::{
+    check::{Rule, Verdict},
+    history::{Read, Record, Recorder},
+};
+
+/// Wallets are gone through in chunks of about this many a shard, within these limits in all.
+const CHUNK_PER_SHARD: usize = 512;
+const CHUNK_MIN: usize = 4_096;
+const CHUNK_MAX: usize = 32_768;
+
+const THREADS_MAX: usize = 8;
+const CHUNKS_PER_THREAD: usize = 2;
+
+/// How long one chunk's reading, opening or funding may take.
+const CHUNK_TIME_MAX: Duration = Duration::from_secs(120);
+
+const RETRY_GAP: Duration = Duration::from_millis(20);
+
+/// A set of wallets, numbered from zero.
+pub trait Population: Send + Sync {
+    fn len(&self) -> usize;
+
+    fn wallet(&self, place: usize) -> WalletId;
+
+    /// Where one of its wallets is.
+    fn place(&self, wallet: WalletId) -> usize;
+
+    /// What a wallet that has this balance needs before a run.
+    fn provision(&self, wallet: WalletId, balance: Amount) -> Provision;
+
+    /// The wallets that other machines' loads use at the same time.
+    fn shared(&self) -> Vec<WalletId> {
+        Vec::new()
+    }
+}
+
+/// What set-up does for one wallet.
+pub enum Provision {
+    Nothing,
+    Open,
+    /// Opens it, and makes this issue or redemption.
+    Fund(Transfer),
+}
+
+pub struct Accounts {
+    population: Arc<dyn Population>,
+    shared: Vec<WalletId>,
+    /// By place. They wrap, since a debit may be heard of before the credit that covers it.
+    expected: Vec<AtomicU64>,
+    /// A bit for each place.
+    touched: Vec<AtomicU64>,
+    /// How many wallets set-up has been through, and how many of them it opened and funded.
+    pub prepared: AtomicU64,
+    pub opened: AtomicU64,
+    pub funded: AtomicU64,
+}
+
+impl Accounts {
+    pub fn new(population: Arc<dyn Population>) -> Arc<Self> {
+        let zeros = |count| (0..count).map(|_| AtomicU64::new(0)).collect();
+        Arc::new(Self {
+            shared: population.shared(),
+            expected: zeros(population.len()),
+            touched: zeros(population.len().div_ceil(64)),
+            population,
+            prepared: 0.into(),
+            opened: 0.into(),
+            funded: 0.into(),
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.expected.len()
+    }
+
+    /// The balance that the outcomes so far add up to.
+    pub fn expected(&self, wallet: WalletId) -> u64 {
+        self.expected[self.population.place(wallet)].load(Relaxed)
+    }
+
+    /// Notes that a transfer is about to be sent.
+    pub fn touch(&self, transfer: &Transfer, recorder: &Recorder) {
+        for wallet in transfer.payer().into_iter().chain(transfer.payee()) {
+            let place = self.population.place(wallet);
+            if self.is_touched(place) {
+                continue;
+            }
+            // Read first: once the bit is set, another lane may send, and hear, and pay.
+            let (balance, bit) = (self.expected[place].load(Relaxed), 1 << (place % 64));
+            if self.touched[place / 64].fetch_or(bit, AcqRel) & bit == 0 {
+                recorder.record(|| match self.shared.contains(&wallet) {
+                    true => Record::Shared { wallet },
+                    false => Record::Opening { wallet, balance },
+                });
+            }
+        }
+    }
+
+    fn is_touched(&self, place: usize) -> bool {
+        self.touched[place / 64].load(Acquire) >> (place % 64) & 1 == 1
+    }
+
+    /// Notes that a transfer has completed.
+    pub fn pay(&self, transfer: &Transfer) {
+        let balance = |wallet| &self.expected[self.population.place(wallet)];
+        if let Some(payer) = transfer.payer() {
+            balance(payer).fetch_sub(transfer.amount.0, Relaxed);
+        }
+        if let Some(payee) = transfer.payee() {
+            balance(payee).fetch_add(transfer.amount.0, Relaxed);
+        }
+    }
+
+    /// Reads every balance, having first opened and funded what needs it if `set_up` allows.
+    pub async fn prepare(self: &Arc<Self>, rig: &Rig, set_up: bool) -> Result<()> {
+        let prepared = self.in_chunks(rig, async move |this, rig, places| {
+            let wallets: Vec<_> = places.clone().map(|at| this.population.wallet(at)).collect();
+            let mut balances = rig.client.balances(wallets.clone()).await?;
+            if this.provide(&rig.client, &wallets, &balances, set_up).await? {
+                balances = rig.client.balances(wallets).await?;
+            }
+            this.prepared.fetch_add(places.len() as u64, Relaxed);
+            for (place, balance) in places.zip(balances) {
+                this.expected[place].store(balance.unwrap_or_default().r#final.0, Relaxed);
+            }
+            Ok(())
+        });
+        prepared.await.context("cannot set up the wallets")
+    }
+
+    /// Gives whether any balance may have changed.
+    async fn provide(
+        &self,
+        client: &Client,
+        wallets: &[WalletId],
+        balances: &[Option<Balance>],
+        set_up: bool,
+    ) -> Result<bool> {
+        let (mut unopened, mut funding) = (Vec::new(), Vec::new());
+        for (&wallet, balance) in wallets.iter().zip(balances) {
+            let held = balance.as_ref().map_or(Amount::ZERO, |balance| balance.r#final);
+            match self.population.provision(wallet, held) {
+                Provision::Nothing => continue,
+                Provision::Open => {}
+                Provision::Fund(_) if !set_up || balance.as_ref().is_some_and(|it| it.closed) => {}
+                Provision::Fund(transfer) => funding.push(transfer),
+            }
+            unopened.extend(balance.is_none().then_some(wallet));
+        }
+        if let Some(wallet) = unopened.first() {
+            ensure!(set_up, "wallet {wallet} was never opened; run without --skip-setup");
+        }
+        self.opened.fetch_add(unopened.len() as u64, Relaxed);
+        self.funded.fetch_add(funding.len() as u64, Relaxed);
+        client.open(unopened).await?;
+        let changes = !funding.is_empty();
+        fund(client, funding).await.map(|()| changes)
+    }
+
+    /// Reads each wallet that was touched, and compares it with what the clients were told.
+    pub async fn compare(self: &Arc<Self>, rig: &Rig) -> Result<Verdict> {
+        let verdict = Arc::<Mutex<Verdict>>::default();
+        let findings = verdict.clone();
+        let compared = self.in_chunks(rig, async move |this, rig, places| {
+            let touched = places.filter(|&place| this.is_touched(place));
+            let mut wallets: Vec<_> = touched.map(|place| this.population.wallet(place)).collect();
+            wallets.retain(|wallet| !this.shared.contains(wallet));
+            let asked_us = rig.clock.now_us();
+            let balances = rig.client.balances(wallets.clone()).await?;
+            let at_us = rig.clock.now_us();
+            let mut verdict = findings.lock().expect("nothing panics with it");
+            for (wallet, balance) in wallets.into_iter().zip(balances) {
+                let (balance, due) = (balance.unwrap_or_default(), this.expected(wallet));
+                rig.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
+                verdict.reads += 1;
+                if balance.r#final.0 != due {
+                    let detail = format!("wallet {wallet} has {}, not {due}", balance.r#final);
+                    verdict.add(Rule::FinalBalance, detail);
+                }
+            }
+            Ok(())
+        });
+        compared.await.context("cannot read the final balances")?;
+        Ok(std::mem::take(&mut verdict.lock().expect("nothing panics with it")))
+    }
+
+    /// Does `work` for every chunk of places, on several threads.
+    async fn in_chunks(
+        self: &Arc<Self>,
+        rig: &Rig,
+        work: impl AsyncFn(&Self, &Rig, Range<usize>) -> Result<()> + Clone + Send + 'static,
+    ) -> Result<()> {
+        let size = (CHUNK_PER_SHARD * usize::from(rig.shards())).clamp(CHUNK_MIN, CHUNK_MAX);
+        let threads = cores().min(THREADS_MAX).min(self.len().div_ceil(size * CHUNKS_PER_THREAD));
+        let taken = Arc::new(AtomicUsize::new(0));
+        let spawn = |_| {
+            let (this, work, taken) = (self.clone(), work.clone(), taken.clone());
+            rig.spawn("wallets", async move |rig: Rig| {
+                let rig = Rig { client: rig.client.with_deadline(CHUNK_TIME_MAX), ..rig };
+                let worker = async |_| loop {
+                    let start = taken.fetch_add(size, Relaxed);
+                    if start >= this.len() {
+                        return anyhow::Ok(());
+                    }
+                    work(&this, &rig, start..this.len().min(start + size)).await?;
+                };
+                try_join_all((0..CHUNKS_PER_THREAD).map(worker)).await
+            })
+        };
+        try_join_all((0..threads).map(spawn).collect::<Result<Vec<_>>>()?).await.map(drop)
+    }
+}
+
+/// Makes issues and redemptions, sending them again for as long as the cluster says to wait.
+async fn fund(client: &Client, mut transfers: Vec<Transfer>) -> Result<()> {
+    let start = Instant::now();
+    while !transfers.is_empty() {
+        // Only failures are sent, and the channel closes once the last callback has been dropped.
+        let (failed, mut failures) = mpsc::unbounded_channel();
+        for (index, transfer) in transfers.iter().enumerate() {
+            let failed = failed.clone();
+            client.submit_with(
+                transfer.clone(),
+                Tier::Safe,
+                false,
+                move |news: Progress| match news.into_result().map(|outcome| outcome.status) {
+                    Ok(Status::Completed) => {}
+                    other => _ = failed.send((index, other)),
+                },
+            );
+        }
+        drop(failed);
+        let mut again = Vec::new();
+        while let Some((index, result)) = failures.recv().await {
+            let Transfer { id, amount, .. } = &transfers[index];
+            match result {
+                Err(error) if error.retry_after().is_some() && start.elapsed() < CHUNK_TIME_MAX => {
+                    again.push(transfers[index].clone());
+                }
+                Err(error) => bail!("cannot fund wallet {}: {error}", id.wallet),
+                Ok(status) => bail!("funding wallet {} with {amount} was {status}", id.wallet),
+            }
+        }
+        transfers = again;
+        if !transfers.is_empty() {
+            sleep(RETRY_GAP).await;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,157 @@
+//! The open-loop load generator under `bench` and the drills.
+//!
+//! [`Traffic`] says when each transfer is due, and it leaves then, whatever became of the others.
+//! Its wait is timed from that moment, so a generator that falls behind makes the figures worse,
+//! never better. The work is split into lanes: threads that each have a client of their own and
+//! share nothing but the [`Accounts`].
+
+mod accounts;
+mod grid;
+mod http;
+mod lane;
+mod latencies;
+mod pacer;
+mod rig;
+mod script;
+mod tally;
+mod via;
+mod workload;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::{Duration, SystemTime},
+};
+
+pub use accounts::{Accounts, Population, Provision};
+use anyhow::{Context, Result};
+use futures::future::{join_all, try_join_all};
+pub use grid::Grid;
+pub use http::Gateway;
+pub use latencies::Latencies;
+pub use rig::{Clock, Rig, cores};
+pub use script::{Listed, Script};
+pub use tally::{Counts, Network, Score, Scoring, Tally, named_counts};
+use tokio::sync::{mpsc, watch};
+use tollgate_ledger::{Tier, Transfer};
+pub use workload::{Keys, Mix, Workload};
+
+use self::{lane::Lane, rig::Task};
+
+/// The time that lanes get between being told when to start and starting.
+const HEAD_START: Duration = Duration::from_millis(20);
+
+/// A transfer, and when it is due.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Order {
+    /// Since the start of the load.
+    pub due_us: u64,
+    pub transfer: Transfer,
+    pub tier: Tier,
+    pub downgrade: bool,
+    pub chain: Option<Chain>,
+}
+
+impl Order {
+    pub fn new(due_us: u64, transfer: Transfer, tier: Tier) -> Self {
+        Self { due_us, transfer, tier, downgrade: true, chain: None }
+    }
+}
+
+/// A transfer's place in a chain, each of whose payees spends the money as soon as it can.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Chain {
+    /// When the chain's first transfer was due.
+    pub begun_us: u64,
+    /// How many came before this one.
+    pub hop: u8,
+}
+
+/// What one lane sends.
+pub trait Traffic: Send {
+    /// The next transfer, in the order in which they are due.
+    fn next(&mut self) -> Option<Order>;
+
+    /// What to send because `order` has just been acknowledged.
+    fn onward(&mut self, _order: &Order, _at_us: u64) -> Option<Order> {
+        None
+    }
+
+    /// Whether this is the first that is heard of the transfer's end, as it is unless keys recur.
+    fn ends(&mut self, _transfer: &Transfer) -> bool {
+        true
+    }
+}
+
+/// How a load is getting on.
+#[derive(Default)]
+pub struct Meter {
+    pub sent: AtomicU64,
+    /// Those that were acknowledged, or have failed.
+    pub answered: AtomicU64,
+    /// Those of them that were in time and at their tier, as far as is known by then.
+    pub prompt: AtomicU64,
+    stop: AtomicBool,
+}
+
+/// Traffic on its way.
+pub struct Load {
+    /// When it began, on the rig's clock.
+    pub start_us: u64,
+    pub meter: Arc<Meter>,
+    lanes: Vec<Task<Tally>>,
+}
+
+impl Load {
+    /// Starts a lane for each kind of traffic, once all are connected or at the time given.
+    pub async fn start(
+        rig: &Rig,
+        accounts: &Arc<Accounts>,
+        scoring: &Scoring,
+        traffic: Vec<Box<dyn Traffic>>,
+        at: Option<SystemTime>,
+    ) -> Result<Self> {
+        let meter = Arc::<Meter>::default();
+        let (connecting, mut connected) = mpsc::channel::<()>(1);
+        let (go, start) = watch::channel(0);
+        let spawn = |traffic| {
+            let (accounts, scoring, meter) = (accounts.clone(), scoring.clone(), meter.clone());
+            let (connecting, mut start) = (connecting.clone(), start.clone());
+            rig.spawn("lane", async move |rig: Rig| {
+                join_all((0..rig.shards()).map(|shard| rig.client.ping(shard))).await;
+                drop(connecting);
+                start.changed().await?;
+                let start_us = *start.borrow();
+                Lane::new(rig, accounts, scoring, meter, traffic, start_us)?.run().await
+            })
+        };
+        let lanes = traffic.into_iter().map(spawn).collect::<Result<_>>()?;
+        drop(connecting);
+        connected.recv().await;
+
+        let wait = at.map_or(Ok(HEAD_START), |at| at.duration_since(SystemTime::now()));
+        let wait = wait.context("--start-at has passed; leave more time, or set up beforehand")?;
+        let start_us = rig.clock.now_us() + wait.as_micros() as u64;
+        go.send_replace(start_us);
+        Ok(Self { start_us, meter, lanes })
+    }
+
+    /// Sends no more.
+    pub fn stop(&self) {
+        self.meter.stop.store(true, Ordering::Relaxed);
+    }
+
+    /// Waits until the traffic has ended and every outcome is known.
+    pub async fn finish(mut self) -> Result<Tally> {
+        let tallies = try_join_all(std::mem::take(&mut self.lanes)).await?;
+        Ok(tallies.into_iter().reduce(Tally::merged).unwrap_or_default())
+    }
+}
+
+impl Drop for Load {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

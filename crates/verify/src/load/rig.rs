@@ -1,0 +1,99 @@
+//! What every part of a run has in common: the cluster, the clock and the history.
+
+use std::{
+    num::NonZeroUsize,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use futures::{FutureExt, future::BoxFuture};
+use tokio::{runtime, sync::oneshot};
+use tollgate_client::{Audit, Client, Options};
+
+use crate::history::{self, Record, Recorder};
+
+/// Microseconds since the run was set going.
+#[derive(Clone, Copy)]
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn now_us(self) -> u64 {
+        self.0.elapsed().as_micros() as u64
+    }
+
+    pub async fn sleep_until(self, at_us: u64) {
+        tokio::time::sleep_until((self.0 + Duration::from_micros(at_us)).into()).await;
+    }
+}
+
+/// The result of work on another thread.
+pub type Task<T> = BoxFuture<'static, Result<T>>;
+
+/// A run's way to its cluster.
+#[derive(Clone)]
+pub struct Rig {
+    pub client: Client,
+    /// For the clients of other threads.
+    pub options: Options,
+    /// The URLs to send transfers to. With none, they go straight to the leaders.
+    pub gateways: Vec<String>,
+    /// The least time between two wake-ups of a lane's timer.
+    pub tick_us: u64,
+    pub clock: Clock,
+    pub recorder: Recorder,
+}
+
+impl Rig {
+    /// At most a fiftieth of the tightest budget, and half of that on average.
+    pub const TICK_US: u64 = 100;
+
+    pub fn new(client: Client, options: Options, recorder: Recorder) -> Self {
+        let clock = Clock(Instant::now());
+        Self { client, options, gateways: Vec::new(), tick_us: Self::TICK_US, clock, recorder }
+    }
+
+    pub fn shards(&self) -> u16 {
+        self.client.shard_count()
+    }
+
+    /// Does `work` on a new thread, with a client whose sockets only that thread touches.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        name: &str,
+        work: impl AsyncFnOnce(Self) -> Result<T> + Send + 'static,
+    ) -> Result<Task<T>> {
+        let (rig, (done, result)) = (self.clone(), oneshot::channel());
+        let run = move || {
+            runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+                let client = Client::new((*rig.client.cluster()).clone(), rig.options.clone())?;
+                work(Self { client, ..rig }).await
+            })
+        };
+        thread::Builder::new().name(name.into()).spawn(move || done.send(run()).ok())?;
+        Ok(result.map(|result| result.context("a thread of the load generator panicked")?).boxed())
+    }
+
+    /// Puts a remark for people in the history.
+    pub fn note(&self, text: &str) {
+        self.recorder.record(|| Record::Note { at_us: self.clock.now_us(), text: text.into() });
+    }
+
+    /// Audits the cluster, and records the audit if every shard took part.
+    pub async fn audit(&self) -> Audit {
+        let asked_us = self.clock.now_us();
+        let audit = self.client.audit().await;
+        if audit.unreachable.is_empty() {
+            let Audit { issued, r#final, escrow, balanced, .. } = audit;
+            let at_us = self.clock.now_us();
+            let audit = history::Audit { asked_us, at_us, issued, r#final, escrow, balanced };
+            self.recorder.record(|| Record::Audit(audit));
+        }
+        audit
+    }
+}
+
+/// How many threads can run at once.
+pub fn cores() -> usize {
+    thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
