@@ -105,11 +105,15 @@ pub fn move_seat(cluster: &mut Cluster, node: Node, to: &str) -> Result<()> {
     Ok(())
 }
 
-/// The machine, other than its present one, on which `node` would do the least harm.
-pub fn best_other_machine(cluster: &Cluster, node: Node) -> Option<&Machine> {
+/// Of `machines`, the one other than its present on which `node` would do the least harm.
+pub fn best_other_machine<'a>(
+    cluster: &Cluster,
+    node: Node,
+    machines: &'a [Machine],
+) -> Option<&'a Machine> {
     let mut others = cluster.shards.get(usize::from(node.shard))?.seats.clone();
     let present = others.remove(node.seat.into()).machine;
-    let candidates = cluster.machines.iter().filter(|machine| machine.name != present);
+    let candidates = machines.iter().filter(|machine| machine.name != present);
     candidates.min_by_key(|machine| {
         (crowding(holders(cluster, &others), machine), nodes_on(cluster, &machine.name).len())
     })
@@ -230,7 +234,7 @@ mod tests {
     #[test]
     fn a_moved_seat_gets_a_free_port_and_a_new_generation_apart_from_its_peers() {
         let (mut cluster, node) = (cluster(6, 3, 8, 5), Node { shard: 3, seat: 2 });
-        let to = best_other_machine(&cluster, node).unwrap().name.clone();
+        let to = best_other_machine(&cluster, node, &cluster.machines).unwrap().name.clone();
         assert!(cluster.shards[3].seats.iter().all(|seat| seat.machine != to));
         move_seat(&mut cluster, node, &to).unwrap();
         cluster.check().unwrap();

@@ -7,7 +7,11 @@
 //!
 //! Each step is a whole revision, so the work can be interrupted anywhere and begun again.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::{join_all, try_join_all};
@@ -22,6 +26,7 @@ use tollgate_wire::{Cluster, Machine, Node, ReplicaStatus, Reply, Request, Role}
 use crate::{Remote, placement, survey, write_cluster};
 
 const ASK_MAX: Duration = Duration::from_secs(2);
+const HANDOVER_MAX: Duration = Duration::from_secs(10);
 const POLL: Duration = Duration::from_millis(100);
 
 /// An operator's hold on a cluster's shape. There should be one at a time.
@@ -77,6 +82,9 @@ impl Reshaper {
     /// Moves `nodes` to machine `to`, or each to where it fits best, and waits until they have
     /// caught up.
     pub async fn move_seats(&mut self, mut nodes: Vec<Node>, to: Option<&str>) -> Result<()> {
+        if let Some(node) = nodes.iter().find(|&&node| self.cluster.placement(node).is_none()) {
+            bail!("there is no replica {node}");
+        }
         while !nodes.is_empty() {
             let round: BTreeMap<ShardId, Node> = nodes.iter().map(|&n| (n.shard, n)).collect();
             nodes.retain(|node| round[&node.shard] != *node);
@@ -89,32 +97,53 @@ impl Reshaper {
     }
 
     async fn move_round(&mut self, round: &[Node], to: Option<&str>) -> Result<()> {
-        let (mut next, mut moves) = (self.cluster.clone(), Vec::new());
-        for &node in round {
-            let from = &self.cluster.placement(node).context("there is no such replica")?.machine;
-            let best = || Some(placement::best_other_machine(&next, node)?.name.as_str());
-            let to = to.or_else(best).context("there is no other machine")?.to_owned();
-            if to != *from {
-                placement::move_seat(&mut next, node, &to)?;
-                self.machine_up(self.machine(&to)?).await;
-                moves.push((node, format!("Replica {node} moves from {from} to {to}.")));
-            }
-        }
-        if moves.is_empty() {
+        let placed = |node| &self.cluster.placement(node).expect("the caller has checked").machine;
+        let movers: Vec<_> = round.iter().copied().filter(|&n| to != Some(placed(n))).collect();
+        if movers.is_empty() {
             return Ok(());
         }
-        try_join_all(moves.iter().map(|&(node, _)| self.check_spare(node))).await?;
+        let destinations = self.destinations(to).await?;
+        try_join_all(movers.iter().map(|&node| self.check_spare(node))).await?;
+
+        let (mut next, mut news) = (self.cluster.clone(), Vec::new());
+        for &node in &movers {
+            let to = placement::best_other_machine(&next, node, &destinations);
+            let to = &to.context("no other machine is up")?.name;
+            placement::move_seat(&mut next, node, to)?;
+            news.push(format!("Replica {node} moves from {} to {to}.", placed(node)));
+        }
         self.publish(next).await?;
-        moves.into_iter().for_each(|(_, news)| (self.say)(news));
+        news.into_iter().for_each(self.say);
         Ok(())
     }
 
-    /// Waits until `tollgate up` runs there, which its gateway shows.
-    async fn machine_up(&self, Machine { name, host, gateway_port, .. }: &Machine) {
-        let connect = || timeout(ASK_MAX, TcpStream::connect((host.as_str(), *gateway_port)));
-        let mut news = Some(format!("Waiting for {name} to answer on {host}:{gateway_port} ..."));
-        while !matches!(connect().await, Ok(Ok(_))) {
+    /// Machine `to`, once it is up; or else all that are up now.
+    async fn destinations(&self, to: Option<&str>) -> Result<Vec<Machine>> {
+        let Some(to) = to else {
+            let if_up = async |machine: &Machine| is_up(machine).await.then(|| machine.clone());
+            let machines = join_all(self.cluster.machines.iter().map(if_up)).await;
+            return Ok(machines.into_iter().flatten().collect());
+        };
+        let machine @ Machine { host, gateway_port, .. } = self.machine(to)?;
+        let mut news = Some(format!("Waiting for {to} to answer on {host}:{gateway_port} ..."));
+        while !is_up(machine).await {
             news.take().into_iter().for_each(self.say);
+            sleep(POLL).await;
+        }
+        Ok(vec![machine.clone()])
+    }
+
+    /// If `node` leads, has it hand over, so that being fenced out reverts nothing. Leadership
+    /// takes some seconds to come back to a seat, which is ample time to move it.
+    async fn relieve(&self, node: Node) {
+        let leads = async || {
+            let reply = self.client.ask(node.shard, Request::Ping).await;
+            matches!(reply, Ok(Reply::Leadership(now)) if now.leader == Some(node.seat))
+        };
+        let start = Instant::now();
+        while leads().await && start.elapsed() < HANDOVER_MAX {
+            // It is asked again if this fails, and moved all the same if that keeps failing.
+            let _ = self.client.ask_node(node, Request::HandOver(None)).await;
             sleep(POLL).await;
         }
     }
@@ -156,6 +185,8 @@ impl Reshaper {
             !self.described().await.iter().any(rival),
             "somebody else is revising the cluster; let them finish, and run this again"
         );
+        let moves = |node: &Node| next.placement(*node) != self.cluster.placement(*node);
+        join_all(next.nodes().filter(moves).map(|node| self.relieve(node))).await;
         let replies = self.ask_all(Request::Reconfigure(Box::new(next.clone()))).await;
         if !replies.iter().any(Result::is_ok) {
             let mut errors: Vec<_> = replies.into_iter().filter_map(Result::err).collect();
@@ -193,4 +224,9 @@ impl Reshaper {
         let nodes = self.cluster.nodes().filter(|node| node.shard == shard);
         survey::statuses(&self.client, nodes).await
     }
+}
+
+/// Whether `tollgate up` runs there, which its gateway shows.
+async fn is_up(Machine { host, gateway_port, .. }: &Machine) -> bool {
+    matches!(timeout(ASK_MAX, TcpStream::connect((host.as_str(), *gateway_port))).await, Ok(Ok(_)))
 }

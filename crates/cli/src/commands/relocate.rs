@@ -49,10 +49,6 @@ struct Common {
 pub async fn run_move(MoveArgs { replicas, to, common }: MoveArgs) -> Result<Exit> {
     common
         .reshape(async |reshaper| {
-            let is_unknown = |node: &&Node| reshaper.cluster().placement(**node).is_none();
-            if let Some(node) = replicas.iter().find(is_unknown) {
-                anyhow::bail!("there is no replica {node}");
-            }
             let to = common.destination(reshaper, &to).await?;
             reshaper.move_seats(replicas, Some(&to)).await
         })

@@ -4,9 +4,15 @@
 //! cores. They assert what happens and never how fast: every wait is for a condition.
 
 mod backup;
+mod bad_input;
 mod caps;
 mod cascade;
+mod commands;
+mod disks;
 mod failover;
-#[allow(dead_code, unused_imports)]
 mod harness;
+mod machines;
+mod readme;
+mod rollback;
+mod supervision;
 mod tiers;

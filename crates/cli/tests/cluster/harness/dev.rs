@@ -54,11 +54,16 @@ impl Dev {
 
     /// Runs a command of the binary against this cluster.
     pub async fn run(&self, line: &str) -> Ran {
+        Ran::of(self.command(line)).await
+    }
+
+    /// Such a command, not yet started.
+    pub fn command(&self, line: &str) -> tokio::process::Command {
         let mut command = tollgate(self.scratch.path(), line);
         command.env("TOLLGATE_URL", self.url());
         command.envs(self.ca_path().map(|ca| ("TOLLGATE_CA", ca)));
         command.envs(self.root_token().map(|token| ("TOLLGATE_TOKEN", token.expose())));
-        Ran::of(command).await
+        command
     }
 
     /// A number on `shard` that no wallet has.

@@ -2,6 +2,7 @@
 
 mod command;
 mod dev;
+mod files;
 mod load;
 
 use std::{
@@ -16,6 +17,7 @@ use std::{
 
 pub use command::{BINARY, Daemon, Ran, is_alive, processes_in, tollgate};
 pub use dev::{Dev, payment};
+pub use files::{copy_folder, files_in};
 pub use load::Load;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -69,21 +71,11 @@ impl Drop for Scratch {
 
 fn print_logs(dir: &Path) {
     const LINES: usize = 12;
-    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
-    paths.sort();
-    for path in paths {
-        if path.extension().is_some_and(|extension| extension == "log") {
-            let log = fs::read_to_string(&path).unwrap_or_default();
-            let lines: Vec<_> = log.lines().collect();
-            println!(
-                "--- {}\n{}",
-                path.display(),
-                lines[lines.len().saturating_sub(LINES)..].join("\n")
-            );
-        } else {
-            print_logs(&path);
-        }
+    for path in files_in(dir).iter().filter(|path| path.extension().is_some_and(|it| it == "log")) {
+        let log = fs::read_to_string(path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        let tail = lines[lines.len().saturating_sub(LINES)..].join("\n");
+        println!("--- {}\n{tail}", path.display());
     }
 }
 

@@ -1,0 +1,85 @@
+//! The everyday commands: what they print, and how they exit.
+
+use serde_json::json;
+use tollgate_local::Action;
+
+use crate::harness::{Daemon, Dev};
+
+#[tokio::test]
+async fn a_wallets_life_with_tls_and_a_token() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    dev.run("wallet open 1 2 100-25099").await.says(0, "25002 wallets open");
+    dev.run("issue --to 1 --amount 100 --key pay").await.says(0, "completed  1:pay");
+    dev.run("transfer --from 1 --to 2 --amount 101").await.says(3, "rejected, insufficient_funds");
+    dev.run("transfer --from 1 --to 4 --amount 10").await.says(3, "refunded, unknown_payee");
+    for _ in 0..2 {
+        dev.run("transfer --from 1 --to 2 --amount 30 --key rent").await.says(0, "completed");
+    }
+    dev.run("transfer --from 1 --to 2 --amount 31 --key rent").await.says(3, "use a new key");
+    dev.run("lookup 1:rent").await.says(0, "completed  1:rent  30 from 1 to 2");
+    dev.run("lookup 1:never").await.says(3, "no such transfer");
+
+    let expected = json!({
+        "id": 1, "final": 70, "reserved": 0, "pending": 0, "depends_on": [], "closed": false
+    });
+    assert_eq!(dev.run("wallet show 1 --json").await.json(), expected);
+    dev.run("wallet close 2").await.says(3, "still has a balance");
+    dev.run("redeem --from 2 --amount 30").await.says(0, "30 redeemed from 2");
+    dev.run("wallet close 2").await.says(0, "closed");
+    dev.run("wallet open 2").await.says(3, "for good");
+    dev.run("wallet show 3").await.says(3, "there is no wallet 3");
+    let history = dev.run("wallet history 2 --json").await;
+    assert_eq!((history.stdout.lines().count(), &history.json()["type"]), (2, &json!("credited")));
+
+    let audit = dev.run("audit --json").await.says(0, "").json();
+    let fields = ["issued", "final", "escrow", "pending", "balanced"].map(|name| &audit[name]);
+    assert_eq!(json!(fields), json!([70, 70, 0, 0, true]));
+    dev.run("status --token wrong").await.says(1, "token");
+    dev.run("wallet show 1 --token wrong").await.says(3, "set TOLLGATE_TOKEN");
+}
+
+#[tokio::test]
+async fn a_capped_transfer_says_which_cap() {
+    let dev = Dev::start(2, 1).await;
+    let (alice, bob) = (dev.wallet(0, 5_000).await, dev.wallet(1, 0).await);
+    let pay = format!("transfer --from {alice} --to {bob} --amount 2000 --tier instant");
+    dev.run(&pay).await.says(0, "moved to fast by the amount cap");
+    dev.run(&format!("{pay} --no-downgrade")).await.says(3, "was not made").says(3, "amount cap");
+}
+
+#[tokio::test]
+async fn payer_and_payee_both_see_a_revert() {
+    let dev = Dev::start(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 1).await);
+    let mut watch = Daemon::start(dev.command(&format!("watch {bob} --from-start")));
+    watch.prints("credited").await;
+    dev.run("fault isolate-leader --shard 0 --hold 10m").await.says(0, "stays in office");
+
+    let pay = format!("transfer --from {alice} --to {bob} --amount 80 --tier instant --follow");
+    let mut payer = Daemon::start(dev.command(&pay));
+    let ticket = payer.prints("ticket ").await;
+    watch.prints("pending").await;
+    dev.run("fault kill-leader --shard 0").await.says(0, "killed");
+
+    payer.prints("reverted, leader_lost").await;
+    assert_eq!(payer.ended().await, Some(3));
+    watch.prints("withdrawn").await;
+    assert_eq!(
+        dev.run(&format!("lookup --ticket {ticket} --json")).await.json()["status"],
+        "reverted"
+    );
+}
+
+#[tokio::test]
+async fn a_shard_without_a_majority_fails_the_audit_and_shows_in_the_status() {
+    let dev = Dev::start(2, 3).await;
+    dev.run("fault lose-majority --shard 1").await.says(0, "no majority");
+    dev.run("fault kill-leader --shard 1").await.says(1, "tollgate fault heal --shard 1");
+    dev.run("status").await.says(0, "no leader").says(0, "4 of 6 replicas up");
+    let audit = dev.run("audit --json").await;
+    assert_eq!(audit.says(1, "shard 1 is unreachable").json()["balanced"], false);
+
+    dev.fault(Action::Heal, 1).await.unwrap();
+    dev.ready().await.unwrap();
+    dev.run("audit").await.says(0, "balanced");
+}

@@ -1,0 +1,153 @@
+//! A replica whose disk is empty, old, damaged or full repairs itself, under load.
+//!
+//! The victim is seat 0, which takes the lead back once it can. So the answers that the load checks
+//! at the end, every lookup and balance of that shard, come from the repaired disk.
+
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
+};
+
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use tollgate_local::State;
+use tollgate_wire::Node;
+
+use crate::harness::{BINARY, Dev, Load, copy_folder, files_in, until};
+
+const VICTIM: Node = Node { shard: 0, seat: 0 };
+const SECTOR_BYTES: usize = 512;
+
+async fn loaded() -> (Dev, Load) {
+    let dev = Dev::start_with(2, 3, |config| config.settings.snapshot_bytes = 16 << 10).await;
+    let load = Load::start(&dev.client).await;
+    load.advance(1_000).await;
+    (dev, load)
+}
+
+async fn recovers(dev: &Dev, load: Load) {
+    dev.resume(VICTIM).await;
+    dev.caught_up(VICTIM).await;
+    until(async || dev.leader(0).await.ok(), |&leader| leader == Some(VICTIM)).await;
+    load.advance(100).await;
+    load.finish().await;
+}
+
+/// Harms one file of the victim's where it lies, and sees the victim recover.
+async fn harmed(pick: fn(&Path) -> PathBuf, harm: fn(&mut Vec<u8>)) -> Dev {
+    let (dev, load) = loaded().await;
+    dev.kill(VICTIM).await;
+    let file = pick(&dev.dir_of(VICTIM));
+    let mut bytes = fs::read(&file).unwrap();
+    harm(&mut bytes);
+    fs::write(file, bytes).unwrap();
+    recovers(&dev, load).await;
+    dev
+}
+
+async fn assert_noticed(dev: &Dev) {
+    let log = async || fs::read_to_string(dev.process(VICTIM).log()).unwrap();
+    until(log, |log| log.contains("damaged")).await;
+}
+
+/// The segment that is being written: the next may be there already, all zeros.
+fn log(dir: &Path) -> PathBuf {
+    let is_segment =
+        |file: &PathBuf| file.file_name().unwrap().to_string_lossy().starts_with("log-");
+    let segments = files_in(dir).into_iter().filter(is_segment);
+    segments.filter(|file| written(&fs::read(file).unwrap()) > 0).max().unwrap()
+}
+
+fn largest_of_archive(dir: &Path) -> PathBuf {
+    files_in(&dir.join("archive"))
+        .into_iter()
+        .max_by_key(|file| file.metadata().unwrap().len())
+        .unwrap()
+}
+
+/// How much of a file comes before its trailing zeros.
+fn written(bytes: &[u8]) -> usize {
+    bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)
+}
+
+#[allow(clippy::ptr_arg, reason = "other harms change the length")]
+fn flip_a_bit(bytes: &mut Vec<u8>) {
+    let place = written(bytes) / 3;
+    bytes[place] ^= 0x10;
+}
+
+#[tokio::test]
+async fn wiped() {
+    let (dev, load) = loaded().await;
+    dev.wipe(VICTIM).await.unwrap();
+    recovers(&dev, load).await;
+}
+
+#[tokio::test]
+async fn restored_from_an_old_copy() {
+    let (dev, load) = loaded().await;
+    let (dir, copy) = (dev.dir_of(VICTIM), dev.folder().path().join("copy"));
+    copy_folder(&dir, &copy);
+    load.advance(500).await;
+    dev.wipe(VICTIM).await.unwrap();
+    copy_folder(&copy, &dir);
+    recovers(&dev, load).await;
+}
+
+#[tokio::test]
+async fn a_torn_log() {
+    harmed(log, |bytes| {
+        let last_sector = (written(bytes) - 1) / SECTOR_BYTES * SECTOR_BYTES;
+        bytes[last_sector..].fill(0);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_truncated_log() {
+    assert_noticed(&harmed(log, |bytes| bytes.truncate(written(bytes) / 2)).await).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_log() {
+    assert_noticed(&harmed(log, flip_a_bit).await).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_snapshot() {
+    assert_noticed(&harmed(|dir| dir.join("snapshot"), flip_a_bit).await).await;
+}
+
+#[tokio::test]
+async fn a_flipped_bit_in_the_archive() {
+    assert_noticed(&harmed(largest_of_archive, flip_a_bit).await).await;
+}
+
+#[tokio::test]
+async fn a_whole_shard_runs_out_of_room_and_carries_on_once_there_is_some() {
+    let dev = Dev::start_with(2, 3, |config| {
+        let stand_in = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/full-disk.sh");
+        config.binary = config.dir.join("tollgate");
+        symlink(stand_in, &config.binary).unwrap();
+        symlink(BINARY, config.dir.join("real")).unwrap();
+        config.settings.snapshot_bytes = 16 << 10;
+    })
+    .await;
+    let (load, full) = (Load::start(&dev.client).await, dev.folder().path().join("full"));
+    let nodes = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    let allow = |node, current| {
+        let Some(pid) = dev.pid_of(node) else { return };
+        let limit = Rlimit { current, ..getrlimit(Resource::Fsize) };
+        // It may have crashed since, and then the stand-in decides for its successor.
+        let _ = prlimit(Pid::from_raw(pid.cast_signed()), Resource::Fsize, limit);
+    };
+
+    fs::write(&full, "").unwrap();
+    nodes.into_iter().for_each(|node| allow(node, Some(0)));
+    let has_failed_again = |state: &State| matches!(state, State::Crashed { times: 2.., .. });
+    until(async || dev.process(VICTIM).state(), has_failed_again).await;
+    fs::remove_file(&full).unwrap();
+    nodes.into_iter().for_each(|node| allow(node, None));
+
+    recovers(&dev, load).await;
+}

@@ -1,0 +1,168 @@
+//! A cluster as it is deployed, with TLS: `init`, an `up` for each machine, `move` and `replace`.
+//!
+//! Each machine has an address of its own on loopback, which also keeps tests off each other's ports.
+
+use std::{collections::BTreeMap, fs};
+
+use rustix::process::Signal;
+use tollgate_client::{Client, Options};
+use tollgate_local::{birth, placement::nodes_on, read_cluster};
+use tollgate_wire::{Cluster, Reply, Request, Role};
+
+use crate::harness::{Daemon, Load, Ran, SETTINGS, Scratch, processes_in, tollgate, until};
+
+const MACHINES: [&str; 3] = ["a", "b", "c"];
+
+struct Site {
+    machines: BTreeMap<&'static str, Daemon>,
+    network: [u8; 2],
+    scratch: Scratch,
+}
+
+impl Site {
+    async fn found() -> (Self, Load) {
+        let network = [rand::random_range(1..255), rand::random()];
+        let mut site = Self { machines: BTreeMap::new(), network, scratch: Scratch::new().await };
+        let machines = MACHINES.map(|name| site.spec(name)).join(" ");
+        let init = format!("init {machines} --shards 3 --replicas 3 --base-port 12401 {SETTINGS}");
+        site.run(&init).await.says(0, "--found");
+        fs::copy(site.scratch.path().join("cluster.toml"), site.scratch.path().join("first.toml"))
+            .unwrap();
+        for name in MACHINES {
+            site.up(name, "--found");
+        }
+        site.healthy().await;
+        let load = Load::start(&site.client()).await;
+        (site, load)
+    }
+
+    fn spec(&self, name: &str) -> String {
+        let [x, y] = self.network;
+        format!("{name}=127.{x}.{y}.{}:12400", name.as_bytes()[0])
+    }
+
+    fn cluster(&self) -> Cluster {
+        read_cluster(&self.scratch.path().join("cluster.toml")).unwrap()
+    }
+
+    fn client(&self) -> Client {
+        let secrets = self.scratch.path().join("secrets");
+        let (token, ca_pem) =
+            (birth::root_token(&secrets).ok(), fs::read(secrets.join("ca.pem")).ok());
+        Client::new(self.cluster(), Options { token, ca_pem, ..Options::default() }).unwrap()
+    }
+
+    fn command(&self, line: &str) -> tokio::process::Command {
+        let mut command = tollgate(self.scratch.path(), line);
+        let token = birth::root_token(&self.scratch.path().join("secrets"));
+        command.envs(token.iter().map(|token| ("TOLLGATE_TOKEN", token.expose())));
+        command.env("TOLLGATE_CA", "secrets/ca.pem").env("TOLLGATE_CLUSTER", "cluster.toml");
+        command
+    }
+
+    async fn run(&self, line: &str) -> Ran {
+        Ran::of(self.command(line)).await
+    }
+
+    fn up(&mut self, name: &'static str, flags: &str) {
+        let up = self.command(&format!("up --machine {name} --dir {name} {flags}"));
+        self.machines.insert(name, Daemon::start(up));
+    }
+
+    /// Signals a machine's `up`, and waits until nothing is left of it.
+    async fn stop(&mut self, name: &str, signal: Signal) -> Option<i32> {
+        let code = self.machines.remove(name).unwrap().stop(signal).await;
+        until(async || self.running_on(name), |&count| count == 0).await;
+        code
+    }
+
+    fn running_on(&self, name: &str) -> usize {
+        let own_file = format!("--cluster {name}/cluster.toml");
+        processes_in(self.scratch.path())
+            .iter()
+            .filter(|(_, line)| line.contains(&own_file))
+            .count()
+    }
+
+    async fn healthy(&self) {
+        until(async || self.run("status --check").await, |status| status.code == Some(0)).await;
+    }
+}
+
+#[tokio::test]
+async fn restarting_each_machine_in_turn_is_not_felt_and_leaders_spread_out_again() {
+    let (mut site, load) = Site::found().await;
+    for name in MACHINES {
+        assert_eq!(site.stop(name, Signal::TERM).await, Some(0));
+        load.advance(100).await;
+        site.run(&format!("up --machine {name} --dir {name} --found"))
+            .await
+            .says(1, "without --found");
+        site.up(name, "");
+        site.healthy().await;
+    }
+    let (client, cluster) = (site.client(), site.cluster());
+    let leading_machines = async || {
+        let statuses = client.status().await.into_iter().filter_map(|(_, status)| status.ok());
+        let leaders = statuses.filter(|status| status.role == Role::Leader);
+        let mut names: Vec<_> = leaders
+            .map(|leader| cluster.placement(leader.node).unwrap().machine.as_str())
+            .collect();
+        names.sort_unstable();
+        names
+    };
+    until(leading_machines, |names| *names == MACHINES).await;
+    let told = load.finish().await;
+    assert_eq!((told.reverted(), told.errors), (0, vec![]));
+    site.run("fault kill-leader --shard 0")
+        .await
+        .says(1, "only a cluster started by `tollgate dev`");
+}
+
+#[tokio::test]
+async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
+    let (mut site, load) = Site::found().await;
+    let home = site.cluster().shards[0].seats[0].machine.clone();
+    let ping = async || site.client().ask(0, Request::Ping).await;
+    until(ping, |reply| matches!(reply, Ok(Reply::Leadership(now)) if now.leader == Some(0)))
+        .await
+        .unwrap();
+    let mut moving = Daemon::start(site.command(&format!("move 0.0 --to {}", site.spec("d"))));
+    moving.prints("tollgate up --machine d").await;
+    site.up("d", "");
+    assert_eq!(moving.ended().await, Some(0));
+    until(async || site.running_on(&home), |&count| count == 2 + 1).await;
+    let log =
+        fs::read_to_string(site.scratch.path().join(&home).join("logs/replica-0.0.log")).unwrap();
+    let (before, _) = log.split_once("revision=3").unwrap_or((&log, ""));
+    assert!(before.contains("no longer leading"), "it was fenced out while it led:\n{log}");
+    load.advance(100).await;
+
+    site.run(&format!("move 0.0 --to {home}")).await.says(0, "Done");
+    until(async || site.running_on("d"), |&count| count == 1).await;
+    site.healthy().await;
+    let told = load.finish().await;
+    assert_eq!((told.reverted(), told.errors), (0, vec![]));
+}
+
+#[tokio::test]
+async fn a_dead_machine_is_replaced_and_cannot_come_back() {
+    let (mut site, load) = Site::found().await;
+    site.stop("c", Signal::KILL).await;
+    site.run("replace a").await.says(1, "bring more back first");
+
+    let mut replacing =
+        Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
+    replacing.prints("tollgate up --machine d").await;
+    site.up("d", "");
+    assert_eq!(replacing.ended().await, Some(0));
+    assert!(site.cluster().machine("c").is_none() && nodes_on(&site.cluster(), "d").len() == 3);
+
+    site.up("c", "--cluster first.toml");
+    assert_eq!(site.machines.get_mut("c").unwrap().ended().await, Some(0));
+
+    // Now nothing commits without the newcomer.
+    site.stop("b", Signal::KILL).await;
+    load.advance(200).await;
+    load.finish().await;
+}

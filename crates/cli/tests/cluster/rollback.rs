@@ -1,0 +1,149 @@
+//! The classic trap. A payment is on A, B and C only. A and B go away, and C comes back with a disk
+//! from before it. C, D and E are a majority, and must not elect a leader that has forgotten it.
+//!
+//! With an honest disk the same three must carry on, which shows that the trap is really set.
+
+use std::{fs, path::Path, time::Duration};
+
+use tollgate_ledger::{Status, Tier, WalletId};
+use tollgate_wire::{Fault, Node, Request, Role};
+
+use crate::harness::{Dev, copy_folder, files_in, until};
+
+const A: Node = Node { shard: 0, seat: 0 };
+const B: Node = Node { shard: 0, seat: 1 };
+const C: Node = Node { shard: 0, seat: 2 };
+const D: Node = Node { shard: 0, seat: 3 };
+const E: Node = Node { shard: 0, seat: 4 };
+
+/// Many times the grace and the election timeout below.
+const LONG_ENOUGH: Duration = Duration::from_secs(4);
+
+struct Trap {
+    dev: Dev,
+    wallets: [WalletId; 2],
+}
+
+impl Trap {
+    async fn new(strict: bool) -> Self {
+        let dev = Dev::start_with(1, 5, |config| {
+            let settings = &mut config.settings;
+            (settings.strict, settings.rejoin_grace_ms, settings.election_timeout_ms) =
+                (strict, 200, 500);
+        })
+        .await;
+        let wallets = [dev.wallet(0, 100).await, dev.wallet(0, 0).await];
+        for node in [A, B, C, D, E] {
+            dev.caught_up(node).await;
+        }
+        Self { dev, wallets }
+    }
+
+    async fn tell_d_and_e(&self, fault: Fault) {
+        for node in [D, E] {
+            self.dev.client.ask_node(node, Request::Fault(fault)).await.unwrap();
+        }
+    }
+
+    /// Commits the payment without D and E, kills the other three, and brings back only C, with
+    /// `roll_back` done to its folder.
+    async fn spring(&self, roll_back: impl FnOnce(&Path)) {
+        let Self { dev, wallets: [alice, bob] } = self;
+        self.tell_d_and_e(Fault::Isolate).await;
+        assert_eq!(dev.pay(*alice, *bob, 60, Tier::Safe).await.0.status, Status::Completed);
+        for node in [A, B, C] {
+            dev.kill(node).await;
+        }
+        roll_back(&dev.dir_of(C));
+        self.tell_d_and_e(Fault::Heal).await;
+        dev.resume(C).await;
+    }
+
+    async fn assert_waits(&self) {
+        until(async || self.dev.status(C).await, Option::is_some).await;
+        let answer = self.dev.client.with_deadline(LONG_ENOUGH).balance(self.wallets[1]).await;
+        assert!(answer.is_err(), "{answer:?}");
+        assert_eq!(self.dev.status(C).await.unwrap().role, Role::Rejoining);
+    }
+
+    async fn assert_remembers(&self) {
+        assert_eq!(self.dev.finals(self.wallets).await, [40, 60]);
+        self.dev.assert_balanced().await;
+    }
+
+    async fn restored_from_a_copy(self, is_running: bool) {
+        let copy = self.dev.folder().path().join("copy");
+        if !is_running {
+            self.dev.terminate(C).await;
+        }
+        copy_folder(&self.dev.dir_of(C), &copy);
+        self.dev.resume(C).await;
+        self.dev.caught_up(C).await;
+
+        self.spring(|dir| {
+            fs::remove_dir_all(dir).unwrap();
+            copy_folder(&copy, dir);
+        })
+        .await;
+        self.assert_waits().await;
+        self.dev.resume(A).await;
+        self.assert_remembers().await;
+    }
+}
+
+#[tokio::test]
+async fn an_honest_disk_carries_on() {
+    let trap = Trap::new(false).await;
+    trap.spring(|_| {}).await;
+    trap.assert_remembers().await;
+}
+
+#[tokio::test]
+async fn a_copy_taken_while_stopped_waits() {
+    Trap::new(false).await.restored_from_a_copy(false).await;
+}
+
+#[tokio::test]
+async fn a_copy_taken_while_running_waits() {
+    Trap::new(false).await.restored_from_a_copy(true).await;
+}
+
+#[tokio::test]
+async fn an_empty_disk_waits() {
+    let trap = Trap::new(false).await;
+    trap.spring(|dir| fs::remove_dir_all(dir).unwrap()).await;
+    trap.assert_waits().await;
+    trap.dev.resume(A).await;
+    trap.assert_remembers().await;
+}
+
+#[tokio::test]
+async fn strict_waits_even_after_a_perfect_rollback() {
+    let trap = Trap::new(true).await;
+    let mut segments = files_in(&trap.dev.dir_of(C));
+    segments.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
+    let before: Vec<_> = segments.iter().map(|file| fs::read(file).unwrap()).collect();
+
+    // Written over in place, the files are the very ones that C wrote.
+    trap.spring(|_| {
+        segments.iter().zip(before).for_each(|(file, old)| fs::write(file, old).unwrap())
+    })
+    .await;
+    trap.assert_waits().await;
+    let log = fs::read_to_string(trap.dev.process(C).log()).unwrap();
+    assert!(log.contains("disk=Intact"), "the rollback was not perfect:\n{log}");
+
+    trap.dev.resume(A).await;
+    trap.dev.resume(B).await;
+    trap.assert_remembers().await;
+}
+
+#[tokio::test]
+async fn strict_waits_with_an_honest_disk_until_an_operator_vouches_for_it() {
+    let trap = Trap::new(true).await;
+    trap.spring(|_| {}).await;
+    trap.assert_waits().await;
+    trap.dev.run("trust-disk 0.2").await.says(1, "pass --yes");
+    trap.dev.run("trust-disk 0.2 --yes").await.says(0, "go by its disk");
+    trap.assert_remembers().await;
+}
