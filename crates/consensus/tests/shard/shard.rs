@@ -237,10 +237,29 @@ impl Shard {
     pub fn until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> Duration {
         let start = self.now;
         while !done(self) {
-            assert!(self.now < start + ms(10_000), "not within 10 s: {what}");
+            assert!(self.now < start + ms(10_000), "not within 10 s: {what}\n{}", self.describe());
             self.run(ms(1));
         }
         self.now - start
+    }
+
+    fn describe(&self) -> String {
+        let line = |(id, machine): (Id, &Machine)| {
+            let Some(Process { consensus, state, .. }) = &machine.process else {
+                return format!("{id}: down\n");
+            };
+            let Config { seat, generations, .. } = &machine.config;
+            format!(
+                "{id}: seat {seat} {generations:?} {:?} {:?}, term {}, applied {} of {}, routes {:?}\n",
+                consensus.role(),
+                consensus.mute(),
+                consensus.term(),
+                state.position.index,
+                consensus.last_index(),
+                machine.routes
+            )
+        };
+        self.machines.iter().enumerate().map(line).collect()
     }
 
     pub fn run(&mut self, time: Duration) {
