@@ -64,6 +64,7 @@ pub struct Consensus {
     /// The seats that are owed a report, and whether to ask for theirs.
     reports_due: BySeat<Option<Ask>>,
     greet_at: Instant,
+    hail_at: BySeat<Instant>,
     acked_at: Instant,
     /// The last index handed out as committed, or covered by the caller's snapshot.
     applied: u64,
@@ -94,6 +95,7 @@ impl Consensus {
             outbox: Outbox::default(),
             reports_due: BySeat::default(),
             greet_at: now,
+            hail_at: [now; _],
             acked_at: now,
             applied: recovered.snapshot.index,
             need_snapshot: None,

@@ -15,6 +15,10 @@ use crate::{Config, Entry, Limits, Position, Seat};
 /// The most appends with entries that one follower may leave unanswered.
 const MAX_FLIGHTS: usize = 256;
 
+/// How many it may at first. The window grows with each answer and halves with each refusal: one
+/// append out of order wastes all behind it, and resending a full window only repeats that.
+const FIRST_FLIGHTS: usize = 8;
+
 /// No follower counts as late sooner than this, however steady it has been: timers are coarse.
 const MIN_PATIENCE: Duration = Duration::from_millis(2);
 
@@ -32,6 +36,7 @@ pub(crate) struct Feed {
     willing: bool,
     flights: VecDeque<Flight>,
     flight_bytes: usize,
+    window: usize,
     /// The round of the oldest unanswered heartbeat, and when it left.
     heartbeat: Option<(u64, Instant)>,
     /// Smoothed time to sync an append and answer, and its mean deviation, as TCP keeps them.
@@ -62,6 +67,7 @@ impl Feed {
             willing: false,
             flights: VecDeque::new(),
             flight_bytes: 0,
+            window: FIRST_FLIGHTS,
             heartbeat: None,
             latency: None,
             backlogged: false,
@@ -107,7 +113,7 @@ impl Feed {
         let progress = node.progress(self.seat);
         progress.next_idx <= node.log().last().index
             && !progress.paused
-            && self.flights.len() < MAX_FLIGHTS
+            && self.flights.len() < self.window
             && self.flight_bytes < limits.flight_bytes
     }
 
@@ -186,7 +192,10 @@ impl Feed {
         let before = place(node);
         node.handle_outcome(self.seat, ack.outcome);
         match ack.outcome {
-            Outcome::Refused { .. } if place(node) != before => self.drop_flights(),
+            Outcome::Refused { .. } if place(node) != before => {
+                self.window = self.window.div_ceil(2);
+                self.drop_flights();
+            }
             Outcome::Refused { .. } => {}
             Outcome::Synced(index) => {
                 self.land_flights(now, config, index);
@@ -210,6 +219,7 @@ impl Feed {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.index <= index) {
             self.flight_bytes -= flight.bytes;
+            self.window = (self.window + 1).min(MAX_FLIGHTS);
             newest = Some(flight.sent_at);
         }
         let Some(sent_at) = newest else { return };

@@ -74,14 +74,18 @@ impl Roster {
 
     /// Returns whether the seat has thereby changed hands.
     ///
-    /// Incarnations have no order, so a late message from a dead one wins the seat back. That costs
-    /// a round trip: the living one answers the first message that is misaddressed.
+    /// Incarnations have no order, so a late report from a dead one wins the seat back. That costs
+    /// a round trip: the living one answers a message that is misaddressed.
     pub fn meet(&mut self, seat: Seat, incarnation: Incarnation) -> bool {
         std::mem::replace(&mut self.met[usize::from(seat)], incarnation) != incarnation
     }
 
     pub fn is_for_us(&self, message: &Message) -> bool {
         message.to == self.met[self.own]
+    }
+
+    pub fn is_between_acquaintances(&self, from: Seat, message: &Message) -> bool {
+        self.is_for_us(message) && message.from == self.met[usize::from(from)]
     }
 
     pub fn address(&self, to: Seat, body: Body) -> Message {

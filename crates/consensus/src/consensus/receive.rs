@@ -19,6 +19,11 @@ impl Consensus {
         if self.rejoin.is_halted() {
             return;
         }
+        if !matches!(message.body, Body::Report(_))
+            && !self.roster.is_between_acquaintances(from, &message)
+        {
+            return self.hail(from);
+        }
         if self.roster.meet(from, message.from) {
             self.forget(from);
             // Reports from before this meeting no longer add up to a floor.
@@ -37,6 +42,15 @@ impl Consensus {
             Body::TakeOver { term } => self.handle_take_over(from, term),
         }
         self.track_leadership();
+    }
+
+    /// One of us mistakes who the other is. A whole stream of such messages needs only one answer.
+    fn hail(&mut self, seat: Seat) {
+        let hail_at = &mut self.hail_at[usize::from(seat)];
+        if self.now >= *hail_at {
+            *hail_at = self.now + self.config.heartbeat / 2;
+            self.owe_report(seat, Ask::Yes);
+        }
     }
 
     fn handle_report(&mut self, from: Seat, report: Box<Report>) {

@@ -101,3 +101,20 @@ fn a_follower_that_does_not_answer_is_sent_only_a_window_of_entries() {
     assert!((1..=20).contains(&entries), "{entries}");
     shard.until("it catches up", |shard| shard.applied(4) == shard.applied(0));
 }
+
+/// Every append is a single entry here, and the calm weather's jitter reorders any burst of them.
+#[test]
+fn reordering_does_not_turn_catching_up_into_a_flood() {
+    let mut shard = Shard::format(1, Config::new(0, 5));
+    shard.limits = Limits { append_bytes: 0, ..Limits::default() };
+    shard.start_all();
+    shard.commit();
+    shard.crash(4);
+    (0..4).for_each(|_| busy_second(&mut shard));
+    let catch_up = |shard: &mut Shard| {
+        shard.start(4);
+        shard.until("it catches up", |shard| shard.applied(4) >= 1000);
+    };
+    let received = spent(&mut shard, |machine| machine.received, catch_up)[4];
+    assert!(received < 5000, "{received}");
+}
