@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     extract::{self, FromRequest, FromRequestParts, Request},
-    http::{Method, header, request::Parts},
+    http::{HeaderMap, Method, header, request::Parts},
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -30,18 +30,20 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         if state.is_open {
             return Ok(Self(state.client.clone()));
         }
-        let token = (parts.headers.get(header::AUTHORIZATION))
-            .and_then(|value| value.to_str().ok()?.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .filter(|(_, token)| token.len() <= TOKEN_BYTES_MAX);
-        match token {
-            Some((_, token)) => Ok(Self(state.client.with_token(Some(Token::from(token))))),
+        match bearer(&parts.headers) {
+            Some(token) => Ok(Self(state.client.with_token(Some(token)))),
             None => {
                 let detail = "send a token, as `Authorization: Bearer <token>`";
                 Err(turned_away(&parts.method, Problem::new(Code::Unauthenticated, detail)))
             }
         }
     }
+}
+
+/// The token that a request shows.
+pub fn bearer(headers: &HeaderMap) -> Option<Token> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then(|| token.into())
 }
 
 /// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as

@@ -10,7 +10,7 @@ pub mod wallets;
 pub(crate) use cluster::status_by;
 use std::{net::SocketAddr, sync::Arc};
 
-use axum::{Router, http::header, routing::get};
+use axum::{Extension, Router, http::header, routing::get};
 use bytes::Bytes;
 use utoipa::{
     OpenApi,
@@ -56,7 +56,9 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> Router {
         .routes(routes!(cluster::metrics))
         .routes(routes!(cluster::healthz));
     if let Some(supervisor) = supervisor {
-        api = api.merge(OpenApiRouter::new().routes(routes!(faults::fault)).with_state(supervisor));
+        api = api.merge(
+            OpenApiRouter::new().routes(routes!(faults::fault)).layer(Extension(supervisor)),
+        );
     }
     let (router, document) = api.split_for_parts();
     let document = ([(header::CONTENT_TYPE, "application/json")], finish(document));

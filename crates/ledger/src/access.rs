@@ -19,7 +19,7 @@ pub enum Scope {
     Transfer,
     /// Issues and redemptions.
     Issue,
-    /// Tokens, checkpoints, backups and the cluster's shape.
+    /// Tokens, checkpoints, backups and the cluster's shape. It includes `Read`.
     Admin,
 }
 

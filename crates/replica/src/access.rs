@@ -42,6 +42,8 @@ impl Access {
         match scopes {
             [] => Err(Refusal::Unauthenticated),
             _ if scopes.contains(&need) => Ok(()),
+            // An audit or a move has to look at what it works on.
+            _ if need == Scope::Read && scopes.contains(&Scope::Admin) => Ok(()),
             _ => Err(Refusal::Forbidden(need)),
         }
     }

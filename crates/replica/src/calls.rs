@@ -58,6 +58,12 @@ impl<A: Archive> Replica<A> {
             Request::Ping => Reply::Leadership(self.leadership()),
             Request::Status => Reply::Status(Box::new(self.status(now))),
             Request::Describe => Reply::Cluster(Box::new(self.cluster().clone())),
+            // Its books may be from before the token was revoked, and it would spread what it took.
+            Request::Reconfigure(_)
+                if self.consensus.mute().is_some() && self.cluster().root_token().is_some() =>
+            {
+                return Err(Refusal::Invalid("this replica is rejoining; ask another".into()));
+            }
             Request::Reconfigure(cluster) => {
                 self.reconfigure(now, *cluster).map(|()| Reply::Done)?
             }

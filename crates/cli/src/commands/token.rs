@@ -35,7 +35,7 @@ enum Command {
     Create {
         /// What to call it, such as the service that will hold it
         name: String,
-        /// What it may do: any of read, transfer, issue and admin. None implies another
+        /// What it may do: any of read, transfer, issue and admin, which includes read
         #[arg(long, required = true, value_delimiter = ',', alias = "scope")]
         scopes: Vec<Scope>,
     },
@@ -44,7 +44,7 @@ enum Command {
     /// Take a token's rights away, at once and for good
     Revoke {
         /// Its name or ID
-        token: String,
+        name: String,
     },
 }
 
@@ -62,8 +62,8 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
                 format.print(&to_json(&grant), describe(&grant))?;
             }
         }
-        Command::Revoke { token } => {
-            revoke(&client, root, &token, remote.token.as_ref(), format).await?;
+        Command::Revoke { name } => {
+            revoke(&client, root, &name, remote.token.as_ref(), format).await?;
         }
     }
     Ok(Exit::Done)

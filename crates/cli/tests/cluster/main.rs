@@ -3,6 +3,7 @@
 //! It is one test binary so that it links once, and so that its tests can take turns with the
 //! cores. They assert what happens and never how fast: every wait is for a condition.
 
+mod abuse;
 mod backup;
 mod bad_input;
 mod caps;
@@ -14,5 +15,6 @@ mod harness;
 mod machines;
 mod readme;
 mod rollback;
+mod security;
 mod supervision;
 mod tiers;

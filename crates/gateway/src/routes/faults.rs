@@ -1,8 +1,8 @@
 //! Faults. The route exists on a dev cluster only, whose supervisor does the work.
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State, http::HeaderMap};
 use serde::Deserialize;
 use tokio::{
     io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
@@ -10,8 +10,9 @@ use tokio::{
 };
 
 use crate::{
+    Gateway,
     api::{Code, FaultDone, FaultRequest, Problem},
-    extract::Body,
+    extract::{Body, bearer},
 };
 
 const SUPERVISOR_TIME_MAX: Duration = Duration::from_secs(60);
@@ -25,13 +26,21 @@ enum Verdict {
 
 /// Make trouble for a shard
 ///
-/// What a fault stops stays stopped until `heal`. On a dev cluster only.
+/// What a fault stops stays stopped until `heal`. On a dev cluster only. If that has tokens it
+/// takes the root token, since no replica may be left to vouch for another.
 #[utoipa::path(post, path = "/v1/faults", tag = "cluster", request_body = FaultRequest,
     responses((status = 200, description = "It is in place", body = FaultDone)))]
 pub async fn fault(
-    State(supervisor): State<SocketAddr>,
+    State(gateway): State<Arc<Gateway>>,
+    Extension(supervisor): Extension<SocketAddr>,
+    headers: HeaderMap,
     Body(request): Body<FaultRequest>,
 ) -> Result<Json<FaultDone>, Problem> {
+    if let Some(root) = gateway.client.cluster().root_token()
+        && bearer(&headers).map(|token| token.hash()) != Some(root)
+    {
+        return Err(Problem::new(Code::Unauthenticated, "a fault takes the root token"));
+    }
     let verdict = tokio::time::timeout(SUPERVISOR_TIME_MAX, ask(supervisor, &request)).await;
     match verdict.unwrap_or_else(|late| Err(late.into())) {
         Ok(Verdict::Ok(ok)) => Ok(Json(FaultDone { ok })),

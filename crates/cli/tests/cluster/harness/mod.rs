@@ -4,6 +4,7 @@ mod command;
 mod dev;
 mod files;
 mod load;
+mod raw;
 
 use std::{
     fmt::Debug,
@@ -19,6 +20,7 @@ pub use command::{BINARY, Daemon, Ran, is_alive, processes_in, tollgate};
 pub use dev::{Dev, payment};
 pub use files::{copy_folder, files_in};
 pub use load::Load;
+pub use raw::Raw;
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tollgate_wire::Settings;

@@ -1,0 +1,200 @@
+//! Scopes, revocation and tickets, on the native protocol and over HTTP.
+
+use tollgate_ledger::{Grant, Kind, Scope, Status, Tier, Transfer, WalletId};
+use tollgate_local::Action;
+use tollgate_wire::{Call, Fault, Node, Refusal, Request, Seal, Ticket, Token};
+
+use super::{create_token, https, secure, tls};
+use crate::harness::{Dev, Raw, payment, until};
+
+/// Nobody, a token that the cluster never gave, and one for each scope.
+async fn callers(dev: &Dev) -> Vec<(Option<Token>, Option<Scope>)> {
+    let mut callers = vec![(None, None), (Some(Token::from_entropy([7; 32])), None)];
+    for scope in Scope::ALL {
+        callers.push((Some(create_token(dev, scope.name(), scope.name()).await), Some(scope)));
+    }
+    callers
+}
+
+fn allows(held: Scope, needed: Scope) -> bool {
+    held == needed || (held, needed) == (Scope::Admin, Scope::Read)
+}
+
+async fn connect(dev: &Dev, node: Node, token: Option<&Token>) -> Raw {
+    let mut raw = Raw::client(dev.cluster(), node, tls(dev)).await;
+    raw.write(&Raw::frame(&Call::Token(token.cloned()))).await.unwrap();
+    raw
+}
+
+fn native_requests(dev: &Dev, alice: WalletId, bob: WalletId) -> Vec<(Scope, Request)> {
+    let submit = |kind, amount| {
+        let transfer = Transfer { kind, ..payment(alice, bob, amount) };
+        Request::Submit { transfer, tier: Tier::Safe, downgrade: false }
+    };
+    let grant = Grant { token: [1; 32], name: "mine".into(), scopes: Scope::ALL.into() };
+    let id = payment(alice, bob, 1).id;
+    vec![
+        (Scope::Read, Request::Balances(vec![alice])),
+        (Scope::Read, Request::History { wallet: alice, from: None, limit: 1 }),
+        (Scope::Read, Request::Lookup { id, ticket: None, wait: Tier::Instant }),
+        (Scope::Read, Request::Feed { after: None, wallet: None }),
+        (Scope::Read, Request::Lots),
+        (Scope::Read, Request::Status),
+        (Scope::Transfer, submit(Kind::Payment(bob), 1)),
+        (Scope::Transfer, Request::Open(vec![dev.unopened(0)])),
+        (Scope::Transfer, Request::Close(alice)),
+        (Scope::Issue, submit(Kind::Issue, 100)),
+        (Scope::Issue, submit(Kind::Redemption, 10)),
+        (Scope::Admin, Request::Checkpoint(1_000)),
+        (Scope::Admin, Request::Pages { checkpoint: 1_000, from: 0 }),
+        (Scope::Admin, Request::Grant(grant.into())),
+        (Scope::Admin, Request::Grants),
+        (Scope::Admin, Request::Reconfigure(dev.cluster().clone().into())),
+        (Scope::Admin, Request::TrustDisk),
+        (Scope::Admin, Request::Fault(Fault::Heal)),
+        (Scope::Admin, Request::HandOver(None)),
+    ]
+}
+
+#[tokio::test]
+async fn each_native_request_takes_its_own_scope_and_no_other() {
+    let dev = secure(1, 1).await;
+    let (alice, bob) = (dev.wallet(0, 1_000).await, dev.wallet(0, 0).await);
+    for (token, held) in callers(&dev).await {
+        let mut raw = connect(&dev, Node { shard: 0, seat: 0 }, token.as_ref()).await;
+        for (needed, request) in native_requests(&dev, alice, bob) {
+            let refusal = raw.ask(request.clone()).await.err();
+            let refusal =
+                refusal.filter(|it| matches!(it, Refusal::Unauthenticated | Refusal::Forbidden(_)));
+            let expected = match held {
+                None => Some(Refusal::Unauthenticated),
+                Some(held) => (!allows(held, needed)).then_some(Refusal::Forbidden(needed)),
+            };
+            assert_eq!(refusal, expected, "{held:?} asked {request:?}");
+        }
+    }
+    assert_eq!(dev.finals([alice, bob]).await, [1_000 - 1 + 100 - 10, 1]);
+}
+
+#[tokio::test]
+async fn each_http_request_takes_its_own_scope_and_no_other() {
+    let dev = secure(2, 1).await;
+    let (alice, bob) = (dev.wallet(0, 1_000).await, dev.wallet(1, 0).await);
+    let (paid, _) = dev.pay(alice, bob, 5, Tier::Safe).await;
+    let mut callers = callers(&dev).await;
+    // Those who may go first, so that the gateway has answers in its caches.
+    callers.sort_by_key(|(_, held)| held.is_none());
+    for (number, (token, held)) in callers.iter().enumerate() {
+        let pay =
+            |key| format!(r#"{{"key":"{key}{number}","from":{alice},"to":{bob},"amount":1}}"#);
+        let issue = format!(r#"{{"key":"i{number}","to":{alice},"amount":100}}"#);
+        let redeem = format!(r#"{{"key":"r{number}","from":{alice},"amount":10}}"#);
+        let spare = dev.unopened(0);
+        for (needed, line, body) in [
+            (Scope::Read, format!("GET /v1/wallets/{alice}"), String::new()),
+            (Scope::Read, format!("GET /v1/wallets/{alice}/history"), String::new()),
+            (Scope::Read, format!("GET /v1/transfers/{}", paid.transfer.id), String::new()),
+            (Scope::Read, "GET /v1/events".into(), String::new()),
+            (Scope::Read, "GET /v1/status".into(), String::new()),
+            (Scope::Read, "GET /metrics".into(), String::new()),
+            (Scope::Transfer, "POST /v1/transfers".into(), pay("p")),
+            (Scope::Transfer, "POST /v1/wallets".into(), format!(r#"{{"id":{spare}}}"#)),
+            (Scope::Transfer, format!("DELETE /v1/wallets/{spare}"), String::new()),
+            (Scope::Issue, "POST /v1/issues".into(), issue),
+            (Scope::Issue, "POST /v1/redemptions".into(), redeem),
+            (Scope::Admin, "POST /v1/checkpoints".into(), String::new()),
+        ] {
+            let expected = held.map_or(401, |held| if allows(held, needed) { 200 } else { 403 });
+            let (status, _) = https(&dev, token.as_ref(), &line, &body).await;
+            assert_eq!(status, expected, "{held:?} asked {line}");
+        }
+        // Each payment of a batch has an answer of its own, so the balances below are the judge.
+        let batch = format!(r#"{{"transfers":[{}]}}"#, pay("b"));
+        https(&dev, token.as_ref(), "POST /v1/transfers/batch", &batch).await.1.last_words().await;
+        let heal = r#"{"action":"heal","shard":0}"#;
+        assert_eq!(https(&dev, token.as_ref(), "POST /v1/faults", heal).await.0, 401);
+    }
+    dev.run("fault heal --shard 0").await.says(0, "");
+    assert_eq!(dev.finals([alice, bob]).await, [1_000 - 5 - 2 + 100 - 10, 5 + 2]);
+}
+
+#[tokio::test]
+async fn a_revoked_token_is_refused_at_once_on_open_connections_and_by_later_leaders() {
+    let dev = secure(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100).await);
+    let token = create_token(&dev, "shop", "read,transfer").await;
+    dev.run("token create shop --scopes read").await.says(1, "already");
+    dev.run("token list").await.says(0, "read,transfer");
+    let mut raw = connect(&dev, dev.leader(0).await.unwrap(), Some(&token)).await;
+    raw.ask(Request::Balances(vec![alice])).await.unwrap();
+    let (status, stream) = https(&dev, Some(&token), "GET /v1/events", "").await;
+    assert_eq!(status, 200);
+
+    dev.run("token revoke shop").await.says(0, "revoked");
+    assert_eq!(raw.ask(Request::Balances(vec![alice])).await, Err(Refusal::Unauthenticated));
+    let (paid, _) = dev.pay(alice, bob, 1, Tier::Safe).await;
+    assert!(!stream.last_words().await.contains(&paid.transfer.id.to_string()));
+    assert_eq!(https(&dev, Some(&token), &format!("GET /v1/wallets/{bob}"), "").await.0, 401);
+
+    let again = Grant { token: token.hash(), name: "shop".into(), scopes: Scope::ALL.into() };
+    dev.client.grant(again).await.ok();
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    let refused = dev.client.with_token(Some(token)).balance(alice).await.unwrap_err();
+    assert_eq!(refused.refusal(), Some(&Refusal::Unauthenticated));
+}
+
+#[tokio::test]
+async fn a_revoked_root_token_cannot_reshape_the_cluster_through_a_replica_that_has_forgotten() {
+    let dev = secure(1, 3).await;
+    let heir = create_token(&dev, "heir", "admin").await;
+    dev.run("token revoke root").await.says(1, "cannot revoke itself");
+    dev.run(&format!("token revoke root --token {}", heir.expose())).await.says(0, "revoked");
+    dev.run("token list").await.says(3, "a valid token is needed");
+
+    // Alone with an empty disk, it has never heard of the revocation.
+    let [forgetful, others @ ..] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    for node in others {
+        dev.kill(node).await;
+    }
+    dev.wipe(forgetful).await.unwrap();
+    dev.resume(forgetful).await;
+    until(async || dev.client.ask_node(forgetful, Request::Ping).await, Result::is_ok)
+        .await
+        .unwrap();
+    let mut hijacked = dev.cluster().clone();
+    hijacked.revision += 1;
+    let asked = dev.client.ask_node(forgetful, Request::Reconfigure(hijacked.into())).await;
+    assert!(asked.is_err_and(|error| error.refusal().is_some()));
+}
+
+#[tokio::test]
+async fn a_forged_ticket_neither_reverts_nor_blocks_a_transfer() {
+    let dev = secure(2, 3).await;
+    let (alice, mallory) = (dev.wallet(0, 100).await, dev.wallet(0, 100).await);
+    let (bob, token) = (dev.wallet(1, 100).await, create_token(&dev, "mallory", "transfer").await);
+    let mut seals = Vec::new();
+    for (from, to) in [(mallory, bob), (bob, mallory)] {
+        let (own, handle) = dev.pay(from, to, 1, Tier::Instant).await;
+        seals.push(own.ticket.unwrap());
+        handle.settled().await.unwrap();
+    }
+    // Only a later leader reverts, and Alice has not sent her payment yet.
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    let (victim, own) = (payment(alice, bob, 1), seals[0].clone());
+    let guessed = Seal::new(&[0; 32], own.seal.term, &victim);
+    let seals = seals.iter().map(|ticket| ticket.seal).chain([guessed]);
+    let forgeries = seals.map(|seal| Ticket { transfer: victim.clone(), seal });
+
+    let client = dev.client.with_token(Some(token.clone()));
+    let show = async |id, ticket| {
+        https(&dev, Some(&token), &format!("GET /v1/transfers/{id}?ticket={ticket}"), "").await.0
+    };
+    for ticket in forgeries.chain([own.clone()]) {
+        let refused = client.lookup(victim.id.clone(), Some(ticket.clone()), Tier::Safe).await;
+        assert_eq!(refused.unwrap_err().refusal(), Some(&Refusal::ForgedTicket));
+        assert_eq!(show(victim.id.clone(), ticket).await, 422);
+    }
+    assert_eq!(show(own.transfer.id.clone(), own).await, 200);
+    let paid = dev.client.submit(victim, Tier::Safe, false).settled().await;
+    assert_eq!(paid.unwrap().status, Status::Completed);
+}
