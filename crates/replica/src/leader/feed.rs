@@ -84,6 +84,13 @@ impl Feeds {
         Ok(())
     }
 
+    /// Answers every reader now, with nothing, so that each must show its token again.
+    pub fn dismiss(&mut self, cx: &mut Context) {
+        for Reader { caller, cursor, .. } in self.readers.drain(..) {
+            cx.out.answer(caller, Ok(Reply::Feed(Feed { items: Vec::new(), cursor })));
+        }
+    }
+
     /// Takes speculation's new notices, and answers the readers that have something to get.
     pub fn poll(
         &mut self,

@@ -235,6 +235,9 @@ impl Leader {
                 let opened = matches!(op, Op::Open(_));
                 let reply = if opened { Reply::Opened { closed: wallets } } else { Reply::Done };
                 cx.out.answer(caller, Ok(reply));
+                if let Op::Grant(_) = op {
+                    self.feeds.dismiss(cx);
+                }
             }
             Op::Settle(..) | Op::Cut(_) | Op::Begin(..) => {}
         }
