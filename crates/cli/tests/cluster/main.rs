@@ -12,6 +12,7 @@ mod commands;
 mod disks;
 mod failover;
 mod harness;
+mod http;
 mod machines;
 mod readme;
 mod rollback;

@@ -1,0 +1,87 @@
+//! Who gets in.
+
+use serde_json::json;
+use tollgate_ledger::{Grant, Scope};
+use tollgate_wire::Token;
+
+use super::Http;
+use crate::harness::{Dev, patiently, until};
+
+#[tokio::test]
+async fn no_page_of_another_origin_can_drive_a_dev_cluster() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice) = (Http::new(&dev), dev.wallet(0, 0).await);
+    let issue = json!({"key": "k", "to": alice, "amount": 5});
+    let rebound = format!("evil.example:{}", dev.port());
+    let pages = [
+        http.with("origin", "http://evil.example"),
+        http.with("origin", "http://127.0.0.1:1"),
+        http.with("origin", "null"),
+        http.with("sec-fetch-site", "cross-site"),
+        http.with("sec-fetch-site", "same-site"),
+        http.with("host", &rebound).with("origin", format!("http://{rebound}")),
+        http.with("host", "127.0.0.1.evil.example"),
+    ];
+    for page in pages {
+        page.post("/v1/issues", &issue).await.problem(403, "foreign_origin");
+        page.get("/v1/status").await.problem(403, "foreign_origin");
+    }
+    assert_eq!(dev.finals([alice]).await, [0]);
+
+    let own = http.with("origin", dev.url()).with("sec-fetch-site", "same-origin");
+    own.post("/v1/issues", &issue).await.ok();
+    assert_eq!(http.with("sec-fetch-site", "cross-site").get("/").await.status, 200);
+}
+
+#[tokio::test]
+async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let (nobody, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    let bearing =
+        |token: &Token| nobody.with("authorization", format!("Bearer {}", token.expose()));
+    let tokens = Scope::ALL.map(|scope| (scope, Token::from(scope.name())));
+    for (scope, token) in &tokens {
+        let grant = Grant { token: token.hash(), name: scope.name().into(), scopes: vec![*scope] };
+        dev.client.grant(grant).await.unwrap();
+    }
+    let payment = json!({"key": "k", "from": alice, "to": bob, "amount": 1});
+    let cases = [
+        (Scope::Transfer, "POST /v1/transfers".into(), payment.to_string()),
+        (Scope::Transfer, "POST /v1/transfers/batch".into(), json!([payment]).to_string()),
+        (Scope::Transfer, "POST /v1/wallets".into(), json!({"id": 99}).to_string()),
+        (
+            Scope::Issue,
+            "POST /v1/issues".into(),
+            json!({"key": "i", "to": bob, "amount": 1}).to_string(),
+        ),
+        (Scope::Read, format!("GET /v1/transfers/{alice}:k"), String::new()),
+        (Scope::Read, format!("GET /v1/wallets/{alice}"), String::new()),
+        (Scope::Read, format!("GET /v1/wallets/{alice}/history"), String::new()),
+        (Scope::Read, "GET /v1/status".into(), String::new()),
+        (Scope::Read, "GET /metrics".into(), String::new()),
+    ];
+    for (needed, line, body) in cases {
+        println!("{line}");
+        let (allowed, others): (Vec<_>, Vec<_>) = tokens.iter().partition(|each| each.0 == needed);
+        assert_eq!(bearing(&allowed[0].1).send(&line, &body).await.status, 200);
+        nobody.send(&line, &body).await.problem(401, "unauthenticated");
+        bearing(&"guess".into()).send(&line, &body).await.problem(401, "unauthenticated");
+        for (_, token) in others {
+            bearing(token).send(&line, &body).await.problem(403, "forbidden");
+        }
+    }
+    let [reader, payer, ..] = tokens.each_ref().map(|(_, token)| bearing(token));
+    payer.get("/v1/events").await.problem(403, "forbidden");
+    reader.post("/v1/checkpoints", "").await.problem(403, "forbidden");
+    let audit = bearing(dev.root_token().unwrap()).post("/v1/checkpoints", "").await.ok();
+    let summed = async || reader.get("/v1/status").await.ok()["checkpoint"]["number"].as_u64();
+    until(summed, |number| *number >= audit["number"].as_u64()).await;
+    nobody.get("/healthz").await.ok();
+
+    let mut events = reader.events("").await;
+    dev.client.revoke(tokens[0].1.hash(), "read").await.unwrap();
+    reader.get("/v1/status").await.problem(401, "unauthenticated");
+    patiently(async { while events.message().await.unwrap()["code"] != "unauthenticated" {} })
+        .await;
+    assert_eq!(events.message().await, None);
+}

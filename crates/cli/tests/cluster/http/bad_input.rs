@@ -1,0 +1,99 @@
+//! Whatever is wrong with a request, the answer is a problem, and no money moves.
+
+use serde_json::json;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+
+use super::Http;
+use crate::harness::{Dev, until};
+
+#[tokio::test]
+async fn a_bad_transfer_is_refused_and_moves_nothing() {
+    let dev = Dev::start(1, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    let good = format!(r#"{{"key":"k","from":{alice},"to":{bob},"amount":5}}"#);
+    let amounts =
+        ["0", "-5", "5.5", "5.0", "18446744073709551616", "null", "true", r#""5 ""#, "[5]"];
+    let mut invalid = amounts.map(|amount| good.replace(":5}", &format!(":{amount}}}"))).to_vec();
+    let keys = ["", "a b", "a:b", "é", &"k".repeat(65)];
+    invalid.extend(keys.map(|key| good.replace(r#""k""#, &format!(r#""{key}""#))));
+    let extras = [r#""tier":"soon""#, r#""downgrade":0"#, r#""kye":"k""#, r#""amount":6"#];
+    invalid.extend(extras.map(|extra| good.replace('}', &format!(",{extra}}}"))));
+    invalid.extend(
+        [alice.get(), 0].map(|to| json!({"from": alice, "to": to, "amount": 5}).to_string()),
+    );
+    invalid.extend(["{}".into(), "null".into(), format!(r#"["k",{alice},{bob},5,null,null]"#)]);
+    let malformed =
+        ["", "{", "amount=5", &good[..good.len() - 1], &good.repeat(2)].map(String::from);
+
+    let invalid = invalid.into_iter().map(|body| (body, 422, "invalid_input"));
+    let malformed = malformed.into_iter().map(|body| (body, 400, "malformed_json"));
+    let huge = (good.clone() + &" ".repeat(9 << 20), 422, "body_too_large");
+    for (body, status, code) in invalid.chain(malformed).chain([huge]) {
+        println!("{body:.100}");
+        assert_eq!(http.post("/v1/transfers", body).await.problem(status, code)["effect"], "none");
+    }
+    let batch = format!("[{}]", vec![good; 10_001].join(","));
+    http.post("/v1/transfers/batch", batch).await.problem(422, "batch_too_large");
+
+    let stranger = http.pay("k", dev.unopened(0), bob, 5, "safe").await;
+    assert_eq!(stranger["reason"], "unknown_payer");
+    assert_eq!(dev.finals([alice, bob]).await, [100, 0]);
+}
+
+#[tokio::test]
+async fn every_other_error_is_a_problem_too() {
+    let dev = Dev::start(2, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    let paid = http.pay("k", alice, bob, 5, "instant").await;
+    let borrowed =
+        format!("GET /v1/transfers/{alice}:other?ticket={}", paid["ticket"].as_str().unwrap());
+    let endless = r#"{"range": {"first": 1, "last": 18446744073709551615}}"#;
+    let cases = [
+        ("GET /v2/wallets", "", 404, "unknown_path"),
+        ("PUT /v1/transfers", "", 405, "method_not_allowed"),
+        ("GET /v1/wallets/0", "", 422, "invalid_input"),
+        ("GET /v1/wallets/%ff", "", 422, "invalid_input"),
+        ("DELETE /v1/wallets/999", "", 404, "not_found"),
+        ("GET /v1/wallets/999/history", "", 404, "not_found"),
+        ("GET /v1/wallets/2/history?limit=0", "", 422, "invalid_input"),
+        ("GET /v1/wallets/2/history?cursor=999999", "", 422, "invalid_input"),
+        ("POST /v1/wallets", "{}", 422, "invalid_input"),
+        ("POST /v1/wallets", r#"{"id": 1, "ids": [2]}"#, 422, "invalid_input"),
+        ("POST /v1/wallets", endless, 422, "batch_too_large"),
+        ("POST /v1/transfers/batch", "[]", 422, "invalid_input"),
+        ("GET /v1/transfers/nonsense", "", 422, "invalid_input"),
+        ("GET /v1/transfers/2:k?wait=long", "", 422, "invalid_input"),
+        ("GET /v1/transfers/2:k?ticket=forged", "", 422, "invalid_ticket"),
+        (&borrowed, "", 422, "invalid_ticket"),
+        ("GET /v1/events?cursor=AAAA", "", 422, "invalid_cursor"),
+        ("GET /v1/events?shard=2", "", 422, "invalid_input"),
+        ("GET /v1/events?types=gossip", "", 422, "invalid_input"),
+        ("POST /v1/faults", r#"{"action": "meteor", "shard": 0}"#, 422, "invalid_input"),
+    ];
+    for (line, body, status, code) in cases {
+        println!("{line}");
+        http.send(line, body).await.problem(status, code);
+    }
+}
+
+#[tokio::test]
+async fn bodies_that_never_end_cost_a_bounded_budget_and_give_it_back() {
+    let dev = Dev::start(1, 1).await;
+    let http = Http::new(&dev);
+    // Together they announce far more than the budget, and then send a little more than it.
+    let mut hogs = Vec::new();
+    for _ in 0..64 {
+        let mut hog = TcpStream::connect(("127.0.0.1", dev.port())).await.unwrap();
+        let head = "POST /v1/issues HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4000000\r\n\r\n";
+        hog.write_all(head.as_bytes()).await.unwrap();
+        hogs.push(hog);
+    }
+    let large = " ".repeat(3 << 20) + r#"{"id": 1}"#;
+    http.once("POST /v1/wallets", &large).await.ok();
+    for hog in &mut hogs[..11] {
+        hog.write_all(&vec![b' '; 3 << 20]).await.unwrap();
+    }
+    let open = async || http.once("POST /v1/wallets", &large).await;
+    until(open, |answer| answer.status != 200).await.problem(429, "overloaded");
+    until(open, |answer| answer.status == 200).await;
+}

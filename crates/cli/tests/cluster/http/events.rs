@@ -1,0 +1,162 @@
+//! The event stream.
+
+use serde_json::{Value, json};
+use tollgate_local::Action;
+
+use super::{Events, Http, has};
+use crate::harness::{Dev, Load, patiently, until};
+
+fn types(messages: &[Value]) -> Vec<&str> {
+    let types = messages.iter().map(|message| message["type"].as_str().unwrap());
+    types.filter(|name| !["cursor", "stalled"].contains(name)).collect()
+}
+
+#[tokio::test]
+async fn payer_and_payee_each_see_their_side() {
+    let dev = Dev::start(2, 1).await;
+    let http = Http::new(&dev);
+    let (alice, bob, carol) =
+        (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    let mut payer = http.events(&format!("wallet={alice}")).await;
+    let mut payee = http.events(&format!("wallet={bob}")).await;
+    let mut refunds = http.events("types=refunded").await;
+
+    // A slow disk holds the debit back, so that the offer surely arrives first.
+    http.post("/v1/faults", json!({"action": "slow-disk", "shard": 0, "hold_ms": 500})).await.ok();
+    http.pay("far", alice, bob, 10, "instant").await;
+    assert_eq!(types(&payer.through("completed").await), ["tentative", "debited", "completed"]);
+    assert_eq!(types(&payee.through("credited").await), ["pending", "credited"]);
+    http.post("/v1/faults", json!({"action": "heal", "shard": 0})).await.ok();
+
+    http.pay("near", alice, carol, 20, "safe").await;
+    has(&payer.next("completed").await, json!({"key": "near", "debit": alice, "credit": carol}));
+    let mut neighbour = http.events(&format!("wallet={carol}&cursor=start")).await;
+    has(&neighbour.next("credited").await, json!({"key": "near", "status": "completed"}));
+
+    http.pay("astray", alice, dev.unopened(1), 5, "fast").await;
+    assert_eq!(types(&refunds.through("refunded").await), ["refunded"]);
+}
+
+#[tokio::test]
+async fn a_cascade_is_told_to_those_who_never_ask() {
+    let dev = Dev::start(3, 3).await;
+    let http = Http::new(&dev);
+    let (alice, bob, carol) =
+        (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.wallet(2, 0).await);
+    let follow = async |wallet| http.events(&format!("wallet={wallet}")).await;
+    let (mut alices, mut bobs, mut carols) =
+        tokio::join!(follow(alice), follow(bob), follow(carol));
+
+    dev.strand_leader(0).await;
+    let root = http.pay("a", alice, bob, 80, "instant").await;
+    bobs.next("pending").await;
+    let wallet = http.get(&format!("/v1/wallets/{bob}")).await.ok();
+    has(&wallet, json!({"final": 0, "pending": 80, "depends_on": [root["id"]]}));
+    let onward = http.pay("b", bob, carol, 50, "instant").await;
+    has(&onward, json!({"status": "tentative", "depends_on": [root["id"]]}));
+    carols.next("pending").await;
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+
+    assert!(alices.next("term").await["term"].as_u64() > root["term"].as_u64());
+    has(&alices.next("reverted").await, json!({"id": root["id"], "reason": "leader_lost"}));
+    let undone = json!({"id": onward["id"], "reason": "funds_withdrawn", "caused_by": root["id"]});
+    has(&bobs.next("reverted").await, undone.clone());
+    has(&carols.next("withdrawn").await, json!({"id": onward["id"], "status": null}));
+    let path =
+        format!("/v1/transfers/{bob}:b?wait=safe&ticket={}", onward["ticket"].as_str().unwrap());
+    has(&http.get(&path).await.ok(), undone);
+    assert_eq!(dev.finals([alice, bob, carol]).await, [100, 0, 0]);
+}
+
+#[tokio::test]
+async fn a_ticket_outlives_both_its_leader_and_its_gateway() {
+    let dev = Dev::start(1, 3).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    dev.strand_leader(0).await;
+    let paid = http.pay("k", alice, bob, 80, "instant").await;
+    dev.gateway().unwrap().kill().await;
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    let http = revive_gateway(&dev).await;
+
+    let path = format!("/v1/transfers/{alice}:k");
+    http.get(&path).await.problem(404, "not_found");
+    let found = http.get(&format!("{path}?ticket={}", paid["ticket"].as_str().unwrap())).await;
+    has(&found.ok(), json!({"status": "reverted", "reason": "leader_lost"}));
+    assert_eq!(http.pay("k", alice, bob, 80, "safe").await["status"], "reverted");
+}
+
+async fn revive_gateway(dev: &Dev) -> Http {
+    dev.gateway().unwrap().start().await;
+    let http = Http::new(dev);
+    until(async || http.request("GET /healthz").send().await, Result::is_ok).await.unwrap();
+    http
+}
+
+/// Reads at least `count` committed events, and asserts that each is its shard's next.
+async fn read_on(events: &mut Events, last: &mut [u64; 2], count: usize) {
+    let mut read = 0;
+    while read < count {
+        let event = events.message().await.expect("the stream has ended");
+        let Some(number) = event["number"].as_u64() else { continue };
+        let last = &mut last[event["shard"].as_u64().unwrap() as usize];
+        assert_eq!(number, *last + 1, "{event}");
+        (*last, read) = (number, read + 1);
+    }
+}
+
+#[tokio::test]
+async fn a_reader_misses_and_repeats_nothing_through_failovers_and_reconnections() {
+    let dev = Dev::start(2, 3).await;
+    let (http, load, mut last) = (Http::new(&dev), Load::start(&dev.client).await, [0; 2]);
+    let mut events = http.events("cursor=start").await;
+    read_on(&mut events, &mut last, 101).await;
+
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    load.advance(200).await;
+    read_on(&mut events, &mut last, 300).await;
+
+    // As a browser does it: the same address, and a header.
+    dev.gateway().unwrap().kill().await;
+    dev.fault(Action::KillLeader, 1).await.unwrap();
+    let http = revive_gateway(&dev).await;
+    events = http.with("last-event-id", &events.last_id).events("cursor=start").await;
+    for count in [1, 2, 3, 50] {
+        read_on(&mut events, &mut last, count).await;
+        events = http.events(&format!("cursor={}", events.last_id)).await;
+    }
+
+    load.finish().await;
+    let leaders = dev.client.leaders().await.unwrap();
+    while leaders.iter().zip(last).any(|(leader, last)| last < leader.last_event) {
+        patiently(read_on(&mut events, &mut last, 1)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_shard_that_is_away_stops_no_other_and_loses_nothing() {
+    let dev = Dev::start(2, 3).await;
+    let http = Http::new(&dev);
+    let (alice, bob, carol) =
+        (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.wallet(0, 0).await);
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+
+    let mut events = http.events("").await;
+    http.pay("far", alice, bob, 10, "fast").await;
+    http.pay("near", alice, carol, 10, "safe").await;
+    assert_eq!(events.next("completed").await["key"], "near");
+    assert_eq!(events.next("stalled").await["shard"], 1);
+
+    dev.fault(Action::Heal, 1).await.unwrap();
+    has(&events.next("credited").await, json!({"key": "far", "shard": 1}));
+}
+
+#[tokio::test]
+async fn streams_are_bounded_and_one_that_closes_makes_room() {
+    let dev = Dev::start(16, 1).await;
+    let http = Http::new(&dev);
+    let mut open = futures::future::join_all((0..2_048 / 16).map(|_| http.events(""))).await;
+    http.get("/v1/events?wallet=1").await.problem(429, "overloaded");
+    open.pop();
+    let another = async || http.request("GET /v1/events").send().await.unwrap().status();
+    until(another, |status| status.is_success()).await;
+}

@@ -1,0 +1,77 @@
+# Prometheus alert rules. docs/runbook.md has a section for each, and the scrape configuration.
+# They assume one cluster, scraped as the job "tollgate".
+groups:
+  - name: tollgate
+    rules:
+      - alert: TollgateBooksUnbalanced
+        expr: tollgate_checkpoint_balanced == 0
+        labels: {severity: page}
+        annotations: {summary: Final balances and escrow do not add up to what was issued}
+
+      - alert: TollgateChannelHalted
+        expr: tollgate_channels_halted > 0
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} and a peer disagree on their receipts"}
+
+      - alert: TollgateReplicaDiverged
+        expr: tollgate_diverged == 1
+        labels: {severity: page}
+        annotations: {summary: "Replica {{ $labels.shard }}.{{ $labels.seat }} has other books than its peers"}
+
+      - alert: TollgateShardLeaderless
+        expr: max by (shard) (tollgate_leader or 0 * tollgate_replica_up) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has no leader"}
+
+      - alert: TollgateEscrowStuck
+        expr: max by (shard) (tollgate_escrow_age_seconds) > 10
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Shard {{ $labels.shard }} has money in escrow that is not arriving"}
+
+      - alert: TollgateReplicaDown
+        expr: tollgate_replica_up == 0 or tollgate_rejoining == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "Replica {{ $labels.shard }}.{{ $labels.seat }} does not serve"}
+
+      - alert: TollgateGatewayDown
+        expr: up{job="tollgate"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot be scraped"}
+
+      - alert: TollgateReplicaLagging
+        expr: max by (shard) (tollgate_applied_index) - on (shard) group_right tollgate_applied_index > 100000
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Replica {{ $labels.shard }}.{{ $labels.seat }} is far behind"}
+
+      - alert: TollgateElectionsFrequent
+        expr: sum by (shard) (increase(tollgate_elections_won_total[15m])) > 5
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} keeps changing its leader"}
+
+      - alert: TollgateTransfersReverted
+        expr: sum(increase(tollgate_reverted_value_total[5m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: Instant transfers were reverted}
+
+      - alert: TollgateExposureCapped
+        expr: sum by (shard) (rate(tollgate_downgraded_total{cap!~"amount|handover"}[5m])) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} is downgrading instant transfers"}
+
+      - alert: TollgateSlow
+        expr: histogram_quantile(0.99, sum by (le, tier) (rate(tollgate_latency_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "One {{ $labels.tier }} transfer in a hundred takes over 250 ms"}
+
+      - alert: TollgateCheckpointStale
+        expr: time() - max(tollgate_checkpoint_timestamp_seconds) > 600 or absent(tollgate_checkpoint_timestamp_seconds)
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: No checkpoint has been summed for ten minutes}
