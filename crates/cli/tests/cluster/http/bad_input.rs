@@ -1,5 +1,6 @@
 //! Whatever is wrong with a request, the answer is a problem, and no money moves.
 
+use futures::future::join_all;
 use serde_json::json;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 
@@ -76,24 +77,30 @@ async fn every_other_error_is_a_problem_too() {
     }
 }
 
+/// A request that announces a large body, sends `bytes` of it, and stalls.
+async fn hog(dev: &Dev, bytes: usize) -> TcpStream {
+    let mut hog = TcpStream::connect(("127.0.0.1", dev.port())).await.unwrap();
+    let head = "POST /v1/issues HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4000000\r\n\r\n";
+    hog.write_all((head.to_owned() + &" ".repeat(bytes)).as_bytes()).await.unwrap();
+    hog
+}
+
 #[tokio::test]
 async fn bodies_that_never_end_cost_a_bounded_budget_and_give_it_back() {
     let dev = Dev::start(1, 1).await;
-    let http = Http::new(&dev);
-    // Together they announce far more than the budget, and then send a little more than it.
-    let mut hogs = Vec::new();
-    for _ in 0..64 {
-        let mut hog = TcpStream::connect(("127.0.0.1", dev.port())).await.unwrap();
-        let head = "POST /v1/issues HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4000000\r\n\r\n";
-        hog.write_all(head.as_bytes()).await.unwrap();
-        hogs.push(hog);
+    let (http, large) = (Http::new(&dev), " ".repeat(3 << 20) + r#"{"id": 1}"#);
+    let open = async || http.send("POST /v1/wallets", &large).await;
+
+    // These announce eight times the budget, which reserves none of it.
+    let mut hogs = join_all((0..64).map(|_| hog(&dev, 0))).await;
+    open().await.ok();
+
+    // The budget is 32 MiB. Near it, a hog may be the one that is shed, so they are added singly.
+    let mut answer = open().await;
+    while answer.status == 200 && hogs.len() < 64 + 40 {
+        hogs.push(hog(&dev, 1 << 20).await);
+        answer = open().await;
     }
-    let large = " ".repeat(3 << 20) + r#"{"id": 1}"#;
-    http.once("POST /v1/wallets", &large).await.ok();
-    for hog in &mut hogs[..11] {
-        hog.write_all(&vec![b' '; 3 << 20]).await.unwrap();
-    }
-    let open = async || http.once("POST /v1/wallets", &large).await;
-    until(open, |answer| answer.status != 200).await.problem(429, "overloaded");
+    answer.problem(429, "overloaded");
     until(open, |answer| answer.status == 200).await;
 }
