@@ -26,7 +26,9 @@ const MACHINE: &str = "local";
 /// Hundreds of processes on two busy cores start slowly; this is for those that never will.
 const START_MAX: Duration = Duration::from_secs(600);
 /// A process that has crashed this often in a row is not going to start.
-const CRASHES_MAX: u32 = 4;
+const CRASHES_MAX: u32 = 5;
+/// How often a long wait says what it is for.
+const NEWS_INTERVAL: Duration = Duration::from_secs(10);
 /// How long each step of stopping may take. Nothing committed depends on any of them.
 const STOP_GRACE: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(20);
@@ -111,12 +113,17 @@ impl LocalCluster {
     /// links up, so that an instant transfer would not be downgraded.
     pub async fn ready(&self) -> Result<()> {
         let start = Instant::now();
+        let mut news_at = NEWS_INTERVAL;
         // One shard at a time, so as not to slow what we wait for; and then all once more.
         for shard in (0..2).flat_map(|_| 0..self.cluster().shard_count()) {
             while let Some(lack) = self.saboteur.lack(shard).await {
                 self.check_crashes()?;
                 let logs = self.folder().logs();
                 ensure!(start.elapsed() < START_MAX, "{lack}; see the logs in {}", logs.display());
+                if start.elapsed() > news_at {
+                    tracing::info!("still waiting: {lack}");
+                    news_at += NEWS_INTERVAL;
+                }
                 sleep(POLL).await;
             }
         }

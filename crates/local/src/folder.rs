@@ -12,6 +12,8 @@ use std::{
     fs::{self, File, TryLockError},
     io::Write,
     path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, bail};
@@ -76,12 +78,25 @@ impl Folder {
         let shown = self.0.display();
         let lock = fs::create_dir_all(self.logs()).and_then(|()| File::create(self.0.join("lock")));
         let lock = lock.with_context(|| format!("cannot write to {shown}"))?;
-        match lock.try_lock() {
+        match once_released(|| lock.try_lock()) {
             Ok(()) => Ok(lock),
             Err(TryLockError::WouldBlock) => {
                 bail!("{shown} is in use by another tollgate; stop that one, or pass another --dir")
             }
             Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {shown}")),
+        }
+    }
+}
+
+/// Tries for a while to take a lock or a port. A supervisor that was killed a moment ago, and its
+/// children, may not have let go of it yet.
+pub(crate) fn once_released<E>(mut take: impl FnMut() -> Result<(), E>) -> Result<(), E> {
+    const WAIT_MAX: Duration = Duration::from_secs(1);
+    let start = Instant::now();
+    loop {
+        match take() {
+            Err(_) if start.elapsed() < WAIT_MAX => thread::sleep(WAIT_MAX / 50),
+            result => return result,
         }
     }
 }

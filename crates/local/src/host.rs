@@ -16,6 +16,7 @@ use tollgate_wire::{Cluster, Node, Reply, Request, tls::SecretsDir};
 
 use crate::{
     Folder, Process,
+    folder::once_released,
     placement::nodes_on,
     ports::{listen_ip, try_bind},
     process::Recipe,
@@ -114,7 +115,7 @@ impl Host {
         let nodes = nodes_on(&self.cluster, &machine.name);
         let ports = nodes.iter().filter_map(|&node| Some(self.cluster.placement(node)?.port));
         for port in ports.chain([machine.gateway_port]) {
-            try_bind((listen_ip(machine), port).into()).with_context(|| {
+            once_released(|| try_bind((listen_ip(machine), port).into())).with_context(|| {
                 format!("cannot listen on port {port}; stop whatever has it, or choose another")
             })?;
         }
@@ -140,6 +141,10 @@ impl Host {
         );
         // The cluster file gets its name last, so a folder that has one is whole.
         let draft = folder.founding_file();
+        if draft.exists() && folder.replicas().exists() {
+            // An earlier try was interrupted, and none of these has ever run.
+            std::fs::remove_dir_all(folder.replicas())?;
+        }
         write_cluster(&draft, &self.cluster)?;
         let mut command = Command::new(binary);
         command.args(["found", "--machine", machine]).arg("--cluster").arg(&draft);

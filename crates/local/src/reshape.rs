@@ -19,7 +19,7 @@ use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
 };
-use tollgate_client::{Client, Options};
+use tollgate_client::{Client, Effect, Error, Options};
 use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Machine, Node, ReplicaStatus, Reply, Request, Role};
 
@@ -46,9 +46,21 @@ impl Reshaper {
         let client = remote.connect_with(options.clone()).await?;
         let cluster = Cluster::clone(&client.cluster());
         ensure!(!cluster.dev, "a dev cluster has one machine; try `tollgate fault wipe-follower`");
+        // A token that is refused would otherwise look like replicas that are down.
+        let statuses = client.status().await;
+        if statuses.iter().all(|(_, status)| status.is_err()) {
+            let errors = statuses.into_iter().filter_map(|(_, status)| status.err());
+            return Err(most_telling(errors)).context("no replica answers");
+        }
         let mut this = Self { cluster, client, options, file: remote.cluster.clone(), say };
         let latest = this.described().await.into_iter().max_by_key(|cluster| cluster.revision);
-        this.adopt(latest.context("no replica answers; see `tollgate status`")?)?;
+        let latest = latest.context("no replica answers; see `tollgate status`")?;
+        if latest.revision < this.cluster.revision {
+            this.spread(this.cluster.clone()).await?;
+        } else if latest.revision > this.cluster.revision {
+            this.save(&latest)?;
+            this.adopt(latest)?;
+        }
         Ok(this)
     }
 
@@ -176,7 +188,7 @@ impl Reshaper {
         }
     }
 
-    /// Gives `next` to every replica that can be reached. They pass it on to the rest.
+    /// Makes `next` the next revision. Replicas that cannot be reached get it from their peers.
     async fn publish(&mut self, mut next: Cluster) -> Result<()> {
         next.revision += 1;
         next.check()?;
@@ -187,22 +199,29 @@ impl Reshaper {
         );
         let moves = |node: &Node| next.placement(*node) != self.cluster.placement(*node);
         join_all(next.nodes().filter(moves).map(|node| self.relieve(node))).await;
+        self.spread(next).await
+    }
+
+    /// The operator's file is written first. If the news then reaches only a replica that dies, the
+    /// next run finishes this revision, and does not give its number and generations to another.
+    async fn spread(&mut self, next: Cluster) -> Result<()> {
+        self.save(&next)?;
         let replies = self.ask_all(Request::Reconfigure(Box::new(next.clone()))).await;
-        if !replies.iter().any(Result::is_ok) {
-            let mut errors: Vec<_> = replies.into_iter().filter_map(Result::err).collect();
-            errors.sort_by_key(|error| error.refusal().is_some());
-            bail!(
-                anyhow::Error::new(errors.pop().expect("there are replicas"))
-                    .context("no replica took the change")
-            );
+        if replies.iter().any(Result::is_ok) {
+            return self.adopt(next);
         }
-        self.adopt(next)
+        let errors: Vec<_> = replies.into_iter().filter_map(Result::err).collect();
+        if errors.iter().all(|error| error.effect == Effect::None) {
+            self.save(&self.cluster)?;
+        }
+        Err(most_telling(errors)).context("no replica took the change")
+    }
+
+    fn save(&self, cluster: &Cluster) -> Result<()> {
+        self.file.iter().try_for_each(|file| write_cluster(file, cluster))
     }
 
     fn adopt(&mut self, cluster: Cluster) -> Result<()> {
-        if cluster.revision > self.cluster.revision {
-            self.file.iter().try_for_each(|file| write_cluster(file, &cluster))?;
-        }
         self.client = Client::new(cluster.clone(), self.options.clone())?;
         self.cluster = cluster;
         Ok(())
@@ -216,7 +235,7 @@ impl Reshaper {
         self.ask_all(Request::Describe).await.into_iter().filter_map(cluster).collect()
     }
 
-    async fn ask_all(&self, request: Request) -> Vec<Result<Reply, tollgate_client::Error>> {
+    async fn ask_all(&self, request: Request) -> Vec<Result<Reply, Error>> {
         join_all(self.cluster.nodes().map(|node| self.client.ask_node(node, request.clone()))).await
     }
 
@@ -229,4 +248,9 @@ impl Reshaper {
 /// Whether `tollgate up` runs there, which its gateway shows.
 async fn is_up(Machine { host, gateway_port, .. }: &Machine) -> bool {
     matches!(timeout(ASK_MAX, TcpStream::connect((host.as_str(), *gateway_port))).await, Ok(Ok(_)))
+}
+
+/// A refusal says more than a replica that is down.
+fn most_telling(errors: impl IntoIterator<Item = Error>) -> Error {
+    errors.into_iter().max_by_key(|error| error.refusal().is_some()).expect("there are replicas")
 }

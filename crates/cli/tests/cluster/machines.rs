@@ -6,7 +6,8 @@ use std::{collections::BTreeMap, fs};
 
 use rustix::process::Signal;
 use tollgate_client::{Client, Options};
-use tollgate_local::{birth, placement::nodes_on, read_cluster};
+use tollgate_ledger::Amount;
+use tollgate_local::{birth, placement::nodes_on, read_cluster, write_cluster};
 use tollgate_wire::{Cluster, Reply, Request, Role};
 
 use crate::harness::{Daemon, Load, Ran, SETTINGS, Scratch, processes_in, tollgate, until};
@@ -90,8 +91,11 @@ impl Site {
 }
 
 #[tokio::test]
-async fn restarting_each_machine_in_turn_is_not_felt_and_leaders_spread_out_again() {
+async fn restarting_each_machine_with_a_new_setting_is_not_felt_and_leaders_spread_out_again() {
     let (mut site, load) = Site::found().await;
+    let mut revised = Cluster { revision: 2, ..site.cluster() };
+    revised.settings.caps.amount = Amount(500);
+    write_cluster(&site.scratch.path().join("cluster.toml"), &revised).unwrap();
     for name in MACHINES {
         assert_eq!(site.stop(name, Signal::TERM).await, Some(0));
         load.advance(100).await;
@@ -114,6 +118,8 @@ async fn restarting_each_machine_in_turn_is_not_felt_and_leaders_spread_out_agai
     until(leading_machines, |names| *names == MACHINES).await;
     let told = load.finish().await;
     assert_eq!((told.reverted(), told.errors), (0, vec![]));
+    let pay = "transfer --from 1000000 --to 1000001 --amount 501 --tier instant";
+    site.run(pay).await.says(0, "by the amount cap");
     site.run("fault kill-leader --shard 0")
         .await
         .says(1, "only a cluster started by `tollgate dev`");
@@ -138,6 +144,9 @@ async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
     assert!(before.contains("no longer leading"), "it was fenced out while it led:\n{log}");
     load.advance(100).await;
 
+    let before = site.cluster();
+    site.run(&format!("move 0.0 --to {home} --token wrong")).await.says(3, "token");
+    assert_eq!(site.cluster(), before);
     site.run(&format!("move 0.0 --to {home}")).await.says(0, "Done");
     until(async || site.running_on("d"), |&count| count == 1).await;
     site.healthy().await;
@@ -165,4 +174,14 @@ async fn a_dead_machine_is_replaced_and_cannot_come_back() {
     site.stop("b", Signal::KILL).await;
     load.advance(200).await;
     load.finish().await;
+}
+
+#[tokio::test]
+async fn a_machines_seats_are_shared_among_the_others() {
+    let (mut site, load) = Site::found().await;
+    site.run("replace c").await.says(0, "Done").says(0, "a shard stops if machine");
+    assert_eq!(site.machines.get_mut("c").unwrap().ended().await, Some(0));
+    site.run("status --check").await.says(0, "9 of 9 replicas up");
+    let told = load.finish().await;
+    assert_eq!((told.reverted(), told.errors), (0, vec![]));
 }
