@@ -27,6 +27,18 @@ that is one round trip for each new leader, and the backlog is sent once, in its
 Only a *named leader* in a higher term fences out the old one. A bare higher term does not: a
 candidate that was cut off just after raising its term would lock the client out of a healthy shard.
 
+On real processes (two shards of five, TLS, default timeouts, 4,000 payments a second, one busy
+machine), the longest wait for an acknowledgment in each of five trials was:
+
+| the leader is | ms | requests failed |
+|---|---|---|
+| killed | 19, 19, 20, 20, 198 | 0 |
+| paused | 261 to 283 | 0 |
+| cut off from its followers | 270 to 303 | 0 |
+| stopped with SIGTERM | 14 to 60, and nothing reverted | 0 |
+
+The last ticket of a failover was resolved within 2 ms of that.
+
 ## "Surely did not happen"
 
 An error says so only if it is a refusal, and so was the answer to every earlier sending. With a

@@ -6,7 +6,7 @@
 use std::{
     fmt::{self, Display},
     fs::File,
-    io::{BufWriter, Write},
+    io::{self, BufWriter, Write},
     path::{Path, PathBuf},
 };
 
@@ -25,6 +25,9 @@ pub struct Exported {
     pub history: u64,
     pub escrow: u64,
 }
+
+/// One large sync would hold up those of any replica that shares the disk.
+const UNSYNCED_ROWS_MAX: u64 = 16_384;
 
 const TRANSFER_COLUMNS: &str = "id,kind,from,to,amount";
 
@@ -147,13 +150,19 @@ impl Table {
 
     fn row(&mut self, row: fmt::Arguments<'_>) -> Result<()> {
         self.lines += 1;
-        writeln!(self.file, "{row}").with_context(|| unwritable(&self.draft))
+        let is_due = self.lines.is_multiple_of(UNSYNCED_ROWS_MAX);
+        writeln!(self.file, "{row}")
+            .and_then(|()| if is_due { self.sync() } else { Ok(()) })
+            .with_context(|| unwritable(&self.draft))
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.file.flush().and_then(|()| self.file.get_ref().sync_data())
     }
 
     /// Gives the number of rows below the header.
     fn finish(mut self) -> Result<u64> {
-        let synced = self.file.flush().and_then(|()| self.file.get_ref().sync_all());
-        let named = synced.and_then(|()| std::fs::rename(&self.draft, &self.path));
+        let named = self.sync().and_then(|()| std::fs::rename(&self.draft, &self.path));
         named.with_context(|| unwritable(&self.path)).map(|()| self.lines - 1)
     }
 }

@@ -15,6 +15,9 @@ use tollgate_wire::frame::{self, FRAME_BYTES_MAX};
 
 const READ_BYTES: u64 = 1 << 20;
 
+/// One large sync would hold up those of any replica that shares the disk.
+const UNSYNCED_BYTES_MAX: usize = 1 << 20;
+
 /// Only their owner may read a backup's files: the books hold the secret that seals tickets.
 pub(crate) const PRIVATE: u32 = 0o600;
 
@@ -37,6 +40,7 @@ pub(crate) struct Writer {
     path: PathBuf,
     file: tokio::fs::File,
     hasher: blake3::Hasher,
+    unsynced: usize,
 }
 
 impl Writer {
@@ -47,6 +51,7 @@ impl Writer {
             file: file.with_context(|| unwritable(&path))?,
             path,
             hasher: Default::default(),
+            unsynced: 0,
         })
     }
 
@@ -54,14 +59,23 @@ impl Writer {
         let mut bytes = Vec::new();
         items.iter().for_each(|item| frame::encode(item, &mut bytes));
         self.hasher.update(&bytes);
-        self.file.write_all(&bytes).await.with_context(|| unwritable(&self.path))
+        self.file.write_all(&bytes).await.with_context(|| unwritable(&self.path))?;
+        self.unsynced += bytes.len();
+        if self.unsynced > UNSYNCED_BYTES_MAX {
+            self.sync().await?;
+        }
+        Ok(())
     }
 
     /// Makes the file durable, and gives its hash.
     pub async fn finish(mut self) -> Result<String> {
+        self.sync().await.map(|()| self.hasher.finalize().to_string())
+    }
+
+    async fn sync(&mut self) -> Result<()> {
+        self.unsynced = 0;
         self.file.flush().await.with_context(|| unwritable(&self.path))?;
-        self.file.sync_all().await.with_context(|| unwritable(&self.path))?;
-        Ok(self.hasher.finalize().to_string())
+        self.file.sync_data().await.with_context(|| unwritable(&self.path))
     }
 }
 

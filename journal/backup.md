@@ -1,0 +1,51 @@
+# Backup: a checkpoint, fetched like any client would
+
+## The problem
+
+Copies of shards' folders taken at different moments do not make a ledger: a receipt can be credited
+in one and not yet written in another. And copying a running store needs a checkpoint call that our
+archive's library lacks (iterating it took 12 s for 20 million keys, measured beforehand).
+
+## What a backup is
+
+The audit already takes consistent cuts under load, the books can be frozen for nothing, and events
+never change. So a backup is one checkpoint's pages and each shard's feed up to the cut, fetched over
+the client protocol. It needs no access to the machines and is independent of the storage engine. The
+price is that leaders serve it, and that a restore rebuilds the index of IDs.
+
+Books go first for all shards, since a leader keeps a frozen copy only briefly; if one is gone, a new
+checkpoint is taken. Before the manifest is written the files are read back, and each shard's digest
+is computed anew and compared with the one that the shard gave.
+
+Export reads a backup, and has no protocol of its own. Paging through live balances and histories
+would give files of different moments, which cannot reconcile.
+
+## Three ways that a restore could give a wrong answer
+
+- **Old terms.** Books remember their peers' terms and ignore lower ones. A restored cluster starts
+  in the next epoch, the upper 32 bits of a term. Its log starts at index 1, so that an empty replica
+  is sent the books and not just the log.
+- **Machines founded on different books.** Machines are restored one by one. Two backups, or one
+  machine started with `--found`, would give replicas that agree on the log and not on the money.
+  Digests would catch that only at the next checkpoint. The first version checked nothing but that
+  the cluster's ID was new; now the cluster file names the backup by its hash, and both are refused.
+- **Tickets from after the cut.** A new secret would answer every old ticket as forged, also those of
+  transfers that the backup holds. An answer of "unknown" would leave their holders asking for ever.
+  We keep the secret, and such a ticket is `reverted`: in these books the payer is whole and the payee
+  unpaid, which is what the word promises. That uses the ID up, so replays should come first.
+
+## Measured
+
+Two shards of five with TLS, a million wallets, seven million events, 4,000 payments a second. All on
+one busy machine and one disk, so these are rough.
+
+| | time | size |
+|---|---|---|
+| backup, read back (three runs) | 10.5 to 10.7 s | 304 MB |
+| `--verify` | 1.3 s | |
+| export | 4.3 s | 794 MB |
+| restore of ten replicas | 3.9 s | |
+
+During each of those backups the worst acknowledgment took 121 to 128 ms, against 11 to 25 ms between
+them, and during the export, which asks the cluster nothing, 406 ms. That pointed to the one large
+sync at the end of each file, on the disk that the replicas share. Files are now synced as they grow.
