@@ -2,10 +2,11 @@
 //!
 //! Everything here knows a cluster only as its clients do. [`bench`](mod@bench) offers a load and
 //! times it, [`history`] is the record of what was sent and heard, and [`check`] holds such a
-//! record against the promises.
+//! record against the promises. [`drill`] puts them together with faults.
 
 pub mod bench;
 pub mod check;
+pub mod drill;
 pub mod history;
 mod load;
 
@@ -13,6 +14,6 @@ use std::{fmt::Display, io::Write};
 
 /// Prints a report, for programs or for people.
 fn print(json: bool, report: &(impl serde::Serialize + Display)) -> anyhow::Result<()> {
-    let text = if json { serde_json::to_string_pretty(report)? } else { report.to_string() };
+    let text = if json { serde_json::to_string(report)? } else { report.to_string() };
     Ok(writeln!(std::io::stdout(), "{text}")?)
 }

@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 mod dev;
+mod drill;
 mod export;
 mod fault;
 mod found;
@@ -73,6 +74,8 @@ pub enum Command {
     Bench(Box<bench::Args>),
     /// Hold a recorded history against the promises
     Check(check::Args),
+    /// Start a cluster, make it fail under load, and check every answer
+    Drill(drill::Args),
 
     /// Run one replica. `dev` and `up` do this for you
     Replica(replica::Args),
@@ -107,6 +110,7 @@ impl Command {
             Self::Fault(args) => light(fault::run(args)),
             Self::Bench(args) => light(async { bench::run(&args).await.map(Exit::unless) }),
             Self::Check(args) => check::run(&args).map(Exit::unless),
+            Self::Drill(args) => light(drill::run(args)),
             Self::Replica(args) => replica::run(args),
             Self::Gateway(args) => on_threads(args.threads, gateway::run(args)),
             Self::Found(args) => found::run(args),

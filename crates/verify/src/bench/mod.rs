@@ -118,7 +118,7 @@ async fn measure(
     let shared = read_shared(rig, accounts, openings).await?;
     let audit = if is_first { Some(audit(rig, &mut verdict).await) } else { None };
     if let Some(checked) = recording.finish().await? {
-        verdict.include(checked);
+        verdict.include(Verdict { reads: 0, ..checked });
     }
     Ok(RunResult { description, setup, tally, watch, faults, shared, audit, verdict })
 }

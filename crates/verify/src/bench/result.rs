@@ -147,7 +147,6 @@ impl RunResult {
         self.setup.seconds = self.setup.seconds.max(other.setup.seconds);
         self.watch.round_trips += &other.watch.round_trips;
         self.shared.extend(other.shared);
-        self.verdict.reads += other.verdict.reads;
         self.verdict.include(other.verdict);
         Self { tally: self.tally.merged(other.tally), ..self }
     }

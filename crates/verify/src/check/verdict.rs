@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 /// How many breaches of one rule are spelt out. All are counted.
 const EXAMPLES_MAX: u64 = 10;
 
-/// Something that a history must obey.
+/// Something that a history must obey. The last five need what only a drill can see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`promise` says it")]
@@ -34,6 +34,8 @@ pub enum Rule {
     EscrowResolves,
     Bounded,
     Contained,
+    NoMajority,
+    Healthy,
 }
 
 impl Rule {
@@ -62,6 +64,8 @@ impl Rule {
             Self::EscrowResolves => "P10: escrow resolves within 10 s of a majority's return",
             Self::Bounded => "P11: the backlog of escrow stays within its window",
             Self::Contained => "P6: a revert takes nothing that was not built on it",
+            Self::NoMajority => "P10: a shard without a majority commits nothing",
+            Self::Healthy => "no replica breaks an invariant, or disagrees with its peers",
         }
     }
 }
@@ -119,8 +123,15 @@ impl Verdict {
         }
     }
 
-    /// Counts the breaches that `other` found too.
+    /// Adds what another check looked at and found.
     pub fn include(&mut self, other: Self) {
+        self.records += other.records;
+        self.transfers += other.transfers;
+        self.undecided += other.undecided;
+        self.reads += other.reads;
+        self.exact_reads += other.exact_reads;
+        self.events += other.events;
+        self.audits += other.audits;
         self.count += other.count;
         self.violations.extend(other.violations);
         for (rule, count) in other.by_rule {

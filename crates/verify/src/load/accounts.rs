@@ -106,18 +106,26 @@ impl Accounts {
     /// Notes that a transfer is about to be sent.
     pub fn touch(&self, transfer: &Transfer, recorder: &Recorder) {
         for wallet in transfer.payer().into_iter().chain(transfer.payee()) {
-            let place = self.population.place(wallet);
-            if self.is_touched(place) {
-                continue;
-            }
-            // Read first: once the bit is set, another lane may send, and hear, and pay.
-            let (balance, bit) = (self.expected[place].load(Relaxed), 1 << (place % 64));
-            if self.touched[place / 64].fetch_or(bit, AcqRel) & bit == 0 {
-                recorder.record(|| match self.shared.contains(&wallet) {
-                    true => Record::Shared { wallet },
-                    false => Record::Opening { wallet, balance },
-                });
-            }
+            self.touch_place(self.population.place(wallet), recorder);
+        }
+    }
+
+    /// Has every wallet checked at the end, whether or not a transfer names it.
+    pub fn touch_all(&self, recorder: &Recorder) {
+        (0..self.len()).for_each(|place| self.touch_place(place, recorder));
+    }
+
+    fn touch_place(&self, place: usize, recorder: &Recorder) {
+        if self.is_touched(place) {
+            return;
+        }
+        // Read first: once the bit is set, another lane may send, and hear, and pay.
+        let (balance, bit) = (self.expected[place].load(Relaxed), 1 << (place % 64));
+        if self.touched[place / 64].fetch_or(bit, AcqRel) & bit == 0 {
+            recorder.record(|| match self.population.wallet(place) {
+                wallet if self.shared.contains(&wallet) => Record::Shared { wallet },
+                wallet => Record::Opening { wallet, balance },
+            });
         }
     }
 

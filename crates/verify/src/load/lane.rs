@@ -242,7 +242,8 @@ impl Lane {
     fn acknowledged(&mut self, slot: usize, told: &Told) {
         let (flight, at_us) = (&mut self.flights[slot], told.at_us.saturating_sub(self.start_us));
         let (downgraded, on_pending) = (told.downgraded.clone(), !told.depends_on.is_empty());
-        flight.first = Some(Acknowledgment { at_us, downgraded, on_pending });
+        let debited = matches!(told.outcome.status, Stage::Debited | Stage::Completed);
+        flight.first = Some(Acknowledgment { at_us, downgraded, on_pending, debited });
         if flight.written_off {
             return;
         }
@@ -250,8 +251,7 @@ impl Lane {
         let in_time = at_us <= order.due_us + self.scoring.network.budget_us(order.tier);
         self.unmetered[1] += 1;
         self.unmetered[2] += u64::from(in_time && told.downgraded.is_none());
-        let pays =
-            matches!(told.outcome.status, Stage::Tentative | Stage::Debited | Stage::Completed);
+        let pays = debited || told.outcome.status == Stage::Tentative;
         let Some(chain) = order.chain.filter(|_| pays) else { return };
         match self.traffic.onward(order, at_us) {
             Some(onward) => self.send(onward, self.rig.clock.now_us()),

@@ -31,14 +31,14 @@ use futures::future::{join_all, try_join_all};
 pub use grid::Grid;
 pub use http::Gateway;
 pub use latencies::Latencies;
-pub use rig::{Clock, Rig, cores};
+pub use rig::{Clock, Rig, Task, cores};
 pub use script::{Listed, Script};
 pub use tally::{Counts, Network, Score, Scoring, Tally, named_counts};
 use tokio::sync::{mpsc, watch};
 use tollgate_ledger::{Tier, Transfer};
 pub use workload::{Keys, Mix, Workload};
 
-use self::{lane::Lane, rig::Task};
+use self::lane::Lane;
 
 /// The time that lanes get between being told when to start and starting.
 const HEAD_START: Duration = Duration::from_millis(20);

@@ -86,6 +86,8 @@ pub struct Acknowledgment {
     pub downgraded: Option<SmolStr>,
     /// Whether it was said to have spent pending value.
     pub on_pending: bool,
+    /// Whether it said that the debit was committed.
+    pub debited: bool,
 }
 
 /// How a transfer ended for the client that offered it.
@@ -123,6 +125,8 @@ pub struct Tally {
     pub chains: Latencies,
     pub completed: u64,
     pub downgrades: Counts,
+    /// Instant transfers whose first answer was a commit, and named no cap. A resend may be one.
+    pub unannounced: u64,
     pub refusals: Counts,
     pub rejections: Counts,
     pub refunds: Counts,
@@ -157,6 +161,8 @@ impl Tally {
             Ending::Decided(first, outcome) => {
                 self.count_outcome(first, outcome);
                 self.on_pending += u64::from(is_onward && first.on_pending);
+                let waited = order.tier == Tier::Instant && first.debited;
+                self.unannounced += u64::from(waited && first.downgraded.is_none());
                 // Money that the client had been told was there is no real overdraft.
                 let short = outcome.reason.as_deref() == Some("insufficient_funds");
                 let good = first.downgraded.is_none() && outcome.status != Stage::Reverted;
@@ -257,6 +263,7 @@ impl Tally {
         self.on_pending += other.on_pending;
         self.chains += &other.chains;
         self.completed += other.completed;
+        self.unannounced += other.unannounced;
         self.reverted_value = self.reverted_value.saturating_add(other.reverted_value);
         self.revert_news += &other.revert_news;
         self.last_revert_us = self.last_revert_us.max(other.last_revert_us);
@@ -287,7 +294,7 @@ mod tests {
         let order = Order { chain, ..Order::new(1_000_000, transfer, Tier::Instant) };
         let at_us = order.due_us + wait_us;
         let downgraded = (ending == "downgraded").then(|| "age".into());
-        let first = Acknowledgment { at_us, downgraded, on_pending: false };
+        let first = Acknowledgment { at_us, downgraded, on_pending: false, debited: false };
         let outcome = match ending {
             "reverted" => Stage::Reverted.into(),
             "overdraft" => {

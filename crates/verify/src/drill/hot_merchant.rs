@@ -1,0 +1,138 @@
+//! The hot merchant: one wallet is paid from every shard while its own shard's leader is killed,
+//! then another is paused, and then the shard loses its majority.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tokio::time::sleep;
+use tollgate_ledger::ShardId;
+use tollgate_local::Action;
+use tollgate_wire::Settings;
+
+use super::{
+    Arena, Needs, Report, sized,
+    trial::{Crowd, Trial},
+};
+use crate::{
+    check::Rule,
+    load::{Mix, Score, Tally},
+};
+
+/// Where the merchant lives.
+const VICTIM: ShardId = 0;
+
+pub fn needs(small: bool) -> Needs {
+    let settings = Settings { window: sized(small, None, Some(50)), ..Settings::default() };
+    Needs { shards: sized(small, 16, 3), replicas: sized(small, 5, 3), settings }
+}
+
+pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
+    let (small, mut trial) = (arena.args.small, Trial::new(arena, 0)?);
+    let (crowd, others) = (trial.crowd().await?, trial.crowd().await?);
+    trial.begin(true).await?;
+    let rate = sized(small, 8_000.0, 400.0);
+    let usual = Mix::usual(rate / 4.0, arena.shards());
+    let elsewhere = Mix { merchant: 0.0, among: (1..arena.shards()).collect(), ..usual.clone() };
+    let sales = trial.offer(&crowd, &Mix { rate, merchant: 1.0, ..usual }).await?;
+    let bystanders = trial.offer(&others, &elsewhere).await?;
+    trial.tell(&format!("{rate} payments a second go to wallet {}", crowd.grid.merchant()));
+    let rest = Duration::from_millis(sized(small, 4_000, 300));
+    sleep(rest).await;
+
+    let killed_ms = stall(&trial, &crowd, Action::KillLeader, rest, report).await?;
+    let paused_ms = stall(&trial, &crowd, Action::PauseLeader, rest, report).await?;
+    report.figure("killed_stall_ms", "stall with its leader killed, ms", killed_ms);
+    report.figure("paused_stall_ms", "stall with its leader paused, ms", paused_ms);
+    report.figure("longest_stall_ms", "the longer of the two", killed_ms.max(paused_ms));
+    report.aim(
+        "a dead or paused leader stalls it for at most 500 ms",
+        killed_ms.max(paused_ms) <= 500,
+    );
+
+    let second =
+        || (trial.rig.clock.now_us().saturating_sub(bystanders.start_us) / 1_000_000) as usize;
+    let lost = second();
+    outage(&trial, report).await?;
+    let (returned, back) = (Instant::now(), second());
+    trial.fault(Action::Heal, VICTIM).await?;
+    let resolved_ms = arena.escrow_resolved(returned, &mut report.verdict).await?;
+    trial.tell("all escrow from before the majority's return is resolved, with the load still on");
+    report.figure("escrow_resolved_ms", "from the majority's return until then, ms", resolved_ms);
+    report.aim("escrow resolved within 2 s of the majority's return", resolved_ms <= 2_000);
+    sleep(rest).await;
+
+    bystanders.stop();
+    let sales = trial.end(sales, &mut report.verdict).await?;
+    let bystanders = trial.end(bystanders, &mut report.verdict).await?;
+    report.reverts([&sales, &bystanders]);
+    report.traffic("merchant", &sales);
+    report.aim("senders are told to back off", sales.refusals.contains_key("window_full"));
+    unaffected(&bystanders, rest.as_secs() as usize, lost..back, report);
+    trial.judge(&mut report.verdict).await
+}
+
+/// How long a fault keeps the merchant's shard from committing, in milliseconds.
+async fn stall(
+    trial: &Trial<'_>,
+    crowd: &Crowd,
+    action: Action,
+    rest: Duration,
+    report: &mut Report,
+) -> Result<u64> {
+    let rate = sized(trial.arena.args.small, 1_000.0, 100.0);
+    let fast =
+        Mix { merchant: 0.0, tiers: [0.0, 1.0, 0.0], among: vec![VICTIM], ..Mix::usual(rate, 1) };
+    let probe = trial.offer(crowd, &fast).await?;
+    sleep(rest / 8).await;
+    trial.fault(action, VICTIM).await?;
+    sleep(rest / 2).await;
+    let probe = trial.end(probe, &mut report.verdict).await?;
+    trial.fault(Action::Heal, VICTIM).await?;
+    trial.arena.whole(VICTIM).await?;
+    sleep(rest / 2).await;
+    Ok(probe.stalls_us[usize::from(VICTIM)] / 1_000)
+}
+
+/// Takes the majority away, for as long as asked and at least until a window is full.
+async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
+    let arena = trial.arena;
+    let length = arena.args.duration.unwrap_or(Duration::from_secs(sized(arena.args.small, 30, 1)));
+    let window = u64::from(arena.cluster.cluster().settings.window(arena.shards()));
+    let backlog = async || {
+        let leaders = arena.leaders(1..arena.shards()).await?;
+        leaders.iter().map(|leader| leader.escrow_count_max).max()
+    };
+    let (start, memory_before) = (Instant::now(), arena.resident_mib());
+    trial.fault(Action::LoseMajority, VICTIM).await?;
+    let full = async || backlog().await.filter(|&receipts| receipts >= window);
+    let mut peak = arena.until("a window to fill", full).await?;
+    trial.tell(&format!("a channel's window of {window} receipts is full"));
+    let memory_full = arena.resident_mib();
+    let end = (start + length).max(Instant::now() + length / 4);
+    while Instant::now() < end {
+        sleep(Duration::from_millis(250)).await;
+        peak = peak.max(backlog().await.unwrap_or(0));
+    }
+    if peak > window {
+        report.verdict.add(Rule::Bounded, format!("a channel held {peak} receipts, not {window}"));
+    }
+    report.figure("window", "the window of a channel", window);
+    report.figure("backlog_peak", "the most receipts in one", peak);
+    let memory = vec![memory_before, memory_full, arena.resident_mib()];
+    report.figure("memory_mib", "largest replica before, once full, at the end, MiB", memory);
+    Ok(())
+}
+
+/// Compares the traffic between other shards before any fault and during the outage.
+fn unaffected(tally: &Tally, calm: usize, outage: std::ops::Range<usize>, report: &mut Report) {
+    let p99_ms =
+        |skip, take| Score::sum(tally.seconds.iter().skip(skip).take(take)).waits.quantile_ms(0.99);
+    let (usual_ms, during_ms) =
+        (p99_ms(1, calm.saturating_sub(1)), p99_ms(outage.start, outage.len()));
+    report.traffic("other", tally);
+    report.figure("other_usual_p99_ms", "other traffic: p99 beforehand, ms", usual_ms);
+    report.figure("other_outage_p99_ms", "other traffic: p99 in the outage, ms", during_ms);
+    let all_went = tally.completed == Score::sum(&tally.tiers).count;
+    report
+        .aim("traffic between other shards is unaffected", all_went && during_ms <= 2.0 * usual_ms);
+}

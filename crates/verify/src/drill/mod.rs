@@ -1,0 +1,110 @@
+//! `tollgate drill`: the failures that bite, made on real processes under load.
+//!
+//! Each drill starts a dev cluster of its own, records all that its clients send and hear, and has
+//! the checker go through it. A broken promise is a violation, and fails the drill. Times depend on
+//! the machine, so they are reported against their aims and fail nothing; the one exception is the
+//! ten seconds that escrow is promised, in a drill of full size.
+
+mod arena;
+mod blackout;
+mod cascade;
+mod exposure;
+mod hot_merchant;
+mod mischief;
+mod random;
+mod report;
+mod trial;
+mod witness;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::ValueEnum;
+use tollgate_wire::Settings;
+
+use self::{arena::Arena, report::Report};
+use crate::bench::args::duration;
+
+/// The flags of `tollgate drill`.
+#[derive(Debug, clap::Args)]
+pub struct Args {
+    /// Which drill
+    #[arg(value_enum)]
+    drill: Drill,
+    /// A small and quick version, which checks the same promises and has no aims
+    #[arg(long)]
+    small: bool,
+    /// How many shards [default: the drill's own]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
+    shards: Option<u16>,
+    /// How long `random` makes faults, or `hot-merchant` goes without a majority
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    duration: Option<Duration>,
+    /// What the traffic and the faults are drawn from [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Write down all that was sent and heard, for `tollgate check`
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// A new folder for the cluster, which is kept [default: a temporary one, kept on a violation]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+    /// Report as JSON
+    #[arg(long)]
+    json: bool,
+    /// Do not tell what is happening meanwhile
+    #[arg(long, short)]
+    quiet: bool,
+}
+
+#[derive(Clone, Copy, Debug, ValueEnum)]
+enum Drill {
+    /// A cut-off leader's instant transfers are spent onward across the cluster, and then it dies
+    Cascade,
+    /// One wallet takes 8,000 payments a second while its shard fails in three ways
+    HotMerchant,
+    /// Commits are slowed while instant demand rises, and then a leader is lost
+    Exposure,
+    /// Three replicas of five are lost and one returns; then every process is killed at once
+    Blackout,
+    /// A seeded mix of all faults, with wiped, old and damaged disks
+    Random,
+}
+
+/// The cluster that a drill needs.
+struct Needs {
+    shards: u16,
+    replicas: u8,
+    settings: Settings,
+}
+
+/// Runs a drill with the settings that `adjust` makes of its own, and gives whether it passed.
+pub async fn run(args: &Args, adjust: impl FnOnce(Settings) -> Result<Settings>) -> Result<bool> {
+    let Needs { shards, replicas, settings } = match args.drill {
+        Drill::Cascade => cascade::needs(args.small),
+        Drill::HotMerchant => hot_merchant::needs(args.small),
+        Drill::Exposure => exposure::needs(args.small),
+        Drill::Blackout => blackout::needs(args.small),
+        Drill::Random => random::needs(args.small),
+    };
+    let needs =
+        Needs { shards: args.shards.unwrap_or(shards), replicas, settings: adjust(settings)? };
+    let arena = Arena::start(args, needs).await?;
+    let name = args.drill.to_possible_value().expect("none is hidden");
+    let mut report = Report::new(name.get_name(), &arena);
+    let ran = match args.drill {
+        Drill::Cascade => cascade::run(&arena, &mut report).await,
+        Drill::HotMerchant => hot_merchant::run(&arena, &mut report).await,
+        Drill::Exposure => exposure::run(&arena, &mut report).await,
+        Drill::Blackout => blackout::run(&arena, &mut report).await,
+        Drill::Random => random::run(&arena, &mut report).await,
+    };
+    arena.close(ran, &mut report).await?;
+    crate::print(args.json, &report)?;
+    Ok(report.verdict.count == 0)
+}
+
+/// The first in a drill of full size, and the second in a small one.
+fn sized<T>(small: bool, full: T, reduced: T) -> T {
+    if small { reduced } else { full }
+}

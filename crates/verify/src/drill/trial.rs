@@ -1,0 +1,174 @@
+//! One history on a drill's cluster, from the first transfer to the checker's verdict.
+
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use tollgate_client::{Options, new_key};
+use tollgate_ledger::{Amount, Kind, ShardId, Transfer, TransferId, WalletId};
+use tollgate_local::{Action, FaultRequest};
+
+use super::{Arena, witness::Witness};
+use crate::{
+    check::{Rule, Verdict},
+    history::{Header, Record, Recorder, Recording},
+    load::{
+        Accounts, Grid, Listed, Load, Mix, Order, Rig, Scoring, Script, Tally, Traffic, Workload,
+    },
+};
+
+/// Each crowd has this many wallet numbers to itself.
+const NUMBERS_PER_CROWD: u64 = 1_000_000_000;
+
+const CUSTOMERS_PER_SHARD: u64 = 250;
+
+/// Wallets that belong together, and the accounts kept of them.
+pub struct Crowd {
+    pub grid: Grid,
+    accounts: Arc<Accounts>,
+}
+
+/// Transfers that are written out, ready to be sent.
+pub struct Act {
+    orders: Vec<Order>,
+    accounts: Arc<Accounts>,
+}
+
+pub struct Trial<'a> {
+    pub arena: &'a Arena<'a>,
+    pub rig: Rig,
+    recording: Recording,
+    accounts: Vec<Arc<Accounts>>,
+    witness: Option<Witness>,
+    next_number: u64,
+    next_seed: Cell<u64>,
+}
+
+impl<'a> Trial<'a> {
+    /// Begins the cluster's history with this number, from 0.
+    pub fn new(arena: &'a Arena<'a>, round: u64) -> Result<Self> {
+        let (recorder, recording) = Recorder::start(arena.args.history.as_deref(), true)?;
+        // The feeds may yet say that an earlier round's receipts were settled.
+        let header = Header::new(arena.shards(), &arena.cluster.cluster().settings, round == 0);
+        recorder.record(|| Record::Header(header));
+        Ok(Self {
+            arena,
+            rig: Rig::new(arena.cluster.client(), Options::default(), recorder),
+            recording,
+            accounts: Vec::new(),
+            witness: None,
+            next_number: round * 100 * NUMBERS_PER_CROWD,
+            next_seed: Cell::new(arena.seed.wrapping_add(round << 32)),
+        })
+    }
+
+    /// A seed of its own for each part of the drill.
+    pub fn seed(&self) -> u64 {
+        self.next_seed.replace(self.next_seed.get().wrapping_add(1))
+    }
+
+    /// Numbers for this many wallets that nobody has used.
+    pub fn grid(&mut self, wallets: u64) -> Result<Grid> {
+        self.next_number += NUMBERS_PER_CROWD;
+        Grid::new(self.arena.shards(), self.next_number, wallets, (0, 1))
+    }
+
+    /// Opens and funds wallets for drawn traffic.
+    pub async fn crowd(&mut self) -> Result<Crowd> {
+        let grid = self.grid(CUSTOMERS_PER_SHARD * u64::from(self.arena.shards()))?;
+        let accounts = self.admit(Accounts::new(Arc::new(grid.clone()))).await?;
+        Ok(Crowd { grid, accounts })
+    }
+
+    /// Opens and funds wallets for some acts, which may use them in common.
+    pub async fn cast(
+        &mut self,
+        funding: Vec<(WalletId, Amount)>,
+        acts: Vec<Vec<Order>>,
+    ) -> Result<Vec<Act>> {
+        let wallets = Listed::new(funding, new_key(), &acts.concat());
+        let accounts = self.admit(Accounts::new(Arc::new(wallets))).await?;
+        Ok(acts.into_iter().map(|orders| Act { orders, accounts: accounts.clone() }).collect())
+    }
+
+    async fn admit(&mut self, accounts: Arc<Accounts>) -> Result<Arc<Accounts>> {
+        assert!(self.witness.is_none(), "the feeds would tell of funding that nobody recorded");
+        accounts.prepare(&self.rig, true).await?;
+        accounts.touch_all(&self.rig.recorder);
+        self.accounts.push(accounts.clone());
+        Ok(accounts)
+    }
+
+    /// Ends the set-up. From now on the feeds are read, and what they name is looked into.
+    pub async fn begin(&mut self, audits: bool) -> Result<()> {
+        self.rig.audit().await;
+        self.witness = Some(Witness::start(&self.rig, audits).await?);
+        Ok(())
+    }
+
+    /// Starts drawn traffic, which goes on until it is stopped.
+    pub async fn offer(&self, crowd: &Crowd, mix: &Mix) -> Result<Load> {
+        let workload = Workload::new(mix, &crowd.grid, 1.0, 0.0..1.0, self.seed());
+        self.start(&crowd.accounts, vec![Box::new(workload)]).await
+    }
+
+    pub async fn play(&self, Act { orders, accounts }: Act) -> Result<Load> {
+        self.start(&accounts, Script::deal(orders, Vec::new(), 1, self.arena.shards())).await
+    }
+
+    async fn start(&self, accounts: &Arc<Accounts>, lanes: Vec<Box<dyn Traffic>>) -> Result<Load> {
+        Load::start(&self.rig, accounts, &Scoring::default(), lanes, None).await
+    }
+
+    /// Stops a load, and waits for its outcomes.
+    pub async fn end(&self, load: Load, verdict: &mut Verdict) -> Result<Tally> {
+        load.stop();
+        let tally = load.finish().await?;
+        if tally.unresolved > 0 {
+            verdict.add(Rule::Told, format!("{} transfers never came to an end", tally.unresolved));
+        }
+        Ok(tally)
+    }
+
+    /// Tells what is happening, in the history too.
+    pub fn tell(&self, text: &str) {
+        self.rig.note(text);
+        self.arena.tell(text);
+    }
+
+    pub async fn fault(&self, action: Action, shard: ShardId) -> Result<()> {
+        self.arena.cluster.fault(action, shard).await.map(|done| self.tell(&done))
+    }
+
+    /// Cuts a leader from its followers, and keeps it in office until it is killed.
+    pub async fn strand_leader(&self, shard: ShardId) -> Result<()> {
+        let hold_ms = Some(Duration::from_secs(600).as_millis() as u64);
+        let fault = FaultRequest { hold_ms, ..FaultRequest::new(Action::IsolateLeader, shard) };
+        self.arena.cluster.fault_with(fault).await.map(|done| self.tell(&done))
+    }
+
+    /// With every load ended and every shard healed: reads all wallets, audits, and checks.
+    pub async fn judge(self, verdict: &mut Verdict) -> Result<()> {
+        let Self { arena, rig, recording, accounts, witness, .. } = self;
+        for shard in 0..arena.shards() {
+            arena.whole(shard).await?;
+        }
+        if let Some(witness) = witness {
+            witness.finish().await?;
+        }
+        for accounts in accounts {
+            // The checker goes through the same reads, so they are not counted here.
+            verdict.include(Verdict { reads: 0, ..accounts.compare(&rig).await? });
+        }
+        if let Some((shard, error)) = rig.audit().await.unreachable.first() {
+            verdict.add(Rule::Conservation, format!("shard {shard} could not be audited: {error}"));
+        }
+        verdict.include(recording.finish().await?.expect("a trial is checked"));
+        Ok(())
+    }
+}
+
+/// A payment with a new key.
+pub fn payment(from: WalletId, to: WalletId, amount: u64) -> Transfer {
+    let id = TransferId { wallet: from, key: new_key() };
+    Transfer { id, kind: Kind::Payment(to), amount: Amount(amount) }
+}

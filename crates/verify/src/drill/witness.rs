@@ -1,0 +1,140 @@
+//! The clients that only look: they follow every feed, read balances, look transfers up and audit.
+//!
+//! They ask about what a feed has only just named, because that is where an answer can be stale
+//! or ahead of itself. A request that fails says nothing, and is not recorded.
+
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use futures::future::{join_all, try_join_all};
+use tokio::{sync::oneshot, time::sleep};
+use tollgate_ledger::{Fact, ShardId, Tier, Transfer, WalletId};
+use tollgate_wire::{Cursor, Feed, FeedItem, Refusal};
+
+use crate::{
+    history::{Event, Found, Lookup, Read, Record},
+    load::{Rig, Task},
+};
+
+/// The rest between two pages of a feed: this much for each shard, within limits.
+const PAGE_GAP_PER_SHARD: Duration = Duration::from_millis(3);
+const PAGE_GAP_MAX: Duration = Duration::from_millis(100);
+
+const AUDIT_GAP: Duration = Duration::from_millis(700);
+
+/// A shard that is away holds a witness up for this long at a time.
+const ASK_MAX: Duration = Duration::from_secs(2);
+
+/// How long a feed may fail once all is healed.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Witness {
+    stop: oneshot::Sender<()>,
+    task: Task<()>,
+}
+
+impl Witness {
+    pub async fn start(rig: &Rig, audits: bool) -> Result<Self> {
+        let cursors = try_join_all((0..rig.shards()).map(async |shard| {
+            let cursor = rig.client.feed(shard, None, None).await?.cursor;
+            let (at_us, after) = (rig.clock.now_us(), cursor.event);
+            rig.recorder.record(|| Record::Following { at_us, reader: 0, shard, after });
+            anyhow::Ok(cursor)
+        }));
+        let (cursors, (stop, stopped)) = (cursors.await?, oneshot::channel());
+        let task = rig.spawn("witness", async move |rig: Rig| {
+            let rig = &Rig { client: rig.client.with_deadline(ASK_MAX), ..rig };
+            let ended = &Cell::new(None);
+            let feeds = (0..).zip(cursors).map(|(shard, cursor)| follow(rig, shard, cursor, ended));
+            let auditor = async {
+                while audits && ended.get().is_none() {
+                    rig.audit().await;
+                    sleep(AUDIT_GAP).await;
+                }
+            };
+            let end = async { ended.set(Some((stopped.await, Instant::now()).1)) };
+            tokio::join!(try_join_all(feeds), auditor, end).0.map(drop)
+        })?;
+        Ok(Self { stop, task })
+    }
+
+    /// Reads every feed to its end, which must be quiet by now.
+    pub async fn finish(self) -> Result<()> {
+        drop(self.stop);
+        self.task.await
+    }
+}
+
+async fn follow(
+    rig: &Rig,
+    shard: ShardId,
+    mut cursor: Cursor,
+    ended: &Cell<Option<Instant>>,
+) -> Result<()> {
+    let gap = (PAGE_GAP_PER_SHARD * rig.shards().into()).min(PAGE_GAP_MAX);
+    loop {
+        let (asked_us, quiet_since) = (rig.clock.now_us(), ended.get());
+        match (rig.client.feed(shard, Some(cursor), None).await, quiet_since) {
+            (Ok(feed), Some(_)) if feed.items.is_empty() => {
+                rig.recorder.record(|| Record::CaughtUp { asked_us, reader: 0, shard });
+                return Ok(());
+            }
+            (Ok(feed), _) => {
+                cursor = feed.cursor;
+                if let Some(transfer) = record(rig, shard, &feed) {
+                    look_into(rig, transfer).await;
+                }
+            }
+            (Err(error), Some(since)) if since.elapsed() > PATIENCE => {
+                return Err(error).context(format!("cannot read the feed of shard {shard}"));
+            }
+            (Err(_), _) => {}
+        }
+        sleep(gap).await;
+    }
+}
+
+/// Records a page's events, and gives the last transfer that it names.
+fn record<'a>(rig: &Rig, shard: ShardId, feed: &'a Feed) -> Option<&'a Transfer> {
+    let (at_us, mut latest) = (rig.clock.now_us(), None);
+    for item in &feed.items {
+        match *item {
+            FeedItem::Notice(_, ref transfer) => latest = Some(transfer),
+            FeedItem::Event(number, ref event) => {
+                let news = event.into();
+                rig.recorder
+                    .record(|| Record::Event(Event { at_us, reader: 0, shard, number, news }));
+                if let Fact::Transfer { transfer, .. } = &event.fact {
+                    latest = Some(transfer);
+                }
+            }
+        }
+    }
+    latest
+}
+
+async fn look_into(rig: &Rig, transfer: &Transfer) {
+    let lookup = async {
+        let (asked_us, id) = (rig.clock.now_us(), transfer.id.clone());
+        let found = match rig.client.lookup(id.clone(), None, Tier::Instant).await {
+            Ok(found) => Some(Found { outcome: (&found.status).into(), transfer: found.transfer }),
+            Err(error) if error.refusal() == Some(&Refusal::NotFound) => None,
+            Err(_) => return,
+        };
+        rig.recorder
+            .record(|| Record::Lookup(Lookup { asked_us, at_us: rig.clock.now_us(), id, found }));
+    };
+    let wallets = transfer.payer().into_iter().chain(transfer.payee());
+    tokio::join!(lookup, join_all(wallets.map(|wallet| read(rig, wallet))));
+}
+
+async fn read(rig: &Rig, wallet: WalletId) {
+    let asked_us = rig.clock.now_us();
+    if let Ok(Some(balance)) = rig.client.balance(wallet).await {
+        let read = Read::new(asked_us, rig.clock.now_us(), wallet, &balance);
+        rig.recorder.record(|| Record::Read(read));
+    }
+}
