@@ -6,10 +6,12 @@
 mod abuse;
 mod backup;
 mod bad_input;
+mod bench;
 mod caps;
 mod cascade;
 mod commands;
 mod disks;
+mod drills;
 mod failover;
 mod harness;
 mod http;

@@ -236,11 +236,7 @@ impl Subject {
         if read.reserved > read.r#final {
             breach(Rule::FinalFunds, format!("had {} reserved out of {shown}", read.reserved));
         }
-        let pays_in = |story: &Story| {
-            let refunds = story.transfer.payer() == Some(self.wallet) && !story.fell_through();
-            story.sent_us() <= read.at_us
-                && (story.transfer.payee() == Some(self.wallet) || refunds)
-        };
+        let pays_in = |story: &Story| story.sent_us() <= read.at_us && story.pays(self.wallet);
         for id in read.depends_on.iter().filter(|id| !stories.named(id).any(pays_in)) {
             breach(Rule::PendingBacked, format!("depended on {id}, which was not paying it"));
         }

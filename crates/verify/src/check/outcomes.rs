@@ -107,7 +107,7 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
 
 fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories) -> [Flaw; 2] {
     let payer = story.transfer.id.wallet;
-    let funders = |id| stories.named(id).filter(move |s| s.transfer.payee() == Some(payer));
+    let funders = |id| stories.named(id).filter(move |funder| funder.pays(payer));
     let unknown = |id| funders(id).next().is_none();
     let dead = |id| !unknown(id) && funders(id).all(Story::fell_through);
     let cause: Option<&TransferId> = story.fate.as_ref().and_then(|fate| fate.cause.as_deref());

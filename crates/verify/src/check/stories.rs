@@ -4,7 +4,7 @@ use std::fmt;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use tollgate_ledger::{Kind, Term, Tier, Transfer, TransferId};
+use tollgate_ledger::{Kind, Term, Tier, Transfer, TransferId, WalletId};
 
 use super::{Rule, Verdict};
 use crate::history::{Failed, Lookup, Outcome, Sent, Stage, Step, Told};
@@ -86,6 +86,13 @@ impl Story {
     /// Whether it ended without its debit ever committing.
     pub fn fell_through(&self) -> bool {
         matches!(self.stage(), Some(Stage::Reverted | Stage::Rejected))
+    }
+
+    /// Whether it can bring `wallet` money: as its payee, or as a payer who is refunded.
+    pub fn pays(&self, wallet: WalletId) -> bool {
+        let comes_back = matches!(self.stage(), Some(Stage::Refunded) | None);
+        self.transfer.payee() == Some(wallet)
+            || (comes_back && self.transfer.payer() == Some(wallet))
     }
 
     /// Whether every call of it was said to have changed nothing.

@@ -186,6 +186,14 @@ fn a_revert_takes_what_was_built_on_it() {
 }
 
 #[test]
+fn a_wallet_rests_on_a_payment_of_its_own_only_if_that_is_refunded() {
+    let chain =
+        "send 1:a 2 10 fast; told 1 debited; send 1:b 3 50 instant; told 2 tentative on=1:a";
+    sound(&format!("{chain}; told 1 refunded reason=unknown_payee; told 2 completed"));
+    breaks(Rule::Cascade, &format!("{chain}; told 1 completed; told 2 completed"));
+}
+
+#[test]
 fn a_committed_debit_needs_final_funds() {
     breaks(Rule::FinalFunds, &format!("{TENTATIVE}; send 2:b 3 50 safe; told 2 completed; {LOST}"));
     breaks(Rule::FinalFunds, "read 1 100 reserved=101");

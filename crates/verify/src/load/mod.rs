@@ -40,6 +40,9 @@ pub use workload::{Keys, Mix, Workload};
 
 use self::lane::Lane;
 
+/// How long a lane waits to be connected to every shard. One may be down.
+const CONNECT_MAX: Duration = Duration::from_secs(1);
+
 /// The time that lanes get between being told when to start and starting.
 const HEAD_START: Duration = Duration::from_millis(20);
 
@@ -120,7 +123,8 @@ impl Load {
             let (accounts, scoring, meter) = (accounts.clone(), scoring.clone(), meter.clone());
             let (connecting, mut start) = (connecting.clone(), start.clone());
             rig.spawn("lane", async move |rig: Rig| {
-                join_all((0..rig.shards()).map(|shard| rig.client.ping(shard))).await;
+                let pings = join_all((0..rig.shards()).map(|shard| rig.client.ping(shard)));
+                let _ = tokio::time::timeout(CONNECT_MAX, pings).await;
                 drop(connecting);
                 start.changed().await?;
                 let start_us = *start.borrow();

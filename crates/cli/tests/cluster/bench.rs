@@ -1,0 +1,116 @@
+//! `tollgate bench`: what it counts, and that its checks can fail.
+
+use std::{
+    fs,
+    path::Path,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tollgate_ledger::{Tier, WalletId};
+
+use crate::harness::{Dev, until};
+
+const SMALL: &str = "bench --json --rate 300 --wallets 200 --warmup 200ms --duration 1s";
+
+fn wallet(number: u64) -> WalletId {
+    WalletId::new(number).unwrap()
+}
+
+fn write_replay(dir: &Path, funding: &str, transfers: &str) {
+    fs::write(dir.join("funding.csv"), funding).unwrap();
+    fs::write(dir.join("transfers.csv"), transfers).unwrap();
+}
+
+#[tokio::test]
+async fn a_drawn_workload_runs_natively_and_over_https() {
+    let dev = Dev::start_with(2, 1, |config| (config.secure, config.gateway) = (true, true)).await;
+    let files = TempDir::new().unwrap();
+    let history = files.path().join("history").display().to_string();
+    for (flags, funded) in [("--keys random", 201), ("--via http --skip-setup", 0)] {
+        let line = format!("{SMALL} --hot-payer-rate 30 --onward 0.2 --history {history} {flags}");
+        let report = dev.run(&line).await.says(0, "").json();
+        let tiers = ["instant", "fast", "safe"].map(|tier| &report["tiers"][tier]["count"]);
+        assert_eq!(report["offered"], tiers.iter().filter_map(|it| it.as_u64()).sum::<u64>());
+        assert!(report["goodput"].as_f64() > Some(0.0), "{report}");
+        assert_eq!(report["setup"]["funded"], funded);
+        assert_eq!(report["audit"]["balanced"], true);
+        dev.run(&format!("check {history}")).await.says(0, "No violation");
+    }
+    let recorded = fs::read_to_string(&history).unwrap();
+    fs::write(&history, recorded.replace(r#""balance":0}"#, r#""balance":1}"#)).unwrap();
+    dev.run(&format!("check {history}")).await.says(3, "should have had");
+}
+
+#[tokio::test]
+async fn a_replay_copes_with_awkward_rows_and_faults_and_pays_only_once() {
+    let dev = Dev::start_with(2, 3, |config| config.gateway = true).await;
+    let dir = TempDir::new().unwrap();
+    write_replay(
+        dir.path(),
+        "amount,wallet\n100,9001\n0,9002\n50,9003\n",
+        "tier,amount,to,from,id,at_us\n\
+         safe,30,9002,9001,a,0\n\
+         fast,30,9002,9001,a,1000\n\
+         safe,31,9002,9001,a,2000\n\
+         safe,500,9002,9001,overdraft,3000\n\
+         safe,5,9004,9001,nobody,4000\n\
+         safe,5,9003,9003,self,5000\n\
+         safe,20,9001,9003,a,600000\n",
+    );
+    let faults = dir.path().join("faults.csv");
+    fs::write(&faults, "shard,action,at_us\n1,lose-majority,300000\n").unwrap();
+    for _ in 0..2 {
+        let line = format!("bench --json --deadline 80s --replay {}", dir.path().display());
+        let report = dev.run(&line).await.says(0, "").json();
+        assert_eq!((&report["offered"], &report["violations"]), (&json!(7), &json!(0)));
+        assert_eq!(report["refusals"], json!({"conflict": 1, "invalid_input": 1}));
+        assert_eq!(report["refunds"], json!({"unknown_payee": 1}));
+        assert_eq!(report["tiers"]["safe"]["left_out"], 2);
+        assert_eq!(dev.finals([9001, 9002, 9003].map(wallet)).await, [90, 30, 30]);
+        if fs::remove_file(&faults).is_ok() {
+            let made = |fault: &Value| (fault["action"].clone(), fault["error"].clone());
+            let made: Vec<_> = report["faults"].as_array().unwrap().iter().map(made).collect();
+            assert_eq!(made, ["lose-majority", "heal"].map(|it| (json!(it), Value::Null)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn money_that_no_client_was_told_of_is_a_violation() {
+    let dev = Dev::start_with(2, 1, |config| config.gateway = true).await;
+    let (dir, stranger) = (TempDir::new().unwrap(), dev.wallet(0, 10).await);
+    let rows = "at_us,id,from,to,amount,tier\n0,a,9001,9002,1,safe\n3000000,b,9001,9002,1,safe\n";
+    write_replay(dir.path(), "wallet,amount\n9001,100\n9002,0\n", rows);
+    let meddle = async {
+        let paid = async || dev.client.balance(wallet(9002)).await.unwrap();
+        until(paid, |seen| seen.as_ref().is_some_and(|it| !it.r#final.is_zero())).await;
+        dev.pay(stranger, wallet(9002), 7, Tier::Safe).await;
+    };
+    let line = format!("bench --replay {}", dir.path().display());
+    tokio::join!(dev.run(&line), meddle).0.says(3, "wallet 9002 has 9, not 2");
+}
+
+#[tokio::test]
+async fn parts_merge_into_one_run() {
+    let dev = Dev::start_with(3, 1, |config| config.gateway = true).await;
+    let files = TempDir::new().unwrap();
+    let [first, second] = ["1", "2"].map(|name| files.path().join(name).display().to_string());
+    dev.run(&format!("{SMALL} --setup-only")).await.says(0, "funded");
+    let start = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5;
+    let part = async |part, file| {
+        let flags = format!("--split-by-shard --hot-payer-rate 30 --start-at {start}");
+        dev.run(&format!("{SMALL} {flags} --part {part}/2 --out {file}")).await.says(0, "").json()
+    };
+    let (one, other) = tokio::join!(part(1, &first), part(2, &second));
+    let whole = dev.run(&format!("bench --json --merge {first} {second}")).await.says(0, "").json();
+    let offered = |report: &Value| report["offered"].as_u64().unwrap();
+    assert_eq!(offered(&whole), offered(&one) + offered(&other));
+    assert_eq!(whole["audit"]["balanced"], true);
+    dev.run(&format!("bench --merge {first} {first}")).await.says(1, "each one's file once");
+
+    let saved = fs::read_to_string(&first).unwrap();
+    fs::write(&first, saved.replacen(r#""told":"#, r#""told":1"#, 1)).unwrap();
+    dev.run(&format!("bench --merge {first} {second}")).await.says(3, "moved by");
+}
