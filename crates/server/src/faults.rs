@@ -11,6 +11,9 @@ use tracing::warn;
 
 use crate::log_writer::LogWriter;
 
+/// A follower waits for its disk on the main thread, and must get round to hearing `Heal`.
+const SLOWNESS_MAX: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub struct Faults {
     /// Whether all traffic with the rest of the shard is dropped.
@@ -40,7 +43,9 @@ impl Faults {
             warn!(?fault, "making a fault, as asked");
             match fault {
                 Fault::Isolate => self.is_isolated = true,
-                Fault::SlowDisk(ms) => log.set_slowness(Duration::from_millis(ms)),
+                Fault::SlowDisk(ms) => {
+                    log.set_slowness(Duration::from_millis(ms).min(SLOWNESS_MAX))
+                }
                 Fault::HoldElections(_) => {}
                 Fault::Heal => {
                     self.is_isolated = false;

@@ -60,10 +60,11 @@ impl<M: Message> Network<M> {
         }
         let mut work = READ_WORK;
         while work < CLIENT_WORK_PER_TURN {
+            let before = connection.input.len();
             let call: Option<Call> = connection.input.pop_frame(CALL_BYTES_MAX)?;
             connection.has_frames = call.is_some();
             let Some(call) = call else { break };
-            work += limits::work(&call);
+            work += limits::work(&call, before - connection.input.len());
             self.incoming.push(Incoming::Call(id, call));
         }
         Ok(work)

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tollgate_wire::{Call, Request};
 
-/// Connections that have not said hello. One more displaces the oldest, so a peer gets in however
-/// many sockets others hold open.
+/// Connections that have not said hello. One more displaces the oldest, so that holding sockets
+/// open does not keep a peer out.
 pub const STRANGERS_MAX: usize = 256;
 /// How long a connection may take over TLS and its greeting.
 pub const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -51,20 +51,17 @@ pub const HANDSHAKE_WORK: usize = 128;
 /// Complaints logged in a second. Anyone who can reach the port can cause one.
 pub const COMPLAINTS_PER_S: u32 = 10;
 
-/// Roughly what a call costs, in time or in the size of its answer. Counting bytes would not do:
-/// a request of seven can have an answer of a megabyte.
-pub fn work(call: &Call) -> usize {
-    match call {
-        Call::Token(_) => 1,
-        Call::Request(_, request) => match request {
-            Request::Submit { .. } | Request::Lookup { .. } | Request::Close(_) | Request::Ping => {
-                1
-            }
-            Request::Open(wallets) | Request::Balances(wallets) => 1 + wallets.len() / 8,
-            Request::Feed { .. } | Request::History { .. } | Request::Status => 32,
-            _ => 256,
-        },
-    }
+/// Roughly what a call of so many `bytes` costs, in time or in memory. Bytes alone would not do: a
+/// request of seven can have an answer of a megabyte.
+pub fn work(call: &Call, bytes: usize) -> usize {
+    let Call::Request(_, request) = call else { return 1 + bytes / 256 };
+    let answer = match request {
+        Request::Submit { .. } | Request::Lookup { .. } | Request::Close(_) | Request::Ping => 1,
+        Request::Open(wallets) | Request::Balances(wallets) => 1 + wallets.len() / 8,
+        Request::Feed { .. } | Request::History { .. } | Request::Status => 32,
+        _ => 256,
+    };
+    answer + bytes / 256
 }
 
 /// How many clients fit, after two connections with each of `nodes` peers. Raises the process's

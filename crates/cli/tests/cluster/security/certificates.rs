@@ -8,7 +8,7 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use tollgate_wire::{
-    Call, Machine, Node,
+    Call, Machine, Node, Request,
     frame::{Hello, Welcome},
     tls::{Secrets, SecretsDir},
 };
@@ -83,4 +83,24 @@ async fn nothing_in_the_clear_or_of_another_cluster_is_accepted() {
     let start = "replica --shard 0 --seat 0 --dir unused";
     dev.run(&format!("{start} --secrets nowhere")).await.says(1, "cannot read nowhere/ca.pem");
     dev.run(&format!("{start} --insecure")).await.says(1, "pass --secrets");
+}
+
+#[tokio::test]
+async fn a_replica_that_was_replaced_while_away_is_told_so_and_remembers() {
+    let dev = secure(1, 3).await;
+    let away = Node { seat: 2, ..VICTIM };
+    dev.kill(away).await;
+    let mut later = dev.cluster().clone();
+    later.revision += 1;
+    // Elsewhere, so that nobody dials the old holder and it has to find out for itself.
+    let seat = &mut later.shards[0].seats[2];
+    (seat.generation, seat.port) = (1, 1);
+    for node in [0, 1].map(|seat| Node { seat, ..VICTIM }) {
+        dev.client.ask_node(node, Request::Reconfigure(later.clone().into())).await.unwrap();
+        // It starts from the first revision, and goes by the one in its data folder.
+        dev.restart(node).await;
+    }
+    let start = "replica --shard 0 --seat 2 --dir replicas/0.2 --secrets secrets";
+    dev.run(start).await.says(0, "seat 0.2 is in generation 1, not 0");
+    dev.run(start).await.says(0, "this seat has moved");
 }
