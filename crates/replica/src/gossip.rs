@@ -6,18 +6,20 @@ use tollgate_wire::{Cluster, Node, Refusal};
 
 use crate::{Output, message::Body};
 
-const GOSSIP_INTERVAL: Duration = Duration::from_secs(2);
+const GOSSIP_PAUSE: Duration = Duration::from_secs(2);
+const REPLACED_PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Gossip {
     pub cluster: Cluster,
     node: Node,
     turns: usize,
-    due: Instant,
+    /// None while nobody has been told of this revision.
+    told_at: Option<Instant>,
 }
 
 impl Gossip {
-    pub fn new(cluster: Cluster, node: Node, now: Instant) -> Self {
-        Self { cluster, node, turns: 0, due: now }
+    pub fn new(cluster: Cluster, node: Node) -> Self {
+        Self { cluster, node, turns: 0, told_at: None }
     }
 
     /// Adopts `cluster` if it is a later revision of this very cluster. Says whether it was later.
@@ -34,7 +36,7 @@ impl Gossip {
             Err(Refusal::Invalid("another change has taken that revision; start again".into()))
         } else {
             if later {
-                self.cluster = cluster;
+                (self.cluster, self.told_at) = (cluster, None);
             }
             Ok(later)
         }
@@ -48,22 +50,29 @@ impl Gossip {
         }
     }
 
-    /// Now and then tells one seat of this shard our revision, and one `neighbour` on another.
-    /// It has no timer of its own: a replica that anyone talks to is polled often enough.
+    /// Tells our revision to the seats of this shard and to the `neighbours` on others: to all of
+    /// them when it is new, and otherwise now and then to one of each.
+    ///
+    /// A replica that consensus knows to be `replaced` keeps asking all, because it holds on to its
+    /// clients until it has the file. There is no timer: one that anyone talks to is polled enough.
     pub fn poll(
         &mut self,
         now: Instant,
-        neighbour: impl Fn(usize) -> Option<Node>,
+        replaced: bool,
+        neighbours: impl FnOnce() -> Vec<Node>,
         out: &mut Output,
     ) {
-        if now < self.due {
+        let pause = if replaced { REPLACED_PAUSE } else { GOSSIP_PAUSE };
+        if self.told_at.is_some_and(|at| now < at + pause) {
             return;
         }
-        self.due = now + GOSSIP_INTERVAL;
+        let everyone = self.told_at.replace(now).is_none() || replaced;
         self.turns += 1;
-        let seat = (self.turns % usize::from(self.cluster.seat_count())) as u8;
-        let peer = Some(Node { seat, ..self.node }).filter(|&peer| peer != self.node);
-        peer.into_iter().chain(neighbour(self.turns)).for_each(|node| self.tell(node, out));
+        let seats = (0..self.cluster.seat_count()).map(|seat| Node { seat, ..self.node });
+        for group in [seats.filter(|&peer| peer != self.node).collect(), neighbours()] {
+            let chosen = |place: &usize| everyone || *place == self.turns % group.len();
+            (0..group.len()).filter(chosen).for_each(|place| self.tell(group[place], out));
+        }
     }
 
     fn tell(&self, to: Node, out: &mut Output) {

@@ -84,7 +84,7 @@ impl<A: Archive> Replica<A> {
             access: Access::new(cluster.root_token()),
             checkpoints: Checkpoints::new(node, seats, now),
             snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),
-            gossip: Gossip::new(cluster, node, now),
+            gossip: Gossip::new(cluster, node),
             state: State { books, archive, counters: Counters::default(), out: Output::default() },
             work: consensus::Output::default(),
             settings,
@@ -209,7 +209,8 @@ impl<A: Archive> Replica<A> {
         }
         let State { books, archive, out: work, .. } = &mut self.state;
         self.snapshots.poll(now, (self.applied, books), archive, work);
-        self.gossip.poll(now, |turn| self.leader.as_ref()?.neighbour(turn), work);
+        let neighbours = || self.leader.as_ref().map_or_else(Vec::new, Leader::neighbours);
+        self.gossip.poll(now, self.consensus.mute() == Some(Mute::Replaced), neighbours, work);
         work.diverged |= self.consensus.mute() == Some(Mute::Diverged);
         out.append(work);
     }

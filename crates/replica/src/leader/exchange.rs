@@ -105,10 +105,10 @@ impl Leader {
         link.is_open() && self.peers[usize::from(peer)].answered == link.number
     }
 
-    /// Some other leader, a different one for each `turn`.
-    pub fn neighbour(&self, turn: usize) -> Option<Node> {
-        let shard = self.links.peers().nth(turn % self.peers.len())?;
-        self.is_live(shard).then(|| Node { shard, seat: self.links.link(shard).seat })
+    /// The other leaders to which there is a live link.
+    pub fn neighbours(&self) -> Vec<Node> {
+        let live = self.links.peers().filter(|&shard| self.is_live(shard));
+        live.map(|shard| Node { shard, seat: self.links.link(shard).seat }).collect()
     }
 
     pub fn handle_link(&mut self, cx: &mut Context, from: Node, message: LinkMessage) {
