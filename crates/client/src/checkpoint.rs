@@ -56,6 +56,9 @@ impl Missing {
 impl Client {
     /// Cuts a new checkpoint, which holds everything that was committed before this call.
     pub async fn take_checkpoint(&self) -> Result<Checkpoint, Missing> {
+        // A deposed leader would name a number that its successor has cut long ago. A read finds
+        // the true ones, and those are then asked.
+        self.gather(Request::Balances(Vec::new()), Ok).await?;
         self.settle_on(|leaders| leaders.iter().map(|each| each.checkpoint + 1).max())
             .await
             .map(|checkpoint| checkpoint.expect("a cluster has shards"))

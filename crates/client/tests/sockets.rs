@@ -193,6 +193,7 @@ impl Books {
                 channels: vec![ChannelCut { settled: 0, outbox: Vec::new(), received: 0 }],
                 digest: 0,
             })),
+            Request::Balances(_) => Reply::Balances(Vec::new()),
             Request::Lots => Reply::Lots(vec![Lot {
                 transfer: transfer(1),
                 attempt: Attempt { term: 1, number: 1 },
@@ -233,6 +234,16 @@ async fn the_audit_passes_sound_books_and_no_others() {
     let audits = futures::future::join_all(unsound.map(Books::audit)).await;
     let found: Vec<_> = audits.iter().map(|audit| (audit.balanced, audit.unbacked.len())).collect();
     assert_eq!(found, [0, 0, 1, 1, 1, 1].map(|unbacked| (false, unbacked)));
+}
+
+#[tokio::test]
+async fn no_checkpoint_is_taken_on_the_word_of_a_leader_that_cannot_prove_that_it_leads() {
+    let deposed = replica(Ok(1), 0, |request| match request {
+        Request::Balances(_) => Err(Refusal::Undecided),
+        request => Books::sound().reply(request),
+    });
+    let client = client(&[&[deposed.await]]).with_deadline(Duration::from_millis(200));
+    assert!(client.take_checkpoint().await.is_err());
 }
 
 #[tokio::test]
