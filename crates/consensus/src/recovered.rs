@@ -59,6 +59,11 @@ impl Recovered {
         }
     }
 
+    /// The entries after the snapshot, as the records have them.
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.entries.iter()
+    }
+
     fn restart_at(&mut self, base: Position) {
         self.entries.clear();
         (self.base, self.commit, self.gap) = (base, 0, false);

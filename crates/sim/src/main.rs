@@ -1,0 +1,69 @@
+//! Runs seeds of the simulator.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tollgate_sim::{Batch, Mode, Report, Violation};
+
+/// How many seeds are run between two looks at the results.
+const STRIDE: u64 = 250;
+
+/// Runs whole clusters through faults on simulated time, and checks every promise.
+///
+/// It uses all cores, or RAYON_NUM_THREADS.
+#[derive(Parser)]
+struct Args {
+    /// The first seed.
+    #[arg(default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Print the plan and all that happens.
+    #[arg(long, conflicts_with = "count")]
+    trace: bool,
+    /// Garble frames too, and demand only that no replica panics.
+    #[arg(long)]
+    fuzz: bool,
+    /// Print how often each rare path was reached, and fail if one never was.
+    #[arg(long)]
+    paths: bool,
+    /// For a planted bug: stop once both the oracle and the checker have caught it, and print
+    /// where each first did.
+    #[arg(long, conflicts_with = "paths")]
+    hunt: bool,
+}
+
+fn main() -> ExitCode {
+    let Args { seed, count, trace, fuzz, paths, hunt } = Args::parse();
+    let mut batch = Batch::new(Mode { trace, fuzz });
+    let end = seed.saturating_add(count);
+    for first in (seed..end).step_by(STRIDE as usize) {
+        batch.run(first..end.min(first.saturating_add(STRIDE)));
+        if hunt && catches(&batch).iter().all(Option::is_some) {
+            break;
+        }
+    }
+    if hunt {
+        let missed = format!("missed in {} seeds", batch.seeds);
+        let [oracle, checker] = catches(&batch).map(|catch| catch.unwrap_or(missed.clone()));
+        println!("{oracle} | {checker}");
+    } else {
+        println!("{batch}");
+    }
+    let missed = if paths { batch.paths.missed() } else { Vec::new() };
+    if paths {
+        print!("{}", batch.paths);
+        missed.iter().for_each(|path| println!("NEVER REACHED: {path}"));
+    }
+    ExitCode::from(u8::from(!batch.failures.is_empty() || !missed.is_empty()))
+}
+
+/// The first seed at which the oracle found fault and by which rule, and the same for the checker.
+fn catches(batch: &Batch) -> [Option<String>; 2] {
+    let first = |judge: fn(&Report) -> Option<&Violation>| {
+        let mut failures = batch.failures.iter();
+        failures.find_map(|it| Some(format!("seed {}: {}", it.seed, judge(it)?.rule)))
+    };
+    [first(|report| report.oracle.as_ref()), first(|report| report.checker.as_ref())]
+}

@@ -1,0 +1,320 @@
+//! Which fault strikes when.
+//!
+//! Anything may be stopped, paused or cut off at any time. Disks are the exception, because the
+//! promises have limits there: fewer than half of a shard's are bad at once, and one that is rolled
+//! back without a trace has peers who know better, unless the cluster is `strict`.
+
+use strum::EnumIter;
+use tollgate_ledger::ShardId;
+use tollgate_wire::Request;
+
+use crate::{
+    agenda::{Agenda, MS, Micros, SECOND},
+    dice::Dice,
+    paths::Counted,
+    plan::Plan,
+    workload::Workload,
+    world::{Damage, Ends, HostId, Moment, Stop, Weather, World, trace},
+};
+
+/// The longest that an ordinary fault lasts.
+const LASTING_MAX: Micros = 3 * SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
+pub enum Fault {
+    /// Frames are lost, repeated, overtaken and delayed.
+    Storm,
+    /// A leader is cut from its followers only, and may carry on long after it is deposed.
+    IsolateLeader,
+    Partition,
+    OneWayPartition,
+    /// Single pairs of hosts lose touch.
+    PartialPartition,
+    SeparateShards,
+    /// What a host sends, or is sent, is held up and then arrives all at once.
+    Stall,
+    CutClients,
+    RestartClient,
+    FalseAlarm,
+    Pause,
+    Kill,
+    PowerCut,
+    /// A whole shard or the whole cluster loses power.
+    Blackout,
+    ClockJump,
+    SlowDisk,
+    FullDisk,
+    FailingDisk,
+    Wipe,
+    FlipBit,
+    RestoreCopy,
+    RollBack,
+    /// Entries reach a bare majority; one of those forgets, and the rest of them go away.
+    Trap,
+    MoveSeat,
+    HandOver,
+    Terminate,
+}
+
+enum Step {
+    /// The next fault is due. Clients get busy first, so that it has something to break.
+    Announce,
+    Strike(Fault, HostId),
+    Pounce(Moment, HostId),
+    /// The second half of the trap: this one forgets, and these go away.
+    Spring(HostId, Vec<HostId>),
+}
+
+pub struct Nemesis {
+    faults: Vec<Fault>,
+    gap: Micros,
+    pouncing: f64,
+    gentle: bool,
+    dice: Dice,
+    agenda: Agenda<Step>,
+    /// A host that was rolled back without a trace. Nothing else may happen until it has rejoined.
+    truce: Option<HostId>,
+}
+
+impl Nemesis {
+    pub fn new(plan: &Plan, now: Micros, dice: Dice) -> Self {
+        let mut agenda = Agenda::default();
+        agenda.add(now, Step::Announce);
+        let Plan { fault_gap: gap, pouncing, gentle, .. } = *plan;
+        Self { faults: plan.faults.clone(), gap, pouncing, gentle, dice, agenda, truce: None }
+    }
+
+    pub fn next_at(&self) -> Micros {
+        self.agenda.next_at()
+    }
+
+    /// Does what is due, and looks out for delicate moments.
+    pub fn act(&mut self, world: &mut World, workload: &mut Workload) {
+        for (moment, host) in world.moments.drain(..) {
+            // These come in such numbers that they would crowd out the others.
+            let common = matches!(moment, Moment::Snapshot | Moment::Checkpoint | Moment::Rejoin);
+            if self.dice.chance(self.pouncing / if common { 8.0 } else { 1.0 }) {
+                let wait = self.dice.scale(1..8 * (world.shape.latency + world.shape.sync_time));
+                self.agenda.add(world.now + wait, Step::Pounce(moment, host));
+            }
+        }
+        while let Some((_, step)) = self.agenda.pop(world.now) {
+            self.truce.take_if(|host| !world.hosts[*host].doubtful);
+            match step {
+                Step::Announce => self.announce(world, workload),
+                _ if self.truce.is_some() || (self.gentle && !world.is_calm()) => {}
+                Step::Strike(fault, victim) => _ = self.strike(world, workload, fault, victim),
+                Step::Pounce(moment, host) => self.pounce(world, workload, moment, host),
+                Step::Spring(forgetful, others) => self.spring(world, forgetful, others),
+            }
+        }
+    }
+
+    fn announce(&mut self, world: &mut World, workload: &mut Workload) {
+        let shard = self.any_shard(world);
+        let (fault, victim) = (self.dice.pick(&self.faults), self.victim(world, shard));
+        if self
+            .faults
+            .iter()
+            .any(|it| matches!(it, Fault::RestoreCopy | Fault::RollBack | Fault::Trap))
+        {
+            world.seated(shard).into_iter().for_each(|host| world.back_up(host));
+        }
+        workload.surge(world.now, shard);
+        self.agenda.add(world.now + self.dice.scale(100..30 * MS), Step::Strike(fault, victim));
+        self.agenda.add(world.now + self.dice.within(0..2 * self.gap), Step::Announce);
+    }
+
+    fn pounce(&mut self, world: &mut World, workload: &mut Workload, moment: Moment, host: HostId) {
+        // A cascade is under way on the other shards, and a newcomer depends on its leader.
+        let victim = match moment {
+            Moment::Cascade => world.leader(self.any_shard(world)).unwrap_or(host),
+            _ if self.dice.chance(0.3) => self.victim(world, world.hosts[host].node.shard),
+            _ => host,
+        };
+        let fault = self.dice.pick(&self.faults);
+        if self.strike(world, workload, fault, victim) {
+            world.oracle.paths.hit(Counted::FaultDuring(moment));
+        }
+    }
+
+    /// Says whether the fault could be made.
+    fn strike(
+        &mut self,
+        world: &mut World,
+        workload: &mut Workload,
+        fault: Fault,
+        id: HostId,
+    ) -> bool {
+        let lasting = match self.dice.chance(0.3) {
+            true => self.dice.scale(MS..LASTING_MAX),
+            false => self.dice.scale(100 * MS..LASTING_MAX),
+        };
+        let node = world.hosts[id].node;
+        trace!(world, "{fault:?} strikes {} for {} ms", world.hosts[id], lasting / MS);
+        let mut made = true;
+        match fault {
+            Fault::Storm => world.set_weather(self.storm(), lasting),
+            Fault::IsolateLeader => self.isolate_leader(world, node.shard, lasting),
+            Fault::Partition
+            | Fault::OneWayPartition
+            | Fault::PartialPartition
+            | Fault::SeparateShards
+            | Fault::Stall
+            | Fault::CutClients => self.obstruct(world, fault, id, lasting),
+            Fault::RestartClient => workload.restart_client(world),
+            Fault::FalseAlarm => (0..world.hosts.len()).for_each(|it| world.false_alarm(it, node)),
+            Fault::Pause => world.pause(id, lasting),
+            Fault::Kill => world.stop(id, Stop::Kill, lasting),
+            Fault::PowerCut => world.stop(id, Stop::PowerCut, lasting),
+            Fault::Blackout => self.black_out(world, node.shard, lasting),
+            Fault::ClockJump => {
+                let wall_ms = self.dice.scale(1..100_000_000) as i64 * self.dice.pick(&[-1, 1]);
+                world.jump_clock(id, self.dice.scale(MS..20 * SECOND), wall_ms);
+            }
+            Fault::SlowDisk => {
+                let by = self.dice.scale(5 * MS..SECOND);
+                let others = self.some_of(&world.seated(node.shard));
+                others.into_iter().chain([id]).for_each(|host| world.slow_disk(host, by, lasting));
+            }
+            Fault::FullDisk => world.fill_disk(id, lasting),
+            Fault::FailingDisk => world.fail_disk(id),
+            Fault::Wipe => made = self.damage(world, id, Damage::Wipe, lasting / 4),
+            Fault::FlipBit => made = self.damage(world, id, Damage::FlipBit, lasting / 4),
+            Fault::RestoreCopy => made = self.damage(world, id, Damage::RestoreCopy, lasting / 4),
+            Fault::RollBack => made = self.damage(world, id, Damage::RollBack, lasting / 4),
+            Fault::Trap => made = self.lay_trap(world, node.shard),
+            Fault::MoveSeat => made = self.move_seat(world, id),
+            Fault::HandOver => {
+                let to =
+                    self.dice.chance(0.5).then(|| self.dice.below(world.shape.seats.into()) as u8);
+                world.operate(world.leader(node.shard).unwrap_or(id), Request::HandOver(to));
+            }
+            Fault::Terminate => world.terminate(id, lasting / 4),
+        }
+        if made {
+            world.oracle.paths.hit(Counted::Fault(fault));
+        }
+        made
+    }
+
+    fn storm(&mut self) -> Weather {
+        let mut chance = || self.dice.pick(&[0.0, 0.01, 0.05, 0.3]);
+        Weather { loss: chance(), repeat: chance(), stray: chance(), delay: chance(), garble: 0.0 }
+    }
+
+    fn isolate_leader(&mut self, world: &mut World, shard: ShardId, lasting: Micros) {
+        let Some(leader) = world.leader(shard) else { return };
+        world.cut(Ends::of([leader]), Ends::of(world.seated(shard)), lasting);
+        if self.dice.chance(0.6) {
+            world.hold_elections(leader, lasting);
+        }
+    }
+
+    fn obstruct(&mut self, world: &mut World, fault: Fault, id: HostId, lasting: Micros) {
+        let own = world.seated(world.hosts[id].node.shard);
+        let other = Ends::of(world.seated(self.any_shard(world)));
+        let everyone: Vec<HostId> = (0..world.hosts.len()).collect();
+        let among = if self.dice.chance(0.6) { &own } else { &everyone };
+        let side = Ends::of(self.some_of(among)) | Ends::of([id]);
+        let rest = !(side | Ends::CLIENTS);
+        let (from, to) = self.dice.pick(&[(side, rest), (rest, side)]);
+        match fault {
+            Fault::Partition => world.cut(from, to, lasting),
+            Fault::OneWayPartition => world.cut_one_way(from, to, lasting),
+            Fault::PartialPartition => {
+                for host in self.some_of(among) {
+                    world.cut(Ends::of([host]), Ends::of([self.dice.pick(among)]), lasting);
+                }
+            }
+            Fault::SeparateShards if self.dice.chance(0.5) => {
+                world.cut(Ends::of(own), other, lasting)
+            }
+            Fault::SeparateShards => world.cut_one_way(Ends::of(own), other, lasting),
+            Fault::Stall => {
+                let (one, far) = (Ends::of([id]), self.dice.pick(&[other, rest, Ends::CLIENTS]));
+                let (from, to) = self.dice.pick(&[(one, far), (far, one)]);
+                world.stall(from, to, lasting.min(2 * SECOND));
+            }
+            _ => world.cut(Ends::CLIENTS, side, lasting),
+        }
+    }
+
+    fn black_out(&mut self, world: &mut World, shard: ShardId, lasting: Micros) {
+        let all = self.dice.chance(0.3);
+        for id in 0..world.hosts.len() {
+            if all || world.hosts[id].node.shard == shard {
+                world.stop(id, Stop::PowerCut, self.dice.within(0..lasting));
+            }
+        }
+    }
+
+    fn damage(&mut self, world: &mut World, id: HostId, damage: Damage, lasting: Micros) -> bool {
+        let needs_witnesses = damage == Damage::RollBack && !world.shape.settings.strict;
+        let may = may_spoil(world, id) && (!needs_witnesses || world.is_calm());
+        if may {
+            self.truce = needs_witnesses.then_some(id);
+            world.damage(id, damage, lasting);
+        }
+        may
+    }
+
+    fn move_seat(&mut self, world: &mut World, id: HostId) -> bool {
+        let may = may_spoil(world, id) && world.hosts.len() < Ends::HOSTS_MAX;
+        if may {
+            world.move_seat(world.hosts[id].node);
+            for told in self.some_of(&world.seated(world.hosts[id].node.shard)) {
+                world.operate(told, Request::Reconfigure(Box::new(world.cluster.clone())));
+            }
+        }
+        may
+    }
+
+    fn lay_trap(&mut self, world: &mut World, shard: ShardId) -> bool {
+        let Some(leader) = world.leader(shard).filter(|_| world.shape.seats > 1) else {
+            return false;
+        };
+        let mut followers = world.seated(shard);
+        followers.retain(|&host| host != leader);
+        let first = self.dice.below(followers.len());
+        followers.rotate_left(first);
+        let (informed, ignorant) = followers.split_at(followers.len() / 2);
+        let mut others: Vec<_> = informed.iter().copied().chain([leader]).collect();
+        let lasting = self.dice.scale(10 * MS..200 * MS);
+        world.cut(Ends::of(others.clone()), Ends::of(ignorant.to_vec()), lasting + 1);
+        let forgetful = others.swap_remove(self.dice.below(others.len()));
+        self.agenda.add(world.now + lasting, Step::Spring(forgetful, others));
+        true
+    }
+
+    fn spring(&mut self, world: &mut World, forgetful: HostId, others: Vec<HostId>) {
+        let settings = &world.shape.settings;
+        let lasting = (settings.rejoin_grace_ms + 4 * settings.election_timeout_ms) * MS;
+        let traceless = if settings.strict { Damage::RollBack } else { Damage::RestoreCopy };
+        let damage = self.dice.pick(&[Damage::Wipe, Damage::RestoreCopy, traceless]);
+        if self.damage(world, forgetful, damage, MS) {
+            others.into_iter().for_each(|host| world.stop(host, Stop::PowerCut, lasting));
+        }
+    }
+
+    /// The shard's leader as often as not.
+    fn victim(&mut self, world: &World, shard: ShardId) -> HostId {
+        let leader = world.leader(shard).filter(|_| self.dice.chance(0.5));
+        leader.unwrap_or_else(|| self.dice.pick(&world.seated(shard)))
+    }
+
+    fn any_shard(&mut self, world: &World) -> ShardId {
+        self.dice.below(world.shape.shards.into()) as ShardId
+    }
+
+    fn some_of(&mut self, hosts: &[HostId]) -> Vec<HostId> {
+        hosts.iter().copied().filter(|_| self.dice.chance(0.35)).collect()
+    }
+}
+
+/// Whether the shard could repair this host's disk as well as those that are bad already.
+fn may_spoil(world: &World, id: HostId) -> bool {
+    let seated = world.seated(world.hosts[id].node.shard);
+    let bad = seated.iter().filter(|&&host| host == id || world.hosts[host].doubtful).count();
+    seated.contains(&id) && bad <= seated.len() / 2
+}

@@ -1,0 +1,244 @@
+//! Holds every answer against the truth, as it leaves the replica.
+
+use std::time::Instant;
+
+use tollgate_ledger::{
+    Archive, Event, Fact, Kind, Reason, ShardId, Status, Tier, Transfer, WalletId,
+};
+use tollgate_replica::Session;
+use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Request, Response};
+
+use super::{Check, Oracle, Tick, ensure};
+use crate::{
+    paths::{Counted, Path},
+    world::Host,
+};
+
+/// A request that has not had its last response.
+pub struct Question {
+    asked: Tick,
+    request: Request,
+    answered: bool,
+}
+
+impl Question {
+    pub fn new(asked: Tick, request: &Request) -> Self {
+        Self { asked, request: request.clone(), answered: false }
+    }
+}
+
+impl Oracle {
+    pub(super) fn check_response(
+        &mut self,
+        host: &Host,
+        now: Instant,
+        session: Session,
+        response: &Response,
+    ) -> Check {
+        let caller = (session, response.request);
+        let Some(question) = self.questions.remove(&caller) else { return Ok(()) };
+        let (shard, asked) = (host.node.shard, question.asked);
+        match (&question.request, &response.result) {
+            (_, Err(refusal)) => self.check_refusal(&question, refusal),
+            (Request::Submit { transfer, tier, downgrade }, Ok(Reply::Answer(answer))) => {
+                if !question.answered {
+                    self.check_tier(transfer, (*tier, *downgrade), answer)?;
+                }
+                self.check_status(host, (now, asked), transfer, answer)?;
+                if !answer.status.is_terminal() {
+                    self.questions.insert(caller, Question { answered: true, ..question });
+                }
+                Ok(())
+            }
+            (Request::Lookup { id, wait, .. }, Ok(Reply::Answer(answer))) => {
+                let fits = answer.status.satisfies(*wait)
+                    && answer.transfer.as_ref().is_some_and(|transfer| transfer.id == *id);
+                ensure!(fits, "tier", "a lookup of {id} at {wait} gave {answer:?}");
+                let decided = self.truth.fate(id).is_some_and(|fate| fate.decided < asked);
+                let stale = decided && answer.status == Status::Tentative;
+                ensure!(!stale, "linearizable", "{id} was decided, and then called tentative");
+                let transfer = answer.transfer.as_ref().expect("it fits");
+                self.check_status(host, (now, asked), transfer, answer)
+            }
+            (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
+                self.check_balances((shard, asked), wallets, balances)
+            }
+            (&Request::History { wallet, from: None, .. }, Ok(Reply::History { events, next })) => {
+                self.check_history((shard, asked), wallet, events, *next)
+            }
+            (&Request::Feed { after: Some(after), wallet }, Ok(Reply::Feed(feed))) => {
+                self.check_feed(shard, after, wallet, feed)
+            }
+            (&Request::Checkpoint(number), Ok(Reply::Cut(cut))) => {
+                let ours = self.truth.cut(shard, number);
+                ensure!(ours.as_ref() == Some(cut), "P1", "{host} gave {cut:?}, not {ours:?}");
+                Ok(())
+            }
+            (&Request::Close(id), Ok(_)) => {
+                let closed =
+                    self.truth.looked_so(shard, asked, |at| at(id).is_some_and(|it| it.closed));
+                ensure!(closed, "P4", "wallet {id} was said to be closed, and is not");
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
+        match (refusal, &question.request) {
+            (Refusal::Conflict, Request::Submit { transfer, .. }) => {
+                let taken =
+                    self.truth.fate(&transfer.id).is_some_and(|it| it.transfer != *transfer);
+                ensure!(taken, "P3", "{transfer:?} was called a conflict, and is none");
+                self.paths.hit(Path::Conflict);
+            }
+            (Refusal::NotFound, Request::Lookup { id, ticket, .. }) => {
+                ensure!(ticket.is_none(), "P6", "the ticket for {id} was not honoured");
+                let decided = self.truth.fate(id).is_some_and(|it| it.decided < question.asked);
+                ensure!(!decided, "linearizable", "{id} was decided, and then not found");
+            }
+            (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
+            (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
+            (Refusal::Capped(cap), _) => self.paths.hit(Counted::Capped(*cap)),
+            (_, request) => {
+                let baseless = matches!(refusal, Refusal::ForgedTicket | Refusal::Invalid(_));
+                ensure!(!baseless, "refusal", "{request:?} was refused: {refusal}");
+            }
+        }
+        Ok(())
+    }
+
+    fn check_tier(&mut self, transfer: &Transfer, asked: (Tier, bool), answer: &Answer) -> Check {
+        let given = match (transfer.kind, answer.downgraded) {
+            (Kind::Issue | Kind::Redemption, _) => Tier::Safe,
+            (_, None) => asked.0,
+            (_, Some(cap)) => {
+                ensure!(
+                    asked == (Tier::Instant, true),
+                    "P9",
+                    "{transfer:?} was downgraded unasked"
+                );
+                self.paths.hit(Counted::Capped(cap));
+                Tier::Fast
+            }
+        };
+        let status = &answer.status;
+        ensure!(status.satisfies(given), "tier", "{transfer:?} at {given} was told {status}");
+        Ok(())
+    }
+
+    /// Anything but `tentative` must be committed already.
+    fn check_status(
+        &mut self,
+        host: &Host,
+        (now, asked): (Instant, Tick),
+        transfer: &Transfer,
+        answer: &Answer,
+    ) -> Check {
+        let (status, fate) = (&answer.status, self.truth.fate_of(transfer));
+        let real = fate.map(|fate| &fate.status);
+        match status {
+            Status::Tentative => return self.check_tentative(host, now, transfer, answer),
+            Status::Debited => {
+                let debited =
+                    matches!(real, Some(Status::Debited | Status::Completed | Status::Refunded(_)));
+                ensure!(debited, "P5", "{host} said that {transfer:?} was debited; it is {real:?}");
+                let told = fate.and_then(|fate| fate.told).is_some_and(|told| told < asked);
+                ensure!(!told, "linearizable", "{host} said less of {transfer:?} than was known");
+            }
+            Status::Reverted { reason: Reason::Superseded, .. } => {
+                let taken = fate.is_none() && self.truth.fate(&transfer.id).is_some();
+                ensure!(taken, "P6", "{transfer:?} was called superseded, and is {real:?}");
+                self.paths.hit(Path::Superseded);
+            }
+            Status::Completed => {
+                ensure!(
+                    real == Some(status),
+                    "P4",
+                    "{host} said {status} of {transfer:?}: {real:?}"
+                );
+            }
+            _ => ensure!(
+                real == Some(status),
+                "P3",
+                "{host} said {status} of {transfer:?}: {real:?}"
+            ),
+        }
+        if status.is_terminal() && fate.is_some() {
+            self.truth.note_told(&transfer.id, self.tick);
+        }
+        Ok(())
+    }
+
+    fn check_balances(
+        &self,
+        (shard, asked): (ShardId, Tick),
+        wallets: &[WalletId],
+        balances: &[Option<Balance>],
+    ) -> Check {
+        let said = || balances.iter().map(|it| it.as_ref().map(|it| (it.r#final, it.closed)));
+        let linearizable = self.truth.looked_so(shard, asked, |at| {
+            wallets.iter().map(|&id| at(id).map(|it| (it.balance, it.closed))).eq(said())
+        });
+        ensure!(linearizable, "linearizable", "wallets {wallets:?} never had {balances:?}");
+        let covered = balances.iter().flatten().all(|it| it.reserved <= it.r#final);
+        ensure!(covered, "P8", "more is reserved than there is: {balances:?}");
+        Ok(())
+    }
+
+    fn check_history(
+        &self,
+        (shard, asked): (ShardId, Tick),
+        wallet: WalletId,
+        events: &[(u64, Event)],
+        next: Option<u64>,
+    ) -> Check {
+        let newest = events.first().map_or(0, |(number, _)| *number);
+        let fresh = self
+            .truth
+            .looked_so(shard, asked, |at| at(wallet).is_some_and(|it| it.last_event == newest));
+        let mut ours =
+            self.events(shard, 0, newest).rev().filter(|it| it.1.earlier(wallet).is_some());
+        let whole = events.iter().all(|event| ours.next().as_ref() == Some(event))
+            && ours.next().map(|(number, _)| number) == next;
+        ensure!(fresh && whole, "history", "wallet {wallet} was given {events:?}");
+        Ok(())
+    }
+
+    fn check_feed(
+        &self,
+        shard: ShardId,
+        after: Cursor,
+        wallet: Option<WalletId>,
+        feed: &Feed,
+    ) -> Check {
+        let concerns = |event: &Event| {
+            matches!(event.fact, Fact::Term(_))
+                || wallet.is_none_or(|wallet| event.earlier(wallet).is_some())
+        };
+        let ours = self.events(shard, after.event, feed.cursor.event).filter(|it| concerns(&it.1));
+        let theirs = feed.items.iter().filter_map(|item| match item {
+            FeedItem::Event(number, event) => Some((*number, event.clone())),
+            FeedItem::Notice(..) => None,
+        });
+        let within = (after.event..=self.truth.archive(shard).last()).contains(&feed.cursor.event);
+        ensure!(
+            within && ours.eq(theirs),
+            "feed",
+            "{after:?} of {wallet:?} was followed by {feed:?}"
+        );
+        Ok(())
+    }
+
+    /// A shard's numbered events, after one number and through another.
+    fn events(
+        &self,
+        shard: ShardId,
+        after: u64,
+        through: u64,
+    ) -> impl DoubleEndedIterator<Item = (u64, Event)> {
+        let events =
+            self.truth.archive(shard).read(after + 1, through.saturating_sub(after) as usize);
+        events.into_iter().enumerate().map(move |(place, event)| (after + 1 + place as u64, event))
+    }
+}

@@ -1,0 +1,160 @@
+//! The simulator's own view of what is true, and every check against it.
+//!
+//! The oracle sees each record that any replica writes, and each sync. From those it keeps one
+//! committed log a shard (`log`), and what that log means for the money (`truth`). Every replica's
+//! books (`replicas`), every answer (`answers`) and all pending value (`speculation`) are held
+//! against these in the very turn in which they appear.
+//!
+//! It keeps the first violation and looks no further, since the rest would follow from that one.
+
+mod answers;
+mod log;
+mod replicas;
+mod speculation;
+mod truth;
+
+use std::{collections::BTreeMap, fmt, time::Instant};
+
+use foldhash::HashMap;
+use tollgate_consensus::Write;
+use tollgate_ledger::MemoryArchive;
+use tollgate_replica::{Output, Session};
+use tollgate_storage::Opened;
+use tollgate_wire::{Cluster, Node, Request, Settings};
+
+use self::{answers::Question, log::Log, replicas::Observed, speculation::Attempts, truth::Truth};
+use crate::{
+    agenda::Micros,
+    paths::Paths,
+    world::{Host, HostId},
+};
+
+/// A promise that was broken.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Which: `P1` to `P12`, or another rule's name. An `assertion` is a replica's own.
+    pub rule: &'static str,
+    /// When and how.
+    pub detail: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "[{}] {}", self.rule, self.detail)
+    }
+}
+
+type Check = Result<(), Violation>;
+
+/// Returns a violation of `rule` unless the condition holds.
+macro_rules! ensure {
+    ($holds:expr, $rule:literal, $($detail:tt)*) => {
+        if !$holds {
+            return Err($crate::oracle::Violation { rule: $rule, detail: format!($($detail)*) });
+        }
+    };
+}
+pub(crate) use ensure;
+
+/// Orders what the oracle sees, within one instant too.
+type Tick = u64;
+
+pub struct Oracle {
+    pub now: Micros,
+    pub violation: Option<Violation>,
+    pub paths: Paths,
+    /// Whether this run has nothing in it that would excuse a revert.
+    pub gentle: bool,
+    /// Whether it heeds only the replicas' own assertions, because their peers lie to them.
+    pub lenient: bool,
+    settings: Settings,
+    tick: Tick,
+    /// By shard.
+    logs: Vec<Log>,
+    truth: Truth,
+    attempts: Attempts,
+    hosts: BTreeMap<HostId, Observed>,
+    questions: HashMap<(Session, u64), Question>,
+}
+
+impl Oracle {
+    pub fn new(cluster: &Cluster) -> Self {
+        let shards = cluster.shard_count();
+        Self {
+            now: 0,
+            violation: None,
+            paths: Paths::default(),
+            gentle: false,
+            lenient: false,
+            settings: cluster.settings.clone(),
+            tick: 0,
+            logs: (0..shards).map(|_| Log::new(cluster.seat_count())).collect(),
+            truth: Truth::new(shards),
+            attempts: Attempts::default(),
+            hosts: BTreeMap::new(),
+            questions: HashMap::default(),
+        }
+    }
+
+    pub fn fail(&mut self, rule: &'static str, detail: String) {
+        if self.violation.is_none() && (!self.lenient || rule == "assertion") {
+            let detail = format!("at {:.3} ms, {detail}", self.now as f64 / 1e3);
+            self.violation = Some(Violation { rule, detail });
+        }
+    }
+
+    /// Runs a check, unless there is no point.
+    pub fn check(&mut self, check: impl FnOnce(&mut Self) -> Check) {
+        self.tick += 1;
+        if self.violation.is_none()
+            && !self.lenient
+            && let Err(Violation { rule, detail }) = check(self)
+        {
+            self.fail(rule, detail);
+        }
+    }
+
+    /// A host has opened its disk.
+    pub fn started(&mut self, host: &Host, opened: &Opened<MemoryArchive>) {
+        self.check(|oracle| oracle.check_start(host, opened));
+    }
+
+    /// A replica is no longer mute.
+    pub fn joined(&mut self, host: &Host, now: Instant) {
+        self.check(|oracle| oracle.check_join(host, now));
+    }
+
+    /// These writes are on a replica's disk.
+    pub fn synced(&mut self, node: Node, writes: &[Write]) {
+        self.logs[usize::from(node.shard)].synced(node.seat, writes);
+    }
+
+    /// A replica is about to be given a request.
+    pub fn asked(&mut self, caller: (Session, u64), request: &Request) {
+        self.tick += 1;
+        if !matches!(request, Request::Ping) {
+            self.questions.insert(caller, Question::new(self.tick, request));
+        }
+    }
+
+    /// A replica has taken a turn, at `now` by its own clock.
+    pub fn turned(&mut self, host: &Host, now: Instant, out: &Output) {
+        self.check(|oracle| {
+            oracle.check_replica(host, &out.writes)?;
+            for (session, response, _) in &out.clients {
+                oracle.check_response(host, now, *session, response)?;
+            }
+            oracle.check_lots(host, now)
+        });
+    }
+
+    /// Whether any receipt is unsettled.
+    pub fn has_escrow(&self) -> bool {
+        self.truth.has_escrow()
+    }
+
+    /// The checks that need the whole run.
+    pub fn finish(&mut self) {
+        self.check(Self::check_nothing_reverted_needlessly);
+    }
+}

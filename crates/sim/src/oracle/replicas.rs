@@ -1,0 +1,132 @@
+//! Holds each replica's log, books and archive against the shard's.
+
+use std::{collections::BTreeMap, time::Instant};
+
+use tollgate_consensus::{Disk, Entry, Record, Write};
+use tollgate_ledger::{Archive, Batch, MemoryArchive};
+use tollgate_storage::Opened;
+
+use super::{Check, Oracle, ensure, speculation::Tenure};
+use crate::{paths::Path, world::Host};
+
+/// What has been seen of one host's present process.
+#[derive(Default)]
+pub struct Observed {
+    /// Its log, synced or not, from just after what it has applied.
+    entries: BTreeMap<u64, Entry>,
+    applied: u64,
+    events_checked: u64,
+    /// The last committed entry that its seat had synced before it started.
+    promised: u64,
+    pub tenure: Option<Tenure>,
+}
+
+impl Oracle {
+    pub(super) fn observed(&mut self, host: &Host) -> &mut Observed {
+        self.hosts.get_mut(&host.id).expect("it was seen to start")
+    }
+
+    pub(super) fn check_start(&mut self, host: &Host, opened: &Opened<MemoryArchive>) -> Check {
+        let trusted = matches!(opened.disk, Disk::Founding | Disk::Intact);
+        let (disk, damage) = (opened.disk, &opened.damage);
+        ensure!(
+            trusted || host.doubtful,
+            "P10",
+            "{host} took a sound disk as {disk:?}: {damage:?}"
+        );
+        let paths = [
+            (Path::BootedFromSnapshot, opened.snapshot.index > 0),
+            (Path::DiskFoundCopied, disk == Disk::Copied),
+            (Path::DiskFoundDamaged, damage.is_some()),
+        ];
+        paths.into_iter().filter(|it| it.1).for_each(|(path, _)| self.paths.hit(path));
+
+        let log = &mut self.logs[usize::from(host.node.shard)];
+        let promised = log.promised_by(host.node.seat);
+        opened.recovered.entries().for_each(|entry| log.holds(host.node.seat, entry));
+        let entries = opened.recovered.entries().map(|it| (it.position.index, it.clone()));
+        let applied = opened.snapshot.index;
+        let observed =
+            Observed { entries: entries.collect(), applied, promised, ..Observed::default() };
+        self.hosts.insert(host.id, observed);
+        let sound = log.position(applied) == Some(opened.snapshot)
+            && self.truth.agrees(applied, &opened.books);
+        ensure!(sound, "agreement", "{host} has a snapshot of books that never were");
+        Ok(())
+    }
+
+    pub(super) fn check_join(&mut self, host: &Host, now: Instant) -> Check {
+        let held = host.replica().expect("it is running").status(now).last_index;
+        let promised = self.observed(host).promised;
+        ensure!(held >= promised, "P12", "{host} rejoined with {held} entries of {promised}");
+        Ok(())
+    }
+
+    pub(super) fn check_replica(&mut self, host: &Host, writes: &[Write]) -> Check {
+        let replica = host.replica().expect("it is running");
+        let (shard, applied) = (usize::from(host.node.shard), replica.applied());
+        self.note_writes(host, writes);
+        if replica.is_leader() {
+            self.logs[shard].led_by(applied.term, host.id)?;
+        }
+        if applied.index != self.observed(host).applied {
+            self.commit_through(host, applied.index)?;
+            let committed = self.logs[shard].position(applied.index);
+            ensure!(
+                committed == Some(applied),
+                "P4",
+                "{host} applied {applied:?}, not {committed:?}"
+            );
+            let agrees = self.truth.agrees(applied.index, replica.books());
+            ensure!(agrees, "agreement", "{host} has other books than the shard at {applied:?}");
+        }
+        let archive = replica.archive();
+        let checked = std::mem::replace(&mut self.observed(host).events_checked, archive.last());
+        let count = archive.last().saturating_sub(checked) as usize;
+        let ours = self.truth.archive(host.node.shard);
+        let agrees =
+            count == 0 || archive.read(checked + 1, count) == ours.read(checked + 1, count);
+        ensure!(agrees, "agreement", "{host} has other events than the shard after {checked}");
+        Ok(())
+    }
+
+    fn note_writes(&mut self, host: &Host, writes: &[Write]) {
+        for record in writes.iter().flat_map(|write| &write.records) {
+            let entries = &mut self.observed(host).entries;
+            match record {
+                Record::Entry(entry) => {
+                    let overwritten = entries.split_off(&entry.position.index);
+                    entries.insert(entry.position.index, entry.clone());
+                    if !overwritten.is_empty() {
+                        self.paths.hit(Path::TailOverwritten);
+                    }
+                }
+                Record::Reset(_) => {
+                    entries.clear();
+                    self.paths.hit(Path::SnapshotFetched);
+                }
+                Record::Standing(_) | Record::Commit(_) => {}
+            }
+        }
+    }
+
+    /// Takes as committed whatever this host is the first to apply.
+    fn commit_through(&mut self, host: &Host, applied: u64) -> Check {
+        let observed = self.observed(host);
+        let unapplied = observed.entries.split_off(&(applied + 1));
+        let entries = std::mem::replace(&mut observed.entries, unapplied);
+        observed.applied = applied;
+
+        let shard = host.node.shard;
+        for index in self.logs[usize::from(shard)].last().index + 1..=applied {
+            let entry = entries.get(&index);
+            ensure!(entry.is_some(), "P4", "{host} applied entry {index}, which it never wrote");
+            let Entry { position, data } = &entries[&index];
+            self.logs[usize::from(shard)].commit(*position)?;
+            let batch = if data.is_empty() { Some(Batch::default()) } else { Batch::decode(data) };
+            ensure!(batch.is_some(), "encoding", "{position:?} cannot be read");
+            self.commit(shard, *position, &batch.unwrap_or_default())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,195 @@
+//! Holds what leaders acknowledge and show ahead of the books against the caps and the truth.
+
+use std::time::{Duration, Instant};
+
+use foldhash::{HashMap, HashSet};
+use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId};
+use tollgate_wire::{Answer, Lot};
+
+use super::{Check, Oracle, ensure};
+use crate::{paths::Path, world::Host};
+
+/// Every attempt that any leader has acknowledged, and what became of the lots behind them.
+#[derive(Default)]
+pub struct Attempts {
+    acknowledged: HashMap<TransferId, Vec<Acknowledged>>,
+    /// The lots that a shard's leader, in some term, showed for as long as it may.
+    expired: HashSet<(ShardId, Term, TransferId)>,
+    /// The lots for whose loss such a leader has reverted a transfer.
+    blamed: Vec<(ShardId, Term, TransferId)>,
+}
+
+struct Acknowledged {
+    term: Term,
+    transfer: Transfer,
+    depends_on: Vec<TransferId>,
+}
+
+/// One leader's term of office, on its own clock.
+pub struct Tenure {
+    term: Term,
+    /// What it has acknowledged and not seen committed; and when, if nothing held it back.
+    exposed: Vec<(Transfer, Option<Instant>)>,
+    /// The lots that it shows, and since when.
+    lots: Vec<(Lot, Instant)>,
+}
+
+impl Attempts {
+    fn of(&self, id: &TransferId) -> &[Acknowledged] {
+        self.acknowledged.get(id).map_or(&[], Vec::as_slice)
+    }
+
+    fn find(&self, transfer: &Transfer, term: Term) -> Option<&Acknowledged> {
+        self.of(&transfer.id).iter().find(|it| it.term == term && it.transfer == *transfer)
+    }
+}
+
+impl Oracle {
+    /// A leader has said that a transfer is tentative, perhaps not for the first time.
+    pub(super) fn check_tentative(
+        &mut self,
+        host: &Host,
+        now: Instant,
+        transfer: &Transfer,
+        answer: &Answer,
+    ) -> Check {
+        let term = answer.seal.map_or(0, |seal| seal.term);
+        ensure!(term > 0, "P6", "{transfer:?} is tentative, and has no ticket");
+        if self.attempts.find(transfer, term).is_some() {
+            return Ok(());
+        }
+        let depends_on = answer.depends_on.clone();
+        let attempt = Acknowledged { term, transfer: transfer.clone(), depends_on };
+        self.attempts.acknowledged.entry(transfer.id.clone()).or_default().push(attempt);
+        if !answer.depends_on.is_empty() {
+            self.paths.hit(Path::SpentOnward);
+        }
+        if term < self.logs[usize::from(host.node.shard)].last().term {
+            self.paths.hit(Path::AcknowledgedByDeposedLeader);
+        }
+        self.check_caps(host, now, transfer, answer)
+    }
+
+    fn check_caps(&mut self, host: &Host, now: Instant, new: &Transfer, answer: &Answer) -> Check {
+        let (caps, replica) = (self.settings.caps, host.replica().expect("it is running"));
+        ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
+        let Some(Tenure { exposed, .. }) = &mut self.observed(host).tenure else { return Ok(()) };
+        exposed.push((new.clone(), answer.depends_on.is_empty().then_some(now)));
+        exposed.retain(|(transfer, _)| !replica.books().knows(&transfer.id, replica.archive()));
+
+        let total: Amount = exposed.iter().map(|(transfer, _)| transfer.amount).sum();
+        let oldest = exposed.iter().find_map(|(_, proposed_at)| *proposed_at);
+        let (count, age) = (exposed.len(), now - oldest.unwrap_or(now));
+        let capped = total <= caps.total
+            && count <= caps.count as usize
+            && age <= Duration::from_millis(caps.age_ms);
+        ensure!(capped, "P9", "{host} has {count} exposed, worth {total}, for up to {age:?}");
+        Ok(())
+    }
+
+    pub(super) fn check_lots(&mut self, host: &Host, now: Instant) -> Check {
+        let replica = host.replica().expect("it is running");
+        let term = replica.is_leader().then(|| replica.applied().term);
+        let timeout = Duration::from_millis(self.settings.pending_timeout_ms);
+        let (shown, mut tenure) = (replica.lots(), self.observed(host).tenure.take());
+        let same = |one: &Lot, other: &Lot| {
+            one.attempt == other.attempt && one.transfer.id == other.transfer.id
+        };
+        if let Some(Tenure { term, lots, .. }) = &mut tenure {
+            for (lot, since) in
+                lots.extract_if(.., |(old, _)| !shown.iter().any(|it| same(it, old)))
+            {
+                if now >= since + timeout {
+                    self.attempts.expired.insert((host.node.shard, *term, lot.transfer.id));
+                    self.paths.hit(Path::LotExpired);
+                }
+            }
+        }
+        let Some(term) = term else { return Ok(()) };
+        let new = || Tenure { term, exposed: Vec::new(), lots: Vec::new() };
+        let mut tenure = tenure.filter(|tenure| tenure.term == term).unwrap_or_else(new);
+
+        let mut incoming = Amount::ZERO;
+        for lot in shown {
+            self.check_backing(host, &lot)?;
+            let remote = replica.books().remote(lot.transfer.id.wallet).is_some();
+            incoming += if remote { lot.transfer.amount } else { Amount::ZERO };
+            match tenure.lots.iter().find(|(old, _)| same(old, &lot)) {
+                Some(&(_, since)) => {
+                    ensure!(!remote || now < since + timeout, "P2", "{host} still shows {lot:?}");
+                }
+                None => tenure.lots.push((lot, now)),
+            }
+        }
+        ensure!(incoming <= self.settings.caps.incoming, "P9", "{host} shows {incoming} incoming");
+        self.observed(host).tenure = Some(tenure);
+        Ok(())
+    }
+
+    fn check_backing(&self, host: &Host, lot: &Lot) -> Check {
+        let backed = self.attempts.find(&lot.transfer, lot.attempt.term).is_some()
+            && lot.unspent <= lot.transfer.amount;
+        ensure!(backed, "P2", "{host} shows {lot:?}, which no debit backs");
+        let credited_at = self.truth.fate_of(&lot.transfer).and_then(|fate| fate.credited_at);
+        let applied = host.replica().expect("it is running").applied().index;
+        let twice = credited_at.is_some_and(|index| index <= applied);
+        ensure!(!twice, "P2", "{host} shows {lot:?}, which is final there already");
+        Ok(())
+    }
+
+    /// An instant debit may commit only after all that it was said to depend on.
+    pub(super) fn check_debit(&mut self, transfer: &Transfer, attempt: Option<Attempt>) -> Check {
+        let earlier = |it: &Acknowledged| attempt.is_none_or(|attempt| it.term < attempt.term);
+        if self.attempts.of(&transfer.id).iter().any(|it| earlier(it) && it.transfer == *transfer) {
+            self.paths.hit(Path::CommittedOnSecondAttempt);
+        }
+        let acknowledged = attempt.and_then(|attempt| self.attempts.find(transfer, attempt.term));
+        for id in acknowledged.iter().flat_map(|it| &it.depends_on) {
+            let status = self.truth.fate(id).map(|fate| &fate.status);
+            let arrived = matches!(status, Some(Status::Completed | Status::Refunded(_)));
+            ensure!(arrived, "P6", "{transfer:?} committed on {id}, which is {status:?}");
+        }
+        if acknowledged.is_some_and(|it| !it.depends_on.is_empty()) {
+            self.paths.hit(Path::SpentOnwardAndCommitted);
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_revert(
+        &mut self,
+        (shard, term): (ShardId, Term),
+        transfer: &Transfer,
+        reason: Reason,
+        cause: Option<&TransferId>,
+    ) -> Check {
+        let attempts = self.attempts.of(&transfer.id).iter().filter(|it| it.transfer == *transfer);
+        let was_tentative = attempts.clone().any(|attempt| match reason {
+            Reason::LeaderLost => attempt.term < term,
+            _ => attempt.term == term,
+        });
+        ensure!(was_tentative, "P5", "{transfer:?} was reverted, and had not been tentative");
+        let excused = !self.gentle || reason != Reason::LeaderLost;
+        ensure!(excused, "needless revert", "{transfer:?} was lost in a planned handover");
+        self.paths.hit(Path::of_revert(reason));
+        if let Some(cause) = cause {
+            self.attempts.blamed.push((shard, term, cause.clone()));
+            let status = self.truth.fate(cause).map(|fate| &fate.status);
+            if matches!(status, Some(Status::Reverted { cause: Some(_), .. })) {
+                self.paths.hit(Path::RevertedInDeepCascade);
+            }
+        }
+        Ok(())
+    }
+
+    /// What spent a lot may be reverted only if that attempt never commits, or took too long.
+    pub(super) fn check_nothing_reverted_needlessly(&mut self) -> Check {
+        for blamed @ (shard, _, id) in &self.attempts.blamed {
+            let committed = self.truth.fate(id).is_some_and(|fate| fate.attempt.is_some());
+            let needless = committed
+                && self.attempts.of(id).len() == 1
+                && (self.gentle || !self.attempts.expired.contains(blamed));
+            ensure!(!needless, "needless revert", "shard {shard} withdrew {id}, which committed");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,319 @@
+//! What the committed logs mean for the money.
+//!
+//! One copy of the real books applies each entry. Beside it the oracle keeps accounts of its own,
+//! from the events alone and for all shards at once, and the two must agree after every entry.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use tollgate_consensus::Position;
+use tollgate_ledger::{
+    Amount, Archive, Attempt, Batch, Books, Cut, Fact, Head, MemoryArchive, Op, Reason, ShardId,
+    Status, Step, Survey, Totals, Transfer, TransferId, Wallet, WalletId,
+};
+
+use super::{Check, Oracle, Tick, ensure};
+use crate::paths::Path;
+
+pub struct Truth {
+    shards: Vec<Shard>,
+    fates: HashMap<TransferId, Fate>,
+    balances: BTreeMap<WalletId, i128>,
+    issued: i128,
+    /// The last checkpoint that every shard has cut.
+    checkpoint: u64,
+}
+
+struct Shard {
+    books: Books,
+    archive: MemoryArchive,
+    /// In the order opened.
+    wallets: Vec<WalletId>,
+    /// By log index: the books after that entry, and since when.
+    states: Vec<(Tick, State)>,
+    cuts: Vec<Cut>,
+}
+
+/// The gist of some books, far cheaper to keep and to compare.
+#[derive(PartialEq)]
+struct State {
+    wallets: Vec<Option<Wallet>>,
+    channels: Vec<(Head, Head, u64)>,
+    last_event: u64,
+    checkpoint: u64,
+}
+
+/// What has become of an ID, whether or not its payer's shard knows it all.
+#[derive(Debug)]
+pub struct Fate {
+    pub transfer: Transfer,
+    pub status: Status,
+    pub decided: Tick,
+    /// When a client was first told of its end.
+    pub told: Option<Tick>,
+    /// The attempt that committed, if it was instant.
+    pub attempt: Option<Attempt>,
+    /// The entry that credited it, in the log of the payee's shard.
+    pub credited_at: Option<u64>,
+}
+
+impl State {
+    fn of(books: &Books, wallets: &[WalletId]) -> Self {
+        let channels = (0..books.shards()).map(|peer| books.channel(peer));
+        Self {
+            wallets: wallets.iter().map(|&id| books.wallet(id).copied()).collect(),
+            channels: channels.map(|it| (it.sent, it.received, it.settled())).collect(),
+            last_event: books.last_event(),
+            checkpoint: books.checkpoint(),
+        }
+    }
+}
+
+impl Truth {
+    pub fn new(shards: u16) -> Self {
+        let shard = |shard| {
+            let books = Books::new(shard, shards);
+            let (states, archive) = (vec![(0, State::of(&books, &[]))], MemoryArchive::default());
+            Shard { books, archive, wallets: Vec::new(), states, cuts: Vec::new() }
+        };
+        Self {
+            shards: (0..shards).map(shard).collect(),
+            fates: HashMap::default(),
+            balances: BTreeMap::new(),
+            issued: 0,
+            checkpoint: 0,
+        }
+    }
+
+    fn shard(&self, shard: ShardId) -> &Shard {
+        &self.shards[usize::from(shard)]
+    }
+
+    pub fn archive(&self, shard: ShardId) -> &MemoryArchive {
+        &self.shard(shard).archive
+    }
+
+    pub fn fate(&self, id: &TransferId) -> Option<&Fate> {
+        self.fates.get(id)
+    }
+
+    /// The fate of its ID, if that went to this very transfer.
+    pub fn fate_of(&self, transfer: &Transfer) -> Option<&Fate> {
+        self.fate(&transfer.id).filter(|fate| fate.transfer == *transfer)
+    }
+
+    pub fn note_told(&mut self, id: &TransferId, tick: Tick) {
+        self.fates.get_mut(id).map(|fate| fate.told.get_or_insert(tick));
+    }
+
+    /// Whether these are their shard's books as of the entry with this index.
+    pub fn agrees(&self, index: u64, books: &Books) -> bool {
+        let Shard { states, wallets, .. } = self.shard(books.shard());
+        let state = states.get(index as usize).map(|(_, state)| state);
+        state.is_some_and(|state| *state == State::of(books, &wallets[..state.wallets.len()]))
+    }
+
+    /// Whether, at some one time since `asked`, the shard's wallets looked as `fits` wants them to.
+    pub fn looked_so(
+        &self,
+        shard: ShardId,
+        asked: Tick,
+        fits: impl Fn(&dyn Fn(WalletId) -> Option<Wallet>) -> bool,
+    ) -> bool {
+        let Shard { states, wallets, .. } = self.shard(shard);
+        let first = states.partition_point(|(since, _)| *since < asked) - 1;
+        states[first..].iter().any(|(_, state)| {
+            fits(&|id| *state.wallets.get(wallets.iter().position(|&other| other == id)?)?)
+        })
+    }
+
+    /// A shard's side of a checkpoint: its first cut with that number or a higher one.
+    pub fn cut(&self, shard: ShardId, number: u64) -> Option<Cut> {
+        let cut = self.shard(shard).cuts.iter().find(|cut| cut.number >= number)?;
+        Some(Cut { number, ..cut.clone() })
+    }
+
+    pub fn has_escrow(&self) -> bool {
+        let peers = || 0..self.shards.len() as ShardId;
+        self.shards.iter().any(|it| peers().any(|peer| !it.books.channel(peer).outbox.is_empty()))
+    }
+
+    /// Follows one event in the oracle's own accounts.
+    fn account(&mut self, transfer: &Transfer, step: &Step, (tick, index): (Tick, u64)) -> Check {
+        let id = &transfer.id;
+        let (needs, status) = match step.clone() {
+            Step::Completed => (None, Status::Completed),
+            Step::Debited(_) => (None, Status::Debited),
+            Step::Rejected(reason) => (None, Status::Rejected(reason)),
+            Step::Reverted(reason, cause) => (None, Status::Reverted { reason, cause }),
+            Step::Credited => (Some(Status::Debited), Status::Completed),
+            Step::Refunded(reason) => (Some(Status::Debited), Status::Refunded(reason)),
+            Step::Settled => (Some(Status::Completed), Status::Completed),
+        };
+        let before = self.fate(id).map(|fate| (&fate.transfer, &fate.status));
+        ensure!(
+            before == needs.as_ref().map(|it| (transfer, it)),
+            "P3",
+            "{step:?} after {before:?}"
+        );
+        let fate = self.fates.entry(id.clone()).or_insert_with(|| Fate {
+            transfer: transfer.clone(),
+            status: status.clone(),
+            decided: tick,
+            told: None,
+            attempt: None,
+            credited_at: None,
+        });
+        fate.status = status;
+
+        let amount = i128::from(transfer.amount.0);
+        let mut add = |wallet: Option<WalletId>, amount| match wallet {
+            Some(wallet) => *self.balances.entry(wallet).or_default() += amount,
+            None => self.issued -= amount,
+        };
+        if matches!(step, Step::Completed | Step::Debited(_)) {
+            add(transfer.payer(), -amount);
+        }
+        if matches!(step, Step::Completed | Step::Credited) {
+            add(transfer.payee(), amount);
+            fate.credited_at = Some(index);
+        } else if matches!(step, Step::Refunded(_)) {
+            add(transfer.payer(), amount);
+        }
+        Ok(())
+    }
+
+    /// A rejection must be deserved by the books as they are at that very place in the log.
+    fn check_rejection(&self, shard: ShardId, transfer: &Transfer, reason: Reason) -> Check {
+        let books = &self.shard(shard).books;
+        let wallet = |id: Option<WalletId>| books.wallet(id?);
+        let (payer, payee) = (wallet(transfer.payer()), wallet(transfer.payee()));
+        let deserved = match reason {
+            Reason::InsufficientFunds => payer.is_some_and(|it| it.balance < transfer.amount),
+            Reason::UnknownPayer => payer.is_none(),
+            Reason::PayerClosed => payer.is_some_and(|wallet| wallet.closed),
+            Reason::UnknownPayee => payee.is_none(),
+            Reason::PayeeClosed => payee.is_some_and(|wallet| wallet.closed),
+            // A leader does not count on the redemptions that it has only proposed.
+            Reason::SupplyLimit => transfer.amount > books.issuable().beyond(Amount(1 << 40)),
+            Reason::LeaderLost | Reason::FundsWithdrawn | Reason::Superseded => false,
+        };
+        ensure!(deserved, "rejection", "{transfer:?} of {payer:?} was rejected for {reason:?}");
+        Ok(())
+    }
+
+    fn check_sums(&self, shard: ShardId, window: u32) -> Check {
+        let Shard { books, wallets, .. } = self.shard(shard);
+        for &id in wallets {
+            let ours = self.balances.get(&id).copied().unwrap_or(0);
+            let theirs = books.wallet(id).map(|wallet| i128::from(wallet.balance.0));
+            ensure!(ours >= 0, "P8", "wallet {id} has spent more than its final funds");
+            ensure!(theirs == Some(ours), "P7", "wallet {id} has {theirs:?}, and not {ours}");
+        }
+        let mut escrow = 0;
+        for (source, destination) in self
+            .shards
+            .iter()
+            .flat_map(|one| self.shards.iter().map(move |other| (&one.books, &other.books)))
+        {
+            let received = destination.channel(source.shard()).received.sequence;
+            let in_flight = || source.channel(destination.shard()).after(received);
+            escrow += in_flight().map(|it| i128::from(it.receipt.transfer.amount.0)).sum::<i128>();
+            let backlog = in_flight().filter(|it| it.receipt.refund.is_none()).count();
+            ensure!(backlog <= window as usize, "P11", "{backlog} receipts wait in one channel");
+        }
+        let (balances, issued) = (self.balances.values().sum::<i128>(), self.issued);
+        ensure!(
+            balances + escrow == issued,
+            "P1",
+            "{balances} + {escrow} in escrow is not {issued}"
+        );
+        Ok(())
+    }
+}
+
+impl Oracle {
+    /// Takes the next entry of a shard's log.
+    pub(super) fn commit(&mut self, shard: ShardId, position: Position, batch: &Batch) -> Check {
+        for op in &batch.ops {
+            if let Op::Reject(transfer, reason) = op {
+                self.truth.check_rejection(shard, transfer, *reason)?;
+            }
+            self.apply(shard, position.index, op, batch.at_ms)?;
+            self.note_op(shard, position, op)?;
+        }
+        let Shard { books, wallets, states, .. } = &mut self.truth.shards[usize::from(shard)];
+        states.push((self.tick, State::of(books, wallets)));
+        let window = self.settings.window(books.shards());
+        self.truth.check_sums(shard, window)
+    }
+
+    fn apply(&mut self, shard: ShardId, index: u64, op: &Op, at_ms: u64) -> Check {
+        let Shard { books, archive, .. } = &mut self.truth.shards[usize::from(shard)];
+        let (before, result) = (books.last_event(), books.apply(op, at_ms, archive));
+        ensure!(result.is_ok(), "books", "shard {shard} committed {op:?}: {result:?}");
+        for event in archive.read(before + 1, usize::MAX) {
+            if let Fact::Transfer { transfer, step, .. } = &event.fact {
+                self.truth.account(transfer, step, (self.tick, index))?;
+                match step {
+                    Step::Completed | Step::Credited => self.paths.hit(Path::Completed),
+                    Step::Refunded(_) => self.paths.hit(Path::Refunded),
+                    Step::Rejected(Reason::InsufficientFunds) => {
+                        self.paths.hit(Path::RejectedForFunds);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn note_op(&mut self, shard: ShardId, position: Position, op: &Op) -> Check {
+        let Shard { books, wallets, cuts, .. } = &mut self.truth.shards[usize::from(shard)];
+        match op {
+            Op::Post(transfer, attempt) => {
+                self.truth.fates.get_mut(&transfer.id).expect("it was applied").attempt = *attempt;
+                return self.check_debit(transfer, *attempt);
+            }
+            Op::Revert(transfer, reason, cause) => {
+                return self.check_revert(
+                    (shard, position.term),
+                    transfer,
+                    *reason,
+                    cause.as_deref(),
+                );
+            }
+            Op::Open(opened) => wallets.extend(opened),
+            Op::Close(_) => self.paths.hit(Path::WalletClosed),
+            Op::Cut(number) => {
+                if *number > cuts.last().map_or(0, |cut| cut.number) + 1 {
+                    self.paths.hit(Path::CheckpointSkipped);
+                }
+                cuts.extend(Survey::new(books.clone()).advance(usize::MAX));
+                return self.check_checkpoints();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Sums each checkpoint that all shards have now cut.
+    fn check_checkpoints(&mut self) -> Check {
+        let shards = 0..self.truth.shards.len() as ShardId;
+        loop {
+            let number = self.truth.checkpoint + 1;
+            let cuts = shards.clone().map(|shard| self.truth.cut(shard, number));
+            let Some(cuts) = cuts.collect::<Option<Vec<_>>>() else { return Ok(()) };
+            let totals = Totals::of(&cuts);
+            ensure!(
+                totals.is_ok_and(|it| it.is_balanced()),
+                "P1",
+                "checkpoint {number}: {totals:?}"
+            );
+            if totals.is_ok_and(|totals| totals.escrow > 0) {
+                self.paths.hit(Path::CheckpointWithEscrow);
+            }
+            self.truth.checkpoint = number;
+        }
+    }
+}

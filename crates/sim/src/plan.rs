@@ -1,0 +1,144 @@
+//! What a seed stands for.
+//!
+//! Each seed leaves out some of the faults and some of the work, and pushes some settings to
+//! extremes. A run with everything on would be so broken that it hardly did anything; runs that
+//! each do a few things go deep into those.
+
+use strum::IntoEnumIterator;
+use tollgate_consensus::Limits;
+use tollgate_ledger::{Amount, Tier};
+use tollgate_wire::{Caps, Settings};
+
+use crate::{
+    agenda::{MS, Micros, SECOND},
+    dice::Dice,
+    nemesis::Fault,
+    workload::{Act, Mix},
+    world::Shape,
+};
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub shape: Shape,
+    /// How long the trouble lasts.
+    pub duration: Micros,
+    pub mix: Mix,
+    pub faults: Vec<Fault>,
+    /// The mean time between two faults.
+    pub fault_gap: Micros,
+    /// How likely a fault is at each delicate moment.
+    pub pouncing: f64,
+    /// Whether its only faults are planned handovers and restarts, which must revert nothing.
+    pub gentle: bool,
+    /// Whether only a bare majority of each shard returns at first.
+    pub heals_bare_majority: bool,
+}
+
+impl Plan {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let gentle = dice.chance(0.08);
+        let duration = dice.within(SECOND..6 * SECOND);
+        let share = dice.pick(&[0.15, 0.3, 0.6]);
+        let mut faults: Vec<_> = Fault::iter().filter(|_| dice.chance(share)).collect();
+        faults.push(dice.pick(&[Fault::IsolateLeader, Fault::PowerCut, Fault::Partition]));
+        if gentle {
+            faults = vec![Fault::HandOver, Fault::Terminate];
+        }
+        Self {
+            shape: shape(dice, gentle),
+            duration,
+            mix: mix(dice, duration),
+            faults,
+            fault_gap: dice.scale(100 * MS..SECOND),
+            pouncing: if gentle { 0.0 } else { dice.pick(&[0.0, 0.02, 0.1, 0.3]) },
+            gentle,
+            heals_bare_majority: !gentle && dice.chance(0.3),
+        }
+    }
+}
+
+fn shape(dice: &mut Dice, gentle: bool) -> Shape {
+    let latency = dice.scale(50..8 * MS);
+    let sync_time = dice.scale(50..5 * MS);
+    let tiny = |dice: &mut Dice, usual| unusual(dice, usual, 1..2_048);
+    let usual = Limits::default();
+    Shape {
+        shards: dice.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 6]),
+        seats: dice.pick(&[1, 3, 3, 3, 3, 5, 5, 5]),
+        clients: dice.pick(&[1, 2, 3]),
+        settings: settings(dice, 4 * (latency + sync_time) / MS, gentle),
+        limits: Limits {
+            tail_bytes: dice.pick(&[0, 256, 4_096, usual.tail_bytes]),
+            append_bytes: tiny(dice, usual.append_bytes as u64) as usize,
+            flight_bytes: unusual(dice, usual.flight_bytes as u64, 2_048..16_384) as usize,
+            apply_bytes: tiny(dice, usual.apply_bytes as u64) as usize,
+        },
+        latency,
+        sync_time,
+        drift: if gentle { 0 } else { dice.pick(&[0, 0, 10, 200]) },
+        batching: dice.pick(&[0.0, 0.1, 0.6]),
+    }
+}
+
+/// Settings under which a healthy shard works, given the longest that a commit takes there.
+fn settings(dice: &mut Dice, commit_ms: u64, gentle: bool) -> Settings {
+    let usual = Settings::default();
+    let heartbeat_ms = unusual(dice, usual.heartbeat_ms, 20..50).max(commit_ms);
+    let timeout_ms = unusual(dice, usual.pending_timeout_ms, 20..2_000);
+    Settings {
+        heartbeat_ms,
+        election_timeout_ms: heartbeat_ms * dice.pick(&[3, 5, 5]),
+        strict: dice.chance(0.25),
+        rejoin_grace_ms: dice.pick(&[400, 400, 1_000, usual.rejoin_grace_ms]),
+        pending_timeout_ms: if gentle { usual.pending_timeout_ms } else { timeout_ms },
+        funds_wait_ms: dice.pick(&[0, 20, usual.funds_wait_ms]),
+        window: dice.chance(0.25).then(|| dice.scale(1..16) as u32),
+        checkpoint_interval_ms: dice.pick(&[100, 700, usual.checkpoint_interval_ms]),
+        snapshot_bytes: dice.pick(&[
+            1_024,
+            4_096,
+            8_192,
+            usual.snapshot_bytes,
+            usual.snapshot_bytes,
+        ]),
+        rounds_in_flight: dice.pick(&[1, 2, 2, 8]),
+        lazy_round_us: unusual(dice, usual.lazy_round_us, 1..60_000),
+        eager_followers: dice.pick(&[0, 3, 4]),
+        lazy_feed_ms: unusual(dice, usual.lazy_feed_ms, 1..50),
+        lazy_frames_per_s: unusual(dice, usual.lazy_frames_per_s.into(), 5..200) as u32,
+        caps: if dice.chance(0.5) { usual.caps } else { caps(dice) },
+        ..usual
+    }
+}
+
+fn caps(dice: &mut Dice) -> Caps {
+    let usual = Caps::default();
+    Caps {
+        amount: Amount(unusual(dice, usual.amount.0, 10..200)),
+        total: Amount(unusual(dice, usual.total.0, 50..1_000)),
+        count: unusual(dice, usual.count.into(), 1..16) as u32,
+        age_ms: dice.pick(&[5, 50, usual.age_ms, 5_000]),
+        depth: unusual(dice, usual.depth.into(), 1..4) as u8,
+        incoming: Amount(unusual(dice, usual.incoming.0, 50..4_000)),
+    }
+}
+
+fn mix(dice: &mut Dice, duration: Micros) -> Mix {
+    let mut weigh = |usual: u32| usual * dice.pick(&[0, 1, 1, 3]);
+    let acts = Act::iter().map(|act| (act, weigh(act.weight()))).chain([(Act::Pay, 40)]).collect();
+    Mix {
+        acts,
+        tiers: vec![(Tier::Instant, 1 + weigh(8)), (Tier::Fast, weigh(2)), (Tier::Safe, weigh(2))],
+        wallets_per_shard: dice.within(2..5),
+        gap: duration / dice.within(40..200),
+        onward: dice.pick(&[0.0, 0.4, 0.7, 0.85]),
+        downgrade: dice.pick(&[0.3, 0.9, 1.0]),
+        deadline: dice.pick(&[300 * MS, SECOND, 3 * SECOND]),
+        follows_feeds: dice.chance(0.4),
+    }
+}
+
+/// Mostly the usual value, and otherwise one from `range`.
+fn unusual(dice: &mut Dice, usual: u64, range: std::ops::Range<u64>) -> u64 {
+    if dice.chance(0.3) { dice.scale(range) } else { usual }
+}

@@ -1,0 +1,238 @@
+//! One seed from start to verdict, and a batch of them.
+
+use std::{fmt, ops::Range};
+
+use rayon::prelude::*;
+use tollgate_verify::{
+    check::check,
+    history::{Header, Record},
+};
+
+use crate::{
+    Paths, Violation,
+    agenda::{FOREVER, MS, Micros, SECOND},
+    dice::Dice,
+    fuzz,
+    nemesis::Nemesis,
+    paths::Path,
+    plan::Plan,
+    workload::Workload,
+    world::{Stop, World, trace},
+};
+
+/// How long after a majority's return everything must have been resolved.
+const RECOVERY: Micros = 10 * SECOND;
+/// How often it is looked whether that is so.
+const GLANCE: Micros = 20 * MS;
+
+/// How to run a seed.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mode {
+    /// Print the plan, and all that happens.
+    pub trace: bool,
+    /// Garble frames too, and demand only that no replica panics.
+    pub fuzz: bool,
+}
+
+/// What came of one seed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// Which.
+    pub seed: u64,
+    /// The first violation that the oracle saw.
+    pub oracle: Option<Violation>,
+    /// The first that the black-box checker found in the clients' history.
+    pub checker: Option<Violation>,
+    /// The rare paths that it reached.
+    pub paths: Paths,
+    /// A hash of every frame and its time.
+    pub digest: u64,
+    /// How many things happened.
+    pub events: u64,
+    /// How long it lasted in simulated time.
+    pub simulated_ms: u64,
+}
+
+/// Runs one seed.
+pub fn run(seed: u64, mode: Mode) -> Report {
+    let mut dice = Dice::new(seed);
+    let plan = Plan::draw(&mut dice);
+    let mut run = Run {
+        world: World::new(plan.shape.clone(), dice.fork()),
+        workload: Workload::new(plan.mix.clone(), plan.shape.shards, dice.fork()),
+        nemesis: None,
+    };
+    run.world.tracing = mode.trace;
+    (run.world.oracle.gentle, run.world.oracle.lenient) = (plan.gentle, mode.fuzz);
+    trace!(run.world, "{plan:#?}");
+
+    run.workload.open_wallets(&mut run.world);
+    run.settle("starting", |run| run.restless().or_else(|| run.world.laggard()));
+    if mode.fuzz {
+        run.world.set_weather(fuzz::weather(&mut dice), plan.duration);
+    }
+    run.make_trouble(&plan, dice.fork());
+    run.recover(&plan, &mut dice);
+    run.world.oracle.finish();
+
+    let Run { world, workload, .. } = run;
+    let history = [Record::Header(header(&plan))].into_iter().chain(workload.history);
+    let checker = (!mode.fuzz).then(|| check(history).violations.into_iter().next());
+    Report {
+        seed,
+        oracle: world.oracle.violation,
+        checker: checker
+            .flatten()
+            .map(|it| Violation { rule: it.rule.promise(), detail: it.detail }),
+        paths: world.oracle.paths,
+        digest: world.digest,
+        events: world.events,
+        simulated_ms: world.now / MS,
+    }
+}
+
+/// What the checker may assume. A lot's timeout runs on its host's clock, which may be slow.
+fn header(plan: &Plan) -> Header {
+    let header = Header::new(plan.shape.shards, &plan.shape.settings, true);
+    let pending_timeout_ms = header.pending_timeout_ms * 1_000 / (1_000 - plan.shape.drift);
+    Header { pending_timeout_ms, ..header }
+}
+
+struct Run {
+    world: World,
+    workload: Workload,
+    nemesis: Option<Nemesis>,
+}
+
+impl Run {
+    fn make_trouble(&mut self, plan: &Plan, dice: Dice) {
+        if plan.gentle {
+            self.world.oracle.paths.hit(Path::GentleRun);
+        }
+        self.workload.begin(&mut self.world);
+        self.nemesis = Some(Nemesis::new(plan, self.world.now, dice));
+        self.pass(plan.duration);
+        self.nemesis = None;
+        self.workload.wind_down();
+    }
+
+    fn recover(&mut self, plan: &Plan, dice: &mut Dice) {
+        self.world.heal();
+        if plan.heals_bare_majority && self.keep_minorities_down(dice) {
+            self.world.oracle.paths.hit(Path::HealedWithBareMajority);
+            self.settle("a bare majority's return", Self::restless);
+            self.world.heal();
+        }
+        self.settle("healing", |run| run.restless().or_else(|| run.world.laggard()));
+        self.workload.stop_following();
+        self.workload.take_stock(&mut self.world);
+        self.settle("the last reads", |run| (!run.workload.is_idle()).then(|| "they go on".into()));
+    }
+
+    /// Stops as many replicas as each shard is promised to do without. Says whether there were any.
+    fn keep_minorities_down(&mut self, dice: &mut Dice) -> bool {
+        let world = &mut self.world;
+        let mut any = false;
+        for shard in
+            (0..world.shape.shards).filter(|_| !world.shape.settings.strict).collect::<Vec<_>>()
+        {
+            let mut seated = world.seated(shard);
+            let first = dice.below(seated.len());
+            seated.rotate_left(first);
+            // Those that return must have sound disks, so the doubtful ones stay down.
+            seated.sort_by_key(|&id| !world.hosts[id].doubtful);
+            for &id in &seated[..seated.len() / 2] {
+                world.stop(id, Stop::PowerCut, FOREVER);
+                any = true;
+            }
+        }
+        any
+    }
+
+    /// Lets time pass until there is no complaint, which must be within the promised time.
+    fn settle(&mut self, since: &str, complaint: impl Fn(&Self) -> Option<String>) {
+        let deadline = self.world.now + RECOVERY;
+        while let Some(complaint) = complaint(self) {
+            if self.world.now >= deadline {
+                return self.world.oracle.fail("P10", format!("10 s after {since}, {complaint}"));
+            }
+            self.pass(GLANCE);
+        }
+    }
+
+    fn pass(&mut self, time: Micros) {
+        let Self { world, workload, nemesis } = self;
+        let end = world.now + time;
+        while world.now < end {
+            let next_fault = nemesis.as_ref().map_or(FOREVER, Nemesis::next_at);
+            world.step(end.min(workload.next_at()).min(next_fault));
+            match nemesis {
+                Some(nemesis) => nemesis.act(world, workload),
+                None => world.moments.clear(),
+            }
+            workload.act(world);
+        }
+    }
+
+    /// What is still under way: escrow, a client's call, or a leader's speculation.
+    fn restless(&self) -> Option<String> {
+        let awaited = self.workload.awaited().map(|it| format!("a client still waits: {it:?}"));
+        awaited.or_else(|| self.world.unrest())
+    }
+}
+
+impl Report {
+    /// Whether either of the two judges found fault.
+    pub fn failed(&self) -> bool {
+        self.oracle.is_some() || self.checker.is_some()
+    }
+}
+
+/// What came of many seeds.
+#[derive(Debug, Default)]
+pub struct Batch {
+    mode: Mode,
+    /// How many have been run.
+    pub seeds: u64,
+    /// Those that failed, in order.
+    pub failures: Vec<Report>,
+    /// The rare paths that they reached.
+    pub paths: Paths,
+    events: u64,
+    simulated_ms: u64,
+}
+
+impl Batch {
+    /// A batch of no seeds yet.
+    pub fn new(mode: Mode) -> Self {
+        Self { mode, ..Self::default() }
+    }
+
+    /// Runs these seeds too, on all the threads there are.
+    pub fn run(&mut self, seeds: Range<u64>) {
+        let reports: Vec<_> = seeds.into_par_iter().map(|seed| run(seed, self.mode)).collect();
+        for report in reports {
+            self.seeds += 1;
+            self.events += report.events;
+            self.simulated_ms += report.simulated_ms;
+            self.paths.include(&report.paths);
+            self.failures.extend(report.failed().then_some(report));
+        }
+    }
+}
+
+impl fmt::Display for Batch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SPELT_OUT_MAX: usize = 20;
+        let fuzz = if self.mode.fuzz { " --fuzz" } else { "" };
+        for Report { seed, oracle, checker, .. } in self.failures.iter().take(SPELT_OUT_MAX) {
+            writeln!(f, "seed {seed} FAILED")?;
+            oracle.iter().try_for_each(|violation| writeln!(f, "  oracle: {violation}"))?;
+            checker.iter().try_for_each(|violation| writeln!(f, "  checker: {violation}"))?;
+            writeln!(f, "  repeat: cargo run --release -p tollgate-sim -- {seed}{fuzz} --trace")?;
+        }
+        let Self { seeds, events, .. } = self;
+        let (failed, hours) = (self.failures.len(), self.simulated_ms as f64 / 3.6e6);
+        write!(f, "{seeds} seeds, {failed} failed; {events} events in {hours:.1} simulated hours")
+    }
+}

@@ -1,0 +1,97 @@
+//! A story's names for wallets and transfers, and its words for what clients are told.
+
+use tollgate_client::{Error, ErrorKind, Outcome};
+use tollgate_ledger::{ShardId, Status, TransferId, WalletId};
+use tollgate_wire::{Balance, Refusal};
+
+pub const SHARDS: u16 = 4;
+
+#[derive(Default)]
+pub struct Cast {
+    /// In the order named.
+    pub members: Vec<Member>,
+    /// How many were given a shard of their own.
+    spread: u16,
+}
+
+pub struct Member {
+    pub name: String,
+    pub wallet: WalletId,
+    payments: u32,
+}
+
+impl Cast {
+    pub fn find(&self, name: &str) -> Option<WalletId> {
+        self.members.iter().find(|member| member.name == name).map(|member| member.wallet)
+    }
+
+    /// Adds a wallet on `shard`, or on the next in turn.
+    pub fn add(&mut self, name: &str, shard: Option<ShardId>) -> WalletId {
+        let shard = shard.unwrap_or_else(|| {
+            self.spread += 1;
+            (self.spread - 1) % SHARDS
+        });
+        let mut unused = (1..).filter_map(WalletId::new).filter(|&id| self.name(id).is_none());
+        let wallet = unused.find(|id| id.shard(SHARDS) == shard).expect("there are enough");
+        self.members.push(Member { name: name.into(), wallet, payments: 0 });
+        wallet
+    }
+
+    pub fn next_key(&mut self, payer: WalletId) -> String {
+        let member = self.members.iter_mut().find(|it| it.wallet == payer).expect("it was named");
+        member.payments += 1;
+        member.payments.to_string()
+    }
+
+    /// The ID that a story spells `alice:1`.
+    pub fn id(&self, text: &str) -> TransferId {
+        let (name, key) = text.split_once(':').expect("an ID is <name>:<key>");
+        let wallet = self.find(name).unwrap_or_else(|| panic!("who is {name}?"));
+        TransferId { wallet, key: key.parse().expect("that is a key") }
+    }
+
+    pub fn outcome(&self, result: &Result<Outcome, Error>) -> String {
+        let outcome = match result {
+            Ok(outcome) => outcome,
+            Err(error) => return failure(error),
+        };
+        let mut words = match &outcome.status {
+            Status::Reverted { cause: Some(cause), .. } => {
+                format!("reverted, because of {}", self.spell(cause))
+            }
+            status => status.to_string(),
+        };
+        if let Some(cap) = outcome.downgraded {
+            words += &format!(", downgraded by {}", cap.name());
+        }
+        words + &self.dependencies(&outcome.depends_on)
+    }
+
+    pub fn balance(&self, balance: &Balance) -> String {
+        let extras = [("reserved", balance.reserved), ("pending", balance.pending)];
+        let extras = extras.iter().filter(|(_, amount)| !amount.is_zero());
+        let extras: String = extras.map(|(word, amount)| format!(", {word} {amount}")).collect();
+        format!("final {}{extras}{}", balance.r#final, self.dependencies(&balance.depends_on))
+    }
+
+    fn dependencies(&self, ids: &[TransferId]) -> String {
+        let names: Vec<_> = ids.iter().map(|id| self.spell(id)).collect();
+        if ids.is_empty() { String::new() } else { format!(", depends on {}", names.join(" and ")) }
+    }
+
+    fn spell(&self, id: &TransferId) -> String {
+        format!("{}:{}", self.name(id.wallet).expect("only the cast has transfers"), id.key)
+    }
+
+    fn name(&self, wallet: WalletId) -> Option<&str> {
+        self.members.iter().find(|member| member.wallet == wallet).map(|member| &*member.name)
+    }
+}
+
+pub fn failure(error: &Error) -> String {
+    match &error.kind {
+        ErrorKind::Refused(Refusal::Capped(cap)) => format!("refused by {}", cap.name()),
+        ErrorKind::Refused(refusal) => format!("refused, {refusal:?}"),
+        _ => "no answer".into(),
+    }
+}

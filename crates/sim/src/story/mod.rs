@@ -1,0 +1,152 @@
+//! Scenarios in a few words, on the same world and under the same oracle as any seed.
+//!
+//! A story has one step a line. What follows `=>` is what the step must give, and `#` starts a
+//! comment. There are four shards of three replicas. A wallet is opened when it is first named, on
+//! the next shard in turn; `nobody` never is. Alice's first payment is `alice:1`.
+//!
+//! | step | what it does |
+//! |---|---|
+//! | `set caps.depth 2` | changes a setting, before anything else |
+//! | `open erin beside alice` | opens a wallet on another's shard |
+//! | `fund alice 100`, `close alice` | issues money; closes a wallet |
+//! | `pay alice bob 80 instant` | gives the acknowledgment. Add `only` to forbid a downgrade, or `as 1` to reuse a key |
+//! | `send alice bob 80 safe` | the same without waiting |
+//! | `status alice:1` | what its client is told in the end |
+//! | `lookup alice:1`, `ticket alice:1` | asks anew, without or with its first ticket |
+//! | `balance bob`, `balances` | one wallet in full; every final balance |
+//! | `leader of alice` | which seat leads |
+//! | `isolate leader of alice` | cuts it from its followers. It leads on, and they wait |
+//! | `elect another leader of alice` | lets them go on without it |
+//! | `hand over leader of alice to seat 1` | asks for a planned handover |
+//! | `move seat 2 of alice` | starts its heir, and tells nobody else |
+//! | `outdated replicas` | those that run on an earlier cluster file |
+//! | `slow disks of alice by 200ms` | slows its shard's commits |
+//! | `separate alice from bob` | cuts their shards apart |
+//! | `stop shard of alice` | takes its power |
+//! | `restart the client` | it forgets all but its tickets |
+//! | `heal`, `wait 300ms` | ends all trouble; lets time pass |
+//!
+//! At the end all is healed, and the cluster must come to rest.
+
+mod cast;
+mod stage;
+
+use tollgate_ledger::{Amount, Kind, Tier, Transfer};
+use tollgate_wire::{Request, Settings};
+
+use self::stage::Stage;
+use crate::{
+    agenda::{FOREVER, MS, Micros},
+    world::{Ends, Stop},
+};
+
+/// Plays a story.
+///
+/// # Panics
+/// If a step cannot be read or gives something else than it should, or a promise is broken.
+pub fn tell(story: &str) {
+    let lines = story.lines().map(|line| line.split('#').next().unwrap_or(line).trim());
+    let (settings, steps): (Vec<_>, Vec<_>) =
+        lines.filter(|line| !line.is_empty()).partition(|line| line.starts_with("set "));
+    let mut stage = Stage::new(read_settings(&settings));
+    for line in steps {
+        let (step, wanted) = line.split_once("=>").unwrap_or((line, ""));
+        let given = play(&mut stage, &step.split_whitespace().collect::<Vec<_>>());
+        stage.pause();
+        assert_eq!(stage.world.oracle.violation, None, "after `{line}`");
+        assert_eq!(given, wanted.trim(), "at `{}`", step.trim());
+    }
+    stage.finish();
+}
+
+fn read_settings(lines: &[&str]) -> Settings {
+    let table = lines.iter().map(|line| line["set ".len()..].replacen(' ', " = ", 1) + "\n");
+    toml::from_str(&table.collect::<String>()).expect("these are settings")
+}
+
+fn play(stage: &mut Stage, words: &[&str]) -> String {
+    match *words {
+        ["open", name, "beside", neighbour] => stage.open_beside(name, neighbour),
+        ["fund", name, amount] => stage.fund(name, Amount(number(amount))),
+        ["close", name] => return stage.close(name),
+        [verb @ ("pay" | "send"), payer, payee, amount, tier, ref options @ ..] => {
+            let tier: Tier = tier.parse().expect("that is a tier");
+            let key = options.iter().skip_while(|&&word| word != "as").nth(1).copied();
+            let (id, kind) = (stage.name_transfer(payer, key), Kind::Payment(stage.wallet(payee)));
+            let transfer = Transfer { id, kind, amount: Amount(number(amount)) };
+            let tag = stage.submit(transfer, tier, !options.contains(&"only"));
+            if verb == "pay" {
+                return stage.acknowledgment(tag);
+            }
+        }
+        ["status", id] => return stage.status(id),
+        ["lookup", id] => return stage.look_up(id, false),
+        ["ticket", id] => return stage.look_up(id, true),
+        ["balance", name] => return stage.balance(name),
+        ["balances"] => return stage.balances(),
+        ["leader", "of", name] => {
+            let leader = stage.leader(name);
+            return format!("seat {}", stage.world.hosts[leader].node.seat);
+        }
+        ["outdated", "replicas"] => return stage.outdated(),
+        ["restart", "the", "client"] => stage.world.restart_client(0),
+        ["wait", time] => stage.wait(duration(time)),
+        _ => make_trouble(stage, words),
+    }
+    String::new()
+}
+
+fn make_trouble(stage: &mut Stage, words: &[&str]) {
+    match *words {
+        ["isolate", "leader", "of", name] => {
+            let (leader, hosts) = (stage.leader(name), stage.hosts(name));
+            hosts.iter().for_each(|&host| stage.world.hold_elections(host, FOREVER));
+            stage.world.cut(Ends::of([leader]), Ends::of(hosts), FOREVER);
+        }
+        ["elect", "another", "leader", "of", name] => {
+            let (old, hosts) = (stage.leader(name), stage.hosts(name));
+            let shard = stage.world.hosts[old].node.shard;
+            for host in hosts.into_iter().filter(|&host| host != old) {
+                stage.world.hold_elections(host, 0);
+            }
+            stage.wait_until(|stage| stage.world.leader(shard) != Some(old));
+        }
+        ["hand", "over", "leader", "of", name, "to", "seat", seat] => {
+            let leader = stage.leader(name);
+            stage.world.operate(leader, Request::HandOver(Some(number(seat) as u8)));
+        }
+        ["slow", "disks", "of", name, "by", time] => {
+            for host in stage.hosts(name) {
+                stage.world.slow_disk(host, duration(time), FOREVER);
+            }
+        }
+        ["separate", one, "from", other] => {
+            let (one, other) = (stage.hosts(one), stage.hosts(other));
+            stage.world.cut(Ends::of(one), Ends::of(other), FOREVER);
+        }
+        ["stop", "shard", "of", name] => {
+            for host in stage.hosts(name) {
+                stage.world.stop(host, Stop::PowerCut, FOREVER);
+            }
+        }
+        ["move", "seat", seat, "of", name] => {
+            let holder = stage.hosts(name)[number(seat) as usize];
+            stage.world.move_seat(stage.world.hosts[holder].node);
+        }
+        ["heal"] => {
+            // An isolated leader hears from its followers before it may step down again.
+            stage.world.reconnect();
+            stage.wait(100 * MS);
+            stage.world.heal();
+        }
+        _ => panic!("there is no such step as `{}`", words.join(" ")),
+    }
+}
+
+fn number(word: &str) -> u64 {
+    word.parse().unwrap_or_else(|_| panic!("`{word}` is not a number"))
+}
+
+fn duration(word: &str) -> Micros {
+    number(word.strip_suffix("ms").expect("a time is in ms")) * MS
+}

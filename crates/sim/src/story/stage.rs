@@ -1,0 +1,222 @@
+//! A story's world, and its one client, who waits for each answer.
+
+use std::collections::BTreeMap;
+
+use tollgate_client::{Error, Outcome, Progress, router::Tag};
+use tollgate_consensus::Limits;
+use tollgate_ledger::{Amount, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
+use tollgate_wire::{Balance, Reply, Request, Settings};
+
+use super::cast::{Cast, SHARDS, failure};
+use crate::{
+    agenda::{MS, Micros, SECOND},
+    dice::Dice,
+    world::{Host, HostId, News, Shape, World},
+};
+
+const DEADLINE: Micros = 3 * SECOND;
+/// The longest that a step waits.
+const PATIENCE: Micros = 10 * SECOND;
+/// The time after each step, in which a healthy cluster finishes what that began.
+const PAUSE: Micros = 30 * MS;
+
+pub struct Stage {
+    pub world: World,
+    cast: Cast,
+    tags: Tag,
+    /// Each transfer that was sent, and all that was heard of it.
+    transfers: BTreeMap<Tag, (TransferId, Vec<Progress>)>,
+    replies: BTreeMap<Tag, Result<Reply, Error>>,
+}
+
+impl Stage {
+    pub fn new(settings: Settings) -> Self {
+        let shape = Shape {
+            shards: SHARDS,
+            seats: 3,
+            clients: 1,
+            settings,
+            limits: Limits::default(),
+            latency: 200,
+            sync_time: 200,
+            drift: 0,
+            batching: 0.0,
+        };
+        let (world, cast) = (World::new(shape, Dice::new(0)), Cast::default());
+        let mut stage =
+            Self { world, cast, tags: 0, transfers: BTreeMap::new(), replies: BTreeMap::new() };
+        stage.come_to_rest();
+        stage
+    }
+
+    pub fn finish(mut self) {
+        self.world.heal();
+        self.come_to_rest();
+        self.world.oracle.finish();
+        assert_eq!(self.world.oracle.violation, None, "after the story");
+    }
+
+    pub fn pause(&mut self) {
+        self.wait(PAUSE);
+    }
+
+    pub fn wait(&mut self, time: Micros) {
+        let end = self.world.now + time;
+        while self.step(end) {}
+    }
+
+    /// Lets time pass until something is so, or for too long.
+    pub fn wait_until(&mut self, done: impl Fn(&Self) -> bool) {
+        let end = self.world.now + PATIENCE;
+        while !done(self) && self.step(end) {}
+    }
+
+    /// The wallet with this name, which is opened if it is new.
+    pub fn wallet(&mut self, name: &str) -> WalletId {
+        self.cast.find(name).unwrap_or_else(|| self.open(name, None))
+    }
+
+    pub fn open_beside(&mut self, name: &str, neighbour: &str) {
+        let shard = self.shard(neighbour);
+        self.open(name, Some(shard));
+    }
+
+    pub fn hosts(&mut self, name: &str) -> Vec<HostId> {
+        let shard = self.shard(name);
+        self.world.seated(shard)
+    }
+
+    pub fn leader(&mut self, name: &str) -> HostId {
+        let shard = self.shard(name);
+        self.world.leader(shard).expect("the shard has a leader")
+    }
+
+    pub fn name_transfer(&mut self, name: &str, key: Option<&str>) -> TransferId {
+        let wallet = self.wallet(name);
+        let key = key.map_or_else(|| self.cast.next_key(wallet), String::from);
+        self.cast.id(&format!("{name}:{key}"))
+    }
+
+    pub fn fund(&mut self, name: &str, amount: Amount) {
+        let id = self.name_transfer(name, Some(&format!("fund-{}", self.tags)));
+        let tag = self.submit(Transfer { id, kind: Kind::Issue, amount }, Tier::Safe, false);
+        assert_eq!(self.acknowledgment(tag), "completed", "{name} could not be funded");
+    }
+
+    pub fn submit(&mut self, transfer: Transfer, tier: Tier, downgrade: bool) -> Tag {
+        let id = transfer.id.clone();
+        let tag = self.order(id.wallet, Request::Submit { transfer, tier, downgrade });
+        self.transfers.insert(tag, (id, Vec::new()));
+        tag
+    }
+
+    pub fn acknowledgment(&mut self, tag: Tag) -> String {
+        self.wait_until(|stage| !stage.transfers[&tag].1.is_empty());
+        self.say(self.transfers[&tag].1.first())
+    }
+
+    pub fn status(&mut self, id: &str) -> String {
+        let id = self.cast.id(id);
+        let (&tag, _) = self.transfers.iter().rfind(|(_, it)| it.0 == id).expect("it was sent");
+        self.wait_until(|stage| stage.transfers[&tag].1.last().is_some_and(Progress::is_last));
+        self.say(self.transfers[&tag].1.last())
+    }
+
+    pub fn look_up(&mut self, id: &str, by_ticket: bool) -> String {
+        let id = self.cast.id(id);
+        let heard = self.transfers.values().filter(|it| it.0 == id).flat_map(|it| &it.1);
+        let ticket = heard.cloned().find_map(|progress| progress.into_result().ok()?.ticket);
+        let ticket = by_ticket.then(|| Box::new(ticket.expect("it was acknowledged as instant")));
+        let wait = if by_ticket { Tier::Safe } else { Tier::Instant };
+        let outcome = self.ask(id.wallet, Request::Lookup { id, ticket, wait }).map(|reply| {
+            let Reply::Answer(answer) = reply else { panic!("a lookup gave {reply:?}") };
+            Outcome::of_lookup(answer).expect("a lookup names its transfer")
+        });
+        self.cast.outcome(&outcome)
+    }
+
+    pub fn close(&mut self, name: &str) -> String {
+        let wallet = self.wallet(name);
+        self.ask(wallet, Request::Close(wallet)).map_or_else(|it| failure(&it), |_| "closed".into())
+    }
+
+    pub fn balance(&mut self, name: &str) -> String {
+        let wallet = self.wallet(name);
+        self.read(wallet)
+            .map_or_else(|it| failure(&it), |it| self.cast.balance(&it.expect("it is open")))
+    }
+
+    pub fn balances(&mut self) -> String {
+        let members: Vec<_> =
+            self.cast.members.iter().map(|it| (it.name.clone(), it.wallet)).collect();
+        let balances = members.into_iter().filter_map(|(name, wallet)| {
+            let balance = self.read(wallet).expect("every shard answers")?;
+            Some(format!("{name} {}", balance.r#final))
+        });
+        balances.collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn outdated(&self) -> String {
+        let revision = self.world.cluster.revision;
+        let behind =
+            |host: &&Host| host.replica().is_some_and(|it| it.cluster().revision < revision);
+        let hosts: Vec<_> = self.world.hosts.iter().filter(behind).map(Host::to_string).collect();
+        if hosts.is_empty() { "none".into() } else { hosts.join(", ") }
+    }
+
+    fn read(&mut self, wallet: WalletId) -> Result<Option<Balance>, Error> {
+        match self.ask(wallet, Request::Balances(vec![wallet]))? {
+            Reply::Balances(mut balances) => Ok(balances.remove(0)),
+            reply => panic!("a read gave {reply:?}"),
+        }
+    }
+
+    fn open(&mut self, name: &str, shard: Option<ShardId>) -> WalletId {
+        let wallet = self.cast.add(name, shard);
+        if name != "nobody" {
+            self.ask(wallet, Request::Open(vec![wallet]))
+                .expect("name a wallet before its shard is in trouble");
+        }
+        wallet
+    }
+
+    fn shard(&mut self, name: &str) -> ShardId {
+        self.wallet(name).shard(SHARDS)
+    }
+
+    fn order(&mut self, wallet: WalletId, request: Request) -> Tag {
+        self.tags += 1;
+        self.world.order((0, wallet.shard(SHARDS)), self.tags, request, DEADLINE);
+        self.tags
+    }
+
+    fn ask(&mut self, wallet: WalletId, request: Request) -> Result<Reply, Error> {
+        let tag = self.order(wallet, request);
+        self.wait_until(|stage| stage.replies.contains_key(&tag));
+        self.replies.remove(&tag).expect("every order ends by its deadline")
+    }
+
+    fn say(&self, progress: Option<&Progress>) -> String {
+        progress.map_or("nothing".into(), |it| self.cast.outcome(&it.clone().into_result()))
+    }
+
+    fn come_to_rest(&mut self) {
+        let complaint = |stage: &Self| stage.world.unrest().or_else(|| stage.world.laggard());
+        self.wait_until(|stage| complaint(stage).is_none());
+        assert_eq!(complaint(self), None);
+    }
+
+    fn step(&mut self, until: Micros) -> bool {
+        let stepped = self.world.step(until);
+        self.world.moments.clear();
+        while let Some(news) = self.world.news.pop_front() {
+            match news {
+                News::Progress(tag, progress) => {
+                    self.transfers.get_mut(&tag).expect("it was sent").1.push(progress);
+                }
+                News::Reply(tag, result) => _ = self.replies.insert(tag, result),
+            }
+        }
+        stepped
+    }
+}

@@ -1,0 +1,275 @@
+//! The orders under way, and the history of what came of each, as a load generator would keep it.
+
+use tollgate_client::{Effect, Error, Outcome, Progress, router::Tag};
+use tollgate_ledger::{Cut, ShardId, Status, Tier, Totals, Transfer, TransferId, WalletId};
+use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
+use tollgate_wire::{Cursor, Feed, FeedItem, Refusal, Reply, Request, Ticket};
+
+use super::{Chore, Workload};
+use crate::{
+    agenda::{MS, Micros, SECOND},
+    world::{News, World, trace},
+};
+
+/// The deadline of the requests that are made again until they are answered.
+const PATIENCE: Micros = 60 * SECOND;
+
+pub struct Call {
+    client: usize,
+    shard: ShardId,
+    asked_at: Micros,
+    purpose: Purpose,
+}
+
+#[derive(Debug)]
+pub enum Purpose {
+    /// With its acknowledgment once there is one, and the ticket if that had one.
+    Transfer(Transfer, Option<Option<Ticket>>),
+    Lookup(TransferId),
+    Read(WalletId),
+    /// Follows a shard's whole feed from this place.
+    Feed(Option<Cursor>),
+    /// A shard's side of the audit with this index.
+    Audit(usize),
+    /// Only the oracle looks at the answer.
+    Errand,
+}
+
+pub struct Audit {
+    asked_at: Micros,
+    cuts: Vec<Option<Cut>>,
+}
+
+impl Workload {
+    /// Something that a client is still waiting for, other than news from a feed.
+    pub fn awaited(&self) -> Option<&Purpose> {
+        let calls = self.calls.iter().filter(|(_, it)| !matches!(it.purpose, Purpose::Feed(_)));
+        calls.min_by_key(|(tag, _)| **tag).map(|(_, call)| &call.purpose)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// Lets each reader of a feed stop once it has read to the end.
+    pub fn stop_following(&mut self) {
+        self.mix.follows_feeds = false;
+    }
+
+    /// Restarts one client. As is its duty, it has kept its tickets, and shows them a while later.
+    pub fn restart_client(&mut self, world: &mut World) {
+        self.act(world);
+        let client = self.dice.below(world.shape.clients);
+        world.restart_client(client);
+        let mut tags: Vec<Tag> = self
+            .calls
+            .iter()
+            .filter(|(_, call)| call.client == client)
+            .map(|(&tag, _)| tag)
+            .collect();
+        tags.sort_unstable();
+        for tag in tags {
+            let call = self.calls.remove(&tag).expect("it was just seen");
+            match call.purpose {
+                Purpose::Transfer(_, Some(_)) => {
+                    self.calls.insert(tag, Call { client: usize::MAX, ..call });
+                    self.agenda.add(world.now + self.dice.scale(MS..SECOND), Chore::FollowUp(tag));
+                }
+                Purpose::Feed(cursor) => self.read_feed(world, call.shard, cursor),
+                _ => {}
+            }
+        }
+    }
+
+    pub(super) fn follow_up(&mut self, world: &mut World, tag: Tag) {
+        let call = self.calls.get_mut(&tag).expect("nobody else knew of it");
+        let Purpose::Transfer(transfer, Some(ticket)) = &call.purpose else { return };
+        let (id, ticket) = (transfer.id.clone(), ticket.clone().map(Box::new));
+        call.client = self.dice.below(world.shape.clients);
+        let request = Request::Lookup { id, ticket, wait: Tier::Safe };
+        world.order((call.client, call.shard), tag, request, PATIENCE);
+    }
+
+    pub(super) fn ask(
+        &mut self,
+        world: &mut World,
+        shard: ShardId,
+        request: Request,
+        purpose: Purpose,
+    ) {
+        self.tags += 1;
+        let client = self.dice.below(world.shape.clients);
+        let hurried = self.busy && !matches!(purpose, Purpose::Feed(_));
+        self.calls.insert(self.tags, Call { client, shard, asked_at: world.now, purpose });
+        let deadline = if hurried { self.mix.deadline } else { PATIENCE };
+        world.order((client, shard), self.tags, request, deadline);
+    }
+
+    pub(super) fn send(&mut self, world: &mut World, transfer: Transfer, tier: Tier) {
+        let (call, downgrade) = (self.tags + 1, self.dice.chance(self.mix.downgrade));
+        let sent = Sent { at_us: world.now, call, transfer: transfer.clone(), tier, downgrade };
+        self.history.push(Record::Sent(sent));
+        self.sent.push(transfer.clone());
+        let request = Request::Submit { transfer: transfer.clone(), tier, downgrade };
+        self.ask(
+            world,
+            world.shard_of(transfer.id.wallet),
+            request,
+            Purpose::Transfer(transfer, None),
+        );
+    }
+
+    pub(super) fn read(&mut self, world: &mut World, id: WalletId) {
+        self.ask(world, world.shard_of(id), Request::Balances(vec![id]), Purpose::Read(id));
+    }
+
+    pub(super) fn follow(&mut self, world: &mut World, shard: ShardId) {
+        self.read_feed(world, shard, None);
+    }
+
+    fn read_feed(&mut self, world: &mut World, shard: ShardId, after: Option<Cursor>) {
+        self.ask(world, shard, Request::Feed { after, wallet: None }, Purpose::Feed(after));
+    }
+
+    pub(super) fn audit(&mut self, world: &mut World) {
+        let (index, shards, number) =
+            (self.audits.len(), world.shape.shards, world.checkpoint.saturating_add(1));
+        self.audits.push(Audit { asked_at: world.now, cuts: vec![None; shards.into()] });
+        for shard in 0..shards {
+            self.ask(world, shard, Request::Checkpoint(number), Purpose::Audit(index));
+        }
+    }
+
+    pub(super) fn hear(&mut self, world: &mut World, news: News) {
+        trace!(world, "a client hears {news:?}");
+        match news {
+            News::Progress(tag, progress) => self.hear_progress(world, tag, progress),
+            News::Reply(tag, result) => {
+                let call = self.calls.remove(&tag).expect("every order has a call");
+                self.hear_reply(world, tag, call, result);
+            }
+        }
+    }
+
+    fn hear_progress(&mut self, world: &mut World, tag: Tag, progress: Progress) {
+        let call = self.calls.get_mut(&tag).expect("every order has a call");
+        if let (Purpose::Transfer(_, acknowledged), Progress::Acknowledged(outcome)) =
+            (&mut call.purpose, &progress)
+        {
+            *acknowledged = Some(outcome.ticket.clone());
+            if outcome.status == Status::Tentative && self.dice.chance(self.mix.onward) {
+                let payee = outcome.transfer.payee().expect("only payments go instant");
+                let wait = self.dice.scale(1..8 * world.shape.latency);
+                self.agenda
+                    .add(world.now + wait, Chore::SpendOnward(payee, outcome.transfer.amount));
+            }
+        }
+        if progress.is_last() {
+            self.calls.remove(&tag);
+        }
+        self.record_result(world, tag, progress.into_result());
+    }
+
+    fn record_result(&mut self, world: &mut World, call: Tag, result: Result<Outcome, Error>) {
+        let at_us = world.now;
+        self.history.push(match result {
+            Ok(outcome) => Record::Told(Told {
+                at_us,
+                call,
+                outcome: (&outcome.status).into(),
+                downgraded: outcome.downgraded.map(|cap| cap.name().into()),
+                ticket_term: outcome.ticket.map(|ticket| ticket.seal.term),
+                depends_on: outcome.depends_on,
+            }),
+            Err(error) => {
+                let conflict = error.refusal() == Some(&Refusal::Conflict);
+                let code = if conflict { Failed::CONFLICT } else { "other" }.into();
+                Record::Failed(Failed {
+                    at_us,
+                    call,
+                    code,
+                    no_effect: error.effect == Effect::None,
+                })
+            }
+        });
+    }
+
+    fn hear_reply(
+        &mut self,
+        world: &mut World,
+        tag: Tag,
+        call: Call,
+        result: Result<Reply, Error>,
+    ) {
+        let (asked_us, at_us) = (call.asked_at, world.now);
+        match (call.purpose, result) {
+            (Purpose::Transfer(..), Ok(Reply::Answer(answer))) => {
+                let outcome = Outcome::of_lookup(answer).expect("a lookup names its transfer");
+                self.record_result(world, tag, Ok(outcome));
+            }
+            (Purpose::Lookup(id), Ok(Reply::Answer(answer))) => {
+                let outcome = (&answer.status).into();
+                let found = answer.transfer.map(|transfer| Found { transfer: *transfer, outcome });
+                self.history.push(Record::Lookup(Lookup { asked_us, at_us, id, found }));
+            }
+            (Purpose::Lookup(id), Err(error)) if error.refusal() == Some(&Refusal::NotFound) => {
+                self.history.push(Record::Lookup(Lookup { asked_us, at_us, id, found: None }));
+            }
+            (Purpose::Read(id), Ok(Reply::Balances(balances))) => {
+                let reads = balances.iter().flatten().map(|it| Read::new(asked_us, at_us, id, it));
+                self.history.extend(reads.map(Record::Read));
+            }
+            (Purpose::Feed(after), Ok(Reply::Feed(feed))) => {
+                self.hear_feed(world, (call.shard, asked_us), after, feed);
+            }
+            (Purpose::Audit(index), Ok(Reply::Cut(cut))) => {
+                self.hear_cut(at_us, index, call.shard, *cut)
+            }
+            _ => {}
+        }
+    }
+
+    fn hear_feed(
+        &mut self,
+        world: &mut World,
+        (shard, asked_us): (ShardId, Micros),
+        after: Option<Cursor>,
+        Feed { items, cursor }: Feed,
+    ) {
+        let (at_us, reader) = (world.now, 0);
+        if after.is_none() {
+            self.history.push(Record::Following { at_us, reader, shard, after: cursor.event });
+        } else if items.is_empty() && !self.mix.follows_feeds {
+            return self.history.push(Record::CaughtUp { asked_us, reader, shard });
+        }
+        for item in items {
+            if let FeedItem::Event(number, event) = item {
+                let news = (&event).into();
+                self.history.push(Record::Event(history::Event {
+                    at_us,
+                    reader,
+                    shard,
+                    number,
+                    news,
+                }));
+            }
+        }
+        self.read_feed(world, shard, Some(cursor));
+    }
+
+    fn hear_cut(&mut self, at_us: Micros, index: usize, shard: ShardId, cut: Cut) {
+        let audit = &mut self.audits[index];
+        audit.cuts[usize::from(shard)] = Some(cut);
+        let Some(cuts) = audit.cuts.iter().cloned().collect::<Option<Vec<_>>>() else { return };
+        let totals = Totals::of(&cuts);
+        let Totals { issued, balances, escrow, .. } = totals.unwrap_or_default();
+        self.history.push(Record::Audit(history::Audit {
+            asked_us: audit.asked_at,
+            at_us,
+            issued,
+            r#final: balances,
+            escrow,
+            balanced: totals.is_ok_and(|totals| totals.is_balanced()),
+        }));
+    }
+}

@@ -1,0 +1,306 @@
+//! What clients ask. There are few wallets and little money, so that everything collides.
+
+mod calls;
+
+use foldhash::HashMap;
+use strum::EnumIter;
+use tollgate_client::router::Tag;
+use tollgate_ledger::{Amount, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
+use tollgate_verify::history::Record;
+use tollgate_wire::Request;
+
+use self::calls::{Audit, Call, Purpose};
+use crate::{
+    agenda::{Agenda, MS, Micros},
+    dice::Dice,
+    world::World,
+};
+
+/// What each wallet is given at the start, at most.
+const FUNDING_MAX: u64 = 200;
+/// How far back a resend, a conflict or a lookup reaches, so that most meet a transfer under way.
+const RECENT: usize = 12;
+/// The most that one run sends, however its chains of onward payments grow.
+const TRANSFERS_MAX: usize = 1_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter)]
+pub enum Act {
+    Pay,
+    /// To a wallet that is about to close, or has.
+    PayPasserBy,
+    /// From or to one that was never opened.
+    PayStranger,
+    Issue,
+    Redeem,
+    Resend,
+    /// Another transfer under a recent one's ID.
+    Reuse,
+    LookUp,
+    Read,
+    History,
+    WalletFeed,
+    Audit,
+}
+
+impl Act {
+    pub fn weight(self) -> u32 {
+        match self {
+            Self::Pay => 20,
+            Self::Read | Self::Resend | Self::LookUp => 8,
+            Self::PayPasserBy | Self::Reuse => 4,
+            _ => 2,
+        }
+    }
+}
+
+/// How much there is of what.
+#[derive(Clone, Debug)]
+pub struct Mix {
+    pub acts: Vec<(Act, u32)>,
+    pub tiers: Vec<(Tier, u32)>,
+    pub wallets_per_shard: u64,
+    /// The mean time between two acts.
+    pub gap: Micros,
+    /// How likely a payee is to spend a tentative payment at once.
+    pub onward: f64,
+    pub downgrade: f64,
+    pub deadline: Micros,
+    pub follows_feeds: bool,
+}
+
+enum Chore {
+    /// The next act of the steady load.
+    Act,
+    /// One more act, by a wallet of this shard.
+    Surge(ShardId),
+    SpendOnward(WalletId, Amount),
+    Close(WalletId),
+    /// Asks again about an acknowledged transfer, for a client that has restarted.
+    FollowUp(Tag),
+}
+
+pub struct Workload {
+    /// All that the clients sent and got back.
+    pub history: Vec<Record>,
+    mix: Mix,
+    dice: Dice,
+    agenda: Agenda<Chore>,
+    /// Whether new work is still made up.
+    busy: bool,
+    shards: u64,
+    /// Every wallet that was ever asked to be opened: first the lasting ones, then the passers-by.
+    wallets: Vec<WalletId>,
+    sent: Vec<Transfer>,
+    tags: Tag,
+    calls: HashMap<Tag, Call>,
+    audits: Vec<Audit>,
+}
+
+impl Workload {
+    pub fn new(mix: Mix, shards: u16, dice: Dice) -> Self {
+        let shards = u64::from(shards);
+        Self {
+            history: Vec::new(),
+            wallets: (1..=shards * mix.wallets_per_shard).map(wallet).collect(),
+            mix,
+            dice,
+            agenda: Agenda::default(),
+            busy: false,
+            shards,
+            sent: Vec::new(),
+            tags: 0,
+            calls: HashMap::default(),
+            audits: Vec::new(),
+        }
+    }
+
+    pub fn open_wallets(&mut self, world: &mut World) {
+        for shard in 0..world.shape.shards {
+            let own = self.wallets.iter().copied().filter(|&id| world.shard_of(id) == shard);
+            self.ask(world, shard, Request::Open(own.collect()), Purpose::Errand);
+        }
+    }
+
+    /// Funds the wallets, and starts the load.
+    pub fn begin(&mut self, world: &mut World) {
+        self.busy = true;
+        for shard in (0..world.shape.shards).filter(|_| self.mix.follows_feeds).collect::<Vec<_>>()
+        {
+            self.follow(world, shard);
+        }
+        for id in self.wallets.clone() {
+            let amount = self.dice.scale(1..FUNDING_MAX);
+            self.send_new(world, id, Kind::Issue, amount, Tier::Safe);
+        }
+        self.agenda.add(world.now, Chore::Act);
+    }
+
+    /// Makes up no more work, and sees through what is under way.
+    pub fn wind_down(&mut self) {
+        self.busy = false;
+    }
+
+    /// Crowds a few acts on one shard into the next moments.
+    pub fn surge(&mut self, now: Micros, shard: ShardId) {
+        for _ in 0..self.dice.within(0..12) {
+            self.agenda.add(now + self.dice.scale(100..400 * MS), Chore::Surge(shard));
+        }
+    }
+
+    /// Reads every wallet and audits the cluster. On a quiet one, the checker knows the answers.
+    pub fn take_stock(&mut self, world: &mut World) {
+        self.wallets.clone().into_iter().for_each(|id| self.read(world, id));
+        self.audit(world);
+    }
+
+    pub fn next_at(&self) -> Micros {
+        self.agenda.next_at()
+    }
+
+    /// Takes the news, and does what is due.
+    pub fn act(&mut self, world: &mut World) {
+        loop {
+            if let Some(news) = world.news.pop_front() {
+                self.hear(world, news);
+            } else if let Some((_, chore)) = self.agenda.pop(world.now) {
+                self.attend_to(world, chore);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn attend_to(&mut self, world: &mut World, chore: Chore) {
+        match chore {
+            Chore::FollowUp(tag) => self.follow_up(world, tag),
+            _ if !self.busy || self.sent.len() >= TRANSFERS_MAX => {}
+            Chore::Act => {
+                self.agenda.add(world.now + self.dice.within(0..2 * self.mix.gap), Chore::Act);
+                let actor = self.lasting_wallet();
+                self.perform(world, actor);
+            }
+            Chore::Surge(shard) => {
+                let place = self.dice.within(0..self.mix.wallets_per_shard);
+                let first = if shard == 0 { self.shards } else { shard.into() };
+                self.perform(world, wallet(first + place * self.shards));
+            }
+            Chore::SpendOnward(payer, received) => {
+                let amount = balance(world, payer) + self.dice.within(1..received.0 + 1);
+                let payee = self.payee_for(payer);
+                let tier = if self.dice.chance(0.85) { Tier::Instant } else { self.tier() };
+                self.send_new(world, payer, Kind::Payment(payee), amount, tier);
+            }
+            Chore::Close(id) => {
+                self.ask(world, world.shard_of(id), Request::Close(id), Purpose::Errand);
+            }
+        }
+    }
+
+    fn perform(&mut self, world: &mut World, actor: WalletId) {
+        let (shard, tier) = (world.shard_of(actor), self.tier());
+        let amount = self.dice.within(1..balance(world, actor) * 9 / 8 + 3);
+        let recent = self.sent[self.sent.len().saturating_sub(RECENT)..].to_vec();
+        let recent = self.dice.pick(&recent);
+        match self.dice.weigh(&self.mix.acts) {
+            Act::Pay => {
+                let payee = self.payee_for(actor);
+                self.send_new(world, actor, Kind::Payment(payee), amount, tier);
+            }
+            Act::PayPasserBy => {
+                let payee = self.passer_by(world);
+                self.send_new(world, actor, Kind::Payment(payee), amount.div_ceil(4), tier);
+            }
+            Act::PayStranger => {
+                let stranger = wallet(1_000_000 + self.dice.within(0..self.shards));
+                let (payer, payee) =
+                    if self.dice.chance(0.2) { (stranger, actor) } else { (actor, stranger) };
+                self.send_new(world, payer, Kind::Payment(payee), amount, tier);
+            }
+            Act::Issue => {
+                let amount =
+                    if self.dice.chance(0.05) { u64::MAX } else { amount.min(FUNDING_MAX) };
+                self.send_new(world, actor, Kind::Issue, amount, tier);
+            }
+            Act::Redeem => self.send_new(world, actor, Kind::Redemption, amount.div_ceil(4), tier),
+            Act::Resend => self.send(world, recent, tier),
+            Act::Reuse => {
+                let kind = Kind::Payment(self.payee_for(recent.id.wallet));
+                self.send(world, Transfer { kind, amount: Amount(amount), ..recent }, tier);
+            }
+            Act::LookUp => {
+                let home = world.shard_of(recent.id.wallet);
+                let request = Request::Lookup { id: recent.id.clone(), ticket: None, wait: tier };
+                self.ask(world, home, request, Purpose::Lookup(recent.id));
+            }
+            Act::Read => {
+                let watched = recent.payee().filter(|_| self.dice.chance(0.5));
+                self.read(world, watched.unwrap_or(actor));
+            }
+            Act::History => {
+                let request = Request::History { wallet: actor, from: None, limit: 5 };
+                self.ask(world, shard, request, Purpose::Errand);
+            }
+            Act::WalletFeed => {
+                let request =
+                    Request::Feed { after: Some(Default::default()), wallet: Some(actor) };
+                self.ask(world, shard, request, Purpose::Errand);
+            }
+            Act::Audit => self.audit(world),
+        }
+    }
+
+    fn send_new(
+        &mut self,
+        world: &mut World,
+        wallet: WalletId,
+        kind: Kind,
+        amount: u64,
+        tier: Tier,
+    ) {
+        let key = self.sent.len().to_string().parse().expect("a number is a key");
+        self.send(
+            world,
+            Transfer { id: TransferId { wallet, key }, kind, amount: Amount(amount) },
+            tier,
+        );
+    }
+
+    /// A wallet that was opened lately, and is closed as soon as it can be.
+    fn passer_by(&mut self, world: &mut World) -> WalletId {
+        let lasting = (self.shards * self.mix.wallets_per_shard) as usize;
+        let id = *self.wallets.last().expect("there are wallets");
+        if self.wallets.len() > lasting && self.dice.chance(0.6) {
+            return id;
+        }
+        let id = wallet(id.get() + 1);
+        self.wallets.push(id);
+        self.ask(world, world.shard_of(id), Request::Open(vec![id]), Purpose::Errand);
+        self.agenda.add(world.now + self.dice.scale(100..100 * MS), Chore::Close(id));
+        id
+    }
+
+    fn lasting_wallet(&mut self) -> WalletId {
+        wallet(1 + self.dice.within(0..self.shards * self.mix.wallets_per_shard))
+    }
+
+    fn payee_for(&mut self, payer: WalletId) -> WalletId {
+        std::iter::repeat_with(|| self.lasting_wallet())
+            .find(|&id| id != payer)
+            .expect("there are two")
+    }
+
+    fn tier(&mut self) -> Tier {
+        self.dice.weigh(&self.mix.tiers)
+    }
+}
+
+fn wallet(number: u64) -> WalletId {
+    WalletId::new(number).expect("wallets are numbered from 1")
+}
+
+/// A peek at a wallet's final balance, to pick amounts that only just fit, or only just do not.
+fn balance(world: &World, id: WalletId) -> u64 {
+    let leader = world.leader(world.shard_of(id)).and_then(|host| world.hosts[host].replica());
+    let wallet = leader.and_then(|replica| replica.books().wallet(id));
+    wallet.map_or(FUNDING_MAX / 8, |wallet| wallet.balance.0.min(u32::MAX.into()))
+}

@@ -1,0 +1,264 @@
+//! The clients' routers, and their connections to hosts.
+//!
+//! A connection delivers in order until it breaks. One that breaks in a partition or a power cut
+//! just falls silent, and what was already on its way still arrives, however late.
+
+use std::time::{Duration, Instant};
+
+use tollgate_client::{
+    Error, Progress,
+    router::{Action, Loss, Order, Route, Router, Tag},
+};
+use tollgate_ledger::ShardId;
+use tollgate_replica::Session;
+use tollgate_wire::{Call, Node, Reply, Request, Response, Seat, frame};
+
+use super::{
+    Event, HostId, Shape, World, host::generation, network::CLIENTS, process::Input, trace,
+};
+use crate::agenda::{Alarm, FOREVER, Micros};
+
+const OUTSTANDING_MAX: usize = 10_000;
+
+/// What has become of an order.
+#[derive(Debug)]
+pub enum News {
+    Progress(Tag, Progress),
+    Reply(Tag, Result<Reply, Error>),
+}
+
+pub(super) enum ClientEvent {
+    Alarm(usize),
+    Call(Session, Vec<u8>),
+    HangUp(Session),
+    Response(Session, Vec<u8>),
+    Reset(Session),
+}
+
+pub(super) struct Clients {
+    /// By client, then by shard.
+    lines: Vec<Line>,
+    /// By session.
+    connections: Vec<Connection>,
+}
+
+/// One client's dealings with one shard.
+struct Line {
+    shard: ShardId,
+    router: Router,
+    alarm: Alarm,
+    /// By seat.
+    sessions: Vec<Option<Session>>,
+}
+
+struct Connection {
+    line: usize,
+    seat: Seat,
+    host: HostId,
+    /// Which start of the host accepted it.
+    start: Option<u32>,
+    /// When the last frame arrives at the host, and at the client.
+    last_arrival: [Micros; 2],
+    broken: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Way {
+    ToHost,
+    ToClient,
+}
+
+impl Line {
+    fn new(shard: ShardId, seats: u8) -> Self {
+        let router = Router::new(shard, seats, OUTSTANDING_MAX);
+        Self { shard, router, alarm: Alarm::OFF, sessions: vec![None; seats.into()] }
+    }
+}
+
+impl Clients {
+    pub fn new(shape: &Shape) -> Self {
+        let shards = (0..shape.clients).flat_map(|_| 0..shape.shards);
+        let lines = shards.map(|shard| Line::new(shard, shape.seats)).collect();
+        Self { lines, connections: Vec::new() }
+    }
+}
+
+impl World {
+    /// Has a client ask a shard's leader. What comes of it is added to the news, under `tag`.
+    pub fn order(
+        &mut self,
+        (client, shard): (usize, ShardId),
+        tag: Tag,
+        request: Request,
+        deadline: Micros,
+    ) {
+        trace!(self, "client {client} orders {tag}: {request:?}");
+        let deadline = Duration::from_micros(deadline);
+        let order = Order { request, route: Route::Leader, token: None, deadline };
+        let (line, now) = (self.line(client, shard), self.client_time());
+        self.clients.lines[line].router.handle_order(now, tag, order);
+        self.poll_router(line);
+    }
+
+    /// Restarts a client, which forgets all its orders.
+    pub fn restart_client(&mut self, client: usize) {
+        for shard in 0..self.shape.shards {
+            let line = self.line(client, shard);
+            (0..self.shape.seats).for_each(|seat| self.hang_up(line, seat));
+            self.clients.lines[line] = Line::new(shard, self.shape.seats);
+        }
+    }
+
+    pub(super) fn handle_client_event(&mut self, event: ClientEvent) {
+        let now = self.client_time();
+        match event {
+            ClientEvent::Alarm(line) => match self.clients.lines[line].alarm.ring(self.now) {
+                due if due <= self.now => self.poll_router(line),
+                due => self.set_router_alarm(line, due),
+            },
+            ClientEvent::Call(session, frame) => self.receive_call(session, &frame),
+            ClientEvent::HangUp(session) => {
+                let host = self.clients.connections[session as usize].host;
+                self.deliver(host, Input::SessionClosed(session));
+            }
+            ClientEvent::Response(session, frame) => {
+                let Some((line, seat)) = self.open_end(session) else { return };
+                let response = frame::decode(&mut &*frame, frame::FRAME_BYTES_MAX);
+                let Ok(Some(response)) = response else {
+                    return self.oracle.fail("encoding", "a response cannot be read".into());
+                };
+                self.clients.lines[line].router.handle_response(now, seat, response);
+                self.poll_router(line);
+            }
+            ClientEvent::Reset(session) => {
+                let Some((line, seat)) = self.open_end(session) else { return };
+                let Line { router, sessions, .. } = &mut self.clients.lines[line];
+                sessions[usize::from(seat)] = None;
+                router.handle_lost(now, seat, Loss::Broken("it was reset".into()));
+                self.poll_router(line);
+            }
+        }
+    }
+
+    pub(super) fn respond(&mut self, session: Session, response: &Response) {
+        if session < self.clients.connections.len() as Session {
+            let frame = self.encode(response);
+            self.transmit(session, Way::ToClient, ClientEvent::Response(session, frame));
+        }
+    }
+
+    /// A host's process has been killed, and its kernel closes its connections.
+    pub(super) fn reset_sessions(&mut self, id: HostId) {
+        for session in 0..self.clients.connections.len() as Session {
+            if self.clients.connections[session as usize].host == id {
+                self.transmit(session, Way::ToClient, ClientEvent::Reset(session));
+            }
+        }
+    }
+
+    fn receive_call(&mut self, session: Session, frame: &[u8]) {
+        let connection = &mut self.clients.connections[session as usize];
+        let host = &self.hosts[connection.host];
+        if !host.powered {
+            connection.broken = true;
+        } else if host.process.is_some()
+            && *connection.start.get_or_insert(host.starts) == host.starts
+        {
+            match frame::decode(&mut &*frame, frame::CALL_BYTES_MAX) {
+                Ok(Some(call)) => self.deliver(host.id, Input::Call(session, call)),
+                _ => self.oracle.fail("encoding", "a call cannot be read".into()),
+            }
+        } else {
+            // No start has this number, so no later one takes the connection up.
+            connection.start = Some(0);
+            self.transmit(session, Way::ToClient, ClientEvent::Reset(session));
+        }
+    }
+
+    fn poll_router(&mut self, line: usize) {
+        let now = self.client_time();
+        self.clients.lines[line].router.poll(now);
+        while let Some(action) = self.clients.lines[line].router.poll_action() {
+            match action {
+                Action::Send(seat, call) => self.send_call(line, seat, &call),
+                Action::HangUp(seat) => self.hang_up(line, seat),
+                Action::Progress(tag, news) => self.news.push_back(News::Progress(tag, news)),
+                Action::Reply(tag, result) => self.news.push_back(News::Reply(tag, result)),
+            }
+        }
+        let wake = self.clients.lines[line].router.next_wake();
+        let due = wake.map_or(FOREVER, |at| (at - self.origin).as_nanos().div_ceil(1_000) as u64);
+        self.set_router_alarm(line, due.max(self.now + 1));
+    }
+
+    fn set_router_alarm(&mut self, line: usize, due: Micros) {
+        if let Some(at) = self.clients.lines[line].alarm.set(due) {
+            self.agenda.add(at, Event::Client(ClientEvent::Alarm(line)));
+        }
+    }
+
+    fn send_call(&mut self, line: usize, seat: Seat, call: &Call) {
+        let host = self.address(Node { shard: self.clients.lines[line].shard, seat });
+        let Clients { lines, connections } = &mut self.clients;
+        let session = *lines[line].sessions[usize::from(seat)].get_or_insert_with(|| {
+            let last_arrival = [0; 2];
+            connections.push(Connection {
+                line,
+                seat,
+                host,
+                start: None,
+                last_arrival,
+                broken: false,
+            });
+            connections.len() as Session - 1
+        });
+        let mut frame = self.encode(call);
+        self.network.garble(self.now, &mut frame);
+        self.transmit(session, Way::ToHost, ClientEvent::Call(session, frame));
+    }
+
+    /// Where a client looks for a replica. It hears of a move from any of the shard that knows.
+    fn address(&self, node: Node) -> HostId {
+        let running =
+            self.hosts.iter().filter(|it| it.node.shard == node.shard && it.process.is_some());
+        let known = running.map(|host| generation(&host.cluster, node)).max();
+        known.map_or_else(|| self.holder(node), |known| self.holders_of(node)[known as usize])
+    }
+
+    fn hang_up(&mut self, line: usize, seat: Seat) {
+        if let Some(session) = self.clients.lines[line].sessions[usize::from(seat)].take() {
+            self.transmit(session, Way::ToHost, ClientEvent::HangUp(session));
+        }
+    }
+
+    fn transmit(&mut self, session: Session, way: Way, event: ClientEvent) {
+        let connection = &mut self.clients.connections[session as usize];
+        let (from, to) = match way {
+            Way::ToHost => (CLIENTS, connection.host),
+            Way::ToClient => (connection.host, CLIENTS),
+        };
+        match self.network.arrival(self.now, from, to).filter(|_| !connection.broken) {
+            Some(arrival) => {
+                let last = &mut connection.last_arrival[way as usize];
+                *last = arrival.max(*last);
+                self.agenda.add(*last, Event::Client(event));
+            }
+            None => connection.broken = true,
+        }
+    }
+
+    /// The client's end of a connection, unless it has given that up.
+    fn open_end(&self, session: Session) -> Option<(usize, Seat)> {
+        let Connection { line, seat, .. } = self.clients.connections[session as usize];
+        (self.clients.lines[line].sessions[usize::from(seat)] == Some(session))
+            .then_some((line, seat))
+    }
+
+    fn line(&self, client: usize, shard: ShardId) -> usize {
+        client * usize::from(self.shape.shards) + usize::from(shard)
+    }
+
+    fn client_time(&self) -> Instant {
+        self.origin + Duration::from_micros(self.now)
+    }
+}

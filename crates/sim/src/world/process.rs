@@ -1,0 +1,394 @@
+//! One run of the server around one replica: its turns, its writes and its frames.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+    io, mem,
+    panic::{self, AssertUnwindSafe},
+    sync::Once,
+    time::Instant,
+};
+
+use tollgate_consensus::{Position, Write};
+use tollgate_ledger::{MemoryArchive, Status};
+use tollgate_replica::{Output, PeerMessage, Replica, Session, Snapshot};
+use tollgate_storage::{Folder, Log, MemoryDisk, Snapshots};
+use tollgate_wire::{Call, Cluster, Node, Reply, Request, Role, frame};
+
+use super::{
+    Event, HostId, Moment, Stop, World,
+    host::{HostEvent, RESTART_AFTER, generation},
+    trace,
+};
+use crate::{
+    agenda::{Alarm, FOREVER, Micros},
+    paths::Path,
+};
+
+/// How long a turn takes, so that time moves on even for a replica that always has more to do.
+const TURN_TIME: Micros = 20;
+/// How many turns in a row a replica may ask for at once, with no input, before it is spinning.
+const HASTY_TURNS_MAX: u32 = 1_000;
+
+#[derive(Debug)]
+pub(super) enum Input {
+    Peer(Node, PeerMessage),
+    PeerLost(Node),
+    Call(Session, Call),
+    SessionClosed(Session),
+    Synced(u64),
+    SnapshotSaved(Position),
+    Cluster(Box<Cluster>),
+    Drain,
+}
+
+pub(super) enum ProcessEvent {
+    Alarm,
+    Synced,
+    SnapshotSaved,
+}
+
+pub(super) struct Process {
+    pub replica: Replica<MemoryArchive>,
+    log: Log,
+    snapshots: Snapshots,
+    folder: Folder,
+    inbox: Vec<Input>,
+    alarm: Alarm,
+    hasty_turns: u32,
+    pub paused_until: Micros,
+    /// Set by SIGTERM: when it stops even if it has not drained, and for how long.
+    pub terminating: Option<(Micros, Micros)>,
+    joined: bool,
+    /// The writes that are being synced, and those that wait for the next sync.
+    syncing: Vec<Write>,
+    waiting: Vec<Write>,
+    saving: Option<Snapshot>,
+    /// The holders of seats that have connected to it, if they are later than the first.
+    heirs: BTreeMap<Node, u32>,
+}
+
+impl Process {
+    pub fn new(
+        replica: Replica<MemoryArchive>,
+        log: Log,
+        snapshots: Snapshots,
+        folder: Folder,
+    ) -> Self {
+        Self {
+            replica,
+            log,
+            snapshots,
+            folder,
+            inbox: Vec::new(),
+            alarm: Alarm::OFF,
+            hasty_turns: 0,
+            paused_until: 0,
+            terminating: None,
+            joined: false,
+            syncing: Vec::new(),
+            waiting: Vec::new(),
+            saving: None,
+            heirs: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_well(&self, now: Micros) -> bool {
+        self.joined && self.paused_until <= now && self.terminating.is_none()
+    }
+
+    /// Gets as far with the disk's work under way as the disk allows, and tells nobody.
+    pub fn abandon(mut self, disk: &MemoryDisk, snapshot_first: bool) {
+        if snapshot_first {
+            let _ = self.save_snapshot(disk);
+        }
+        let _ = self.log.append(&self.syncing);
+        let _ = self.save_snapshot(disk);
+    }
+
+    fn save_snapshot(&mut self, disk: &MemoryDisk) -> io::Result<Option<Position>> {
+        let Some(Snapshot { position, books }) = self.saving.take() else { return Ok(None) };
+        disk.save_archive(self.replica.archive())?;
+        self.snapshots.save(position, &books).map(|()| Some(position))
+    }
+
+    fn work(&mut self, now: Instant, wall_ms: u64) -> Output {
+        let replica = &mut self.replica;
+        for input in self.inbox.drain(..) {
+            match input {
+                Input::Peer(from, message) => replica.handle_peer(now, from, message),
+                Input::PeerLost(node) => replica.handle_peer_lost(now, node),
+                Input::Call(session, call) => replica.handle_call(now, session, call),
+                Input::SessionClosed(session) => replica.handle_session_closed(session),
+                Input::Synced(number) => replica.handle_synced(number),
+                Input::SnapshotSaved(position) => replica.handle_snapshot_saved(now, position),
+                Input::Cluster(cluster) => replica.handle_cluster(now, *cluster),
+                Input::Drain => replica.drain(now),
+            }
+        }
+        let mut out = Output::default();
+        replica.poll(now, wall_ms, &mut out);
+        out
+    }
+}
+
+impl World {
+    pub(super) fn handle_process_event(&mut self, id: HostId, event: ProcessEvent) {
+        let host = &mut self.hosts[id];
+        let process = host.process.as_mut().expect("it is running");
+        if !matches!(event, ProcessEvent::Alarm) {
+            host.disk.set_full(self.now < host.full_until);
+        }
+        match event {
+            ProcessEvent::Alarm => match process.alarm.ring(self.now) {
+                due if due <= self.now => self.take_turn(id),
+                due => self.set_alarm(id, due),
+            },
+            ProcessEvent::Synced => {
+                let writes = mem::take(&mut process.syncing);
+                if process.log.append(&writes).is_err() {
+                    return self.disk_failed(id);
+                }
+                self.oracle.synced(host.node, &writes);
+                self.begin_sync(id);
+                self.deliver(id, Input::Synced(writes.last().expect("no sync is empty").number));
+            }
+            ProcessEvent::SnapshotSaved => match process.save_snapshot(&host.disk) {
+                Ok(saved) => self.deliver(id, Input::SnapshotSaved(saved.expect("one was begun"))),
+                Err(_) => self.disk_failed(id),
+            },
+        }
+    }
+
+    pub(super) fn receive_frame(&mut self, id: HostId, from: HostId, frame: &[u8]) {
+        let (sender, theirs) = (self.hosts[from].node, self.hosts[from].generation);
+        let host = &mut self.hosts[id];
+        let Some(process) = &mut host.process else {
+            if host.powered {
+                self.reset_connection(id, from);
+            }
+            return;
+        };
+        if theirs > 0 {
+            let known = process.heirs.entry(sender).or_default();
+            *known = theirs.max(*known);
+        }
+        // The server would not let the frame in either. Here the replica has to cope with it.
+        if theirs < generation(&host.cluster, sender)
+            && let Some(at) = self.network.arrival(self.now, id, from)
+        {
+            let refusal = HostEvent::TurnedAway(Box::new(host.cluster.clone()));
+            self.agenda.add(at, Event::Host(from, refusal));
+        }
+        match frame::decode(&mut &*frame, frame::FRAME_BYTES_MAX) {
+            Ok(Some(message)) => self.deliver(id, Input::Peer(sender, message)),
+            _ => self.oracle.fail("encoding", format!("{host} cannot read a frame from {sender}")),
+        }
+    }
+
+    /// Lets `peer` find that its connection with host `id` is gone.
+    pub(super) fn reset_connection(&mut self, id: HostId, peer: HostId) {
+        if let Some(at) = self.network.arrival(self.now, id, peer) {
+            self.agenda.add(at, Event::Host(peer, HostEvent::Reset(self.hosts[id].node)));
+        }
+    }
+
+    /// Gives a process some input. It takes its turn at once, or lets more gather.
+    pub(super) fn deliver(&mut self, id: HostId, input: Input) {
+        let Some(process) = &mut self.hosts[id].process else { return };
+        process.inbox.push(input);
+        process.hasty_turns = 0;
+        if process.inbox.len() > 1 {
+            // Its turn is coming.
+        } else if self.dice.chance(self.shape.batching) {
+            let wait = self.dice.scale(TURN_TIME..50 * TURN_TIME);
+            self.set_alarm(id, self.now + wait);
+        } else {
+            self.take_turn(id);
+        }
+    }
+
+    pub(super) fn set_alarm(&mut self, id: HostId, due: Micros) {
+        let Some(process) = &mut self.hosts[id].process else { return };
+        if let Some(at) = process.alarm.set(due) {
+            self.add_process_event(id, at, ProcessEvent::Alarm);
+        }
+    }
+
+    fn add_process_event(&mut self, id: HostId, at: Micros, event: ProcessEvent) {
+        self.agenda.add(at, Event::Host(id, HostEvent::Process(self.hosts[id].starts, event)));
+    }
+
+    /// Hands the replica its input, polls it, and does all that it asks.
+    pub(super) fn take_turn(&mut self, id: HostId) {
+        let process = self.hosts[id].process.as_ref().expect("it is running");
+        if self.now < process.paused_until {
+            return self.set_alarm(id, process.paused_until);
+        }
+        let before = (process.replica.is_leader(), process.replica.books().checkpoint());
+        self.note_input(id);
+
+        let host = &mut self.hosts[id];
+        let (now, wall_ms) = (host.clock.read(self.now), host.clock.wall_ms(self.now));
+        let process = host.process.as_mut().expect("it is running");
+        match guarded(|| process.work(now, wall_ms)) {
+            Ok(out) if out.diverged => {
+                let _ = process.folder.mark_damaged("it diverged");
+                self.give_up(id, "agreement", "found that it had diverged");
+            }
+            Ok(out) => {
+                self.oracle.turned(&self.hosts[id], now, &out);
+                self.note_moments(id, before, &out);
+                self.carry_out(id, out);
+                self.end_turn(id, now);
+            }
+            Err(panic) => self.give_up(id, "assertion", &panic),
+        }
+    }
+
+    fn give_up(&mut self, id: HostId, rule: &'static str, why: &str) {
+        self.oracle.fail(rule, format!("{} {why}", self.hosts[id]));
+        self.stop(id, Stop::Kill, RESTART_AFTER);
+    }
+
+    fn note_input(&mut self, id: HostId) {
+        let host = &self.hosts[id];
+        for input in host.process.iter().flat_map(|process| &process.inbox) {
+            trace!(self, "{host} takes {input:?}");
+            match input {
+                Input::Call(_, Call::Request(_, Request::HandOver(_))) | Input::Drain => {
+                    self.moments.push((Moment::Handover, id));
+                }
+                Input::Call(session, Call::Request(number, request)) => {
+                    self.oracle.asked((*session, *number), request);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn note_moments(&mut self, id: HostId, (led, checkpoint): (bool, u64), out: &Output) {
+        let replica = self.hosts[id].replica().expect("it is running");
+        let tells_of_revert = out.clients.iter().any(|(_, response, _)| {
+            matches!(&response.result, Ok(Reply::Answer(it)) if matches!(it.status, Status::Reverted { .. }))
+        });
+        self.checkpoint = self.checkpoint.max(replica.books().checkpoint());
+        let moments = [
+            (Moment::Election, replica.is_leader() && !led),
+            (Moment::Checkpoint, replica.is_leader() && replica.books().checkpoint() > checkpoint),
+            (Moment::Snapshot, out.snapshot.is_some()),
+            (Moment::Cascade, tells_of_revert),
+        ];
+        self.moments.extend(moments.iter().filter(|it| it.1).map(|&(moment, _)| (moment, id)));
+    }
+
+    fn carry_out(&mut self, id: HostId, out: Output) {
+        for (to, message) in &out.peers {
+            self.send_frame(id, *to, message);
+        }
+        for (session, response, _) in &out.clients {
+            trace!(self, "{} tells {session} {response:?}", self.hosts[id]);
+            self.respond(*session, response);
+        }
+        let process = self.hosts[id].process.as_mut().expect("it is running");
+        process.waiting.extend(out.writes);
+        if let Some(snapshot) = out.snapshot {
+            process.saving = Some(snapshot);
+            let at = self.now + self.disk_time(id) + self.shape.sync_time * self.dice.scale(1..100);
+            self.add_process_event(id, at, ProcessEvent::SnapshotSaved);
+        }
+        self.begin_sync(id);
+    }
+
+    fn send_frame(&mut self, id: HostId, to: Node, message: &PeerMessage) {
+        let host = &self.hosts[id];
+        let heir = host.process.as_ref().and_then(|process| process.heirs.get(&to).copied());
+        let known = generation(&host.cluster, to).max(heir.unwrap_or(0));
+        let Some(&peer) = self.holders_of(to).get(known as usize) else { return };
+        let mut frame = self.encode(message);
+        self.network.garble(self.now, &mut frame);
+        let [first, second] = self.network.carry(self.now, id, peer);
+        if let Some(at) = second {
+            self.agenda.add(at, Event::Host(peer, HostEvent::Frame(id, frame.clone())));
+        }
+        if let Some(at) = first {
+            self.agenda.add(at, Event::Host(peer, HostEvent::Frame(id, frame)));
+        }
+    }
+
+    fn begin_sync(&mut self, id: HostId) {
+        let process = self.hosts[id].process.as_mut().expect("it is running");
+        if process.syncing.is_empty() && !process.waiting.is_empty() {
+            process.syncing = mem::take(&mut process.waiting);
+            let at = self.now + self.disk_time(id);
+            self.add_process_event(id, at, ProcessEvent::Synced);
+        }
+    }
+
+    fn disk_time(&mut self, id: HostId) -> Micros {
+        let (slow_until, slower_by) = self.hosts[id].slow;
+        let usual = self.dice.within(self.shape.sync_time..2 * self.shape.sync_time);
+        usual + slower_by.min(slow_until.saturating_sub(self.now))
+    }
+
+    /// Does what the server does between turns: it may stop, and otherwise sets its alarm.
+    fn end_turn(&mut self, id: HostId, now: Instant) {
+        self.note_rejoining(id, now);
+        let host = &mut self.hosts[id];
+        let process = host.process.as_mut().expect("it is running");
+        if process.replica.cluster().revision != host.cluster.revision {
+            host.cluster = process.replica.cluster().clone();
+        }
+        let (deadline, down_for) = process.terminating.unwrap_or((FOREVER, 0));
+        let drained = process.terminating.is_some() && process.replica.is_drained();
+        let wake = host.clock.when(process.replica.next_wake()).min(deadline);
+        process.hasty_turns = if wake <= self.now { process.hasty_turns + 1 } else { 0 };
+        if process.hasty_turns > HASTY_TURNS_MAX {
+            self.give_up(id, "P11", "spins");
+        } else if drained || self.now >= deadline || host.knows_it_is_replaced() {
+            self.stop(id, Stop::Kill, down_for);
+        } else {
+            self.set_alarm(id, wake.max(self.now + TURN_TIME));
+        }
+    }
+
+    fn note_rejoining(&mut self, id: HostId, now: Instant) {
+        let host = &mut self.hosts[id];
+        let process = host.process.as_mut().expect("it is running");
+        if !process.joined && process.replica.status(now).role != Role::Rejoining {
+            process.joined = true;
+            self.oracle.joined(host, now);
+            trace!(self, "{host} has rejoined");
+        }
+        // Only once its log says so would another restart find the disk above suspicion.
+        if host.doubtful
+            && host.process.as_ref().is_some_and(|it| it.joined && it.syncing.is_empty())
+        {
+            host.doubtful = false;
+            if host.generation > 0 {
+                self.oracle.paths.hit(Path::HeirJoined);
+            }
+        }
+    }
+}
+
+thread_local! {
+    static GUARDED: Cell<bool> = const { Cell::new(false) };
+    static LAST_PANIC: RefCell<String> = const { RefCell::new(String::new()) };
+}
+
+/// Runs a replica's code. A panic in it is that replica's crash, and not the simulator's.
+pub(super) fn guarded<T>(work: impl FnOnce() -> T) -> Result<T, String> {
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let usual = panic::take_hook();
+        panic::set_hook(Box::new(move |info| match GUARDED.get() {
+            true => LAST_PANIC.set(info.to_string().replace('\n', " ")),
+            false => usual(info),
+        }));
+    });
+    GUARDED.set(true);
+    let result = panic::catch_unwind(AssertUnwindSafe(work));
+    GUARDED.set(false);
+    result.map_err(|_| LAST_PANIC.take())
+}

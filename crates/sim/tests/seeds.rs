@@ -1,0 +1,23 @@
+//! A few hundred seeds. `.ci/run` runs more, and demands that they reach every rare path.
+
+use tollgate_sim::{Batch, Mode, run};
+
+fn passes(mode: Mode, seeds: std::ops::Range<u64>) {
+    let mut batch = Batch::new(mode);
+    batch.run(seeds);
+    assert!(batch.failures.is_empty(), "{batch}");
+}
+
+#[test]
+fn every_promise_holds() {
+    passes(Mode::default(), 0..200);
+}
+
+/// Each run has hash tables with keys of its own, and starts at another real instant.
+#[test]
+fn a_seed_always_sends_the_same_frames_at_the_same_times() {
+    let reports = || (0..12).map(|seed| run(seed, Mode::default())).collect::<Vec<_>>();
+    let (first, second) = (reports(), std::thread::spawn(reports).join().unwrap());
+    assert_eq!(first, second);
+    assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}

@@ -1,0 +1,356 @@
+//! What users are promised, as stories. The steps are explained in `src/story/mod.rs`.
+
+/// Makes a test of each story.
+macro_rules! stories {
+    ($($name:ident: $story:literal)*) => {
+        $(#[test] fn $name() { tollgate_sim::tell($story) })*
+    };
+}
+
+mod tiers {
+    stories! {
+        each_tier_waits_for_more: "
+            fund alice 100
+            pay alice bob 10 instant   => tentative
+            pay alice bob 20 fast      => debited
+            pay alice bob 30 safe      => completed
+            status alice:1             => completed
+            status alice:2             => completed
+            pay alice bob 41 instant   => rejected, insufficient_funds
+            balances                   => alice 40, bob 60
+        "
+        pending_value_is_spent_onward_and_becomes_final: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant   => tentative
+            balance bob                => final 0, pending 80, depends on alice:1
+            pay bob carol 50 instant   => tentative, depends on alice:1
+            balance bob                => final 0, pending 30, depends on alice:1
+            balance carol              => final 0, pending 50, depends on bob:1
+            heal                       # the same leader reaches its followers again
+            status bob:1               => completed
+            balances                   => alice 20, bob 30, carol 50
+        "
+        a_resend_pays_once_and_a_reused_key_is_a_conflict: "
+            fund alice 100
+            pay alice bob 10 instant        => tentative
+            pay alice bob 10 safe as 1      => completed
+            pay alice bob 11 safe as 1      => refused, Conflict
+            pay alice bob 500 safe          => rejected, insufficient_funds
+            fund alice 1000
+            pay alice bob 500 safe as 2     => rejected, insufficient_funds
+            balances                        => alice 1090, bob 10
+        "
+    }
+}
+
+mod cascade {
+    stories! {
+        a_lost_debit_takes_what_was_built_on_it: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant   => tentative
+            pay bob carol 50 instant   => tentative, depends on alice:1
+            pay bob dave 10 safe       => rejected, insufficient_funds
+            elect another leader of alice
+            status bob:1               => reverted, because of alice:1
+            balances                   => alice 100, bob 0, carol 0, dave 0
+        "
+        it_runs_through_shards_and_within_one: "
+            fund alice 100
+            open erin beside bob
+            isolate leader of alice
+            pay alice bob 80 instant   => tentative
+            pay bob erin 70 instant    => tentative, depends on alice:1
+            pay erin carol 60 instant  => tentative, depends on bob:1
+            pay carol dave 50 instant  => tentative, depends on erin:1
+            elect another leader of alice
+            status carol:1             => reverted, because of erin:1
+            status erin:1              => reverted, because of bob:1
+            status alice:1             => reverted, leader_lost
+            balance dave               => final 0
+        "
+        a_transfer_is_reverted_whole_and_its_other_funds_are_freed: "
+            fund alice 100
+            fund bob 20
+            isolate leader of alice
+            pay alice bob 80 instant   => tentative
+            pay bob carol 50 instant   => tentative, depends on alice:1
+            balance bob                => final 20, reserved 20, pending 50, depends on alice:1
+            fund bob 1000              # even this does not save it
+            pay bob dave 5 instant     => tentative
+            elect another leader of alice
+            status bob:1               => reverted, because of alice:1
+            status bob:2               => completed
+            balances                   => alice 100, bob 1015, carol 0, dave 5
+        "
+        a_second_failover_in_mid_cascade_leaves_nobody_untold: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant   => tentative
+            pay bob carol 50 instant   => tentative, depends on alice:1
+            pay carol dave 40 instant  => tentative, depends on bob:1
+            isolate leader of bob
+            elect another leader of alice
+            elect another leader of bob
+            status bob:1               => reverted, leader_lost
+            status carol:1             => reverted, because of bob:1
+            balances                   => alice 100, bob 0, carol 0, dave 0
+        "
+        no_shard_waits_for_a_dead_third_one: "
+            set pending_timeout_ms 400
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant   => tentative
+            pay bob carol 50 instant   => tentative, depends on alice:1
+            separate alice from bob
+            status bob:1               => reverted, because of alice:1
+            heal                       # only the source says that a transfer is reverted
+            status alice:1             => completed
+            balances                   => alice 20, bob 80, carol 0
+        "
+    }
+}
+
+mod refunds {
+    stories! {
+        a_payment_to_nobody_comes_back: "
+            fund alice 100
+            pay alice nobody 30 fast      => debited
+            status alice:1                => refunded, unknown_payee
+            pay alice nobody 30 instant   => tentative
+            status alice:2                => refunded, unknown_payee
+            pay alice nobody 30 safe      => refunded, unknown_payee
+            balances                      => alice 100
+        "
+        silence_never_refunds: "
+            fund alice 100
+            fund bob 1
+            stop shard of bob
+            pay alice bob 30 fast      => debited
+            wait 30000ms
+            lookup alice:1             => debited
+            balance alice              => final 70
+            heal
+            status alice:1             => completed
+        "
+        a_full_window_refuses_only_what_is_for_that_shard: "
+            set window 2
+            fund alice 100
+            fund bob 1
+            stop shard of bob
+            pay alice bob 1 fast       => debited
+            pay alice bob 1 fast       => debited
+            pay alice bob 1 fast       => refused, WindowFull
+            pay alice carol 1 safe     => completed
+            heal
+            status alice:2             => completed
+            pay alice bob 1 safe as 3  => completed
+        "
+    }
+}
+
+mod caps {
+    stories! {
+        amount: "
+            set caps.amount 50
+            fund alice 1000
+            pay alice bob 50 instant        => tentative
+            pay alice bob 51 instant        => debited, downgraded by amount
+            pay alice bob 51 instant only   => refused by amount
+        "
+        total: "
+            set caps.total 100
+            fund alice 1000
+            isolate leader of alice
+            pay alice bob 60 instant only   => tentative
+            pay alice bob 41 instant only   => refused by total
+            pay alice bob 40 instant only   => tentative
+            heal
+            status alice:3                  => completed
+            pay alice bob 100 instant only  => tentative
+        "
+        count: "
+            set caps.count 2
+            fund alice 1000
+            isolate leader of alice
+            pay alice bob 1 instant only    => tentative
+            pay alice bob 1 instant only    => tentative
+            pay alice bob 1 instant only    => refused by count
+        "
+        age_stops_a_leader_that_is_cut_off: "
+            fund alice 1000
+            isolate leader of alice
+            pay alice bob 1 instant only    => tentative
+            wait 250ms
+            pay alice bob 1 instant only    => refused by age
+        "
+        depth: "
+            set caps.depth 2
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 30 instant only   => tentative
+            pay bob carol 20 instant only   => tentative, depends on alice:1
+            pay carol dave 10 instant only  => refused by depth
+        "
+        allowance_keeps_the_payees_cap: "
+            set caps.incoming 600           # 100 for each other shard, and 300 to lend
+            set caps.age_ms 5000
+            fund alice 1000
+            isolate leader of alice
+            pay alice bob 100 instant only  => tentative
+            pay alice bob 100 instant only  => tentative
+            pay alice bob 200 instant only  => tentative
+            pay alice bob 1 instant only    => refused by allowance
+            pay alice carol 1 instant only  => tentative
+        "
+        without_a_link_there_is_no_allowance: "
+            fund alice 100
+            fund bob 1
+            separate alice from bob
+            pay alice bob 1 fast            => debited
+            wait 1500ms
+            pay alice bob 1 instant         => debited, downgraded by allowance
+            pay alice carol 1 instant       => tentative
+        "
+    }
+}
+
+mod tickets {
+    stories! {
+        a_ticket_outlives_its_leader_and_its_client: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant       => tentative
+            restart the client
+            elect another leader of alice
+            lookup alice:1                 => refused, NotFound
+            ticket alice:1                 => reverted, leader_lost
+            pay alice bob 80 safe as 1     => reverted, leader_lost
+            balances                       => alice 100, bob 0
+        "
+        an_id_that_has_gone_to_another_transfer_is_superseded: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant       => tentative
+            restart the client
+            elect another leader of alice
+            lookup alice:1                 => refused, NotFound
+            pay alice carol 30 safe as 1   => completed
+            ticket alice:1                 => reverted, superseded
+            balances                       => alice 70, bob 0, carol 30
+        "
+        a_resend_is_a_new_attempt_and_saves_nothing_built_on_the_first: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant       => tentative
+            restart the client
+            pay bob carol 50 instant       => tentative, depends on alice:1
+            elect another leader of alice
+            pay alice bob 80 safe as 1     => completed
+            ticket alice:1                 => completed
+            status bob:1                   => reverted, because of alice:1
+            balances                       => alice 20, bob 80, carol 0
+        "
+    }
+}
+
+mod reservations {
+    stories! {
+        speculation_never_fails_a_payroll: "
+            fund alice 100
+            fund bob 100
+            isolate leader of alice
+            pay alice bob 80 instant       => tentative
+            pay bob carol 150 instant      => tentative, depends on alice:1
+            pay bob dave 100 safe          => refused, FundsReserved
+            elect another leader of alice
+            status bob:1                   => reverted, because of alice:1
+            pay bob dave 100 safe as 2     => completed
+        "
+        a_safe_payment_waits_a_moment_for_pending_value: "
+            fund alice 100
+            slow disks of alice by 100ms
+            pay alice bob 80 instant       => tentative
+            balance bob                    => final 0, pending 80, depends on alice:1
+            pay bob carol 80 safe          => completed
+        "
+    }
+}
+
+mod closing {
+    stories! {
+        only_an_empty_wallet_closes_and_then_it_is_paid_no_more: "
+            fund alice 100
+            open erin beside alice
+            close alice                    => refused, NotEmpty
+            close bob                      => closed
+            close erin                     => closed
+            pay alice bob 10 safe          => refunded, payee_closed
+            pay alice erin 10 safe         => rejected, payee_closed
+            pay bob alice 10 safe          => rejected, payer_closed
+        "
+        a_refund_always_has_a_home: "
+            fund alice 100
+            separate alice from nobody
+            pay alice nobody 100 fast      => debited
+            close alice                    => refused, NotEmpty
+            heal
+            status alice:1                 => refunded, unknown_payee
+            balances                       => alice 100
+        "
+        closing_withdraws_pending_value: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant       => tentative
+            close bob                      => closed
+            balance bob                    => final 0
+            heal
+            status alice:1                 => refunded, payee_closed
+        "
+    }
+}
+
+mod handover {
+    stories! {
+        a_planned_handover_waits_for_held_debits_and_reverts_nothing: "
+            fund alice 100
+            fund bob 10
+            isolate leader of alice
+            pay alice bob 80 instant       => tentative
+            pay bob carol 50 instant       => tentative, depends on alice:1
+            fund bob 10
+            hand over leader of bob to seat 1
+            pay bob carol 1 instant        => debited, downgraded by handover
+            leader of bob                  => seat 0
+            heal
+            status bob:1                   => completed
+            leader of bob                  => seat 1
+            balances                       => alice 20, bob 49, carol 51
+        "
+        leadership_returns_to_the_preferred_seat: "
+            hand over leader of alice to seat 1
+            leader of alice                => seat 1
+            wait 6000ms
+            leader of alice                => seat 0
+        "
+    }
+}
+
+mod moves {
+    stories! {
+        news_of_a_move_spreads_at_once: "
+            move seat 2 of alice
+            wait 600ms
+            outdated replicas              => none
+        "
+        a_replaced_leader_lets_go_of_its_clients: "
+            fund alice 100
+            move seat 0 of alice
+            wait 600ms
+            hand over leader of alice to seat 0
+            pay alice bob 10 safe          => completed
+            leader of alice                => seat 0
+        "
+    }
+}
