@@ -203,7 +203,8 @@ impl Saboteur {
 
     async fn lose_majority(&self, shard: ShardId) -> String {
         let leader = self.present_leader(shard).await.map(|status| status.node);
-        let mut victims = self.running(shard);
+        // One that has crashed counts too, for it is about to be restarted.
+        let mut victims: Vec<_> = self.nodes(shard).filter(|&n| self.process(n).is_due()).collect();
         victims.sort_by_key(|&node| Some(node) != leader);
         victims.truncate(victims.len().saturating_sub(self.nodes(shard).count() / 2));
         join_all(victims.iter().map(|&node| self.process(node).kill())).await;

@@ -23,7 +23,7 @@ use tokio::{
 use crate::supervisor::SUPERVISOR_VARIABLE;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
-const BACKOFF_MAX: Duration = Duration::from_secs(5);
+const BACKOFF_MAX: Duration = Duration::from_secs(2);
 /// A process that has run this long was not failing to start.
 const STEADY: Duration = Duration::from_secs(10);
 /// How long a process may take to drain. It bounds that itself; this is for one that hangs.

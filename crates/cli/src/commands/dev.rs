@@ -60,6 +60,7 @@ pub async fn run(args: Args) -> Result<Exit> {
     let shape =
         format!("{} of {}", counted(config.shards, "shard"), counted(config.replicas, "replica"));
     println!("Starting {shape} in {} ...", config.dir.display());
+    explain_pace(&config);
     let cluster = tokio::select! {
         cluster = start(config) => cluster?,
         () = &mut stop => return Ok(Exit::Done),
@@ -100,23 +101,29 @@ fn configure(args: &Args) -> Result<Config> {
 }
 
 /// Slows heartbeats and elections down if this machine could not keep up with them. Replicas that
-/// wait their turn for a core would otherwise depose leaders that are doing the same.
+/// wait their turn for a core may otherwise depose leaders that are doing the same.
 pub fn paced(replicas: usize) -> Settings {
-    let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let slowdown = replicas.div_ceil(REPLICAS_FEW.max(cores * REPLICAS_PER_CORE)).max(1) as u64;
+    let slowdown = replicas.div_ceil(REPLICAS_FEW.max(cores() * REPLICAS_PER_CORE)).max(1) as u64;
     let mut settings = Settings::default();
     settings.heartbeat_ms *= slowdown;
     settings.election_timeout_ms *= slowdown;
-    if slowdown > 1 {
+    settings
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
+fn explain_pace(Config { shards, replicas, settings, .. }: &Config) {
+    let replicas = usize::from(*shards) * usize::from(*replicas);
+    let Settings { heartbeat_ms, election_timeout_ms, .. } = *settings;
+    if paced(replicas) != Settings::default() {
+        let cores = counted(cores() as u64, "core");
         println!(
-            "With {replicas} replicas on {}, heartbeat_ms is {} and election_timeout_ms {}; \
-             --set changes that.",
-            counted(cores as u64, "core"),
-            settings.heartbeat_ms,
-            settings.election_timeout_ms,
+            "That is {replicas} processes on {cores}: heartbeat_ms is {heartbeat_ms} and \
+             election_timeout_ms {election_timeout_ms}, which --set can change."
         );
     }
-    settings
 }
 
 /// The gateway comes last, so whoever waits for its port finds everything ready.
