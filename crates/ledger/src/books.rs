@@ -134,7 +134,7 @@ impl Books {
             Step::Reverted(reason, cause) => (Status::Reverted { reason, cause }, None),
             Step::Debited(sequence) => {
                 let peer = transfer.payee().and_then(|payee| self.remote(payee));
-                let settled = self.channel(peer.expect("escrow crosses shards")).settled();
+                let settled = peer.map_or(0, |peer| self.channel(peer).settled());
                 let status = match self.marked(Mark::Refund, id, archive) {
                     Some((_, Step::Refunded(reason))) => Status::Refunded(reason),
                     _ if sequence <= settled => Status::Completed,

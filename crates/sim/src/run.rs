@@ -72,7 +72,13 @@ pub fn run(seed: u64, mode: Mode) -> Report {
         run.world.set_weather(fuzz::weather(&mut dice), plan.duration);
     }
     run.make_trouble(&plan, dice.fork());
-    run.recover(&plan, &mut dice);
+    if mode.fuzz {
+        // What the lies have left in books and logs must not bring anybody down later, either.
+        run.world.heal();
+        run.pass(2 * SECOND);
+    } else {
+        run.recover(&plan, &mut dice);
+    }
     run.world.oracle.finish();
 
     let Run { world, workload, .. } = run;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tollgate_ledger::{Amount, Attempt, Channel, ShardId};
+use tollgate_ledger::{Amount, Attempt, Channel, Receipt, Refund, ShardId};
 
 use crate::Offer;
 
@@ -17,6 +17,8 @@ pub struct Outlet {
     unwritten: u64,
     /// The sequence number of the last receipt that the peer is known to have committed.
     reported: u64,
+    /// The sequence number of the last receipt whose refund has been proposed.
+    refunded: u64,
     /// The offers whose debits have not committed, by attempt number.
     offers: BTreeMap<u64, Offer>,
     /// The offers whose receipts have not been reported: sequence number and amount.
@@ -68,6 +70,19 @@ impl Outlet {
             self.allowance = floor.max(Amount(self.allowance.0 / 2));
             self.allowance
         })
+    }
+
+    /// Takes note if a receipt from the peer is a refund. Says no to one that returns nothing which
+    /// we sent, since the books would.
+    pub(crate) fn take_refund(&mut self, channel: &Channel, receipt: &Receipt) -> bool {
+        let Some(Refund { of, .. }) = receipt.refund else { return true };
+        let sent = channel.after(of.saturating_sub(1)).next().filter(|sent| !sent.refunded);
+        let genuine = of > self.reported.max(self.refunded)
+            && sent.is_some_and(|sent| sent.receipt.transfer == receipt.transfer);
+        if genuine {
+            self.refunded = of;
+        }
+        genuine
     }
 
     pub(crate) fn backlog(&self, channel: &Channel) -> u64 {

@@ -231,6 +231,9 @@ impl Speculation {
         }
         let wallet = receipt.beneficiary().filter(|&wallet| books.remote(wallet).is_none());
         let wallet = wallet.filter(|_| receipt.follows(*received)).ok_or(OutOfSequence)?;
+        if !self.outlets[usize::from(source)].take_refund(books.channel(source), &receipt) {
+            return Err(OutOfSequence);
+        }
         *received = receipt.head;
 
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
@@ -238,6 +241,10 @@ impl Speculation {
         if payable {
             self.purses.credit(books, wallet, &receipt.transfer);
         }
+        // Promoting a lot that says something else would make firm what never arrives.
+        let differs =
+            |id: &LotId| self.lots.get(id).is_some_and(|it| it.transfer != receipt.transfer);
+        lot.filter(differs).inspect(|&lot| self.withdraw_lot(books, lot));
         self.effects.ops.push(Op::Credit { source, term, receipt });
         // A wallet that cannot be paid shows no lots.
         if let Some(lot) = lot.filter(|_| payable) {

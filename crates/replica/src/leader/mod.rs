@@ -281,7 +281,7 @@ impl Leader {
         // The other shards follow as they hear of it.
         let interval = Duration::from_millis(self.settings.checkpoint_interval_ms);
         if cx.books.shard() == 0 && cx.now >= self.checkpoint_at + interval {
-            self.cut(cx.now, self.checkpoint + 1);
+            self.cut(cx.now, self.checkpoint.saturating_add(1));
         }
     }
 

@@ -222,7 +222,8 @@ impl World {
         let running =
             self.hosts.iter().filter(|it| it.node.shard == node.shard && it.process.is_some());
         let known = running.map(|host| generation(&host.cluster, node)).max();
-        known.map_or_else(|| self.holder(node), |known| self.holders_of(node)[known as usize])
+        let holder = known.and_then(|known| self.holders_of(node).get(known as usize));
+        holder.copied().unwrap_or_else(|| self.holder(node))
     }
 
     fn hang_up(&mut self, line: usize, seat: Seat) {

@@ -1,0 +1,60 @@
+//! A peer whose books are not what they should be may halt a channel, but not this shard's leader.
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::{
+    Amount, Attempt, Books, Head, Kind, MemoryArchive, Op, Reason, Receipt, Refund, Transfer,
+};
+use tollgate_speculation::{Caps, Limits, Mode, Offer, OutOfSequence, Speculation};
+
+/// Shard 0 of two, with the wallets 2 and 4.
+fn shard() -> (Books, Speculation) {
+    let mut books = Books::new(0, 2);
+    let open = Op::Open(vec!["2".parse().unwrap(), "4".parse().unwrap()]);
+    books.apply(&open, 0, &mut MemoryArchive::default()).unwrap();
+    let limits =
+        Limits { caps: Caps::default(), window: 8, pending_timeout: Duration::from_secs(5) };
+    let speculation = Speculation::new(1, limits, &books);
+    (books, speculation)
+}
+
+fn payment(id: &str, payee: &str, amount: u64) -> Transfer {
+    let kind = Kind::Payment(payee.parse().unwrap());
+    Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount) }
+}
+
+fn first_receipt(transfer: Transfer, attempt: Option<Attempt>, refund: Option<Refund>) -> Receipt {
+    Receipt { head: Head::default().then(&transfer, refund), transfer, attempt, refund }
+}
+
+#[test]
+fn the_refund_of_a_receipt_that_was_never_sent_is_not_proposed() {
+    let (books, mut speculation) = shard();
+    let refund = Refund { of: 1, reason: Reason::UnknownPayee };
+    let receipt = first_receipt(payment("2:a", "1", 5), None, Some(refund));
+    assert_eq!(speculation.receive(Instant::now(), &books, (1, 1), receipt), Err(OutOfSequence));
+    assert_eq!(speculation.effects.ops, []);
+}
+
+#[test]
+fn a_receipt_for_less_than_its_offer_reverts_what_spent_the_offer() {
+    let ((books, mut speculation), now) = (shard(), Instant::now());
+    let attempt = Attempt { term: 1, number: 1 };
+    speculation.show(
+        now,
+        &books,
+        1,
+        Offer { attempt, transfer: payment("1:a", "2", 50), depth: 1 },
+    );
+    speculation.submit(
+        now,
+        &books,
+        &payment("2:b", "4", 50),
+        Mode { instant: true, patient: false },
+    );
+
+    let receipt = first_receipt(payment("1:a", "2", 5), Some(attempt), None);
+    speculation.receive(now, &books, (1, 1), receipt).unwrap();
+    speculation.unwind(now, &books);
+    assert!(matches!(speculation.effects.ops[..], [Op::Credit { .. }, Op::Revert(..)]));
+}
