@@ -152,14 +152,18 @@ impl<'a> Arena<'a> {
         Ok(took.as_millis() as u64)
     }
 
-    /// The memory of the largest replica, in MiB, where the system tells.
-    pub fn resident_mib(&self) -> Option<u64> {
+    /// The memory of the largest replica of these shards, in MiB, where the system tells.
+    pub fn resident_mib(&self, shards: impl Iterator<Item = ShardId>) -> Option<u64> {
         let resident_kib = |node| {
             let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.pid_of(node)?));
             let status = status.ok()?;
             status.split("VmRSS:").nth(1)?.split_whitespace().next()?.parse::<u64>().ok()
         };
-        self.cluster.cluster().nodes().filter_map(resident_kib).max().map(|kib| kib / 1_024)
+        shards
+            .flat_map(|shard| self.nodes(shard))
+            .filter_map(resident_kib)
+            .max()
+            .map(|kib| kib / 1_024)
     }
 
     /// Stops the cluster. Its folder stays if anything went wrong.

@@ -49,7 +49,7 @@ pub fn needs(small: bool) -> Needs {
 
 pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     let (small, mut trial) = (arena.args.small, Trial::new(arena, 0)?);
-    let roots = sized(small, 3_000, 40);
+    let roots = arena.args.roots.unwrap_or(sized(small, 3_000, 40));
     let grid = trial.grid(0)?;
     let (funding, waves) = plant(&grid, arena.shards(), roots, trial.seed());
     let payees: Vec<Vec<_>> = waves.iter().map(|wave| payees(wave)).collect();

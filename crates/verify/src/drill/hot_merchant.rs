@@ -102,12 +102,13 @@ async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
         let leaders = arena.leaders(1..arena.shards()).await?;
         leaders.iter().map(|leader| leader.escrow_count_max).max()
     };
-    let (start, memory_before) = (Instant::now(), arena.resident_mib());
+    let memory_mib = || arena.resident_mib(1..arena.shards());
+    let (start, memory_before) = (Instant::now(), memory_mib());
     trial.fault(Action::LoseMajority, VICTIM).await?;
     let full = async || backlog().await.filter(|&receipts| receipts >= window);
     let mut peak = arena.until("a window to fill", full).await?;
     trial.tell(&format!("a channel's window of {window} receipts is full"));
-    let memory_full = arena.resident_mib();
+    let memory_full = memory_mib();
     let end = (start + length).max(Instant::now() + length / 4);
     while Instant::now() < end {
         sleep(Duration::from_millis(250)).await;
@@ -118,8 +119,12 @@ async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
     }
     report.figure("window", "the window of a channel", window);
     report.figure("backlog_peak", "the most receipts in one", peak);
-    let memory = vec![memory_before, memory_full, arena.resident_mib()];
-    report.figure("memory_mib", "largest replica before, once full, at the end, MiB", memory);
+    let memory = vec![memory_before, memory_full, memory_mib()];
+    report.figure(
+        "memory_mib",
+        "largest source replica before, once full, at the end, MiB",
+        memory,
+    );
     Ok(())
 }
 

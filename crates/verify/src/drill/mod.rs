@@ -40,6 +40,9 @@ pub struct Args {
     /// How long `random` makes faults, or `hot-merchant` goes without a majority
     #[arg(long, value_name = "TIME", value_parser = duration)]
     duration: Option<Duration>,
+    /// How many transfers the cut-off leader of `cascade` acknowledges [default: 3000]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=12_000))]
+    roots: Option<u64>,
     /// What the traffic and the faults are drawn from [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
