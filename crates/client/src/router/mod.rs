@@ -142,7 +142,12 @@ impl Router {
         line.loss = None;
         line.silent_since = line.silent_since.filter(|_| response.request != PING).map(|_| now);
         match (self.jobs.awaiting(seat, response.request), response.result) {
-            (Some(slot), Ok(reply)) => self.handle_reply(now, slot, reply),
+            (Some(slot), Ok(reply)) => match disclaimer(seat, &reply) {
+                Some(opinion) if self.jobs[slot].is_for_leader() => {
+                    self.handle_refusal(now, seat, slot, Refusal::NotLeader(opinion));
+                }
+                _ => self.handle_reply(now, slot, reply),
+            },
             (Some(slot), Err(refusal)) => self.handle_refusal(now, seat, slot, refusal),
             (None, Ok(Reply::Leadership(opinion))) => self.hear(now, seat, opinion),
             (None, _) => {}
@@ -364,5 +369,15 @@ fn shows_majority(reply: &Reply) -> bool {
         Reply::Answer(answer) => answer.status != Status::Tentative,
         Reply::Done | Reply::Opened { .. } | Reply::Balances(_) => true,
         _ => false,
+    }
+}
+
+/// Whom a seat follows, if its reply shows that it does not lead. Any replica answers a ping or
+/// gives its status, so a client that asks nothing else would never be told that it has moved on.
+fn disclaimer(seat: Seat, reply: &Reply) -> Option<Leadership> {
+    match reply {
+        Reply::Leadership(opinion) => (opinion.leader != Some(seat)).then_some(*opinion),
+        Reply::Status(status) => status.leader.is_none().then_some(status.leadership),
+        _ => None,
     }
 }

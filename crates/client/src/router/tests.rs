@@ -1,7 +1,7 @@
 //! Stories of one router and five seats that say what the test tells them to.
 
 use tollgate_ledger::{Amount, Kind, Reason, Term, Tier, Transfer};
-use tollgate_wire::{Answer, Cap, Seal};
+use tollgate_wire::{Answer, Cap, Counters, LeaderStatus, ReplicaStatus, Role, Seal};
 
 use super::*;
 use crate::{Effect, Outcome};
@@ -422,4 +422,38 @@ fn it_takes_a_majority_of_strangers_to_fail_at_once() {
     }
     let error = stage.last().unwrap_err();
     assert_eq!(error.to_string(), "replica 0.2 does not match this client: this is cluster b");
+}
+
+#[test]
+fn a_former_leader_does_not_answer_for_the_present_one() {
+    let status = |leadership, leader| {
+        Reply::Status(Box::new(ReplicaStatus {
+            node: Node { shard: 0, seat: 0 },
+            role: Role::Follower,
+            leadership,
+            last_index: 0,
+            applied_index: 0,
+            last_event: 0,
+            wallets: 0,
+            checkpoint: 0,
+            diverged: false,
+            leader,
+            counters: Counters::default(),
+        }))
+    };
+    let now = led_by(2, 2);
+    let cases = [
+        (Request::Status, status(now, None), status(now, Some(LeaderStatus::default()))),
+        (Request::Ping, Reply::Leadership(now), Reply::Leadership(now)),
+    ];
+    for (request, formers, leaders) in cases {
+        let mut stage = Stage::new(10);
+        stage.give(order(request, Route::Leader));
+        stage.opinions.fill(Some(now));
+        let first = stage.only_sent();
+        stage.respond(&first, Ok(formers));
+        let second = stage.only_sent();
+        stage.respond(&second, Ok(leaders.clone()));
+        assert_eq!((first.seat, second.seat, stage.replies), (0, 2, vec![Ok(leaders)]));
+    }
 }
