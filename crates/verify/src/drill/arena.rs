@@ -169,7 +169,7 @@ impl<'a> Arena<'a> {
     /// Stops the cluster. Its folder stays if anything went wrong.
     pub async fn close(self, ran: Result<()>, report: &mut Report) -> Result<()> {
         self.check_health(&mut report.verdict).await;
-        let Self { cluster, story, mut scratch, .. } = self;
+        let Self { cluster, story, mut scratch, seed, .. } = self;
         let kept =
             format!("the cluster's logs and data are in {}", cluster.folder().path().display());
         drop(cluster);
@@ -181,7 +181,7 @@ impl<'a> Arena<'a> {
         match ran {
             // What was found is more likely the cause than the wait that it broke.
             Err(error) if report.verdict.count > 0 => report.story.push(format!("{error:#}")),
-            ran => ran.with_context(|| format!("the drill could not finish, and {kept}"))?,
+            ran => ran.with_context(|| format!("seed {seed} could not finish, and {kept}"))?,
         }
         Ok(())
     }
