@@ -28,6 +28,7 @@ use crate::{
 
 /// A signal may be taken by another thread, and is then noticed this much later at most.
 const SLEEP_MAX: Duration = Duration::from_millis(100);
+const SLOW_TURN: Duration = Duration::from_millis(25);
 /// How long a replica that was told to stop may look for a successor.
 const DRAIN_MAX: Duration = Duration::from_secs(5);
 /// How long it then waits for slow sockets to take its last answers.
@@ -71,7 +72,9 @@ impl Server {
             self.replica.poll(Instant::now(), wall_ms(), &mut self.output);
             let has_moved = self.follow_revision()?;
             self.send();
+            let sent_at = Instant::now();
             let has_synced = self.store()?;
+            note_if_slow(sent_at - now, sent_at.elapsed());
             if has_moved {
                 return Ok(Exit::Moved);
             }
@@ -173,6 +176,13 @@ impl Server {
     fn cut_off(&self) -> impl Fn(Node) -> bool + use<> {
         let shard = self.faults.is_isolated.then_some(self.node.shard);
         move |node| Some(node.shard) == shard
+    }
+}
+
+/// Everything on the shard waits for a leader's turn, so a long one is worth a line in the log.
+fn note_if_slow(work: Duration, disk: Duration) {
+    if work + disk > SLOW_TURN {
+        info!(work_ms = work.as_millis(), disk_ms = disk.as_millis(), "a slow turn");
     }
 }
 
