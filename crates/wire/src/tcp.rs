@@ -36,6 +36,8 @@ mod linux {
 
     /// The kernel refuses less than two of its ticks, which are 1 to 10 ms long.
     const SHORT_TIMERS_US: [c_int; 2] = [5_000, 20_000];
+    /// The second is the one that any process may choose.
+    const CONGESTION_CONTROLS: [&[u8]; 2] = [b"cubic", b"reno"];
     /// The least that the kernel takes.
     const BACKOFF_MAX_MS: c_int = 1_000;
     /// How long data or probes may go unacknowledged before the connection counts as broken.
@@ -47,6 +49,9 @@ mod linux {
             SHORT_TIMERS_US.into_iter().find(|&time_us| set(socket, option, time_us));
         }
         set(socket, TCP_RTO_MAX_MS, BACKOFF_MAX_MS);
+        // Where BBR is the default, it holds a stream to four packets for 200 ms in every ten
+        // seconds, and paces what it takes for bulk data. These are small packets in a hurry.
+        CONGESTION_CONTROLS.into_iter().find(|name| socket.set_tcp_congestion(name).is_ok());
         socket.set_tcp_thin_linear_timeouts(true).ok();
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX)).ok();
     }
