@@ -30,6 +30,7 @@ impl SnapshotWriter {
         let ((queue, queued), (report, saved)) = (mpsc::sync_channel(1), mpsc::sync_channel(1));
         let span = Span::current();
         thread::Builder::new().name("snapshot".into()).spawn(move || {
+            tollgate_storage::give_way();
             let _span = span.entered();
             for snapshot in queued {
                 if report.send(save(&mut snapshots, snapshot)).is_err() || waker.wake().is_err() {

@@ -17,6 +17,7 @@
 //! [`MemoryDisk`] runs the same code on a disk in memory that crashes and rots on demand.
 
 mod archive;
+mod background;
 mod error;
 mod files;
 mod folder;
@@ -30,6 +31,7 @@ mod tests;
 mod whole;
 
 pub use archive::{ArchiveHandle, DiskArchive, EXIT_ARCHIVE_FAILED};
+pub use background::give_way;
 pub use error::Error;
 pub use files::MemoryDisk;
 pub use folder::{Folder, found, found_from, open};

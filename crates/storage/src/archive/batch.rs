@@ -12,12 +12,14 @@ use super::{
     store::BLOCK_EVENTS,
 };
 
-/// A batch is full at either of these.
+/// A batch is full at either of these, or at a random count in the upper half: the replicas of a
+/// shard see the same events, and if all wrote at the same moment no majority would be quick.
 const EVENTS_MAX: usize = 1 << 16;
 const BYTES_MAX: usize = 6 << 20;
 
 pub(super) struct Batch {
     first: u64,
+    events_max: usize,
     encoded: Vec<u8>,
     /// Where each event ends in `encoded`.
     ends: Vec<u32>,
@@ -35,6 +37,7 @@ impl Batch {
         // Growing would stall the caller, and room that is never touched costs nothing.
         Self {
             first,
+            events_max: events_max(first),
             encoded: Vec::with_capacity(BYTES_MAX),
             ends: Vec::with_capacity(EVENTS_MAX + BLOCK_EVENTS as usize),
             entries: Vec::with_capacity(BYTES_MAX),
@@ -50,7 +53,7 @@ impl Batch {
         self.ends.clear();
         self.entries.clear();
         self.table.clear();
-        Self { first, high: HighWater::default(), ..self }
+        Self { first, events_max: events_max(first), high: HighWater::default(), ..self }
     }
 
     pub fn high_water(&self) -> &HighWater {
@@ -63,7 +66,7 @@ impl Batch {
 
     /// Only ever at the end of a block, so that the store need not rewrite one.
     pub fn is_full(&self) -> bool {
-        (self.ends.len() >= EVENTS_MAX || self.encoded.len() + self.entries.len() >= BYTES_MAX)
+        (self.ends.len() >= self.events_max || self.encoded.len() + self.entries.len() >= BYTES_MAX)
             && (self.numbers().end - 1).is_multiple_of(BLOCK_EVENTS)
     }
 
@@ -107,6 +110,10 @@ impl Batch {
             Some((key, self.first + place))
         })
     }
+}
+
+fn events_max(first: u64) -> usize {
+    EVENTS_MAX - std::hash::RandomState::new().hash_one(first) as usize % (EVENTS_MAX / 2)
 }
 
 fn entry(entries: &[u8], offset: u32) -> (&[u8], u64) {

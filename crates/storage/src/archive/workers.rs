@@ -163,6 +163,7 @@ impl Workers {
     ) -> io::Result<()> {
         let shared = self.shared.clone();
         self.threads.push(thread::Builder::new().name(name.into()).spawn(move || {
+            crate::give_way();
             let result = panic::catch_unwind(AssertUnwindSafe(|| work(&shared)));
             shared.or_die(result.unwrap_or_else(|_| Err(io::Error::other("a panic").into())));
         })?);
