@@ -211,7 +211,6 @@ impl<A: Archive> Replica<A> {
         self.snapshots.poll(now, (self.applied, books), archive, work);
         let neighbours = || self.leader.as_ref().map_or_else(Vec::new, Leader::neighbours);
         self.gossip.poll(now, self.consensus.mute() == Some(Mute::Replaced), neighbours, work);
-        work.diverged |= self.consensus.mute() == Some(Mute::Diverged);
         out.append(work);
     }
 
@@ -283,7 +282,7 @@ impl<A: Archive> Replica<A> {
             return;
         }
         let batch = match &mut self.leader {
-            Some(leader) => Some(leader.take_round(entry.position.index)),
+            Some(leader) => Some(leader.take_round(self.now, entry.position.index)),
             None => Batch::decode(&entry.data),
         };
         let Some(Batch { at_ms, ops }) = batch else {
@@ -359,7 +358,9 @@ impl<A: Archive> Replica<A> {
             last_event: books.last_event(),
             wallets: books.wallet_count(),
             checkpoint: books.checkpoint(),
-            diverged: self.checkpoints.dissent() > 0,
+            // One that holds commits which its shard has lost stays mute, and keeps its disk.
+            diverged: self.checkpoints.dissent() > 0
+                || self.consensus.mute() == Some(Mute::Diverged),
             leader: self.leader.as_ref().map(|leader| leader.status(now, books)),
             counters: self.state.counters.clone(),
         }

@@ -28,13 +28,17 @@ pub struct Settings {
     pub snapshot_bytes: u64,
     /// How many log entries may be uncommitted at once.
     pub rounds_in_flight: u8,
+    /// The least time between a log entry and one before it that is still uncommitted.
+    pub round_gap_us: u64,
     /// The least time between two log entries that no client is waiting for.
     pub lazy_round_us: u64,
     /// How many followers get each entry at once. It is raised to what a majority needs.
     pub eager_followers: u8,
     /// How often the other followers are fed.
     pub lazy_feed_ms: u64,
-    /// How many frames a second a leader sends to other shards that no client is waiting for.
+    /// How many frames a second a leader sends to other shards before it lets offers gather.
+    pub offer_frames_per_s: u32,
+    /// The same for bookkeeping that nobody is waiting for.
     pub lazy_frames_per_s: u32,
     /// How long news that nobody is waiting for may wait for other traffic to ride with.
     pub ride_along_ms: u64,
@@ -56,11 +60,13 @@ impl Default for Settings {
             window: None,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
-            rounds_in_flight: 2,
+            rounds_in_flight: 8,
+            round_gap_us: 1_300,
             lazy_round_us: 10_000,
             eager_followers: 3,
             lazy_feed_ms: 25,
-            lazy_frames_per_s: 600,
+            offer_frames_per_s: 2_500,
+            lazy_frames_per_s: 300,
             ride_along_ms: 25,
             simulated_rtt_us: 0,
             caps: Caps::default(),
@@ -85,6 +91,7 @@ impl Settings {
             self.pending_timeout_ms,
             self.funds_wait_ms,
             self.checkpoint_interval_ms,
+            self.round_gap_us / 1_000,
             self.lazy_round_us / 1_000,
             self.lazy_feed_ms,
             self.ride_along_ms,
@@ -103,6 +110,7 @@ impl Settings {
             (self.checkpoint_interval_ms >= 100, "checkpoint_interval_ms must be at least 100"),
             (self.snapshot_bytes >= 1_024, "snapshot_bytes must be at least 1024"),
             (self.rounds_in_flight > 0, "rounds_in_flight must be at least 1"),
+            (self.offer_frames_per_s > 0, "offer_frames_per_s must be at least 1"),
             (self.lazy_frames_per_s > 0, "lazy_frames_per_s must be at least 1"),
             (self.caps.count <= 200_000, "caps.count must be at most 200000"),
             (

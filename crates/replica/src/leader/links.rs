@@ -2,8 +2,9 @@
 //!
 //! A pair of shards sees only a few events a second, so nearly every one would be a packet of its
 //! own, and packets are what a machine runs out of. What a client is waiting for leaves at once.
-//! The rest shares a budget of frames a second: on a quiet shard that too leaves at once, and on a
-//! busy one it gathers, with a payee's news ahead of bookkeeping.
+//! The rest has a budget of frames a second: on a quiet shard it too leaves at once, and on a busy
+//! one it gathers. A payee's news has a large budget, because the payee may be about to spend it.
+//! Bookkeeping has a small one, and mostly rides along.
 
 use std::{
     collections::VecDeque,
@@ -19,8 +20,8 @@ use super::{
 };
 use crate::{Context, message::Body};
 
-/// How many frames of unused budget can be saved up. Bookkeeping may use only the first half.
-const BURST_FRAMES: u32 = 32;
+/// How many frames of unused budget can be saved up.
+const BURST_FRAMES: u32 = 16;
 /// How many times `ride_along_ms` anything may wait, whatever the budget.
 const PATIENCE_RIDES: u32 = 4;
 
@@ -44,6 +45,28 @@ impl Priority {
     }
 }
 
+/// A rate of frames, and the time through which it has been spent.
+struct Budget {
+    frame_cost: Duration,
+    spent_until: Instant,
+}
+
+impl Budget {
+    fn new(now: Instant, frames_per_s: u32) -> Self {
+        Self { frame_cost: Duration::from_secs(1) / frames_per_s, spent_until: now }
+    }
+
+    /// A frame that could not wait runs up no debt, or no later one would ever be early.
+    fn spend(&mut self, now: Instant) {
+        let most = now + self.frame_cost * (BURST_FRAMES + 1);
+        self.spent_until = (self.spent_until.max(now) + self.frame_cost).min(most);
+    }
+
+    fn affordable_at(&self) -> Option<Instant> {
+        self.spent_until.checked_sub(self.frame_cost * BURST_FRAMES)
+    }
+}
+
 struct Lane {
     link: Link,
     items: Vec<Item>,
@@ -58,10 +81,10 @@ pub(super) struct Links {
     lanes: Vec<Lane>,
     /// By priority: the peers that are owed a frame, oldest first.
     queues: [VecDeque<ShardId>; 3],
-    frame_cost: Duration,
+    /// Each frame that nobody awaits is charged to both.
+    visible: Budget,
+    bookkeeping: Budget,
     patience: Duration,
-    /// The time through which the budget has been spent.
-    spent_until: Instant,
     knock_at: Option<Instant>,
 }
 
@@ -76,9 +99,9 @@ impl Links {
             own: books.shard(),
             lanes: (0..books.shards()).map(lane).collect(),
             queues: Default::default(),
-            frame_cost: Duration::from_secs(1) / settings.lazy_frames_per_s,
+            visible: Budget::new(now, settings.offer_frames_per_s),
+            bookkeeping: Budget::new(now, settings.lazy_frames_per_s),
             patience: Duration::from_millis(settings.ride_along_ms) * PATIENCE_RIDES,
-            spent_until: now,
             knock_at: Some(now),
         }
     }
@@ -135,13 +158,12 @@ impl Links {
     fn due(&self, priority: Priority) -> Option<Instant> {
         let &peer = self.queues[priority as usize].front()?;
         let (_, since) = self.lanes[usize::from(peer)].owed.expect("it is queued");
-        let credit = match priority {
-            Priority::Awaited => return Some(since),
-            Priority::Visible => self.frame_cost * BURST_FRAMES,
-            Priority::Bookkeeping => self.frame_cost * (BURST_FRAMES / 2),
+        let affordable_at = match priority {
+            Priority::Awaited => None,
+            Priority::Visible => self.visible.affordable_at(),
+            Priority::Bookkeeping => self.bookkeeping.affordable_at(),
         };
-        let affordable = self.spent_until.checked_sub(credit).unwrap_or(since);
-        Some(affordable.min(since + self.patience))
+        Some(affordable_at.map_or(since, |at| at.min(since + self.patience)))
     }
 
     /// Sends the knocks and frames that are due. `last_word` adds what ends a peer's frame.
@@ -153,9 +175,8 @@ impl Links {
             while self.due(priority).is_some_and(|due| due <= cx.now) {
                 let peer = self.queues[priority as usize].pop_front().expect("one is due");
                 if priority != Priority::Awaited {
-                    // Frames that could wait no longer run up no debt, or none would ever be early.
-                    let most = cx.now + self.frame_cost * (BURST_FRAMES + 1);
-                    self.spent_until = (self.spent_until.max(cx.now) + self.frame_cost).min(most);
+                    self.visible.spend(cx.now);
+                    self.bookkeeping.spend(cx.now);
                 }
                 let lane = &mut self.lanes[usize::from(peer)];
                 lane.owed = None;

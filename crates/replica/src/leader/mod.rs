@@ -211,8 +211,8 @@ impl Leader {
     }
 
     /// The entry with this index, which has committed. Keeping it spares decoding it.
-    pub fn take_round(&mut self, index: u64) -> Batch {
-        self.rounds.take(index)
+    pub fn take_round(&mut self, now: Instant, index: u64) -> Batch {
+        self.rounds.take(now, index)
     }
 
     /// `op`, the oldest that this leader proposed, has just been applied.

@@ -19,12 +19,17 @@ use crate::Context;
 const ROUND_OPS_MAX: usize = 2_048;
 /// The most uncommitted ops and wallets being opened, beyond which clients are turned away.
 const BACKLOG_MAX: usize = 65_536;
+/// A round that took longer says more about a stall than about the path.
+const LATENCY_MAX: Duration = Duration::from_millis(100);
 
 pub(super) struct Rounds {
     in_flight_max: usize,
+    gap_min: Duration,
+    /// How long a round has lately taken to commit.
+    latency: Duration,
     lazy_pause: Duration,
-    /// With their indexes.
-    in_flight: VecDeque<(u64, Batch)>,
+    /// With their indexes, and when they began.
+    in_flight: VecDeque<(u64, Instant, Batch)>,
     backlog: usize,
     last_at: Instant,
     awaited: bool,
@@ -36,6 +41,8 @@ impl Rounds {
     pub fn new(now: Instant, settings: &Settings) -> Self {
         Self {
             in_flight_max: settings.rounds_in_flight.into(),
+            latency: Duration::ZERO,
+            gap_min: Duration::from_micros(settings.round_gap_us),
             lazy_pause: Duration::from_micros(settings.lazy_round_us),
             in_flight: VecDeque::new(),
             backlog: 0,
@@ -67,9 +74,11 @@ impl Rounds {
         self.in_flight.is_empty() && queued.is_empty()
     }
 
-    pub fn take(&mut self, index: u64) -> Batch {
-        let (proposed, batch) = self.in_flight.pop_front().expect("this term's entries are ours");
+    pub fn take(&mut self, now: Instant, index: u64) -> Batch {
+        let (proposed, since, batch) =
+            self.in_flight.pop_front().expect("this term's entries are ours");
         assert_eq!(proposed, index, "entries commit in the order proposed");
+        self.latency = (self.latency * 7 + (now - since).min(LATENCY_MAX)) / 8;
         self.backlog -= batch.ops.len();
         batch
     }
@@ -89,7 +98,7 @@ impl Rounds {
             let batch = Batch { at_ms, ops };
             let index = consensus.propose(batch.encode().into()).expect("a leader may propose");
             self.backlog += batch.ops.len();
-            self.in_flight.push_back((index, batch));
+            self.in_flight.push_back((index, cx.now, batch));
             self.last_at = cx.now;
             cx.counters.rounds += 1;
         }
@@ -103,10 +112,15 @@ impl Rounds {
         } else if queued.len() >= ROUND_OPS_MAX {
             // Waiting would save nothing, and on a long path would cap the rate.
             Some(self.last_at)
-        } else if self.awaited {
-            (self.in_flight.len() < self.in_flight_max).then_some(self.last_at)
+        } else if self.in_flight.len() >= self.in_flight_max {
+            None
+        } else if !self.awaited {
+            Some(self.last_at + self.lazy_pause)
+        } else if self.in_flight.is_empty() {
+            Some(self.last_at)
         } else {
-            (self.in_flight.len() < self.in_flight_max).then(|| self.last_at + self.lazy_pause)
+            // Rounds that leave together come back together, so they are spread over the wait.
+            Some(self.last_at + self.gap_min.max(self.latency / self.in_flight_max as u32))
         }
     }
 }
