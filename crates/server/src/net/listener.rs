@@ -8,6 +8,7 @@ use std::{
 use anyhow::anyhow;
 use mio::net::TcpListener;
 use socket2::{Domain, Socket, Type};
+use tollgate_wire::tcp;
 
 use super::limits::LISTEN_BACKLOG;
 
@@ -38,6 +39,8 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     if address.is_ipv6() && address.ip().is_unspecified() {
         socket.set_only_v6(false)?;
     }
+    // A connection's first timeout is fixed by its handshake, which is over before it is accepted.
+    tcp::tune(&socket)?;
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
     Ok(TcpListener::from_std(socket.into()))
