@@ -8,6 +8,7 @@ use std::{
     fs,
     ops::Range,
     path::Path,
+    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -148,7 +149,7 @@ pub struct Struck {
 /// Makes a replay's faults, through a dev cluster's gateway.
 #[derive(Default)]
 pub struct Saboteur {
-    gateway: Option<Gateway>,
+    gateway: Option<Arc<Gateway>>,
     faults: Vec<(u64, FaultRequest)>,
 }
 
@@ -158,7 +159,7 @@ impl Saboteur {
             return Ok(Self::default());
         }
         ensure!(rig.client.cluster().dev, "faults.csv needs a dev cluster; remove it, or use one");
-        Ok(Self { gateway: Some(Gateway::new(url, &rig.options)?), faults })
+        Ok(Self { gateway: Some(Gateway::new(url, &rig.options)?.into()), faults })
     }
 
     /// Makes each fault at its time. A shard that the file leaves broken is healed once the

@@ -1,6 +1,9 @@
 //! Requests to one gateway, over a pool of keep-alive connections.
 
-use std::{sync::Mutex, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail};
 use http_body_util::{BodyExt, Limited};
@@ -14,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::TcpStream,
-    sync::Semaphore,
+    sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
 use tokio_rustls::TlsConnector;
@@ -23,6 +26,10 @@ use tollgate_wire::{tcp, tls};
 
 /// The most connections, and so the most requests under way. Others wait, and are late.
 const CONNECTIONS_MAX: usize = 2_048;
+
+/// The most connections being made at once.
+const DIALS_MAX: usize = 4;
+const REDIAL_GAP: Duration = Duration::from_millis(100);
 
 const ANSWER_BYTES_MAX: usize = 1 << 20;
 
@@ -38,6 +45,9 @@ pub enum Unanswered {
     Lost(anyhow::Error),
 }
 
+/// With its place among the [`CONNECTIONS_MAX`].
+type Connection = (SendRequest<String>, OwnedSemaphorePermit);
+
 pub struct Gateway {
     host: String,
     port: u16,
@@ -45,8 +55,11 @@ pub struct Gateway {
     headers: HeaderMap,
     deadline: Duration,
     /// The last one used is used next, so that few stay warm.
-    idle: Mutex<Vec<SendRequest<String>>>,
-    room: Semaphore,
+    idle: Mutex<Vec<Result<Connection>>>,
+    /// A permit for each of `idle`.
+    free: Semaphore,
+    room: Arc<Semaphore>,
+    dials: Arc<Semaphore>,
 }
 
 impl Gateway {
@@ -75,40 +88,71 @@ impl Gateway {
             headers,
             deadline: options.deadline + GRACE,
             idle: Mutex::default(),
-            room: Semaphore::new(CONNECTIONS_MAX),
+            free: Semaphore::new(0),
+            room: Semaphore::new(CONNECTIONS_MAX).into(),
+            dials: Semaphore::new(DIALS_MAX).into(),
         })
     }
 
     /// Posts JSON, and gives the answer.
     pub async fn post(
-        &self,
+        self: &Arc<Self>,
         path: &'static str,
         json: String,
     ) -> Result<(StatusCode, Bytes), Unanswered> {
         let mut is_sent = false;
         let exchange = async {
-            let _room = self.room.acquire().await?;
             let mut connection = self.connection().await?;
             let mut request = Request::post(Uri::from_static(path)).body(json)?;
             request.headers_mut().clone_from(&self.headers);
             is_sent = true;
-            let (head, body) = connection.send_request(request).await?.into_parts();
+            let (head, body) = connection.0.send_request(request).await?.into_parts();
             let body =
                 Limited::new(body, ANSWER_BYTES_MAX).collect().await.map_err(|e| anyhow!(e))?;
-            self.idle.lock().expect("nothing panics with it").push(connection);
+            self.offer(Ok(connection));
             Ok((head.status, body.to_bytes()))
         };
         let answer = timeout(self.deadline, exchange).await.unwrap_or_else(|late| Err(late.into()));
         answer.map_err(if is_sent { Unanswered::Lost } else { Unanswered::Unsent })
     }
 
-    async fn connection(&self) -> Result<SendRequest<String>> {
-        let pop = || self.idle.lock().expect("nothing panics with it").pop();
-        while let Some(mut connection) = pop() {
-            if connection.ready().await.is_ok() {
-                return Ok(connection);
+    /// The first connection to be free, old or new. Were each waiting request to make its own, one
+    /// slow moment would start a storm of handshakes that makes the next moment slower.
+    async fn connection(self: &Arc<Self>) -> Result<Connection> {
+        loop {
+            if self.free.available_permits() == 0
+                && let Ok(dial) = self.dials.clone().try_acquire_owned()
+                && let Ok(place) = self.room.clone().try_acquire_owned()
+            {
+                let gateway = self.clone();
+                tokio::spawn(async move {
+                    let sender = timeout(gateway.deadline, gateway.dial()).await;
+                    gateway.offer(
+                        sender.unwrap_or_else(|late| Err(late.into())).map(|it| (it, place)),
+                    );
+                    drop(dial);
+                });
+            }
+            // If all dials are taken and none leaves a connection over, somebody must dial again.
+            let Ok(free) = timeout(REDIAL_GAP, self.free.acquire()).await else { continue };
+            free?.forget();
+            let idle = self.idle.lock().expect("nothing panics with it").pop();
+            let (mut sender, place) = idle.expect("there is one for each permit")?;
+            if sender.ready().await.is_ok() {
+                return Ok((sender, place));
             }
         }
+    }
+
+    /// A dial that failed is offered too, and fails one request.
+    fn offer(&self, connection: Result<Connection>) {
+        if connection.is_ok() || self.free.available_permits() == 0 {
+            self.idle.lock().expect("nothing panics with it").push(connection);
+            self.free.add_permits(1);
+        }
+    }
+
+    async fn dial(&self) -> Result<SendRequest<String>> {
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
         tcp::tune(&socket)?;
         match &self.tls {

@@ -128,7 +128,7 @@ struct Problem {
 
 /// One payment in one request. An error is its code, and whether it surely had no effect.
 async fn post(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     Sent { transfer, tier, downgrade, .. }: &Sent,
     clock: Clock,
 ) -> Result<(Told, Option<Ticket>), (SmolStr, bool)> {
