@@ -49,3 +49,5 @@ one busy machine and one disk, so these are rough.
 During each of those backups the worst acknowledgment took 121 to 128 ms, against 11 to 25 ms between
 them, and during the export, which asks the cluster nothing, 406 ms. That pointed to the one large
 sync at the end of each file, on the disk that the replicas share. Files are now synced as they grow.
+Whether that cured it is not known: when the run was repeated the machine was so busy that the quiet
+periods had stalls of 31 to 142 ms of their own.

@@ -54,6 +54,14 @@ question by then, and a lookup would need a scope that a payer's token may lack.
 No deadline ends a follow-up. What bounds memory is a count for each shard, so that one dead shard
 cannot use up the others' room. Follow-ups that a new leader turns away return 2,000 every 10 ms.
 
+## A wrong guess
+
+We took it that a former leader would always say so, by refusing. But any replica answers a ping and
+gives its status. A client that asked only those stayed with the old leader for ever, and a
+checkpoint numbered from a deposed leader's status could be one that was cut long ago. Such a reply
+now counts as a refusal if it shows that its sender does not lead, and a checkpoint begins with a
+linearizable read of every shard.
+
 ## Cost
 
 One task for each shard, one timer for each task, and none when idle. A request's number contains
