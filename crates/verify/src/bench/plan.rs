@@ -20,7 +20,9 @@ use crate::load::{Grid, Listed, Population, Rig, Scoring, Script, Traffic, Workl
 const WARMUP: Duration = Duration::from_secs(2);
 
 /// The rate that one thread is given unless the flags say otherwise, well within what it can do.
-const NATIVE_RATE_PER_THREAD: f64 = 100_000.0;
+/// Transfers for one shard leave many to a write, and those for many shards nearly one by one.
+const ONE_SHARD_RATE_PER_THREAD: f64 = 100_000.0;
+const MANY_SHARDS_RATE_PER_THREAD: f64 = 30_000.0;
 const HTTP_RATE_PER_THREAD: f64 = 8_000.0;
 
 pub struct Plan {
@@ -51,7 +53,7 @@ impl Plan {
         }
         let mix = drawn.mix(rig.shards(), warmup)?;
         let peak = mix.rate * if mix.burst.0.is_empty() { 1.0 } else { mix.burst.1 };
-        let threads = threads(args, peak / f64::from(parts));
+        let threads = threads(args, rig, peak / f64::from(parts));
         let seed = drawn.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let share = 1.0 / (f64::from(parts) * threads as f64);
         let lane = |thread| {
@@ -78,7 +80,7 @@ impl Plan {
         let warmup = args.warmup.unwrap_or_default();
         let end = Duration::from_micros(orders.iter().map(|it| it.due_us + 1).max().unwrap_or(1));
         ensure!(warmup < end, "the warm-up is longer than the replay");
-        let threads = threads(args, orders.len() as f64 / end.as_secs_f64().max(1.0));
+        let threads = threads(args, rig, orders.len() as f64 / end.as_secs_f64().max(1.0));
         let mut description = describe(args, rig, warmup, end - warmup, threads);
         let apart = &mut description.scoring.apart;
         if apart.is_empty() {
@@ -119,8 +121,12 @@ fn describe(
     }
 }
 
-fn threads(args: &Args, rate: f64) -> usize {
-    let each = if args.via == Via::Http { HTTP_RATE_PER_THREAD } else { NATIVE_RATE_PER_THREAD };
+fn threads(args: &Args, rig: &Rig, rate: f64) -> usize {
+    let each = match (args.via, rig.shards()) {
+        (Via::Http, _) => HTTP_RATE_PER_THREAD,
+        (Via::Native, 1) => ONE_SHARD_RATE_PER_THREAD,
+        (Via::Native, _) => MANY_SHARDS_RATE_PER_THREAD,
+    };
     args.threads.map_or_else(|| ((rate / each).ceil() as usize).clamp(1, cores()), usize::from)
 }
 
