@@ -63,7 +63,11 @@ async fn a_follower_far_behind_catches_up_by_snapshot_and_can_then_lead() {
 
 #[tokio::test]
 async fn a_rolling_restart_reverts_nothing_and_fails_no_request() {
-    let dev = Dev::start(3, 3).await;
+    // Slow commits, so that a leader always has tentative transfers that a crash would revert.
+    let dev = Dev::start_with(3, 3, |config| {
+        (config.settings.simulated_rtt_us, config.settings.rounds_in_flight) = (40_000, 1);
+    })
+    .await;
     let load = Load::start(&dev.client).await;
     // Each round is what one machine would hold: a seat of every shard, and one shard's leader.
     for round in 0..3 {
