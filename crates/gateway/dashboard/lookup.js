@@ -11,7 +11,8 @@ const HISTORY_SEARCHED = 1000;
 export const tickets = new Map();
 let settled = null;
 
-const wanted = () => decodeURIComponent(location.hash.slice(1));
+/** Decoded as a query is, since decodeURIComponent throws on a stray "%". */
+const wanted = () => new URLSearchParams(`name=${location.hash.slice(1)}`).get("name");
 
 export function startLookup() {
   const input = byId("lookup").elements.name;

@@ -9,11 +9,13 @@ import { showShards } from "./shards.js";
 import { difference, showTraffic } from "./traffic.js";
 
 const PERIOD_MS = 1000;
+/** After a longer gap the page starts afresh, rather than read through all that it missed. */
+const GAP_MS_MAX = 30_000;
 
 let last = null;
 
 function show(status) {
-  if (last?.id !== status.id) last = null;
+  if (last?.id !== status.id || status.at_ms - last.at_ms > GAP_MS_MAX) last = null;
   if (last?.at_ms === status.at_ms) return;
   const change = last && difference(last, status);
   showHeader(status);

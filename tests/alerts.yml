@@ -1,0 +1,44 @@
+# For `promtool test rules`: a cluster that is well for 20 minutes, and then has every trouble.
+rule_files: [../deploy/alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tollgate"}', values: 1x20 0x30}
+      - {series: 'tollgate_replica_up{shard="0",seat="0"}', values: 1x20 0x30}
+      - {series: 'tollgate_leader{shard="0",seat="0"}', values: 1x20 stale}
+      - {series: 'tollgate_replica_up{shard="1",seat="0"}', values: 1x50}
+      - {series: 'tollgate_replica_up{shard="1",seat="1"}', values: 1x50}
+      - {series: 'tollgate_leader{shard="1",seat="0"}', values: 1x50}
+      - {series: 'tollgate_leader{shard="1",seat="1"}', values: 0x50}
+      - {series: 'tollgate_applied_index{shard="1",seat="0"}', values: 0+60000x50}
+      - {series: 'tollgate_applied_index{shard="1",seat="1"}', values: 0+59000x20 1180000x30}
+      - {series: 'tollgate_diverged{shard="1",seat="1"}', values: 0x20 1x30}
+      - {series: 'tollgate_channels_halted{shard="1",seat="0"}', values: 0x20 1x30}
+      - {series: 'tollgate_escrow_age_seconds{shard="1",seat="0"}', values: 0x20 60+60x30}
+      - {series: 'tollgate_elections_won_total{shard="1",seat="0"}', values: 1x10 2x9 3+1x30}
+      - {series: 'tollgate_reverted_value_total{shard="1",seat="0"}', values: 0x20 5+5x30}
+      - {series: 'tollgate_downgraded_total{shard="1",seat="0",cap="amount"}', values: 0+600x50}
+      - {series: 'tollgate_downgraded_total{shard="1",seat="0",cap="age"}', values: 0x20 0+600x30}
+      - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="0.01"}', values: 0+100x20 2000x30}
+      - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="1.0"}', values: 0+100x50}
+      - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="+Inf"}', values: 0+100x50}
+      - {series: tollgate_checkpoint_balanced, values: 1x20 0x30}
+      - {series: tollgate_checkpoint_timestamp_seconds, values: 0+60x20 1200x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 19m, exp_samples: []}
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - {value: 1, labels: '{alertname="TollgateBooksUnbalanced"}'}
+          - {value: 1, labels: '{alertname="TollgateChannelHalted",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateReplicaDiverged",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateShardLeaderless",shard="0"}'}
+          - {value: 1, labels: '{alertname="TollgateEscrowStuck",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateReplicaDown",shard="0"}'}
+          - {value: 1, labels: '{alertname="TollgateGatewayDown"}'}
+          - {value: 1, labels: '{alertname="TollgateReplicaLagging",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateElectionsFrequent",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateTransfersReverted"}'}
+          - {value: 1, labels: '{alertname="TollgateExposureCapped",shard="1"}'}
+          - {value: 1, labels: '{alertname="TollgateSlow"}'}
+          - {value: 1, labels: '{alertname="TollgateCheckpointStale"}'}

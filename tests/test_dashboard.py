@@ -1,0 +1,104 @@
+"""The dashboard, in a real browser."""
+
+import os
+import re
+import shutil
+
+import pytest
+from conftest import PATIENCE_S, dev_cluster
+from playwright.sync_api import expect, sync_playwright
+
+expect.set_options(timeout=PATIENCE_S * 1000)
+
+
+@pytest.fixture
+def page():
+    with sync_playwright() as playwright:
+        chromium = shutil.which(os.environ.get("CHROMIUM", "chromium"))
+        browser = playwright.chromium.launch(executable_path=chromium)
+        page, errors = browser.new_page(ignore_https_errors=True), []
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+        browser.close()
+        assert errors == []
+
+
+def pay(page, payer, payee, amount, tier):
+    for label, value in [("From", payer), ("To", payee), ("Amount", amount)]:
+        page.get_by_label(label, exact=True).fill(str(value))
+    page.get_by_label("Tier").select_option(tier)
+    page.get_by_role("button", name="Pay").click()
+
+
+def test_it_shows_the_cluster_and_its_dead_and_fetches_nothing_from_outside(dev, page):
+    fetched = []
+    page.on("request", lambda request: fetched.append(request.url))
+    page.goto(dev.url)
+    expect(page.locator("#health")).to_have_text("healthy")
+    expect(page.locator("#shards .seat.leader")).to_have_count(4)
+    expect(page.locator("#shards .seat.follower")).to_have_count(8)
+    expect(page.locator("#checkpoint .good")).to_have_text("balanced")
+
+    dev.fault("lose-majority", 2)
+    tile = page.locator(".tile").nth(2)
+    expect(tile).to_contain_text("no leader")
+    tile.click()
+    expect(page.locator("#shard td .bad", has_text="down")).to_have_count(2)
+    page.get_by_role("button", name="Heal").click()
+    expect(page.locator("#health")).to_have_text("healthy")
+    assert all(url.startswith(dev.url) for url in fetched)
+
+
+def test_a_payment_can_be_sent_and_followed_to_its_wallet(dev, page):
+    amount = 2**53 + 1
+    alice, bob = dev.wallet(0, amount), dev.wallet(1)
+    page.goto(dev.url)
+    pay(page, alice, bob, amount, "instant")
+    expect(page.locator("#dev-result")).to_contain_text("downgraded by the amount cap")
+    expect(page.locator("#found td .pill")).to_have_text(["debited", "credited", "completed"])
+    expect(page.locator("#tiers .card").nth(1)).to_contain_text("p99")
+    page.locator("#found").get_by_role("link", name=str(bob)).click()
+    expect(page.locator("#found tr", has_text="Final")).to_contain_text("9,007,199,254,740,993")
+
+    page.get_by_label("Wallet or transfer").fill("<img src=x onerror=throw(1)>%")
+    page.get_by_role("button", name="Show").click()
+    expect(page.locator("#found .bad")).to_contain_text("<img")
+
+
+def test_a_cascade_is_seen_as_it_happens(dev, page):
+    page.goto(dev.url)
+    page.get_by_role("button", name="Stage a cascade").click()
+    expect(page.locator("#found")).to_contain_text("Depends on")
+    expect(page.locator("#cascade-summary")).to_contain_text("1 lost with a leader · 3 in cascade")
+    expect(page.locator("#cascade li li li")).to_have_count(1)
+    expect(page.locator("#found")).to_contain_text("Caused by")
+    expect(page.locator("#dev-result")).to_contain_text("healed")
+
+
+def test_a_leader_can_be_cut_off(dev, page):
+    page.goto(dev.url)
+    page.locator(".tile").nth(3).click()
+    before = page.locator("#shard h3").inner_text()
+    page.get_by_role("button", name="Cut off its leader").click()
+    expect(page.locator("#dev-result")).to_contain_text("leads shard 3")
+    expect(page.locator("#shard h3")).not_to_contain_text(re.search(r"term \d+ ", before)[0])
+
+
+def test_a_page_of_another_origin_cannot_issue_money(dev, page):
+    wallet = dev.wallet(0)
+    # Another name for the same machine is another origin. This page has no policy of its own.
+    page.goto(dev.url.replace("127.0.0.1", "localhost") + "/healthz")
+    attack = "([url, body]) => fetch(url, {method: 'POST', mode: 'no-cors', body}).then(() => 'sent')"
+    body = f'{{"to": {wallet}, "amount": 5}}'
+    assert page.evaluate(attack, [f"{dev.url}/v1/issues", body]) == "sent"
+    assert dev.client().wallet(wallet).final == 0
+
+
+def test_a_secure_cluster_shows_nothing_until_a_token_is_given(page):
+    with dev_cluster("--shards=1", "--replicas=1", "--secure") as dev:
+        page.goto(dev.url)
+        expect(page.locator("#health")).to_contain_text("sign in")
+        expect(page.locator(".tile")).to_have_count(0)
+        page.get_by_label("API token").fill((dev.dir / "secrets/root.token").read_text())
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.locator("#health")).to_have_text("healthy")

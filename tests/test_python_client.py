@@ -1,0 +1,151 @@
+"""The Python client and its examples, against a real cluster."""
+
+import re
+import sys
+import uuid
+from itertools import islice
+
+import httpx
+import pytest
+from conftest import ROOT, dev_cluster
+
+from tollgate import Client, Outcome, Payment, TollgateError, new_key
+
+CLIENT = ROOT / "clients/python"
+# Nothing listens on this port.
+DEAD_GATEWAY = "http://127.0.0.1:1"
+
+
+class Lossy(httpx.HTTPTransport):
+    """Delivers the first request and loses its answer. Then it works, or cannot connect."""
+
+    def __init__(self, recovers: bool):
+        super().__init__()
+        self.recovers, self.requests = recovers, 0
+
+    def handle_request(self, request):
+        self.requests += 1
+        if self.requests == 1:
+            super().handle_request(request).read()
+            raise httpx.ReadError("lost")
+        if not self.recovers:
+            raise httpx.ConnectError("down")
+        return super().handle_request(request)
+
+
+class Breaking(httpx.HTTPTransport):
+    """Breaks every response off after 1,000 bytes, wherever in a message that is."""
+
+    def handle_request(self, request):
+        response = super().handle_request(request)
+
+        def broken():
+            try:
+                yield from islice((bytes([byte]) for part in response.stream for byte in part), 1000)
+            finally:
+                response.close()
+            raise httpx.ReadError("broken")
+
+        return httpx.Response(response.status_code, headers=response.headers, content=broken())
+
+
+def test_keys_are_uuidv7():
+    assert uuid.UUID(new_key()).version == 7
+
+
+def test_a_wallets_life_keeps_every_digit(dev):
+    ledger, wallet, amount = dev.client(), 2**64 - 1, 2**53 + 1
+    ledger.open_wallets([wallet])
+    assert ledger.issue(key="in", to=wallet, amount=amount).amount == amount
+    assert (ledger.wallet(wallet).id, ledger.wallet(wallet).final) == (wallet, amount)
+    assert ledger.redeem(key="much", payer=wallet, amount=amount + 1).reason == "insufficient_funds"
+    with pytest.raises(TollgateError, match="conflict") as refused:
+        ledger.redeem(key="in", payer=wallet, amount=amount)
+    assert not refused.value.may_have_happened
+    ledger.redeem(key="out", payer=wallet, amount=amount)
+    ledger.close_wallet(wallet)
+    assert [event.type for event in ledger.history(wallet)] == ["completed", "rejected", "credited"]
+
+
+def test_every_tier_settles_even_if_the_first_gateway_is_dead(dev):
+    ledger, alice, bob = Client([DEAD_GATEWAY, dev.url]), dev.wallet(0, 100), dev.wallet(1)
+    for tier, status in [("instant", "tentative"), ("fast", "debited"), ("safe", "completed")]:
+        outcome = ledger.transfer(key=tier, payer=alice, payee=bob, amount=10, tier=tier)
+        assert (outcome.status, ledger.settle(outcome).status) == (status, "completed")
+    assert ledger.wallet(bob).final == 30
+
+
+def test_a_lost_answer_is_asked_for_again_and_pays_once(dev):
+    lossy, alice, bob = Lossy(recovers=True), dev.wallet(0, 100), dev.wallet(1)
+    outcome = dev.client(transport=lossy).transfer(key="k", payer=alice, payee=bob, amount=10)
+    assert outcome.status == "completed" and lossy.requests > 1
+    assert dev.client().wallet(bob).final == 10
+
+
+def test_doubt_outlasts_later_tries_that_surely_failed(dev):
+    payment = dict(key="k", payer=dev.wallet(0, 100), payee=dev.wallet(1), amount=10)
+    for client, doubt in [
+        (lambda: dev.client(transport=Lossy(recovers=False), deadline_s=1), True),
+        (lambda: Client(DEAD_GATEWAY, deadline_s=0.3), False),
+    ]:
+        with pytest.raises(TollgateError) as failure:
+            client().transfer(**payment)
+        assert failure.value.may_have_happened == doubt
+        assert client().batch([Payment(**payment)])[0].may_have_happened == doubt
+
+
+def test_a_batch_goes_on_through_a_failover(dev):
+    ledger, alice, bob = dev.client(), dev.wallet(2, 10_000), dev.wallet(3)
+    payments = [Payment(key=f"p{n}", payer=alice, payee=bob, amount=n % 3) for n in range(1_500)]
+    dev.fault("pause-leader", 2)
+    results = ledger.batch(payments)
+    ends = [each.status if isinstance(each, Outcome) else each.code for each in results]
+    assert ends == ["invalid_input", "completed", "completed"] * 500
+    assert ledger.wallet(bob).final == 1_500
+    assert len(list(ledger.history(bob))) == 1_000
+
+
+def test_settle_follows_a_ticket_to_its_revert(dev):
+    ledger, alice, bob = dev.client(), dev.wallet(0, 100), dev.wallet(1)
+    dev.fault("isolate-leader", 0, hold_ms=3_600_000)
+    outcome = ledger.transfer(key="k", payer=alice, payee=bob, amount=10, tier="instant")
+    dev.fault("kill-leader", 0)
+    assert (outcome.status, ledger.settle(outcome).status) == ("tentative", "reverted")
+    assert ledger.wallet(alice).final == 100
+
+
+def test_events_resume_after_each_break(dev):
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    for number in range(8):
+        dev.client().transfer(key=f"k{number}", payer=alice, payee=bob, amount=1)
+    events = dev.client(transport=Breaking()).events(wallet=bob, cursor="start")
+    credits = islice((event.id for event in events if event.type == "credited"), 8)
+    assert list(credits) == [f"{alice}:k{number}" for number in range(8)]
+
+
+def test_tls_and_tokens():
+    with dev_cluster("--shards=1", "--replicas=1", "--secure") as dev:
+        ca, token = str(dev.dir / "secrets/ca.pem"), (dev.dir / "secrets/root.token").read_text()
+        dev.client(ca=ca, token=token.strip()).open_wallets([1])
+        with pytest.raises(TollgateError, match="unauthenticated"):
+            dev.client(ca=ca, token="guess").wallet(1)
+
+
+def test_the_readme_does_what_it_says(dev):
+    code = re.search(r"```python\n(.*?)```", (CLIENT / "README.md").read_text(), re.S)[1]
+    printed = dev.run(sys.executable, "-c", code.replace("http://127.0.0.1:7400", dev.url))
+    assert printed.split() == ["tentative", "completed"]
+
+
+def test_the_checkout_is_paid_once_with_or_without_a_revert(dev):
+    plain = dev.run(sys.executable, CLIENT / "examples/checkout.py")
+    assert "paid: shipping" in plain and "reverted" not in plain
+    troubled = dev.run(sys.executable, CLIENT / "examples/checkout.py", "--revert")
+    assert "reverted (leader_lost)" in troubled and "paid: shipping" in troubled
+    assert dev.client().wallet(9002).final == 80
+
+
+def test_the_payroll_sent_twice_pays_once(dev):
+    first, second = (dev.run(sys.executable, CLIENT / "examples/payroll.py") for _ in range(2))
+    assert first == second and "200 of 200" in first
+    assert dev.client().wallet(8001).final == 2_010
