@@ -53,8 +53,10 @@ function draw() {
   const byCause = Map.groupBy(all, ({ caused_by }) => (reverts.has(caused_by) ? caused_by : null));
   let room = SHOWN_MAX;
   const tree = (list) => list && h("ul", list.map((each) => room-- > 0 && h("li", line(each), tree(byCause.get(each.id)))));
+  // Those that took others with them come first, and otherwise the newest.
+  const roots = byCause.get(null)?.toReversed().sort((a, b) => byCause.has(b.id) - byCause.has(a.id));
   fill(byId("cascade"),
-    tree(byCause.get(null)?.toReversed()),
+    tree(roots),
     all.length > SHOWN_MAX && h("p.quiet", `and ${whole(all.length - SHOWN_MAX)} more`));
 
   const dependents = all.filter((each) => each.caused_by).length;
@@ -64,9 +66,7 @@ function draw() {
     `${count(shards, "shard")} · value ${whole(total(all.map((each) => each.amount)))}`;
 }
 
-function line({ id, from, to, amount, shard, reason }) {
-  return [
-    link(id), ` ${whole(amount)} from `, link(from), " to ", link(to), " ",
-    h("span.pill.reverted", words(reason)), h("span.quiet", ` shard ${shard}`),
-  ];
+function line({ id, amount, shard, reason }) {
+  const why = h("span.pill.reverted", words(reason));
+  return [link(id), " ", why, h("span.quiet", ` ${whole(amount)} · shard ${shard}`)];
 }

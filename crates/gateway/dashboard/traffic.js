@@ -83,12 +83,12 @@ function escrow(shards) {
 }
 
 function checkpoint(last) {
-  if (!last) return h("p.quiet", "None has been summed yet.");
-  const term = (sign, amount, name) => h("div", `${sign} ${whole(amount)} `, h("span.quiet", name));
+  if (!last) return h("p.quiet", "None yet. They are cut periodically, and by every audit.");
+  const term = (name, amount) => h("div.term", h("span.quiet", name), h("span", whole(amount)));
   return [
-    term("\u2007", last.final, "final"),
-    term("+", last.escrow, "escrow"),
-    term(last.balanced ? "=" : "≠", last.issued, "issued"),
+    term("final", last.final),
+    term("+ escrow", last.escrow),
+    term(last.balanced ? "= issued" : "≠ issued", last.issued),
     h("p.quiet",
       last.balanced ? h("b.good", "balanced") : h("b.bad", "NOT BALANCED"),
       ` · #${last.number} · ${clock(last.at_ms).slice(0, 8)}`),
