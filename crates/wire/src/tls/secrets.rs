@@ -17,7 +17,7 @@ use std::{
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose as Purpose, IsCa, Issuer,
-    KeyPair, KeyUsagePurpose,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use rustls::{
     ServerConfig,
@@ -41,7 +41,7 @@ pub struct Secrets {
 impl Secrets {
     /// Makes an authority for `cluster`, and certificates for each of its machines.
     pub fn generate(cluster: &Cluster) -> Result<Self, TlsError> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let ca_pem = authority(cluster).self_signed(&key)?.pem();
         let files = vec![(CA.into(), ca_pem), (CA_KEY.into(), key.serialize_pem())];
         let (mut secrets, issuer) = (Self { files }, Issuer::new(authority(cluster), key));
@@ -159,7 +159,7 @@ fn identity(
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = purposes.to_vec();
     params.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     Ok(params.signed_by(&key, issuer)?.pem() + &key.serialize_pem())
 }
 
@@ -180,4 +180,16 @@ fn write_private(path: &Path, text: &str) -> io::Result<()> {
     let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()
+}
+
+/// Not the library's default, P-384: `ring` has no fast code for that curve, and a burst of
+/// handshakes took seconds to clear.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
+#[test]
+fn keys_are_on_the_curve_that_is_fast() {
+    let key = KeyPair::from_pem(&new_key().unwrap().serialize_pem()).unwrap();
+    assert_eq!(key.algorithm(), &PKCS_ECDSA_P256_SHA256);
 }
