@@ -134,6 +134,8 @@ fn dialer(
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange; see docs/security.md")]
+/// Leaves out P-384, which the library would prefer and for which `ring` has no fast code.
 fn provider() -> Arc<CryptoProvider> {
-    Arc::new(ring::default_provider())
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { kx_groups, ..ring::default_provider() })
 }

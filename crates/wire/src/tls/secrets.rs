@@ -189,7 +189,9 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
 }
 
 #[test]
-fn keys_are_on_the_curve_that_is_fast() {
+fn handshakes_use_only_curves_that_are_fast() {
+    let groups: Vec<_> = provider().kx_groups.iter().map(|group| group.name()).collect();
+    assert_eq!(groups, [rustls::NamedGroup::X25519, rustls::NamedGroup::secp256r1]);
     let key = KeyPair::from_pem(&new_key().unwrap().serialize_pem()).unwrap();
     assert_eq!(key.algorithm(), &PKCS_ECDSA_P256_SHA256);
 }
