@@ -62,8 +62,11 @@ async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
     ];
     for (needed, line, body) in cases {
         println!("{line}");
-        let (allowed, others): (Vec<_>, Vec<_>) = tokens.iter().partition(|each| each.0 == needed);
-        assert_eq!(bearing(&allowed[0].1).send(&line, &body).await.status, 200);
+        let covers = |scope| scope == needed || (scope, needed) == (Scope::Admin, Scope::Read);
+        let (allowed, others): (Vec<_>, Vec<_>) = tokens.iter().partition(|each| covers(each.0));
+        for (_, token) in allowed {
+            assert_eq!(bearing(token).send(&line, &body).await.status, 200);
+        }
         nobody.send(&line, &body).await.problem(401, "unauthenticated");
         bearing(&"guess".into()).send(&line, &body).await.problem(401, "unauthenticated");
         for (_, token) in others {
