@@ -1,0 +1,308 @@
+"""For each rule, a small lie that it must catch. A rule that cannot fail proves nothing.
+
+A forgery alters a fresh copy of a real record. It raises StopIteration if the record has nothing of
+the kind to alter.
+"""
+
+import pickle
+
+from .history import History
+from .rules import RULES
+from .rules.outages import returns
+from .rules.reverts import accepted_once, spent
+
+FORGERIES = {}
+
+
+def forges(name):
+    return lambda forgery: FORGERIES.setdefault(name, forgery)
+
+
+def report(lines):
+    """Returns whether every rule caught its forgery, of those that could be made."""
+    honest, missed = History(lines), 0
+    original = pickle.dumps(lines)
+    print("\nDoctored records:")
+    for name, rule in RULES.items():
+        copy = pickle.loads(original)
+        try:
+            FORGERIES[name](History(copy), copy)
+        except StopIteration:
+            print(f"  {name:26}nothing in this record to doctor")
+            continue
+        caught = len(rule.apply(History(copy)).breaches) > len(rule.apply(honest).breaches)
+        missed += not caught
+        print(f"  {name:26}{'caught' if caught else 'MISSED'}: {FORGERIES[name].__name__.replace('_', ' ')}")
+    return not missed
+
+
+def some(history, where):
+    return next(transfer for transfer in history.transfers.values() if where(transfer))
+
+
+def call(history, kind, where=lambda _: True):
+    return next(line for line in history.answered(kind) if where(line["body"]))
+
+
+def erase(history, lines, transfer):
+    lines[:] = [line for line in lines if line.get("event", {}).get("id") != transfer.id]
+
+
+def complete(transfer):
+    transfer.events[0].body.update(type="completed", reason=None)
+
+
+@forges("audits_balance")
+def escrow_loses_a_unit(history, _):
+    call(history, "audit", lambda body: body["escrow"])["body"]["escrow"] -= 1
+
+
+@forges("supply_is_ours")
+def the_last_audit_has_money_that_nobody_issued(history, _):
+    body = history.answered("audit")[-1]["body"]
+    body["issued"] = body["final"] = str(int(body["issued"]) + 1)
+
+
+@forges("wallets_add_up")
+def a_wallet_ends_a_unit_richer(history, _):
+    next(iter(history.last_reads()))["body"]["final"] += 1
+
+
+@forges("pending_is_backed")
+def pending_exceeds_its_payment(history, _):
+    body = call(history, "read", lambda body: len(body["depends_on"]) == 1)["body"]
+    body["pending"] = history.transfers[body["depends_on"][0]].amount + 1
+
+
+@forges("pending_is_not_final")
+def a_credited_payment_is_still_pending(history, _):
+    read = next(iter(history.last_reads()))
+    read["body"]["depends_on"] = [history.moves[read["wallet"]][0].body["id"]]
+
+
+@forges("nothing_lingers")
+def funds_stay_reserved(history, _):
+    next(iter(history.last_reads()))["body"]["reserved"] = 1
+
+
+@forges("reads_are_linearizable")
+def a_read_is_one_event_stale(history, _):
+    read = next(iter(history.last_reads()))
+    read["body"]["final"] -= history.moves[read["wallet"]][-1].change(read["wallet"])
+
+
+@forges("never_overdrawn")
+def a_debit_commits_before_the_credit_that_it_spent(history, lines):
+    wallet = next(w for w in history.header["poor"] if any(event.change(w) < 0 for event in history.moves[w]))
+    debit = next(event.body for event in history.moves[wallet] if event.change(wallet) < 0)
+    lines.insert(0, lines.pop(next(n for n, line in enumerate(lines) if line.get("event") is debit)))
+
+
+@forges("only_instant_speculates")
+def a_fast_payment_spends_pending_value(history, _):
+    fast = some(history, lambda t: len(t.sends) == 1 and t.sends[0]["body"].get("tier") == "fast")
+    fast.sends[0]["body"]["depends_on"] = ["1:pending"]
+
+
+@forges("rejections_are_true")
+def a_rich_wallet_is_told_that_it_lacks_funds(history, _):
+    paid = some(history, lambda t: t.payer in history.header["rich"] and len(t.events) == 1)
+    paid.events[0].body.update(type="rejected", reason="insufficient_funds", debit=None, credit=None)
+
+
+@forges("paid_once")
+def a_credit_is_repeated(history, lines):
+    lines.append(next(line for line in history.readers["replay"] if line["event"]["type"] == "credited"))
+
+
+@forges("nothing_invented")
+def an_event_has_another_amount(history, _):
+    some(history, lambda t: t.events).events[0].body["amount"] += 1
+
+
+@forges("outcomes_agree")
+def a_rejection_is_told_of_a_completed_transfer(history, _):
+    some(history, lambda t: t.told("completed")).told("completed")[0]["body"]["status"] = "rejected"
+
+
+@forges("status_moves_forward")
+def a_completed_transfer_is_debited_again(history, _):
+    asked = some(history, lambda t: t.lookups and t.first_told("completed") < t.lookups[-1]["sent"])
+    asked.lookups[-1]["body"]["status"] = "debited"
+
+
+@forges("conflicts_are_refused")
+def a_conflict_is_accepted(history, _):
+    reused = some(history, lambda t: t.conflicts and t.conflicts[0]["code"] == 409)
+    reused.conflicts[0].update(code=200, body=reused.answers[0]["body"])
+
+
+@forges("safe_stays")
+def a_completed_transfer_is_forgotten(history, lines):
+    erase(history, lines, some(history, lambda t: t.told("completed")))
+
+
+@forges("fast_stays")
+def a_debited_transfer_is_forgotten(history, lines):
+    erase(history, lines, some(history, lambda t: t.told("debited")))
+
+
+@forges("refunds_have_cause")
+def an_open_payee_turns_money_away(history, _):
+    history.header["unopened"].remove(some(history, lambda t: t.reason == "unknown_payee").payee)
+
+
+@forges("none_means_none")
+def a_transfer_that_happened_was_said_not_to_have(history, _):
+    paid = some(history, lambda t: len(t.sends) == 1 and t.outcome == "completed")
+    paid.sends[0].update(code=429, body={"code": "overloaded", "effect": "none"})
+
+
+@forges("closed_is_for_good")
+def a_closed_wallet_reopens(history, _):
+    wallet = call(history, "close")["wallet"]
+    next(read for read in history.last_reads() if read["wallet"] == wallet)["body"]["closed"] = False
+
+
+@forges("reverts_are_told")
+def a_ticket_is_not_found(history, _):
+    lost = some(history, lambda t: t.outcome == "reverted" and t.told("tentative"))
+    lost.lookups[-1].update(code=404, body={"code": "not_found"})
+
+
+@forges("cascades_are_whole")
+def a_dependent_survives(history, _):
+    complete(some(history, lambda t: any(source.outcome == "reverted" for source in spent(history, t))))
+
+
+@forges("cascades_name_cause")
+def a_cascade_names_no_cause(history, _):
+    some(history, lambda t: t.reason == "funds_withdrawn").events[0].body["caused_by"] = None
+
+
+@forges("new_term_settles")
+def a_lost_transfer_completes_in_a_later_term(history, _):
+    complete(some(history, lambda t: t.reason == "leader_lost" and t.only_acceptance))
+
+
+@forges("gateway_follows_tickets")
+def reverts_are_not_streamed_although_no_gateway_died(history, lines):
+    some(history, lambda t: t.outcome == "reverted" and t.only_acceptance and len(t.lookups) == 1)
+    lines[:] = [line for line in lines if line.get("reader") != "live" and (line["line"], line.get("code")) != ("status", None)]
+    for line in (line for line in lines if "sent" in line and line["code"] is None):
+        line["gateway"] = None
+
+
+@forges("draining_reverts_nothing")
+def a_leader_that_lost_transfers_had_been_drained(history, lines):
+    lost = some(history, lambda t: t.reason == "leader_lost" and t.only_acceptance)
+    lines.append({"line": "drain", "shard": history.home(lost), "term": lost.only_acceptance["body"]["term"]})
+
+
+@forges("caps_are_named")
+def a_downgrade_is_silent(history, _):
+    call(history, "send", lambda body: body["downgraded"])["body"]["downgraded"] = None
+
+
+@forges("exposure_is_capped")
+def exposure_passes_its_cap(history, _):
+    call(history, "status")["body"]["shards"][0]["exposure"] = history.settings["caps"]["total"] + 1
+
+
+@forges("losses_are_capped")
+def a_leader_loses_more_than_the_cap(history, _):
+    history.settings["caps"]["total"] = some(history, lambda t: t.reason == "leader_lost" and t.only_acceptance).amount - 1
+
+
+@forges("chains_are_capped")
+def a_chain_is_deeper_than_the_cap(history, _):
+    next(t for t, _ in accepted_once(history) for s in spent(history, t) if s.outcome == "reverted" and s.only_acceptance)
+    history.settings["caps"]["depth"] = 1
+
+
+@forges("escrow_is_bounded")
+def more_is_in_escrow_than_the_window(history, _):
+    call(history, "status")["body"]["caps"]["window"] = 1
+
+
+def answer_during(history, why):
+    outage = next(line for line in history.lines["outage"] if line["why"] == why)
+    sent = some(history, lambda t: outage["began"] < t.sent < outage["at"] and history.home(t) == outage["shard"])
+    sent.sends[0].update(code=200, answered=sent.sent, body={"status": "debited"})
+
+
+@forges("minority_commits_nothing")
+def a_minority_acknowledges_a_debit(history, _):
+    answer_during(history, "no majority")
+
+
+@forges("bad_disk_waits")
+def a_forgetful_majority_acknowledges_a_debit(history, _):
+    answer_during(history, "bad disk")
+
+
+@forges("other_shards_go_on")
+def an_outage_stops_every_shard(history, _):
+    outage = next(iter(history.lines["outage"]))
+    for line in history.lines["send"] + history.lines["lookup"]:
+        line["answered"] = max(line["answered"], outage["at"])
+
+
+@forges("escrow_resolves")
+def everything_after_a_return_comes_late(history, lines):
+    if not RULES["escrow_resolves"].apply(history).exercised:
+        raise StopIteration
+    for _, returned, _ in sorted(returns(history), key=lambda each: -each[1]):
+        for line in lines:
+            line.update({name: line[name] + 11 for name in ("at", "sent", "answered", "began") if line.get(name, 0) > returned})
+
+
+@forges("replicas_agree")
+def a_replica_diverges(history, _):
+    call(history, "status")["body"]["shards"][0]["replicas"][0]["diverged"] = True
+
+
+@forges("cluster_recovers")
+def the_record_has_no_end(history, lines):
+    lines.remove(next(iter(history.lines["end"])))
+
+
+@forges("streams_resume_exactly")
+def a_resumed_stream_skips_an_event(history, lines):
+    lines.remove(next(line for line in history.readers["live"] if line["connection"]))
+
+
+@forges("history_matches_stream")
+def a_history_repeats_an_event(history, _):
+    events = next(line["events"] for line in history.lines["history"] if line["events"])
+    events.append(events[-1])
+
+
+@forges("errors_are_problems")
+def an_error_does_not_say_its_effect(history, _):
+    del next(line for line in history.lines["send"] if "type" in line)["body"]["effect"]
+
+
+@forges("numbers_keep_digits")
+def a_large_balance_is_a_bare_number(history, _):
+    body = call(history, "read", lambda body: isinstance(body["final"], str))["body"]
+    body["final"] = int(body["final"])
+
+
+def accept_probe(history, topic):
+    next(line for line in history.lines["probe"] if line["topic"] == topic).update(code=200, body={})
+
+
+@forges("bad_input_is_refused")
+def a_float_is_accepted(history, _):
+    accept_probe(history, "input")
+
+
+@forges("tickets_are_sealed")
+def an_altered_ticket_is_accepted(history, _):
+    accept_probe(history, "ticket")
+
+
+@forges("tokens_are_checked")
+def a_bad_token_is_accepted(history, _):
+    accept_probe(history, "token")

@@ -1,0 +1,87 @@
+"""The instant tier: what is reverted, what goes with it, and who is told."""
+
+from ..history import TERMINAL
+from .rule import rule
+
+# A gateway that lost a call this soon after an answer may have died with the ticket.
+GATEWAY_WATCH_S = 20
+
+
+def accepted_once(history):
+    return [(transfer, call) for transfer in history.transfers.values() if (call := transfer.only_acceptance)]
+
+
+def spent(history, transfer):
+    """The transfers whose pending value it says that it spent."""
+    call = transfer.only_acceptance
+    return [history.transfers[id] for id in call["body"]["depends_on"] if id in history.transfers] if call else []
+
+
+@rule("P6", "tentative answers that were reverted")
+def reverts_are_told(history, check):
+    """A ticket always gets a verdict, and a revert has a reason and has moved nothing."""
+    for transfer in (t for t in history.transfers.values() if t.told("tentative")):
+        tickets = all(call["body"]["ticket"] for call in transfer.told("tentative"))
+        denied = any(call["ticket"] and call["code"] in (404, 422) for call in transfer.lookups)
+        reverted = transfer.outcome == "reverted"
+        check(tickets and not denied and transfer.told(*TERMINAL), "its ticket got no verdict", transfer, telling=reverted)
+        if reverted:
+            moved = any(event.body["debit"] or event.body["credit"] for event in transfer.events)
+            known = transfer.reason in ("leader_lost", "superseded", "funds_withdrawn")
+            check(known and not moved, "it was not reverted whole, with a reason", transfer, telling=False)
+
+
+@rule("P6", "payments that had spent the pending value of a reverted one")
+def cascades_are_whole(history, check):
+    for transfer, call in accepted_once(history):
+        sources = spent(history, transfer)
+        real = len(sources) == len(call["body"]["depends_on"]) and all(
+            source.payee == transfer.payer or source.outcome == "refunded" for source in sources
+        )
+        check(real, "it depends on what was not paid to its payer", transfer, telling=False)
+        for source in (source for source in sources if source.outcome == "reverted"):
+            check(transfer.outcome == "reverted", f"it outlived {source.id}", transfer, source)
+
+
+@rule("P6", "reverts for `funds_withdrawn`")
+def cascades_name_cause(history, check):
+    for transfer in (t for t in history.transfers.values() if t.reason == "funds_withdrawn"):
+        upstream, queue, all_known = set(), [transfer], True
+        while queue:
+            link = queue.pop()
+            all_known &= bool(link.only_acceptance)
+            queue += [source for source in spent(history, link) if source.id not in upstream]
+            upstream |= {source.id for source in spent(history, link)}
+        cause = transfer.events[0].body["caused_by"]
+        check(cause in (upstream if all_known else history.transfers), f"it was not built on {cause}", transfer)
+
+
+@rule("F5", "tentative answers that a new term left open")
+def new_term_settles(history, check):
+    """What has no committed event before the next term is reverted, and `leader_lost` needs such a term."""
+    for transfer, call in accepted_once(history):
+        home = history.home(transfer)
+        later = [term["number"] for term in history.terms[home] if term["term"] > call["body"]["term"]]
+        left_open = later and all(e.body["number"] > later[0] for e in transfer.events if e.body["shard"] == home)
+        holds = transfer.outcome == "reverted" if left_open else transfer.reason != "leader_lost"
+        check(holds, f"the next term began at event {later[:1]}", transfer, telling=left_open)
+
+
+@rule("F6", "reverts that nobody asked about, whose gateway lived")
+def gateway_follows_tickets(history, check):
+    lost = [call for lines in history.lines.values() for call in lines if "sent" in call and call["code"] is None]
+    streamed = {line["event"].get("id"): line["at"] for line in history.readers["live"]}
+    for transfer, call in accepted_once(history):
+        asked = min(lookup["sent"] for lookup in transfer.lookups) if transfer.lookups else 0
+        if transfer.outcome != "reverted" or asked < history.steps["asking"]:
+            continue
+        if not any(c["gateway"] == call["gateway"] and 0 <= c["answered"] - call["sent"] < GATEWAY_WATCH_S for c in lost):
+            check(streamed.get(transfer.id, asked) < asked, "the stream was silent until it was asked for", transfer)
+
+
+@rule("F7", "tentative answers of leaders that were then sent SIGTERM")
+def draining_reverts_nothing(history, check):
+    drained = {(line["shard"], line["term"]) for line in history.lines["drain"]}
+    for transfer, call in accepted_once(history):
+        if (history.home(transfer), call["body"]["term"]) in drained:
+            check(transfer.reason != "leader_lost", "it was lost in a handover", transfer)

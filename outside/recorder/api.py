@@ -1,0 +1,119 @@
+"""The API's calls, each written to the record with its answer.
+
+A call's `sent` is read before its first byte leaves and `answered` after its last has come, on one
+monotonic clock. A slow recorder can only widen that interval, so it cannot cause a false breach.
+"""
+
+import asyncio
+import json
+import time
+from urllib.parse import urlencode
+
+from .web import LOST, Gateway
+
+# A gateway answers `unavailable` after 5 s.
+CALL_LIMIT_S = 7
+SHUN_S = 1
+TERMINAL = {"completed", "refunded", "reverted", "rejected"}
+PATHS = {"payment": "/v1/transfers", "issue": "/v1/issues", "redemption": "/v1/redemptions"}
+
+
+class Record:
+    """A file of JSON lines. README.md lists their kinds."""
+
+    def __init__(self, path):
+        self.file = open(path, "w")
+        self.began = time.monotonic()
+
+    def now(self):
+        return round(time.monotonic() - self.began, 6)
+
+    def write(self, line, **fields):
+        entry = {"line": line, "at": self.now(), **fields}
+        self.file.write(json.dumps(entry, separators=(",", ":")) + "\n")
+        return entry
+
+
+class Api:
+    def __init__(self, urls, ca, token, record, rng):
+        self.gateways = [Gateway(url, ca) for url in urls]
+        self.failed_at = [-SHUN_S] * len(urls)
+        self.token, self.record, self.rng = token, record, rng
+
+    def pick(self):
+        everyone = range(len(self.gateways))
+        well = [n for n in everyone if self.record.now() - self.failed_at[n] >= SHUN_S]
+        return self.rng.choice(well or everyone)
+
+    def headers(self, token=None):
+        token = self.token if token is None else token
+        return {"Authorization": f"Bearer {token}"} if token else {}
+
+    async def exchange(self, method, path, body=None, token=None, limit_s=CALL_LIMIT_S):
+        """One request, not yet recorded. Its `code` is None if no answer came."""
+        gateway = self.pick()
+        call = {"gateway": gateway, "sent": self.record.now(), "code": None, "body": {}}
+        try:
+            async with asyncio.timeout(limit_s):
+                code, headers, content = await self.gateways[gateway].request(method, path, self.headers(token), body)
+        except LOST:
+            self.failed_at[gateway] = self.record.now()
+        else:
+            call.update(code=code, body=json.loads(content))
+            if code >= 400:
+                call.update(type=headers.get("content-type"), retry_after=headers.get("retry-after"))
+        return {**call, "answered": self.record.now()}
+
+    async def call(self, line, method, path, body=None, **about):
+        return self.record.write(line, **about, **await self.exchange(method, path, body))
+
+    async def send(self, kind, request):
+        return await self.call("send", "POST", PATHS[kind], request, kind=kind, request=request)
+
+    async def send_batch(self, requests):
+        """Records each payment as if it had been sent alone, which is how a batch promises to answer."""
+        call = await self.exchange("POST", "/v1/transfers/batch", {"transfers": requests})
+        results = call["body"]["results"] if call["code"] == 200 else [call["body"]] * len(requests)
+        calls = []
+        for request, body in zip(requests, results, strict=True):
+            alone = {**call, "body": body, "code": body["status"] if "code" in body else call["code"]}
+            calls.append(self.record.write("send", kind="payment", request=request, batch=True, **alone))
+        return calls
+
+    async def look_up(self, id, ticket=None, wait=None):
+        query = {"ticket": ticket, "wait": wait, "timeout_ms": wait and 3000}
+        query = urlencode({name: value for name, value in query.items() if value})
+        return await self.call("lookup", "GET", f"/v1/transfers/{id}?{query}", id=id, ticket=bool(ticket))
+
+    async def read(self, wallet):
+        return await self.call("read", "GET", f"/v1/wallets/{wallet}", wallet=wallet)
+
+    async def close_wallet(self, wallet):
+        return await self.call("close", "DELETE", f"/v1/wallets/{wallet}", wallet=wallet)
+
+    async def audit(self):
+        return await self.call("audit", "POST", "/v1/checkpoints")
+
+    async def status(self):
+        call = await self.exchange("GET", "/v1/status", limit_s=3)
+        for shard in call["body"].get("shards", []):
+            for replica in shard["replicas"]:
+                del replica["activity"]
+        return self.record.write("status", **call)
+
+
+async def insist(attempt, done=lambda call: call["code"] == 200):
+    """Repeats a call until it is done. The caller sets the deadline."""
+    pause_s = 0.05
+    while not done(call := await attempt()):
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, 1)
+    return call
+
+
+def is_terminal(call):
+    return call["code"] == 200 and call["body"]["status"] in TERMINAL
+
+
+def transfer_id(kind, request):
+    return f"{request['to' if kind == 'issue' else 'from']}:{request['key']}"

@@ -1,0 +1,173 @@
+"""The traffic: short stories, begun at a steady rate whether or not earlier ones have ended.
+
+Rich wallets can always pay. Poor ones are kept near zero, so what they spend at instant is pending
+value, and a revert upstream has something to cascade through.
+"""
+
+import asyncio
+import itertools
+from collections import Counter, deque
+
+from .api import insist, is_terminal, transfer_id
+
+STORIES_PER_SHARD = 120
+TIERS = ["instant", "fast", "safe"]
+RICH, POOR, CLOSING, UNOPENED = 8, 60, 40, 2  # wallets on each shard
+
+
+class Wallets:
+    def __init__(self, first, shards):
+        numbers = itertools.count(first)
+        self.rich, self.poor, self.closing, self.unopened = (
+            list(itertools.islice(numbers, count * shards)) for count in (RICH, POOR, CLOSING, UNOPENED)
+        )
+        # Its number and its balance are both beyond what a JavaScript number holds.
+        self.huge = 2**63 + first
+        self.opened = [*self.rich, *self.poor, *self.closing, self.huge]
+
+
+class Load:
+    def __init__(self, api, wallets, cluster, rng):
+        self.api, self.wallets, self.rng = api, wallets, rng
+        self.shards, self.caps = len(cluster["shards"]), cluster["settings"]["caps"]
+        self.keys = (f"k{n}" for n in itertools.count())
+        self.tickets = {}  # of every ID that was sent; None if it was never given one
+        self.recent = deque(maxlen=50)  # payments known to be committed
+        self.closing = deque(wallets.closing)
+
+    async def run(self, rate, stop):
+        weights = {
+            self.pay: 30, self.chain: 25, self.read: 15, self.sweep: 8, self.repeat: 6, self.race: 3,
+            self.conflict: 3, self.overdraw: 3, self.pay_nobody: 2, self.issue_and_redeem: 2,
+            self.exceed_cap: 2, self.batch: 1, self.close: 0.5,
+        }  # fmt: skip
+        running, busy, due = set(), Counter(), self.api.record.now()
+
+        async def tell(story, payer):
+            try:
+                await story(payer)
+            finally:
+                busy[payer % self.shards] -= 1
+                running.discard(asyncio.current_task())
+
+        async with asyncio.TaskGroup() as group:
+            while not stop.is_set():
+                due = max(due + self.rng.expovariate(rate), self.api.record.now() - 0.1)
+                await asyncio.sleep(due - self.api.record.now())
+                payer = self.rng.choice(self.wallets.rich)
+                if busy[payer % self.shards] < STORIES_PER_SHARD:
+                    busy[payer % self.shards] += 1
+                    (story,) = self.rng.choices(list(weights), list(weights.values()))
+                    running.add(group.create_task(tell(story, payer)))
+
+    def payment(self, payer, payee, amount=None, tier=None):
+        amount, tier = amount or self.rng.randint(1, 200), tier or self.rng.choice(TIERS)
+        request = {"key": next(self.keys), "from": payer, "to": payee, "amount": amount, "tier": tier}
+        return {**request, "downgrade": False} if tier == "instant" and self.rng.random() < 0.2 else request
+
+    def other(self, wallets, but):
+        return self.rng.choice([wallet for wallet in self.rng.sample(wallets, 2) if wallet != but])
+
+    def remember(self, call):
+        id = transfer_id(call["kind"], call["request"])
+        self.tickets[id] = call["body"].get("ticket") or self.tickets.get(id)
+        if call["kind"] == "payment" and call["code"] == 200 and call["body"]["status"] != "tentative":
+            self.recent.append(call["request"])
+        return call
+
+    async def send(self, request, kind="payment"):
+        """Sends again after most failures, as a client should, and gives up after some, as clients do."""
+        for _ in range(3):
+            call = self.remember(await self.api.send(kind, request))
+            if call["code"] in (200, 409) or self.rng.random() < 0.4:
+                break
+            await asyncio.sleep(self.rng.uniform(0, 0.3))
+        return call
+
+    async def follow(self, call):
+        """Asks after half of the unfinished transfers. The rest are left alone until the end."""
+        if call["code"] == 200 and not is_terminal(call) and self.rng.random() < 0.5:
+            await self.api.look_up(call["body"]["id"], call["body"]["ticket"], self.rng.choice([None, "fast", "safe"]))
+
+    async def pay(self, payer):
+        call = await self.send(self.payment(payer, self.other(self.wallets.rich, payer)))
+        if self.rng.random() < 0.3:
+            await self.api.read(call["request"][self.rng.choice(["from", "to"])])
+        await self.follow(call)
+
+    async def chain(self, payer):
+        """Passes one amount through poor wallets as fast as it is acknowledged, and sometimes peeks."""
+        hops = self.caps["depth"] + 2 if self.rng.random() < 0.15 else self.rng.randint(1, 3)
+        path = [payer, *self.rng.sample(self.wallets.poor, min(hops, POOR)), payer]
+        amount, calls = self.rng.randint(1, 200), []
+        for source, target in itertools.pairwise(path):
+            tier = "instant" if self.rng.random() < 0.9 else None
+            calls.append(await self.send(self.payment(source, target, amount, tier)))
+            if calls[-1]["body"].get("status") not in ("tentative", "debited", "completed"):
+                break
+            if self.rng.random() < 0.15:
+                await self.api.read(target)
+        await asyncio.gather(*map(self.follow, calls))
+
+    async def read(self, payer):
+        await self.api.read(self.rng.choice([payer, self.rng.choice(self.wallets.poor)]))
+
+    async def sweep(self, payer):
+        wallet = self.rng.choice(self.wallets.poor)
+        if final := (await self.api.read(wallet))["body"].get("final"):
+            await self.send(self.payment(wallet, payer, final))
+
+    async def repeat(self, _):
+        if self.recent:
+            request = self.rng.choice(self.recent)
+            await self.send({**request, "tier": self.rng.choice(TIERS)})
+            await self.api.look_up(transfer_id("payment", request))
+
+    async def race(self, payer):
+        """The same transfer through several gateways at once."""
+        request = self.payment(payer, self.other(self.wallets.rich, payer))
+        await asyncio.gather(*(self.send({**request, "tier": tier}) for tier in TIERS))
+
+    async def conflict(self, _):
+        if self.recent:
+            request = self.rng.choice(self.recent)
+            change = self.rng.choice([{"amount": request["amount"] + 1}, {"to": self.wallets.huge}])
+            await self.api.send("payment", {**request, **change, "tier": self.rng.choice(TIERS)})
+
+    async def overdraw(self, payer):
+        """Two payments race for pending value that covers only one."""
+        wallet, amount = self.rng.choice(self.wallets.poor), self.rng.randint(100, 200)
+        await self.send(self.payment(payer, wallet, amount, "instant"))
+        await asyncio.gather(*(self.send(self.payment(wallet, payer, amount)) for _ in range(2)))
+
+    async def pay_nobody(self, payer):
+        await self.follow(await self.send(self.payment(payer, self.rng.choice(self.wallets.unopened))))
+
+    async def issue_and_redeem(self, payer):
+        await self.send({"key": next(self.keys), "to": payer, "amount": self.rng.randint(1, 999)}, "issue")
+        wallet = self.rng.choice([payer, self.rng.choice(self.wallets.poor)])
+        await self.send({"key": next(self.keys), "from": wallet, "amount": self.rng.randint(1, 99)}, "redemption")
+
+    async def exceed_cap(self, payer):
+        payee = self.other(self.wallets.rich, payer)
+        await self.send(self.payment(payer, payee, self.caps["amount"] + 1, "instant"))
+
+    async def batch(self, payer):
+        tier = self.rng.choice(TIERS)
+        requests = [self.payment(payer, self.other(self.wallets.rich, payer), tier=tier) for _ in range(40)]
+        for call in await self.api.send_batch(requests):
+            self.remember(call)
+
+    async def close(self, payer):
+        """A payment races the closing of its payee. Then the wallet is paid, and opened, once more."""
+        wallet = self.closing[0]
+        self.closing.rotate()
+        _, closed = await asyncio.gather(self.send(self.payment(payer, wallet)), self.api.close_wallet(wallet))
+        if closed["code"] == 200:
+            await self.api.call("open", "POST", "/v1/wallets", {"id": wallet}, wallet=wallet)
+            await self.follow(await self.send(self.payment(payer, wallet)))
+        await self.api.read(wallet)
+
+    async def fund(self, wallet, amount):
+        request = {"key": next(self.keys), "to": wallet, "amount": amount}
+        return self.remember(await insist(lambda: self.api.send("issue", request)))

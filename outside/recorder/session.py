@@ -1,0 +1,142 @@
+"""One recording: set up, load, wait for the cluster to heal, and read everything back."""
+
+import asyncio
+import secrets
+import sys
+import time
+
+from . import probes
+from .api import insist, is_terminal
+from .load import Load, Wallets
+from .streams import Reader
+
+CALLS_AT_ONCE = 32
+# Longer than a gateway holds a request, so that nothing sent is still on its way.
+QUIET_S = 6
+
+
+async def record(api, seconds, rate, patience_s, trouble=None):
+    """`trouble(load, seconds)`, if given, breaks the cluster meanwhile and returns having healed it."""
+    async with asyncio.timeout(patience_s):
+        load, cursor = await set_up(api)
+    readers = [Reader(api, "live", cursor), Reader(api, "wallet", cursor, load.wallets.rich[0])]
+    stop = asyncio.Event()
+    async with asyncio.TaskGroup() as group:
+        watchers = [group.create_task(reader.run(stay_s=2)) for reader in readers]
+        watchers.append(group.create_task(every(0.25, api.status)))
+        auditor = group.create_task(audit_until(api, stop))
+        traffic = group.create_task(load.run(rate, stop))
+        say(api, "load begins")
+        await (trouble(load, seconds) if trouble else asyncio.sleep(seconds))
+        stop.set()
+        await asyncio.gather(traffic, auditor)
+        try:
+            await read_back(api, load, cursor, readers, patience_s)
+            api.record.write("end")
+        except TimeoutError:
+            say(api, "gave up waiting")
+        for watcher in watchers:
+            watcher.cancel()
+    for gateway in api.gateways:
+        gateway.close()
+
+
+async def set_up(api):
+    cluster = (await insist(lambda: api.exchange("GET", "/v1/cluster")))["body"]
+    cursor = (await insist(api.status, is_healthy))["body"]["cursor"]
+    issued = (await insist(lambda: api.exchange("POST", "/v1/checkpoints")))["body"]["issued"]
+    # Not from the seed, so that a cluster can be recorded again.
+    wallets = Wallets((1 + secrets.randbelow(10**6)) * 10**6, len(cluster["shards"]))
+    unix_s = time.time() - api.record.now()
+    api.record.write("header", cluster=cluster, issued=issued, unix_s=unix_s, **vars(wallets), watched=wallets.rich[0])
+    await insist(lambda: api.exchange("POST", "/v1/wallets", {"ids": wallets.opened}))
+    load = Load(api, wallets, cluster, api.rng)
+    await each(wallets.rich, lambda wallet: load.fund(wallet, 10**7))
+    await load.fund(wallets.huge, 2**53 + 1)
+    return load, cursor
+
+
+async def read_back(api, load, cursor, readers, patience_s):
+    async def step(name, work):
+        say(api, name)
+        api.record.write("step", name=name)
+        return await asyncio.wait_for(work, patience_s)
+
+    await step("healing", settle(api))
+    await step("asking", each(list(load.tickets), lambda id: conclude(api, id, load.tickets[id])))
+    await step("probing", probe(api, load))
+    await step("replaying", replay(api, load, cursor, readers))
+    await step("reading", each(load.wallets.opened, lambda wallet: read_wallet(api, wallet)))
+    await step("auditing", insist(api.audit))
+
+
+async def settle(api):
+    await insist(api.status, is_healthy)
+    await asyncio.sleep(QUIET_S)
+    await insist(api.status, lambda call: is_healthy(call) and is_idle(call))
+
+
+async def conclude(api, id, ticket):
+    await insist(lambda: api.look_up(id, ticket, "safe"), lambda call: is_terminal(call) or call["code"] in (404, 409))
+
+
+async def probe(api, load):
+    await probes.bad_requests(api, load)
+    await probes.bad_tickets(api, load)
+    if api.token:
+        await probes.bad_token(api, load, "", "unauthenticated")
+        await probes.bad_token(api, load, api.token[:-8] + "0" * 8, "unauthenticated")
+
+
+async def replay(api, load, cursor, readers):
+    """Marks the end of each shard's events with an issue, and reads them all afresh up to the marks."""
+    marks = [(await load.fund(wallet, 1))["body"]["id"] for wallet in load.wallets.rich[: load.shards]]
+    again = Reader(api, "replay", cursor)
+    await again.run(stay_s=600, until=lambda: again.seen.issuperset(marks))
+    live, wallet = readers
+    while not (live.seen.issuperset(marks) and marks[0] in wallet.seen):
+        await asyncio.sleep(0.1)
+
+
+async def read_wallet(api, wallet):
+    await insist(lambda: api.read(wallet))
+    events, query = [], ""
+    while query is not None:
+        page = (await insist(lambda: api.exchange("GET", f"/v1/wallets/{wallet}/history?limit=200{query}")))["body"]
+        events += [[event["number"], event["id"]] for event in page["events"]]
+        query = page["next"] and f"&cursor={page['next']}"
+    api.record.write("history", wallet=wallet, events=events)
+
+
+async def audit_until(api, stop):
+    while not stop.is_set():
+        await api.audit()
+        await asyncio.sleep(0.5)
+
+
+def is_healthy(status):
+    return status["code"] == 200 and status["body"]["healthy"]
+
+
+def is_idle(status):
+    return not any(shard["escrow_count"] or shard["exposure_count"] for shard in status["body"]["shards"])
+
+
+async def every(pause_s, action):
+    while True:
+        await action()
+        await asyncio.sleep(pause_s)
+
+
+async def each(items, action):
+    queue = iter(items)
+
+    async def work():
+        for item in queue:
+            await action(item)
+
+    await asyncio.gather(*(work() for _ in range(CALLS_AT_ONCE)))
+
+
+def say(api, text):
+    print(f"{api.record.now():7.1f} s  {text}", file=sys.stderr, flush=True)

@@ -1,0 +1,42 @@
+"""Readers of /v1/events that resume from their last cursor, at any gateway."""
+
+import asyncio
+import itertools
+
+from .web import LOST
+
+SILENCE_LIMIT_S = 2
+
+
+class Reader:
+    def __init__(self, api, name, cursor, wallet=None):
+        self.api, self.name, self.cursor, self.wallet = api, name, cursor, wallet
+        self.seen = set()  # the IDs of committed issues
+
+    async def run(self, stay_s, until=lambda: False):
+        """Hangs up after about `stay_s` on each connection."""
+        for connection in itertools.count():
+            try:
+                async with asyncio.timeout(self.api.rng.uniform(0.1, 2) * stay_s):
+                    if await self._listen(connection, until):
+                        return
+            except LOST:
+                pass
+            await asyncio.sleep(0.02)
+
+    async def _listen(self, connection, until):
+        path = f"/v1/events?wallet={self.wallet}&" if self.wallet else "/v1/events?"
+        headers = self.api.headers()
+        if connection % 2:
+            path, headers = path[:-1], {**headers, "Last-Event-ID": self.cursor}
+        else:
+            path += f"cursor={self.cursor}"
+        async with self.api.gateways[self.api.pick()].events(path, headers, SILENCE_LIMIT_S) as messages:
+            async for cursor, event in messages:
+                self.cursor = cursor or self.cursor
+                if event.get("number"):
+                    self.api.record.write("event", reader=self.name, connection=connection, event=event)
+                if event.get("number") and event.get("kind") == "issue":
+                    self.seen.add(event["id"])
+                if until():
+                    return True

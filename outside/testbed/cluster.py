@@ -1,0 +1,133 @@
+"""Founds a cluster as an operator would, then runs each process itself, to be able to stop it."""
+
+import asyncio
+import ctypes
+import os
+import random
+import signal
+import subprocess
+import time
+import tomllib
+
+from .network import Network
+
+FOUNDING_LIMIT_S = 120
+PR_SET_PDEATHSIG = 1
+LIBC = ctypes.CDLL(None)
+
+
+class Process:
+    def __init__(self, name, command, machine, port, log, shard=None, folder=None):
+        self.name, self.command, self.log = name, command, log
+        self.machine, self.host, self.port = machine["name"], machine["host"], port
+        self.shard, self.folder = shard, folder
+        self.group = self.child = None
+        self.damaged = False
+
+    def start(self):
+        if self.child:
+            return self.signal(signal.SIGCONT)
+        with open(self.log, "a") as log:
+            self.child = subprocess.Popen(
+                self.command, stdout=log, stderr=log, group=self.group, preexec_fn=_die_with_parent
+            )
+
+    def signal(self, number):
+        if self.child:
+            self.child.send_signal(number)
+
+    def pause(self):
+        self.signal(signal.SIGSTOP)
+
+    def kill(self):
+        self.signal(signal.SIGKILL)
+        if child := self.child:
+            self.child = None
+            child.wait()
+
+    async def drain(self):
+        child, self.child = self.child, None
+        child.terminate()
+        await asyncio.to_thread(child.wait)
+
+
+class Cluster:
+    def __init__(self, binary, folder, shards, replicas, settings, may_cut):
+        self.binary, self.folder = binary, folder
+        # Addresses of its own keep it from other runs, where there is no namespace to do so.
+        net = f"127.{random.SystemRandom().randint(1, 254)}.{os.getpid() % 256}"
+        machines = [f"m{n}={net}.{n + 1}:17400" for n in range(replicas)]
+        options = [f"--shards={shards}", f"--replicas={replicas}", "--base-port=17401", f"--out={folder}"]
+        options += [f"--set={setting}" for setting in settings]
+        subprocess.run([binary, "init", *options, *machines], check=True, stdout=subprocess.DEVNULL)
+        self.file = tomllib.loads((folder / "cluster.toml").read_text())
+        self.ca, self.token = folder / "secrets/ca.pem", (folder / "secrets/root.token").read_text().strip()
+        self.gateways = [self._gateway(machine) for machine in self.file["machines"]]
+        self.shards = [[self._replica(shard, seat) for seat in range(replicas)] for shard in range(shards)]
+        self.replicas = sum(self.shards, [])
+        self.processes = self.replicas + self.gateways
+        self.urls = [f"https://{gateway.host}:{gateway.port}" for gateway in self.gateways]
+        for group, process in enumerate(self.processes, 20_000):
+            process.group = group if may_cut else None
+        self.network = Network(self.processes) if may_cut else None
+
+    def found(self):
+        supervisors = []
+        for machine in self.file["machines"]:
+            name = machine["name"]
+            command = self._command("up", "--found", f"--machine={name}", f"--dir={self.folder / name}")
+            supervisors.append(Process(name, command, machine, None, self.folder / f"up-{name}.log"))
+            supervisors[-1].start()
+        deadline = time.monotonic() + FOUNDING_LIMIT_S
+        while self.operate("status", "--check").returncode:
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the cluster did not come up; its logs are in {self.folder}")
+            time.sleep(0.2)
+        for supervisor in supervisors:
+            supervisor.signal(signal.SIGTERM)
+        for supervisor in supervisors:
+            supervisor.child.wait()
+
+    def operate(self, *arguments):
+        connection = {"TOLLGATE_CLUSTER": self.folder / "cluster.toml", "TOLLGATE_CA": self.ca}
+        environment = {**os.environ, **connection, "TOLLGATE_TOKEN": self.token}
+        return subprocess.run([self.binary, *arguments], env=environment, capture_output=True, text=True)
+
+    def heal(self):
+        if self.network:
+            self.network.heal()
+        for process in self.processes:
+            process.start()
+
+    def stop(self):
+        for process in self.processes:
+            process.kill()
+
+    async def supervise(self, record):
+        """Restarts what stops by itself, as `tollgate up` would, and writes that down."""
+        while True:
+            await asyncio.sleep(0.2)
+            for process in self.processes:
+                if process.child and (code := process.child.poll()) is not None:
+                    words = process.log.read_text(errors="replace").splitlines()[-3:]
+                    record.write("exit", process=process.name, code=code, damaged=process.damaged, words=words)
+                    process.child = None
+                    process.start()
+
+    def _command(self, *arguments):
+        return [self.binary, *arguments, f"--cluster={self.folder}/cluster.toml", f"--secrets={self.folder}/secrets"]
+
+    def _gateway(self, machine):
+        name, command = f"gateway-{machine['name']}", self._command("gateway", f"--machine={machine['name']}")
+        return Process(name, command, machine, machine["gateway_port"], self.folder / f"{name}.log")
+
+    def _replica(self, shard, seat):
+        place = self.file["shards"][shard]["seats"][seat]
+        machine = next(machine for machine in self.file["machines"] if machine["name"] == place["machine"])
+        name, folder = f"replica-{shard}.{seat}", self.folder / machine["name"] / "replicas" / f"{shard}.{seat}"
+        command = self._command("replica", f"--shard={shard}", f"--seat={seat}", f"--dir={folder}")
+        return Process(name, command, machine, place["port"], self.folder / f"{name}.log", shard, folder)
+
+
+def _die_with_parent():
+    LIBC.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)

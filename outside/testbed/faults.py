@@ -1,0 +1,186 @@
+"""The faults, in shuffled rounds so that a long enough run has them all.
+
+Each is healed, and the cluster is let recover, before the next: docs/disks.md promises nothing with
+more than a minority of bad disks. What a rule needs to know of a fault is written to the record.
+"""
+
+import asyncio
+import contextlib
+import json
+
+from recorder import probes
+from recorder.api import insist
+from recorder.session import is_healthy, say
+
+from . import disks
+
+RECOVERY_LIMIT_S = 60
+
+
+class Faults:
+    def __init__(self, cluster, api, rng, only):
+        self.cluster, self.api, self.rng = cluster, api, rng
+        self.network, self.record = cluster.network, api.record
+        self.minority = len(cluster.shards[0]) // 2
+        self.kinds = [
+            self.strand_leader, self.kill_leader, self.pause_leader, self.drain_leader, self.lose_majority,
+            self.spoil_disks, self.forget_commits, self.kill_gateways, self.kill_everything, self.storm,
+        ]  # fmt: skip
+        if self.network:
+            self.kinds += [self.isolate_leader, self.split_machines, self.cut_one_way, self.cut_shards, self.lose_packets]
+        self.kinds = [kind for kind in self.kinds if not only or kind.__name__ in only]
+
+    async def run(self, load, seconds):
+        end, queue = self.record.now() + seconds, []
+        await asyncio.sleep(1)
+        while (status := await self.recover()) and self.record.now() < end:
+            queue = queue or self.rng.sample(self.kinds, len(self.kinds))
+            fault, shard = queue.pop(), self.rng.choice(status["shards"])
+            self.term, followers = shard["term"], list(self.cluster.shards[shard["shard"]])
+            leader = followers.pop(shard["leader"])
+            self.rng.shuffle(followers)
+            say(self.api, f"{fault.__name__}, {leader.name} leading")
+            self.record.write("fault", name=fault.__name__, leader=leader.name)
+            await fault(leader, followers)
+            self.cluster.heal()
+            self.record.write("healed")
+            await self.wait(0.7, 1.2)
+        if status:
+            await self.misuse_tokens(load)
+
+    async def recover(self):
+        def recovered(call):
+            return is_healthy(call) and all(shard["escrow_age_ms"] < 500 for shard in call["body"]["shards"])
+
+        try:
+            return (await asyncio.wait_for(insist(self.api.status, recovered), RECOVERY_LIMIT_S))["body"]
+        except TimeoutError:
+            self.record.write("stuck", limit_s=RECOVERY_LIMIT_S)
+
+    async def wait(self, least_s, most_s):
+        await asyncio.sleep(self.rng.uniform(least_s, most_s))
+
+    @contextlib.contextmanager
+    def outage(self, shard, why):
+        """Throughout this block the shard must commit nothing."""
+        began = self.record.now()
+        yield
+        self.record.write("outage", shard=shard, why=why, began=began)
+
+    async def isolate_leader(self, leader, followers):
+        self.network.cut([leader], followers)
+        await self.wait(0.2, 2)
+        if self.rng.random() < 0.5:
+            leader.kill()
+
+    async def strand_leader(self, leader, followers):
+        """The leader goes on acknowledging what nobody will hear of. This needs no network."""
+        for follower in followers:
+            follower.kill()
+        await self.wait(0.2, 0.4)
+        leader.kill()
+        for follower in followers:
+            follower.start()
+        await self.wait(3, 3.5)
+
+    async def kill_leader(self, leader, _):
+        leader.kill()
+        self.rng.choice(self.cluster.gateways).kill()
+        await self.wait(0, 1.5)
+
+    async def pause_leader(self, leader, _):
+        leader.pause()
+        await self.wait(0.2, 4)
+
+    async def drain_leader(self, leader, _):
+        self.record.write("drain", shard=leader.shard, term=self.term)
+        await leader.drain()
+
+    async def lose_majority(self, leader, followers):
+        for replica in self.rng.sample([leader, *followers], self.minority + 1):
+            replica.kill()
+        with self.outage(leader.shard, "no majority"):
+            await self.wait(5, 7)
+
+    async def spoil_disks(self, leader, followers):
+        victims = self.rng.sample([leader, *followers], self.minority)
+        for victim in victims:
+            disks.keep_copy(victim)
+        await self.wait(1.5, 2.5)
+        for victim in victims:
+            victim.kill()
+            self.spoil(victim, [disks.wipe, disks.put_back_copy, disks.roll_back_in_place, disks.damage])
+
+    async def forget_commits(self, leader, followers):
+        """Commits on a bare majority, of which one forgets and the rest die: those left must wait."""
+        behind, (victim, *others) = followers[: self.minority], followers[self.minority :]
+        disks.keep_copy(victim)
+        await self.wait(1, 1.2)
+        await self.recover()
+        for replica in behind:
+            replica.kill()
+        await self.wait(1, 1.5)
+        for replica in [leader, victim, *others]:
+            replica.kill()
+        self.spoil(victim, [disks.wipe, disks.put_back_copy])
+        with self.outage(leader.shard, "bad disk"):
+            for replica in [victim, *behind]:
+                replica.start()
+            await self.wait(4.5, 5.5)
+
+    def spoil(self, replica, ways):
+        way = self.rng.choice(ways)
+        way(replica, self.rng)
+        self.record.write("disk", process=replica.name, how=way.__name__)
+
+    async def kill_gateways(self, *_):
+        paused, *killed = self.rng.sample(self.cluster.gateways, len(self.cluster.gateways) - 1)
+        paused.pause()
+        for gateway in killed:
+            gateway.kill()
+        await self.wait(0.5, 2)
+
+    async def kill_everything(self, *_):
+        self.cluster.stop()
+
+    async def storm(self, *_):
+        """Failures that overlap, on any shard, with no time to recover between them."""
+        for _ in range(12):
+            shards = (await self.api.status())["body"].get("shards", [])
+            leaders = [self.cluster.shards[s["shard"]][s["leader"]] for s in shards if s["leader"] is not None]
+            victim = self.rng.choice(leaders * 4 + self.cluster.replicas)
+            self.rng.choice([victim.kill, victim.pause])()
+            asyncio.get_running_loop().call_later(self.rng.uniform(0, 0.8), victim.start)
+            await self.wait(0, 0.3)
+        await asyncio.sleep(0.8)
+
+    async def split_machines(self, leader, followers):
+        """A minority with the leader and its gateways, which the recorder still reaches."""
+        machines = {replica.machine for replica in [leader, *followers[: self.minority - 1]]}
+        side = [process for process in self.cluster.processes if process.machine in machines]
+        self.network.cut(side, [process for process in self.cluster.processes if process not in side])
+        await self.wait(1.5, 4)
+
+    async def cut_one_way(self, leader, followers):
+        self.network.silence(*self.rng.sample([[leader], followers], 2))
+        await self.wait(1, 2.5)
+
+    async def cut_shards(self, leader, followers):
+        """Both keep their leaders, for longer than pending value is shown."""
+        self.network.cut([leader, *followers], self.cluster.shards[leader.shard - 1])
+        await self.wait(5.5, 6.5)
+
+    async def lose_packets(self, *_):
+        self.network.lose(self.rng.choice([3, 10, 25]))
+        await self.wait(2, 4)
+
+    async def misuse_tokens(self, load):
+        async def token(*arguments):
+            done = await asyncio.to_thread(self.cluster.operate, "token", *arguments, "--json")
+            done.check_returncode()
+            return done.stdout
+
+        reader = json.loads(await token("create", "reader", "--scopes=read"))["token"]
+        await probes.bad_token(self.api, load, reader, "forbidden")
+        await token("revoke", "reader")
+        await probes.bad_token(self.api, load, reader, "unauthenticated")
