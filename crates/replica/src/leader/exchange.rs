@@ -197,7 +197,7 @@ impl Leader {
                 }
                 News::Withdrawal(attempt) => {
                     self.peer(peer).withdrew = true;
-                    self.links.send(now, peer, Priority::Awaited, [Item::Withdrawal(attempt)]);
+                    self.links.send(now, peer, Priority::Spreading, [Item::Withdrawal(attempt)]);
                 }
             }
         }

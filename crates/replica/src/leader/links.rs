@@ -4,7 +4,8 @@
 //! own, and packets are what a machine runs out of. What a client is waiting for leaves at once.
 //! The rest has a budget of frames a second: on a quiet shard it too leaves at once, and on a busy
 //! one it gathers. A payee's news has a large budget, because the payee may be about to spend it.
-//! Bookkeeping has a small one, and mostly rides along.
+//! Bookkeeping has a small one, and mostly rides along. Withdrawals leave in volleys, the first at
+//! once, so that a cascade's messages follow the pairs of shards and not the transfers.
 
 use std::{
     collections::VecDeque,
@@ -27,14 +28,18 @@ const PATIENCE_RIDES: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Priority {
-    /// A client is waiting, or a revert is spreading.
+    /// A client is waiting.
     Awaited,
     /// A payee will see it.
     Visible,
+    /// A revert is spreading.
+    Spreading,
     Bookkeeping,
 }
 
 impl Priority {
+    const ALL: [Self; 4] = [Self::Awaited, Self::Visible, Self::Spreading, Self::Bookkeeping];
+
     /// For a receipt: whether a safe client awaits it, and whether no offer has gone before it.
     pub fn of(awaited: bool, first_word: bool) -> Self {
         match (awaited, first_word) {
@@ -80,10 +85,13 @@ pub(super) struct Links {
     /// By shard. Our own is never used.
     lanes: Vec<Lane>,
     /// By priority: the peers that are owed a frame, oldest first.
-    queues: [VecDeque<ShardId>; 3],
+    queues: [VecDeque<ShardId>; Priority::ALL.len()],
     /// Each frame that nobody awaits is charged to both.
     visible: Budget,
     bookkeeping: Budget,
+    /// When the next volley of withdrawals may leave, and the least time between two.
+    volley_at: Instant,
+    volley_gap: Duration,
     patience: Duration,
     knock_at: Option<Instant>,
 }
@@ -101,6 +109,8 @@ impl Links {
             queues: Default::default(),
             visible: Budget::new(now, settings.offer_frames_per_s),
             bookkeeping: Budget::new(now, settings.lazy_frames_per_s),
+            volley_at: now,
+            volley_gap: Duration::from_millis(settings.ride_along_ms),
             patience: Duration::from_millis(settings.ride_along_ms) * PATIENCE_RIDES,
             knock_at: Some(now),
         }
@@ -161,6 +171,7 @@ impl Links {
         let affordable_at = match priority {
             Priority::Awaited => None,
             Priority::Visible => self.visible.affordable_at(),
+            Priority::Spreading => Some(self.volley_at),
             Priority::Bookkeeping => self.bookkeeping.affordable_at(),
         };
         Some(affordable_at.map_or(since, |at| at.min(since + self.patience)))
@@ -171,10 +182,11 @@ impl Links {
         if self.knock_at.is_some_and(|due| due <= cx.now) {
             self.knock(cx);
         }
-        for priority in [Priority::Awaited, Priority::Visible, Priority::Bookkeeping] {
+        let is_volley = self.due(Priority::Spreading).is_some_and(|due| due <= cx.now);
+        for priority in Priority::ALL {
             while self.due(priority).is_some_and(|due| due <= cx.now) {
                 let peer = self.queues[priority as usize].pop_front().expect("one is due");
-                if priority != Priority::Awaited {
+                if matches!(priority, Priority::Visible | Priority::Bookkeeping) {
                     self.visible.spend(cx.now);
                     self.bookkeeping.spend(cx.now);
                 }
@@ -189,6 +201,9 @@ impl Links {
                 cx.out.peers.push((to, Body::Link(LinkMessage::Frame(frame)).into()));
             }
         }
+        if is_volley {
+            self.volley_at = cx.now + self.volley_gap;
+        }
     }
 
     fn knock(&mut self, cx: &mut Context) {
@@ -202,8 +217,39 @@ impl Links {
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        let frames =
-            [Priority::Awaited, Priority::Visible, Priority::Bookkeeping].map(|at| self.due(at));
+        let frames = Priority::ALL.map(|at| self.due(at));
         frames.into_iter().chain([self.knock_at]).flatten().min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Attempt, MemoryArchive};
+    use tollgate_wire::Counters;
+
+    use super::*;
+    use crate::Output;
+
+    #[test]
+    fn withdrawals_leave_in_volleys_however_they_trickle_in() {
+        let (start, books, archive) = (Instant::now(), Books::new(0, 3), MemoryArchive::default());
+        let mut links = Links::new(start, 1, 3, &books, &Settings::default());
+        for peer in links.peers() {
+            links.change(peer, |link| link.handle(start, 1, 0, LinkMessage::Knock(1)));
+        }
+        let (counters, out) = (&mut Counters::default(), &mut Output::default());
+        let frames_by_ms = (0..=50).map(|number| {
+            let now = start + Duration::from_millis(number);
+            for peer in links.peers() {
+                let withdrawal = Item::Withdrawal(Attempt { term: 1, number });
+                links.send(now, peer, Priority::Spreading, [withdrawal]);
+            }
+            links.flush(
+                &mut Context { now, books: &books, archive: &archive, counters, out },
+                |_, _| {},
+            );
+            counters.withdrawal_frames
+        });
+        assert_eq!(Vec::from_iter(frames_by_ms), [&[2; 25][..], &[4; 25], &[6]].concat());
     }
 }
