@@ -38,6 +38,7 @@ pub enum Path {
     HeirJoined,
     HealedWithBareMajority,
     GentleRun,
+    RestoredWithEscrow,
 }
 
 impl Path {

@@ -32,6 +32,8 @@ pub struct Plan {
     pub gentle: bool,
     /// Whether only a bare majority of each shard returns at first.
     pub heals_bare_majority: bool,
+    /// Whether it is all done again, on a cluster restored from a checkpoint of the first.
+    pub restores: bool,
 }
 
 impl Plan {
@@ -44,15 +46,18 @@ impl Plan {
         if gentle {
             faults = vec![Fault::HandOver, Fault::Terminate];
         }
+        let shape = shape(dice, gentle);
+        let may_lack_minority = !gentle && !shape.settings.strict && shape.seats > 1;
         Self {
-            shape: shape(dice, gentle),
+            shape,
             duration,
             mix: mix(dice, duration),
             faults,
             fault_gap: dice.scale(100 * MS..SECOND),
             pouncing: if gentle { 0.0 } else { dice.pick(&[0.0, 0.02, 0.1, 0.3]) },
             gentle,
-            heals_bare_majority: !gentle && dice.chance(0.3),
+            heals_bare_majority: may_lack_minority && dice.chance(0.3),
+            restores: dice.chance(0.1),
         }
     }
 }
@@ -124,13 +129,15 @@ fn caps(dice: &mut Dice) -> Caps {
 }
 
 fn mix(dice: &mut Dice, duration: Micros) -> Mix {
+    let burst = dice.pick(&[1, 1, 4, 16]);
     let mut weigh = |usual: u32| usual * dice.pick(&[0, 1, 1, 3]);
     let acts = Act::iter().map(|act| (act, weigh(act.weight()))).chain([(Act::Pay, 40)]).collect();
     Mix {
         acts,
         tiers: vec![(Tier::Instant, 1 + weigh(8)), (Tier::Fast, weigh(2)), (Tier::Safe, weigh(2))],
         wallets_per_shard: dice.within(2..5),
-        gap: duration / dice.within(40..200),
+        gap: duration / dice.within(40..200) * burst,
+        burst,
         onward: dice.pick(&[0.0, 0.4, 0.7, 0.85]),
         downgrade: dice.pick(&[0.3, 0.9, 1.0]),
         deadline: dice.pick(&[300 * MS, SECOND, 3 * SECOND]),

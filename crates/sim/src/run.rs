@@ -66,42 +66,30 @@ pub fn run(seed: u64, mode: Mode) -> Report {
     (run.world.oracle.gentle, run.world.oracle.lenient) = (plan.gentle, mode.fuzz);
     trace!(run.world, "{plan:#?}");
 
-    run.workload.open_wallets(&mut run.world);
-    run.settle("starting", |run| run.restless().or_else(|| run.world.laggard()));
+    let mut checker = None;
     if mode.fuzz {
-        run.world.set_weather(fuzz::weather(&mut dice), plan.duration);
-    }
-    run.make_trouble(&plan, dice.fork());
-    if mode.fuzz {
-        // What the lies have left in books and logs must not bring anybody down later, either.
-        run.world.heal();
-        run.pass(2 * SECOND);
+        run.endure_lies(&plan, &mut dice);
     } else {
-        run.recover(&plan, &mut dice);
+        run.live(&plan, &mut dice);
+        checker = run.check_history(&plan);
     }
-    run.world.oracle.finish();
-
-    let Run { world, workload, .. } = run;
-    let history = [Record::Header(header(&plan))].into_iter().chain(workload.history);
-    let checker = (!mode.fuzz).then(|| check(history).violations.into_iter().next());
+    let checkpoint = dice.try_pick(run.world.oracle.checkpoints_with_escrow());
+    if let Some(checkpoint) = checkpoint.filter(|_| plan.restores && run.workload.is_idle()) {
+        // The checker knows nothing of time going back, so only the oracle judges this life.
+        run.world = run.world.restore(checkpoint);
+        run.world.oracle.paths.hit(Path::RestoredWithEscrow);
+        run.live(&plan, &mut dice);
+    }
+    let Run { world, .. } = run;
     Report {
         seed,
         oracle: world.oracle.violation,
-        checker: checker
-            .flatten()
-            .map(|it| Violation { rule: it.rule.promise(), detail: it.detail }),
+        checker,
         paths: world.oracle.paths,
         digest: world.digest,
         events: world.events,
         simulated_ms: world.now / MS,
     }
-}
-
-/// What the checker may assume. A lot's timeout runs on its host's clock, which may be slow.
-fn header(plan: &Plan) -> Header {
-    let header = Header::new(plan.shape.shards, &plan.shape.settings, true);
-    let pending_timeout_ms = header.pending_timeout_ms * 1_000 / (1_000 - plan.shape.drift);
-    Header { pending_timeout_ms, ..header }
 }
 
 struct Run {
@@ -111,6 +99,36 @@ struct Run {
 }
 
 impl Run {
+    fn live(&mut self, plan: &Plan, dice: &mut Dice) {
+        self.start();
+        self.make_trouble(plan, dice.fork());
+        self.recover(plan, dice);
+        self.world.oracle.finish();
+    }
+
+    fn endure_lies(&mut self, plan: &Plan, dice: &mut Dice) {
+        self.start();
+        self.world.set_weather(fuzz::weather(dice), plan.duration);
+        self.make_trouble(plan, dice.fork());
+        // What the lies have left in books and logs must not bring anybody down later, either.
+        self.world.heal();
+        self.pass(2 * SECOND);
+    }
+
+    fn check_history(&mut self, plan: &Plan) -> Option<Violation> {
+        let mut header = Header::new(plan.shape.shards, &plan.shape.settings, true);
+        // A lot's timeout runs on its host's clock, which may be slow.
+        header.pending_timeout_ms = header.pending_timeout_ms * 1_000 / (1_000 - plan.shape.drift);
+        let history = [Record::Header(header)].into_iter().chain(self.workload.history.drain(..));
+        let first = check(history).violations.into_iter().next()?;
+        Some(Violation { rule: first.rule.promise(), detail: first.detail })
+    }
+
+    fn start(&mut self) {
+        self.workload.open_wallets(&mut self.world);
+        self.settle("starting", |run| run.restless().or_else(|| run.world.laggard()));
+    }
+
     fn make_trouble(&mut self, plan: &Plan, dice: Dice) {
         if plan.gentle {
             self.world.oracle.paths.hit(Path::GentleRun);
@@ -124,24 +142,21 @@ impl Run {
 
     fn recover(&mut self, plan: &Plan, dice: &mut Dice) {
         self.world.heal();
-        if plan.heals_bare_majority && self.keep_minorities_down(dice) {
+        if plan.heals_bare_majority {
+            self.keep_minorities_down(dice);
             self.world.oracle.paths.hit(Path::HealedWithBareMajority);
             self.settle("a bare majority's return", Self::restless);
             self.world.heal();
         }
         self.settle("healing", |run| run.restless().or_else(|| run.world.laggard()));
-        self.workload.stop_following();
         self.workload.take_stock(&mut self.world);
         self.settle("the last reads", |run| (!run.workload.is_idle()).then(|| "they go on".into()));
     }
 
-    /// Stops as many replicas as each shard is promised to do without. Says whether there were any.
-    fn keep_minorities_down(&mut self, dice: &mut Dice) -> bool {
+    /// Stops as many replicas as each shard is promised to do without.
+    fn keep_minorities_down(&mut self, dice: &mut Dice) {
         let world = &mut self.world;
-        let mut any = false;
-        for shard in
-            (0..world.shape.shards).filter(|_| !world.shape.settings.strict).collect::<Vec<_>>()
-        {
+        for shard in 0..world.shape.shards {
             let mut seated = world.seated(shard);
             let first = dice.below(seated.len());
             seated.rotate_left(first);
@@ -149,10 +164,8 @@ impl Run {
             seated.sort_by_key(|&id| !world.hosts[id].doubtful);
             for &id in &seated[..seated.len() / 2] {
                 world.stop(id, Stop::PowerCut, FOREVER);
-                any = true;
             }
         }
-        any
     }
 
     /// Lets time pass until there is no complaint, which must be within the promised time.

@@ -63,6 +63,11 @@ impl Log {
         Ok(())
     }
 
+    /// Starts the log of a shard that begins with books of its own.
+    pub fn found(&mut self, position: Position) {
+        self.committed.push(position);
+    }
+
     pub fn led_by(&mut self, term: Term, host: HostId) -> Check {
         let first = *self.leaders.entry(term).or_insert(host);
         ensure!(first == host, "agreement", "term {term} has two leaders");

@@ -10,6 +10,7 @@
 mod answers;
 mod log;
 mod replicas;
+mod restore;
 mod speculation;
 mod truth;
 
@@ -141,6 +142,7 @@ impl Oracle {
     pub fn turned(&mut self, host: &Host, now: Instant, out: &Output) {
         self.check(|oracle| {
             oracle.check_replica(host, &out.writes)?;
+            oracle.check_channels(host, now)?;
             for (session, response, _) in &out.clients {
                 oracle.check_response(host, now, *session, response)?;
             }

@@ -90,6 +90,14 @@ impl Oracle {
         Ok(())
     }
 
+    /// A halt lasts for the leader's term, so it is enough to look now and then.
+    pub(super) fn check_channels(&self, host: &Host, now: Instant) -> Check {
+        let replica = host.replica().filter(|it| it.is_leader() && self.tick.is_multiple_of(16));
+        let halted = replica.and_then(|it| it.status(now).leader).unwrap_or_default().halted;
+        ensure!(halted.is_empty(), "channels", "{host} has halted its channels with {halted:?}");
+        Ok(())
+    }
+
     fn note_writes(&mut self, host: &Host, writes: &[Write]) {
         for record in writes.iter().flat_map(|write| &write.records) {
             let entries = &mut self.observed(host).entries;

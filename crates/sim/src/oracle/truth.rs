@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use tollgate_consensus::Position;
 use tollgate_ledger::{
     Amount, Archive, Attempt, Batch, Books, Cut, Fact, Head, MemoryArchive, Op, Reason, ShardId,
-    Status, Step, Survey, Totals, Transfer, TransferId, Wallet, WalletId,
+    Status, Step, Survey, Term, Totals, Transfer, TransferId, Wallet, WalletId,
 };
 
 use super::{Check, Oracle, Tick, ensure};
@@ -22,6 +22,9 @@ pub struct Truth {
     issued: i128,
     /// The last checkpoint that every shard has cut.
     checkpoint: u64,
+    pub with_escrow: Vec<u64>,
+    /// Every op in the order of commit, with its shard, term and time.
+    pub journal: Vec<(ShardId, Term, u64, Op)>,
 }
 
 struct Shard {
@@ -82,11 +85,17 @@ impl Truth {
             balances: BTreeMap::new(),
             issued: 0,
             checkpoint: 0,
+            with_escrow: Vec::new(),
+            journal: Vec::new(),
         }
     }
 
     fn shard(&self, shard: ShardId) -> &Shard {
         &self.shards[usize::from(shard)]
+    }
+
+    pub fn books(&self, shard: ShardId) -> &Books {
+        &self.shard(shard).books
     }
 
     pub fn archive(&self, shard: ShardId) -> &MemoryArchive {
@@ -236,16 +245,21 @@ impl Oracle {
     /// Takes the next entry of a shard's log.
     pub(super) fn commit(&mut self, shard: ShardId, position: Position, batch: &Batch) -> Check {
         for op in &batch.ops {
-            if let Op::Reject(transfer, reason) = op {
-                self.truth.check_rejection(shard, transfer, *reason)?;
-            }
-            self.apply(shard, position.index, op, batch.at_ms)?;
-            self.note_op(shard, position, op)?;
+            self.take_op(shard, position, op, batch.at_ms)?;
         }
         let Shard { books, wallets, states, .. } = &mut self.truth.shards[usize::from(shard)];
         states.push((self.tick, State::of(books, wallets)));
         let window = self.settings.window(books.shards());
         self.truth.check_sums(shard, window)
+    }
+
+    pub(super) fn take_op(&mut self, shard: ShardId, at: Position, op: &Op, at_ms: u64) -> Check {
+        if let Op::Reject(transfer, reason) = op {
+            self.truth.check_rejection(shard, transfer, *reason)?;
+        }
+        self.truth.journal.push((shard, at.term, at_ms, op.clone()));
+        self.apply(shard, at.index, op, at_ms)?;
+        self.note_op(shard, at, op)
     }
 
     fn apply(&mut self, shard: ShardId, index: u64, op: &Op, at_ms: u64) -> Check {
@@ -312,6 +326,7 @@ impl Oracle {
             );
             if totals.is_ok_and(|totals| totals.escrow > 0) {
                 self.paths.hit(Path::CheckpointWithEscrow);
+                self.truth.with_escrow.push(number);
             }
             self.truth.checkpoint = number;
         }

@@ -51,11 +51,6 @@ impl Workload {
         self.calls.is_empty()
     }
 
-    /// Lets each reader of a feed stop once it has read to the end.
-    pub fn stop_following(&mut self) {
-        self.mix.follows_feeds = false;
-    }
-
     /// Restarts one client. As is its duty, it has kept its tickets, and shows them a while later.
     pub fn restart_client(&mut self, world: &mut World) {
         self.act(world);
@@ -123,11 +118,7 @@ impl Workload {
         self.ask(world, world.shard_of(id), Request::Balances(vec![id]), Purpose::Read(id));
     }
 
-    pub(super) fn follow(&mut self, world: &mut World, shard: ShardId) {
-        self.read_feed(world, shard, None);
-    }
-
-    fn read_feed(&mut self, world: &mut World, shard: ShardId, after: Option<Cursor>) {
+    pub(super) fn read_feed(&mut self, world: &mut World, shard: ShardId, after: Option<Cursor>) {
         self.ask(world, shard, Request::Feed { after, wallet: None }, Purpose::Feed(after));
     }
 
@@ -157,6 +148,7 @@ impl Workload {
             (&mut call.purpose, &progress)
         {
             *acknowledged = Some(outcome.ticket.clone());
+            self.tickets.extend(outcome.ticket.clone());
             if outcome.status == Status::Tentative && self.dice.chance(self.mix.onward) {
                 let payee = outcome.transfer.payee().expect("only payments go instant");
                 let wait = self.dice.scale(1..8 * world.shape.latency);
@@ -239,7 +231,7 @@ impl Workload {
         let (at_us, reader) = (world.now, 0);
         if after.is_none() {
             self.history.push(Record::Following { at_us, reader, shard, after: cursor.event });
-        } else if items.is_empty() && !self.mix.follows_feeds {
+        } else if items.is_empty() && !self.following {
             return self.history.push(Record::CaughtUp { asked_us, reader, shard });
         }
         for item in items {

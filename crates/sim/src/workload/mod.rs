@@ -7,7 +7,7 @@ use strum::EnumIter;
 use tollgate_client::router::Tag;
 use tollgate_ledger::{Amount, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
 use tollgate_verify::history::Record;
-use tollgate_wire::Request;
+use tollgate_wire::{Request, Ticket};
 
 use self::calls::{Audit, Call, Purpose};
 use crate::{
@@ -36,6 +36,8 @@ pub enum Act {
     /// Another transfer under a recent one's ID.
     Reuse,
     LookUp,
+    /// Any ticket ever given, however long its transfer has been over.
+    ShowTicket,
     Read,
     History,
     WalletFeed,
@@ -47,7 +49,7 @@ impl Act {
         match self {
             Self::Pay => 20,
             Self::Read | Self::Resend | Self::LookUp => 8,
-            Self::PayPasserBy | Self::Reuse => 4,
+            Self::PayPasserBy | Self::Reuse | Self::ShowTicket => 4,
             _ => 2,
         }
     }
@@ -59,8 +61,9 @@ pub struct Mix {
     pub acts: Vec<(Act, u32)>,
     pub tiers: Vec<(Tier, u32)>,
     pub wallets_per_shard: u64,
-    /// The mean time between two acts.
+    /// The mean time between two bursts of acts, and how many come at once.
     pub gap: Micros,
+    pub burst: u64,
     /// How likely a payee is to spend a tentative payment at once.
     pub onward: f64,
     pub downgrade: f64,
@@ -91,6 +94,9 @@ pub struct Workload {
     /// Every wallet that was ever asked to be opened: first the lasting ones, then the passers-by.
     wallets: Vec<WalletId>,
     sent: Vec<Transfer>,
+    tickets: Vec<Ticket>,
+    /// Whether each shard's feed is read on, once it has been read to its end.
+    following: bool,
     tags: Tag,
     calls: HashMap<Tag, Call>,
     audits: Vec<Audit>,
@@ -108,6 +114,8 @@ impl Workload {
             busy: false,
             shards,
             sent: Vec::new(),
+            tickets: Vec::new(),
+            following: false,
             tags: 0,
             calls: HashMap::default(),
             audits: Vec::new(),
@@ -123,15 +131,15 @@ impl Workload {
 
     /// Funds the wallets, and starts the load.
     pub fn begin(&mut self, world: &mut World) {
-        self.busy = true;
-        for shard in (0..world.shape.shards).filter(|_| self.mix.follows_feeds).collect::<Vec<_>>()
-        {
-            self.follow(world, shard);
+        (self.busy, self.following) = (true, self.mix.follows_feeds);
+        if self.following {
+            (0..world.shape.shards).for_each(|shard| self.read_feed(world, shard, None));
         }
         for id in self.wallets.clone() {
             let amount = self.dice.scale(1..FUNDING_MAX);
             self.send_new(world, id, Kind::Issue, amount, Tier::Safe);
         }
+        self.agenda = Agenda::default();
         self.agenda.add(world.now, Chore::Act);
     }
 
@@ -147,8 +155,10 @@ impl Workload {
         }
     }
 
-    /// Reads every wallet and audits the cluster. On a quiet one, the checker knows the answers.
+    /// Reads every wallet, reads each feed to its end, and audits the cluster. On a quiet one, the
+    /// checker knows all the answers.
     pub fn take_stock(&mut self, world: &mut World) {
+        self.following = false;
         self.wallets.clone().into_iter().for_each(|id| self.read(world, id));
         self.audit(world);
     }
@@ -176,8 +186,10 @@ impl Workload {
             _ if !self.busy || self.sent.len() >= TRANSFERS_MAX => {}
             Chore::Act => {
                 self.agenda.add(world.now + self.dice.within(0..2 * self.mix.gap), Chore::Act);
-                let actor = self.lasting_wallet();
-                self.perform(world, actor);
+                for _ in 0..self.mix.burst {
+                    let actor = self.lasting_wallet();
+                    self.perform(world, actor);
+                }
             }
             Chore::Surge(shard) => {
                 let place = self.dice.within(0..self.mix.wallets_per_shard);
@@ -231,6 +243,12 @@ impl Workload {
                 let home = world.shard_of(recent.id.wallet);
                 let request = Request::Lookup { id: recent.id.clone(), ticket: None, wait: tier };
                 self.ask(world, home, request, Purpose::Lookup(recent.id));
+            }
+            Act::ShowTicket => {
+                let Some(ticket) = self.dice.try_pick(&self.tickets) else { return };
+                let id = ticket.transfer.id.clone();
+                let (home, ticket) = (world.shard_of(id.wallet), Some(Box::new(ticket)));
+                self.ask(world, home, Request::Lookup { id, ticket, wait: tier }, Purpose::Errand);
             }
             Act::Read => {
                 let watched = recent.payee().filter(|_| self.dice.chance(0.5));

@@ -108,12 +108,24 @@ pub(crate) use trace;
 
 impl World {
     /// A cluster that has been founded, and whose hosts are about to start.
-    pub fn new(shape: Shape, mut dice: Dice) -> Self {
-        let cluster = cluster_file(&shape);
+    pub fn new(shape: Shape, dice: Dice) -> Self {
+        let oracle = Oracle::new(&cluster_file(&shape));
+        Self::found(shape, oracle, dice)
+    }
+
+    /// A new cluster of the same shape, founded on a backup of this one at a checkpoint.
+    pub fn restore(self, checkpoint: u64) -> Self {
+        let oracle = self.oracle.restore(&self.cluster, checkpoint);
+        let Self { digest, events, tracing, .. } = self;
+        Self { digest, events, tracing, ..Self::found(self.shape, oracle, self.dice) }
+    }
+
+    fn found(shape: Shape, oracle: Oracle, mut dice: Dice) -> Self {
         let mut world = Self {
-            now: 0,
+            now: oracle.now,
+            cluster: cluster_file(&shape),
             hosts: Vec::new(),
-            oracle: Oracle::new(&cluster),
+            oracle,
             news: VecDeque::new(),
             moments: Vec::new(),
             digest: 0,
@@ -126,12 +138,14 @@ impl World {
             agenda: Agenda::default(),
             dice,
             origin: Instant::now(),
-            cluster,
             shape,
         };
         for node in world.cluster.nodes() {
             let id = world.add_host(node);
-            world.hosts[id].disk.found(&world.cluster, node).expect("a new disk can be formatted");
+            let (position, books, archive) = world.oracle.foundation(node.shard);
+            let founded =
+                world.hosts[id].disk.found_from(&world.cluster, node, position, books, archive);
+            founded.expect("a new disk can be formatted");
         }
         world
     }
