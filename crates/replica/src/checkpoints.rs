@@ -12,7 +12,11 @@ use tollgate_consensus::MAX_SEATS;
 use tollgate_ledger::{Books, Cut, Survey};
 use tollgate_wire::{Node, Refusal, Reply, Seat};
 
-use crate::{Output, message::Body, snapshots::pages_from};
+use crate::{
+    Output,
+    message::Body,
+    snapshots::{PIECE_BYTES, pages_from},
+};
 
 /// How many cuts are kept, and how many may wait to be summed.
 const CUTS_MAX: usize = 4;
@@ -77,7 +81,7 @@ impl Checkpoints {
         let frozen = self.frozen.iter_mut().find(|each| number <= each.of.0.checkpoint());
         let (books, dropped_at) = &mut frozen.filter(|each| each.after < number)?.of;
         *dropped_at = now + FROZEN_LIFE;
-        Some(Reply::Pages(pages_from(books, from as usize)))
+        Some(Reply::Pages(pages_from(books, from as usize, PIECE_BYTES)))
     }
 
     pub fn handle_digest(&mut self, from: Seat, checkpoint: u64, digest: u64) {

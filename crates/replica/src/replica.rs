@@ -92,9 +92,11 @@ impl<A: Archive> Replica<A> {
         }
     }
 
-    /// Replaces the limits of consensus. Tests shrink them to reach the rare paths.
+    /// Replaces the limits of consensus; that on an append holds for a snapshot's pieces too. Tests
+    /// shrink them to reach the rare paths.
     #[must_use]
-    pub fn with_limits(self, limits: consensus::Limits) -> Self {
+    pub fn with_limits(mut self, limits: consensus::Limits) -> Self {
+        self.snapshots.limit_pieces(limits.append_bytes);
         Self { consensus: self.consensus.with_limits(limits), ..self }
     }
 

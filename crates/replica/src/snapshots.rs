@@ -18,8 +18,10 @@ use tollgate_wire::{Node, Seat};
 
 use crate::{Output, Snapshot, message::Body};
 
-const PIECE_EVENTS: usize = 8_192;
-const PIECE_BYTES: usize = 256 << 10;
+/// The size of a piece, and the least that it can be shrunk to. An event is taken to be 32 bytes.
+pub(crate) const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES_MIN: usize = 256;
+const EVENT_BYTES: usize = 32;
 /// How long a donor may take over one piece before the next donor is tried.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to let the archive write before fetching more.
@@ -63,6 +65,7 @@ pub(crate) struct Snapshots {
     seats: u8,
     bytes_between: u64,
     bytes_since: u64,
+    piece_bytes: usize,
     /// The index of the last snapshot handed out for saving, and whether it still is being saved.
     latest: u64,
     saving: bool,
@@ -83,6 +86,7 @@ impl Snapshots {
             seats,
             bytes_between: bytes_between - bytes_between / 128 * stagger,
             bytes_since: 0,
+            piece_bytes: PIECE_BYTES,
             latest: latest.index,
             saving: false,
             fetch: None,
@@ -90,6 +94,10 @@ impl Snapshots {
             fetched: None,
             loans: BTreeMap::new(),
         }
+    }
+
+    pub fn limit_pieces(&mut self, bytes: usize) {
+        self.piece_bytes = bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES);
     }
 
     pub fn count_entry(&mut self, bytes: usize) {
@@ -127,13 +135,13 @@ impl Snapshots {
                 let fresh = || (Snapshot { position: applied, books: books.clone() }, now);
                 let loan = self.loans.entry(from).or_insert_with(fresh);
                 // Books stay frozen only for the last stretch, so they are recent when they arrive.
-                let far =
-                    last_event.saturating_add(PIECE_EVENTS as u64) < loan.0.books.last_event();
+                let stretch = (self.piece_bytes / EVENT_BYTES) as u64;
+                let far = last_event.saturating_add(stretch) < loan.0.books.last_event();
                 if loan.0.position.index <= theirs || far {
                     *loan = fresh();
                 }
                 loan.1 = now + LOAN_LIFE;
-                piece(&loan.0, archive, last_event, bound)
+                piece(&loan.0, archive, (last_event, bound), self.piece_bytes)
             } else {
                 CatchUp::Nothing
             };
@@ -233,12 +241,12 @@ impl Fetch {
 fn piece(
     lent: &Snapshot,
     archive: &dyn Archive,
-    last_event: u64,
-    bound: Option<(Position, u32)>,
+    (last_event, bound): (u64, Option<(Position, u32)>),
+    bytes: usize,
 ) -> CatchUp {
     let missing = lent.books.last_event().saturating_sub(last_event);
     if missing > 0 {
-        let events = archive.read(last_event + 1, PIECE_EVENTS.min(missing as usize));
+        let events = archive.read(last_event + 1, (bytes / EVENT_BYTES).min(missing as usize));
         return CatchUp::Events { first: last_event + 1, events };
     }
     let first =
@@ -246,15 +254,15 @@ fn piece(
     CatchUp::Pages {
         position: lent.position,
         first,
-        pages: pages_from(&lent.books, first as usize),
+        pages: pages_from(&lent.books, first as usize, bytes),
     }
 }
 
 /// One piece's worth of pages.
-pub(crate) fn pages_from(books: &Books, first: usize) -> Vec<Bytes> {
+pub(crate) fn pages_from(books: &Books, first: usize, bytes_max: usize) -> Vec<Bytes> {
     let mut bytes = 0;
     let pages = (first..PAGES).map_while(|number| {
-        let page = (bytes < PIECE_BYTES).then(|| books.page(number))?;
+        let page = (bytes < bytes_max).then(|| books.page(number))?;
         bytes += page.len();
         Some(page.into())
     });

@@ -39,7 +39,8 @@ pub struct Plan {
 impl Plan {
     pub fn draw(dice: &mut Dice) -> Self {
         let gentle = dice.chance(0.08);
-        let duration = dice.within(SECOND..6 * SECOND);
+        // A few runs outlast the slowest timers, such as the one that returns leadership.
+        let duration = dice.within(SECOND..6 * SECOND) * if dice.chance(0.04) { 4 } else { 1 };
         let share = dice.pick(&[0.15, 0.3, 0.6]);
         let mut faults: Vec<_> = Fault::iter().filter(|_| dice.chance(share)).collect();
         faults.push(dice.pick(&[Fault::IsolateLeader, Fault::PowerCut, Fault::Partition]));
@@ -80,6 +81,7 @@ fn shape(dice: &mut Dice, gentle: bool) -> Shape {
         },
         latency,
         sync_time,
+        loss: if gentle { 0.0 } else { dice.pick(&[0.0, 0.0, 0.0, 0.001, 0.01]) },
         drift: if gentle { 0 } else { dice.pick(&[0, 0, 10, 200]) },
         batching: dice.pick(&[0.0, 0.1, 0.6]),
     }

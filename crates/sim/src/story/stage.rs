@@ -39,6 +39,7 @@ impl Stage {
             limits: Limits::default(),
             latency: 200,
             sync_time: 200,
+            loss: 0.0,
             drift: 0,
             batching: 0.0,
         };

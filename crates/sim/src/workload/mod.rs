@@ -198,7 +198,9 @@ impl Workload {
             }
             Chore::SpendOnward(payer, received) => {
                 let amount = balance(world, payer) + self.dice.within(1..received.0 + 1);
-                let payee = self.payee_for(payer);
+                let passing = self.dice.chance(0.05).then(|| self.passer_by(world));
+                let payee =
+                    passing.filter(|&id| id != payer).unwrap_or_else(|| self.payee_for(payer));
                 let tier = if self.dice.chance(0.85) { Tier::Instant } else { self.tier() };
                 self.send_new(world, payer, Kind::Payment(payee), amount, tier);
             }

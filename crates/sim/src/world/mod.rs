@@ -46,6 +46,8 @@ pub struct Shape {
     /// The least time that a message takes, and a sync. Each may take twice as long.
     pub latency: Micros,
     pub sync_time: Micros,
+    /// The share of frames between replicas that is lost even when all is well.
+    pub loss: f64,
     /// By how many thousandths a host's clock may run fast or slow.
     pub drift: u64,
     /// How often a host lets input gather before it takes a turn.
@@ -134,7 +136,7 @@ impl World {
             tracing: false,
             holders: vec![vec![Vec::new(); shape.seats.into()]; shape.shards.into()],
             clients: Clients::new(&shape),
-            network: Network::new(shape.latency, dice.fork()),
+            network: Network::new(&shape, dice.fork()),
             agenda: Agenda::default(),
             dice,
             origin: Instant::now(),

@@ -5,7 +5,7 @@
 
 use std::ops::{BitOr, Not};
 
-use super::HostId;
+use super::{HostId, Shape};
 use crate::{
     agenda::{Micros, SECOND},
     dice::Dice,
@@ -77,6 +77,7 @@ pub struct Obstacle {
 
 pub struct Network {
     latency: Micros,
+    loss: f64,
     dice: Dice,
     pub obstacles: Vec<Obstacle>,
     /// And until when.
@@ -86,9 +87,16 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(latency: Micros, dice: Dice) -> Self {
+    pub fn new(&Shape { latency, loss, .. }: &Shape, dice: Dice) -> Self {
         let last_arrival = vec![0; ENDS * ENDS];
-        Self { latency, dice, obstacles: Vec::new(), weather: Default::default(), last_arrival }
+        Self {
+            latency,
+            loss,
+            dice,
+            obstacles: Vec::new(),
+            weather: Default::default(),
+            last_arrival,
+        }
     }
 
     pub fn is_calm(&self, now: Micros) -> bool {
@@ -112,7 +120,7 @@ impl Network {
     pub fn carry(&mut self, now: Micros, from: HostId, to: HostId) -> [Option<Micros>; 2] {
         let weather = self.weather(now);
         let Some(arrival) = self.arrival(now, from, to) else { return [None, None] };
-        let first = if self.dice.chance(weather.loss) {
+        let first = if self.dice.chance(weather.loss.max(self.loss)) {
             None
         } else if self.dice.chance(weather.stray) {
             Some(arrival + self.stray())
