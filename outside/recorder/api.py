@@ -5,6 +5,7 @@ monotonic clock. A slow recorder can only widen that interval, so it cannot caus
 """
 
 import asyncio
+import copy
 import json
 import time
 from urllib.parse import urlencode
@@ -38,12 +39,17 @@ class Api:
     def __init__(self, urls, ca, token, record, rng):
         self.gateways = [Gateway(url, ca) for url in urls]
         self.failed_at = [-SHUN_S] * len(urls)
+        self.usable = range(len(urls))
         self.token, self.record, self.rng = token, record, rng
 
+    def through(self, gateways):
+        narrowed = copy.copy(self)
+        narrowed.usable = gateways
+        return narrowed
+
     def pick(self):
-        everyone = range(len(self.gateways))
-        well = [n for n in everyone if self.record.now() - self.failed_at[n] >= SHUN_S]
-        return self.rng.choice(well or everyone)
+        well = [n for n in self.usable if self.record.now() - self.failed_at[n] >= SHUN_S]
+        return self.rng.choice(well or self.usable)
 
     def headers(self, token=None):
         token = self.token if token is None else token

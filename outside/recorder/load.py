@@ -85,9 +85,18 @@ class Load:
         return call
 
     async def follow(self, call):
-        """Asks after half of the unfinished transfers. The rest are left alone until the end."""
-        if call["code"] == 200 and not is_terminal(call) and self.rng.random() < 0.5:
-            await self.api.look_up(call["body"]["id"], call["body"]["ticket"], self.rng.choice([None, "fast", "safe"]))
+        """Asks after some unfinished transfers, and sends some again. The rest are left alone until the end."""
+        if call["code"] != 200 or is_terminal(call) or (dice := self.rng.random()) < 0.5:
+            return
+        asking = [self.api.look_up(call["body"]["id"], call["body"]["ticket"], self.rng.choice([None, "fast", "safe"]))]
+        if dice > 0.85:
+            asking.append(self.send_later({**call["request"], "tier": self.rng.choice(TIERS)}))
+        await asyncio.gather(*asking)
+
+    async def send_later(self, request):
+        """About when a new leader would take over, so that this races the revert."""
+        await asyncio.sleep(self.rng.uniform(0, 0.6))
+        await self.send(request)
 
     async def pay(self, payer):
         call = await self.send(self.payment(payer, self.other(self.wallets.rich, payer)))

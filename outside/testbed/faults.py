@@ -9,7 +9,7 @@ import contextlib
 import json
 
 from recorder import probes
-from recorder.api import insist
+from recorder.api import insist, transfer_id
 from recorder.session import is_healthy, say
 
 from . import disks
@@ -27,10 +27,12 @@ class Faults:
             self.spoil_disks, self.forget_commits, self.kill_gateways, self.kill_everything, self.storm,
         ]  # fmt: skip
         if self.network:
-            self.kinds += [self.isolate_leader, self.split_machines, self.cut_one_way, self.cut_shards, self.lose_packets]
+            self.kinds += [self.isolate_leader, self.wake_old_leader, self.split_machines]
+            self.kinds += [self.cut_one_way, self.cut_shards, self.lose_packets]
         self.kinds = [kind for kind in self.kinds if not only or kind.__name__ in only]
 
     async def run(self, load, seconds):
+        self.load = load
         end, queue = self.record.now() + seconds, []
         await asyncio.sleep(1)
         while (status := await self.recover()) and self.record.now() < end:
@@ -46,7 +48,7 @@ class Faults:
             self.record.write("healed")
             await self.wait(0.7, 1.2)
         if status:
-            await self.misuse_tokens(load)
+            await self.misuse_tokens()
 
     async def recover(self):
         def recovered(call):
@@ -72,6 +74,37 @@ class Faults:
         await self.wait(0.2, 2)
         if self.rng.random() < 0.5:
             leader.kill()
+
+    async def wake_old_leader(self, leader, _):
+        """A deposed leader wakes up to questions about its successor's work, from a gateway that knows no better."""
+        gateways, load = self.cluster.gateways, self.load
+        stale = self.rng.randrange(len(gateways))
+        side = [leader, gateways[stale]]
+        for process in side:
+            process.pause()
+        self.network.cut(side, [process for process in self.cluster.processes if process not in side])
+        payer, payee = [wallet for wallet in load.wallets.rich if wallet % load.shards == leader.shard][:2]
+        paid = [load.payment(payer, payee, tier="safe") for _ in range(2)]
+        calls = await self.api.through([n for n in range(len(gateways)) if n != stale]).send_batch(paid)
+        if all([load.remember(call)["code"] == 200 for call in calls]):
+            for process, after_s in zip(side, [0.06, 0.03]):
+                asyncio.get_running_loop().call_later(after_s, process.start)
+            asking = asyncio.ensure_future(self.ask_again(self.api.through([stale]), *paid))
+            await asyncio.wait([asking], timeout=1.5)
+            self.network.heal()
+            await asking
+
+    async def ask_again(self, api, first, second):
+        again, conflict, *_ = await asyncio.gather(
+            api.send("payment", {**first, "tier": "instant"}),
+            api.send("payment", {**second, "tier": "instant", "amount": second["amount"] + 1}),
+            api.read(first["from"]),
+            api.look_up(transfer_id("payment", first)),
+        )
+        self.load.remember(again)
+        if ticket := conflict["body"].get("ticket"):
+            path = f"/v1/transfers/{conflict['body']['id']}?wait=safe&ticket={ticket}"
+            await probes.probe(self.api, "conflict", "reverted", "GET", path)
 
     async def strand_leader(self, leader, followers):
         """The leader goes on acknowledging what nobody will hear of. This needs no network."""
@@ -174,13 +207,13 @@ class Faults:
         self.network.lose(self.rng.choice([3, 10, 25]))
         await self.wait(2, 4)
 
-    async def misuse_tokens(self, load):
+    async def misuse_tokens(self):
         async def token(*arguments):
             done = await asyncio.to_thread(self.cluster.operate, "token", *arguments, "--json")
             done.check_returncode()
             return done.stdout
 
         reader = json.loads(await token("create", "reader", "--scopes=read"))["token"]
-        await probes.bad_token(self.api, load, reader, "forbidden")
+        await probes.bad_token(self.api, self.load, reader, "forbidden")
         await token("revoke", "reader")
-        await probes.bad_token(self.api, load, reader, "unauthenticated")
+        await probes.bad_token(self.api, self.load, reader, "unauthenticated")

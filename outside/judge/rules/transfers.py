@@ -74,6 +74,8 @@ def conflicts_are_refused(history, check):
             check(call["code"] != 200, "a conflict was accepted", call, transfer, telling=call["code"] == 409)
         if any(call["code"] == 409 for call in transfer.sends + transfer.lookups):
             check(False, "it conflicts with itself", transfer)
+    for call in (call for call in history.lines["probe"] if call["topic"] == "conflict"):
+        check(call["body"]["status"] in ("reverted", 409), "the ticket of a conflict was not turned down", call)
 
 
 @rule("P4", f"`completed` answers within {NEAR_S} s before a failover")
