@@ -1,25 +1,25 @@
-//! What every request passes before it is routed: the check of its origin, and admission.
+//! What every request passes on its way in and out: the check of its origin, and the budget.
 //!
-//! One budget bounds both the number of requests in flight and the bytes of their bodies. A body
-//! is charged as it arrives, so announcing a large one and never sending it reserves nothing.
+//! A body is charged as it arrives, so announcing a large one and never sending it reserves nothing.
+//! An answer is charged until it has been written, so never reading one costs no more than that.
 
 use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
-    body::Body,
+    body::{Body, HttpBody},
     http::{Request, request::Parts},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tower_service::Service;
 
 use crate::{
     Gateway,
-    api::{Code, Problem},
+    api::{Code, Effect, Problem},
+    budget::Charge,
     extract::turned_away,
     origin,
 };
@@ -27,45 +27,60 @@ use crate::{
 /// Room for the largest batch, with the longest keys and numbers.
 const BODY_BYTES_MAX: usize = 4 << 20;
 const BODY_TIME_MAX: Duration = Duration::from_secs(10);
-/// Shared by all requests in flight.
-const BUDGET_BYTES: usize = 32 << 20;
-/// What a request is charged besides its body, which makes for at most 8,192 in flight.
-const REQUEST_BYTES: usize = 4 << 10;
+/// Up to these sizes nothing is charged. Status and metrics must get out of a gateway that is full.
+const SMALL_BODY_BYTES: usize = 4 << 10;
+const SMALL_ANSWER_BYTES: u64 = 128 << 10;
 
 /// The way in.
 pub struct Door {
-    gateway: Arc<Gateway>,
-    router: Router,
-    budget: Semaphore,
+    pub gateway: Arc<Gateway>,
+    pub router: Router,
+}
+
+/// Bytes that keep their charge for as long as anyone holds them.
+#[derive(Default)]
+struct Charged<T> {
+    bytes: T,
+    charge: Option<Charge>,
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
+    fn as_ref(&self) -> &[u8] {
+        self.bytes.as_ref()
+    }
 }
 
 impl Door {
-    pub fn new(gateway: Arc<Gateway>, router: Router) -> Self {
-        Self { gateway, router, budget: Semaphore::new(BUDGET_BYTES) }
-    }
-
     /// Answers one request.
     pub async fn handle(&self, request: Request<Incoming>) -> Response {
-        let (parts, body) = request.into_parts();
-        let response = match self.admit(&parts, body).await {
-            Ok((body, _charge)) => {
-                let request = Request::from_parts(parts, Body::from(body));
-                let Ok(response) = self.router.clone().call(request).await;
-                response
-            }
-            Err(problem) => turned_away(&parts.method, problem).into_response(),
-        };
+        let response = self.answer(request).await.unwrap_or_else(Problem::into_response);
         if let Some(&code) = response.extensions().get() {
             self.gateway.meters.count_problem(code);
         }
         response
     }
 
-    async fn admit(
-        &self,
-        parts: &Parts,
-        mut body: Incoming,
-    ) -> Result<(Bytes, SemaphorePermit<'_>), Problem> {
+    async fn answer(&self, request: Request<Incoming>) -> Result<Response, Problem> {
+        let (parts, body) = request.into_parts();
+        let body = self.admit(&parts, body).await.map_err(|why| turned_away(&parts.method, why))?;
+        let effect = (!parts.method.is_safe()).then_some(Effect::Unknown);
+        let request = Request::from_parts(parts, Body::from(body.bytes));
+        let Ok(response) = self.router.clone().call(request).await;
+        drop(body.charge);
+        self.charge_if_large(response).await.map_err(|full| Problem { effect, ..full })
+    }
+
+    async fn charge_if_large(&self, response: Response) -> Result<Response, Problem> {
+        if response.body().size_hint().exact().is_none_or(|size| size <= SMALL_ANSWER_BYTES) {
+            return Ok(response);
+        }
+        let (parts, body) = response.into_parts();
+        let bytes = body.collect().await.expect("a body of known size is in memory").to_bytes();
+        let charge = Some(self.gateway.budget.charge(bytes.len())?);
+        Ok(Response::from_parts(parts, Bytes::from_owner(Charged { bytes, charge }).into()))
+    }
+
+    async fn admit(&self, parts: &Parts, mut body: Incoming) -> Result<Charged<Vec<u8>>, Problem> {
         let reading = async {
             let admitted = self.read(parts, &mut body).await;
             // Closing on unread bytes resets the connection, and the client never sees why.
@@ -76,29 +91,24 @@ impl Door {
         tokio::time::timeout(BODY_TIME_MAX, reading).await.map_err(late)?
     }
 
-    async fn read(
-        &self,
-        parts: &Parts,
-        body: &mut Incoming,
-    ) -> Result<(Bytes, SemaphorePermit<'_>), Problem> {
+    async fn read(&self, parts: &Parts, body: &mut Incoming) -> Result<Charged<Vec<u8>>, Problem> {
         self.check_origin(parts)?;
-        let mut charge = self.charge(REQUEST_BYTES)?;
-        let mut bytes = Vec::new();
+        let mut read = Charged::<Vec<u8>>::default();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| Problem::new(Code::BodyIncomplete, error))?;
             let Some(data) = frame.data_ref() else { continue };
-            if bytes.len() + data.len() > BODY_BYTES_MAX {
+            let size = read.bytes.len() + data.len();
+            if size > BODY_BYTES_MAX {
                 return Err(Problem::new(Code::BodyTooLarge, "a body is at most 4 MiB; split it"));
             }
-            charge.merge(self.charge(data.len())?);
-            bytes.extend_from_slice(data);
+            match &mut read.charge {
+                Some(charge) => charge.merge(self.gateway.budget.charge(data.len())?),
+                None if size <= SMALL_BODY_BYTES => {}
+                None => read.charge = Some(self.gateway.budget.charge(size)?),
+            }
+            read.bytes.extend_from_slice(data);
         }
-        Ok((bytes.into(), charge))
-    }
-
-    fn charge(&self, bytes: usize) -> Result<SemaphorePermit<'_>, Problem> {
-        let busy = "the gateway has too many requests in flight; try again shortly";
-        self.budget.try_acquire_many(bytes as u32).map_err(|_| Problem::new(Code::Overloaded, busy))
+        Ok(read)
     }
 
     fn check_origin(&self, parts: &Parts) -> Result<(), Problem> {

@@ -5,6 +5,7 @@
 //! at any time. A request goes from `listener` through `door` to one of the `routes`.
 
 pub mod api;
+mod budget;
 mod cursor;
 mod door;
 mod extract;
@@ -26,7 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
 use tollgate_wire::{Cluster, tls::SecretsDir};
 
-use crate::{door::Door, metrics::Meters, survey::Surveyor};
+use crate::{budget::Budget, door::Door, metrics::Meters, survey::Surveyor};
 
 /// How long a request may take. It outlasts a failover several times over.
 const DEADLINE: Duration = Duration::from_secs(5);
@@ -61,6 +62,7 @@ struct Gateway {
     everywhere: Surveyor,
     nearby: Surveyor,
     meters: Meters,
+    budget: Budget,
     feeds: Arc<Semaphore>,
     stopping: CancellationToken,
 }
@@ -80,11 +82,12 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         everywhere: Surveyor::new(None),
         nearby: Surveyor::new(machine),
         meters: Meters::new(),
+        budget: Budget::new(),
         feeds: Arc::new(Semaphore::new(FEEDS_MAX)),
         stopping: CancellationToken::new(),
     });
     let router = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
-    let door = Arc::new(Door::new(gateway.clone(), router));
+    let door = Arc::new(Door { gateway: gateway.clone(), router });
     let listener = listener::bind(listen)
         .with_context(|| format!("the gateway cannot listen on {listen}; choose another port"))?;
     tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");

@@ -22,6 +22,8 @@ use crate::{
     extract::{Body, Caller, Path, Query, Raw, decode, decode_object},
 };
 
+/// About what one payment of a batch holds while it is under way, however short its text.
+const PAYMENT_BYTES: usize = 512;
 const WAIT_MS_DEFAULT: u64 = 8_000;
 const WAIT_MS_MAX: u64 = 60_000;
 /// For the present status, once a wait has run out.
@@ -50,9 +52,16 @@ pub async fn transfer(
 /// whole batch is safe to send again. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", request_body = Batch,
     responses((status = 200, description = "A result for each", body = BatchResults)))]
-pub async fn batch(Caller(client): Caller, Raw(json): Raw) -> Result<Json<BatchResults>, Problem> {
-    let mut sent = Vec::new();
-    for item in split(&json)? {
+pub async fn batch(
+    State(gateway): State<Arc<Gateway>>,
+    Caller(client): Caller,
+    Raw(json): Raw,
+) -> Result<Json<BatchResults>, Problem> {
+    let items = split(&json)?;
+    let _charge =
+        gateway.budget.charge(items.len() * PAYMENT_BYTES).map_err(Problem::without_effect)?;
+    let mut sent = Vec::with_capacity(items.len());
+    for item in items {
         sent.push(decode_object(item.get().as_bytes()).map(|request| pay(&client, request)));
         // Single transfers share this thread, and must not wait for a whole payroll.
         tokio::task::consume_budget().await;

@@ -1,11 +1,14 @@
 //! Opening, reading and closing wallets.
 
-use axum::Json;
+use std::sync::Arc;
+
+use axum::{Json, extract::State};
 use serde::Deserialize;
 use tollgate_ledger::{Fact, WalletId};
 use utoipa::IntoParams;
 
 use crate::{
+    Gateway,
     api::{
         Closed, Code, Event, History, OpenRequest, Opened, Place, Positive, Problem, Range, Text,
         Wallet,
@@ -14,6 +17,8 @@ use crate::{
 };
 
 const OPEN_MAX: usize = 100_000;
+/// About what one wallet holds while it is being opened.
+const WALLET_BYTES: usize = 32;
 const PAGE_DEFAULT: u16 = 100;
 const PAGE_MAX: u16 = 1_000;
 
@@ -24,11 +29,13 @@ const PAGE_MAX: u16 = 1_000;
 #[utoipa::path(post, path = "/v1/wallets", tag = "wallets", request_body = OpenRequest,
     responses((status = 200, description = "They are open", body = Opened)))]
 pub async fn open(
+    State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
     Body(request): Body<OpenRequest>,
 ) -> Result<Json<Opened>, Problem> {
     let wallets = named(&request).map_err(Problem::without_effect)?;
     let count = wallets.len();
+    let _charge = gateway.budget.charge(count * WALLET_BYTES).map_err(Problem::without_effect)?;
     match client.open(wallets).await?.as_slice() {
         [] => Ok(Json(Opened { id: request.id, count })),
         closed => {

@@ -91,16 +91,35 @@ async fn bodies_that_never_end_cost_a_bounded_budget_and_give_it_back() {
     let (http, large) = (Http::new(&dev), " ".repeat(3 << 20) + r#"{"id": 1}"#);
     let open = async || http.send("POST /v1/wallets", &large).await;
 
-    // These announce eight times the budget, which reserves none of it.
+    // These announce four times the budget, which reserves none of it.
     let mut hogs = join_all((0..64).map(|_| hog(&dev, 0))).await;
     open().await.ok();
 
-    // The budget is 32 MiB. Near it, a hog may be the one that is shed, so they are added singly.
+    // The budget is 64 MiB. Near it, a hog may be the one that is shed, so they are added singly.
     let mut answer = open().await;
-    while answer.status == 200 && hogs.len() < 64 + 40 {
+    while answer.status == 200 && hogs.len() < 64 + 72 {
         hogs.push(hog(&dev, 1 << 20).await);
         answer = open().await;
     }
     answer.problem(429, "overloaded");
+    let (alice, bob) = (dev.wallet(0, 1).await, dev.wallet(0, 0).await);
+    assert_eq!(http.pay("k", alice, bob, 1, "safe").await["status"], "completed");
     until(open, |answer| answer.status == 200).await;
+}
+
+#[tokio::test]
+async fn answers_that_are_never_read_are_charged_to_the_budget() {
+    let dev = Dev::start(1, 1).await;
+    let http = Http::new(&dev);
+    // Each item's problem quotes it, so the answer is more than the kernel will buffer.
+    let batch = json!(vec![json!({"from": "x".repeat(380)}); 10_000]).to_string();
+    let send = async || http.request("POST /v1/transfers/batch").body(batch.clone()).send().await;
+    let mut unread = vec![send().await.unwrap()];
+    while unread.last().unwrap().status() == 200 {
+        assert!(unread.len() < 20, "over 90 MiB of answers are waiting");
+        unread.push(send().await.unwrap());
+    }
+    assert_eq!(unread.last().unwrap().status(), 429);
+    drop(unread);
+    until(async || send().await.unwrap().status(), |status| *status == 200).await;
 }
