@@ -44,6 +44,9 @@ pub struct Args {
     /// Open and fund the wallets, and stop
     #[arg(long, conflicts_with = "skip_setup")]
     pub(super) setup_only: bool,
+    /// At the end check every wallet, and not only those that a transfer named
+    #[arg(long)]
+    pub(super) check_all: bool,
     /// How many threads send [default: by the rate]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub(super) threads: Option<u16>,

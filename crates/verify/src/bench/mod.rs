@@ -101,6 +101,9 @@ async fn measure(
     let (progress, is_first) = (Progress::new(args.quiet), description.part == 0);
     progress.say(&description.to_string());
 
+    if args.check_all {
+        accounts.touch_all(&rig.recorder);
+    }
     let load = Load::start(rig, accounts, scoring, traffic, args.spread.start_at).await?;
     let (start_us, line) = (load.start_us, monitor::load_line(rig.clock, &load));
     let scored_us =
