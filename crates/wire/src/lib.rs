@@ -4,6 +4,7 @@
 
 mod cluster;
 pub mod frame;
+pub mod nudge;
 mod reply;
 mod request;
 mod settings;
