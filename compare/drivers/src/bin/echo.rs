@@ -1,0 +1,204 @@
+//! Round trips on thin streams, over TCP with TLS as Tollgate sets it up, or over QUIC.
+//!
+//! Each connection sends a small message now and then, and waits for its echo.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    ops::Range,
+    os::fd::{AsFd, OwnedFd},
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use futures::future::try_join_all;
+use quinn::{AckFrequencyConfig, Endpoint, TransportConfig};
+use serde_json::json;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, join},
+    net::{TcpListener, TcpStream},
+    time::{sleep, timeout_at},
+};
+use tokio_rustls::{
+    TlsAcceptor, TlsConnector,
+    rustls::{self, RootCertStore, crypto::ring::default_provider, pki_types::PrivateKeyDer},
+};
+use tollgate_compare::{Score, gap};
+use tollgate_wire::{frame::NUDGE, nudge::Nudger, tcp};
+
+const NAME: &str = "echo";
+const MESSAGE: [u8; 256] = [1; 256];
+const CONNECTIONS: usize = 100;
+const PINGS_PER_S: f64 = 10.0;
+
+#[derive(Parser)]
+struct Args {
+    protocol: Protocol,
+    address: SocketAddr,
+    /// The server writes its certificate here, once it listens
+    certificate: PathBuf,
+    /// Be the client, for this long
+    #[arg(long, value_name = "SECONDS")]
+    ping: Option<u64>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Protocol {
+    Tcp,
+    Quic,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<()> {
+    let args = Args::parse();
+    let Some(seconds) = args.ping else { return serve(&args).await };
+    let mut roots = RootCertStore::empty();
+    roots.add(fs::read(&args.certificate)?.into())?;
+    let roots = Arc::new(roots);
+    let streams = try_join_all((0..CONNECTIONS).map(|_| dial(&args, roots.clone()))).await?;
+    let scored = Instant::now()..Instant::now() + Duration::from_secs(seconds);
+    let scores = try_join_all(streams.into_iter().map(|it| ping(it, scored.clone()))).await?;
+    let score = scores.into_iter().fold(Score::new(scored), Score::merged);
+    let [p50, p99, p999] = [0.5, 0.99, 0.999].map(|quantile| score.quantile_ms(quantile));
+    println!("{}", json!({ "count": score.count(), "p50": p50, "p99": p99, "p999": p999 }));
+    Ok(())
+}
+
+async fn serve(args: &Args) -> Result<()> {
+    let issued = rcgen::generate_simple_self_signed([NAME.into()])?;
+    let (chain, key) = (vec![issued.cert.der().clone()], PrivateKeyDer::from(issued.signing_key));
+    match args.protocol {
+        Protocol::Tcp => {
+            let config = rustls::ServerConfig::builder_with_provider(default_provider().into());
+            let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
+            let acceptor = TlsAcceptor::from(Arc::new(config.with_single_cert(chain, key)?));
+            let listener = TcpListener::bind(args.address).await?;
+            tcp::tune(&listener)?;
+            fs::write(&args.certificate, issued.cert.der())?;
+            loop {
+                let (socket, acceptor) = (listener.accept().await?.0, acceptor.clone());
+                let tuned = tune(&socket)?;
+                tokio::spawn(async move {
+                    echo(Stream::new(acceptor.accept(socket).await?, Some(tuned))).await
+                });
+            }
+        }
+        Protocol::Quic => {
+            let mut config = quinn::ServerConfig::with_single_cert(chain, key)?;
+            config.transport_config(transport());
+            let endpoint = Endpoint::server(config, args.address)?;
+            fs::write(&args.certificate, issued.cert.der())?;
+            while let Some(incoming) = endpoint.accept().await {
+                tokio::spawn(async move {
+                    let (send, receive) = incoming.await?.accept_bi().await?;
+                    echo(Stream::new(join(receive, send), None)).await
+                });
+            }
+            Ok(())
+        }
+    }
+}
+
+async fn dial(args: &Args, roots: Arc<RootCertStore>) -> Result<Stream> {
+    match args.protocol {
+        Protocol::Tcp => {
+            let config = rustls::ClientConfig::builder_with_provider(default_provider().into());
+            let config =
+                config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
+            let connector = TlsConnector::from(Arc::new(config.with_no_client_auth()));
+            let socket = TcpStream::connect(args.address).await?;
+            let tuned = tune(&socket)?;
+            Ok(Stream::new(connector.connect(NAME.try_into()?, socket).await?, Some(tuned)))
+        }
+        Protocol::Quic => {
+            let mut config = quinn::ClientConfig::with_root_certificates(roots)?;
+            config.transport_config(transport());
+            let endpoint = Endpoint::client(([0, 0, 0, 0], 0).into())?;
+            let connection = endpoint.connect_with(config, args.address, NAME)?.await?;
+            let (send, receive) = connection.open_bi().await?;
+            Ok(Stream::new(join(receive, send), None))
+        }
+    }
+}
+
+fn tune(socket: &TcpStream) -> Result<OwnedFd> {
+    tcp::tune(socket)?;
+    Ok(socket.as_fd().try_clone_to_owned()?)
+}
+
+/// QUIC waits for as long as an acknowledgment may be delayed, so it is given what TCP asks for.
+fn transport() -> Arc<TransportConfig> {
+    let (mut transport, mut acks) = (TransportConfig::default(), AckFrequencyConfig::default());
+    acks.max_ack_delay(Some(Duration::from_millis(5)));
+    transport.ack_frequency_config(Some(acks)).initial_rtt(Duration::from_millis(10));
+    transport.mtu_discovery_config(None);
+    Arc::new(transport)
+}
+
+async fn echo(mut stream: Stream) -> Result<()> {
+    loop {
+        stream.receive().await?;
+        stream.send().await?;
+    }
+}
+
+async fn ping(mut stream: Stream, scored: Range<Instant>) -> Result<Score> {
+    let mut score = Score::new(scored.clone());
+    while Instant::now() < scored.end {
+        sleep(gap(PINGS_PER_S)).await;
+        let sent = Instant::now();
+        stream.send().await?;
+        stream.receive().await?;
+        score.record(sent, Instant::now());
+    }
+    Ok(score)
+}
+
+trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
+
+struct Stream {
+    bytes: Box<dyn Duplex>,
+    /// The socket under it, if that is TCP's.
+    socket: Option<OwnedFd>,
+    nudger: Nudger,
+}
+
+impl Stream {
+    fn new(bytes: impl Duplex + 'static, socket: Option<OwnedFd>) -> Self {
+        Self { bytes: Box::new(bytes), socket, nudger: Nudger::default() }
+    }
+
+    async fn send(&mut self) -> Result<()> {
+        self.bytes.write_all(&MESSAGE).await?;
+        self.nudger.handle_write(Instant::now());
+        Ok(self.bytes.flush().await?)
+    }
+
+    /// Reads a message, and meanwhile sends the nudges that fall due.
+    async fn receive(&mut self) -> Result<()> {
+        let (mut missing, mut buffer) = (MESSAGE.len(), [0; 1024]);
+        while missing > 0 {
+            let read = self.bytes.read(&mut buffer);
+            let count = match self.socket.as_ref().zip(self.nudger.next_wake()) {
+                None => read.await?,
+                Some((socket, due)) => match timeout_at(due.into(), read).await {
+                    Ok(count) => count?,
+                    Err(_) => {
+                        if self.nudger.poll(Instant::now(), socket) {
+                            self.bytes.write_all(&NUDGE).await?;
+                        }
+                        continue;
+                    }
+                },
+            };
+            ensure!(count > 0, "the other end has gone");
+            missing -= buffer[..count].iter().filter(|&&byte| byte != 0).count();
+        }
+        Ok(())
+    }
+}

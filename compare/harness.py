@@ -1,0 +1,203 @@
+"""What the comparisons share: processes that end with the script, Tollgate's side, and tables."""
+
+import argparse
+import contextlib
+import json
+import os
+import signal
+import socket
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+REPLICAS = 5
+MERCHANT = 0.16
+WARMUP_S = 2
+
+# An offered rate counts as sustained if nothing is refused and p99 stays below this. A backlog that
+# grows passes it within seconds. It is less than a closed loop of full batches sees from its peer.
+SUSTAINED_P99_MS = 250
+SEARCH_STEPS = 4
+
+
+def arguments(doc, seconds):
+    """The flags that every comparison takes."""
+    parser = argparse.ArgumentParser(description=doc, formatter_class=Help)
+    release = HERE.parent / "target/release/tollgate"
+    parser.add_argument("--tollgate", type=Path, default=release, help="its release binary")
+    parser.add_argument("--runs", type=int, default=3, help="of each side")
+    parser.add_argument("--seconds", type=int, default=seconds, help="scored, in each run")
+    parser.add_argument("--accounts", type=int, default=1_000_000, help="funded")
+    parser.add_argument("--dir", default="/var/tmp", help="a folder on the disk to use")
+    return parser
+
+
+class Help(argparse.ArgumentDefaultsHelpFormatter, argparse.RawDescriptionHelpFormatter):
+    pass
+
+
+class Stage(contextlib.ExitStack):
+    """A temporary folder and the processes that use it. Neither outlasts the `with`."""
+
+    def __init__(self, parent):
+        super().__init__()
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+        self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(dir=parent)))
+        self.log = self.enter_context(open(self.dir / "output.log", "a"))
+
+    def spawn(self, *command, stop=signal.SIGTERM, **options):
+        """Starts a process that will be sent `stop` at the end."""
+        quiet = dict(stdin=subprocess.DEVNULL, stdout=self.log, stderr=self.log, cwd=self.dir)
+        process = subprocess.Popen(words(command), start_new_session=True, **quiet, **options)
+        self.callback(process.wait)
+        self.callback(process.send_signal, stop)
+        return process
+
+    def until(self, what, is_so):
+        """Waits for something, or fails with the last words of the processes."""
+        deadline = time.monotonic() + 60
+        while not is_so():
+            if time.monotonic() > deadline:
+                said = Path(self.log.name).read_text()[-2000:]
+                sys.exit(f"{said}\ngave up waiting for {what}")
+            time.sleep(0.1)
+
+
+def words(command):
+    return [str(word) for word in command]
+
+
+def run(*command, **options):
+    """What a command prints. If it fails, as on a wrong balance, so does the script."""
+    done = subprocess.run(words(command), capture_output=True, text=True, **options)
+    if done.returncode != 0:
+        sys.exit(f"{done.stdout[-2000:]}{done.stderr}\nfailed: {' '.join(words(command))}")
+    return done.stdout
+
+
+def succeeds(*command, **options):
+    return subprocess.run(words(command), capture_output=True, **options).returncode == 0
+
+
+def free_ports(count):
+    with contextlib.ExitStack() as stack:
+        listen = lambda: stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+        return [listen().getsockname()[1] for _ in range(count)]
+
+
+def driver(name):
+    """Builds one of the programs in drivers/, and gives its path."""
+    target = HERE.parent / "target/compare"
+    build = ["cargo", "build", "--release", "--locked", "--target-dir", target, "--bin", name]
+    run(*build, cwd=HERE / "drivers")
+    return target / "release" / name
+
+
+def credentials(secrets):
+    token = (secrets / "root.token").read_text().strip()
+    return {**os.environ, "TOLLGATE_CA": str(secrets / "ca.pem"), "TOLLGATE_TOKEN": token}
+
+
+class Tollgate(Stage):
+    """A fresh shard of five replicas with TLS and tokens, its wallets funded."""
+
+    def __init__(self, args):
+        super().__init__(args.dir)
+        self.args, self.binary = args, args.tollgate.resolve()
+
+    def __enter__(self):
+        with contextlib.ExitStack() as undo:
+            undo.push(self)
+            (port,), data = free_ports(1), self.dir / "data"
+            shape = ["--shards", 1, "--replicas", REPLICAS, "--secure"]
+            self.spawn(self.binary, "dev", *shape, "--dir", data, "--port", port)
+            self.until("Tollgate", lambda: "Ready at" in Path(self.log.name).read_text())
+            self.env = credentials(data / "secrets") | {"TOLLGATE_URL": f"https://127.0.0.1:{port}"}
+            self.bench("--setup-only")
+            undo.pop_all()
+        return self
+
+    def bench(self, *flags):
+        command = [self.binary, "bench", "--json", "--quiet", "--wallets", self.args.accounts]
+        return json.loads(run(*command, *flags, env=self.env))
+
+    def offer(self, rate, seconds):
+        """Offers safe transfers, open loop, and checks every balance and the audit."""
+        times = ["--warmup", WARMUP_S, "--duration", seconds]
+        mix = ["--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
+        report = self.bench("--skip-setup", "--check-all", "--rate", int(rate), *times, *mix)
+        assert report["violations"] == 0 and report["balances_checked"] >= self.args.accounts
+        failed = sum(report["refusals"].values()) + sum(report["rejections"].values())
+        waits = {key: report["tiers"]["safe"][key] for key in ("p50_ms", "p99_ms", "p999_ms")}
+        return {"per_s": round(report["goodput"]), **waits, "failed": failed}
+
+
+def is_sustained(result):
+    return result["failed"] == 0 and result["p99_ms"] < SUSTAINED_P99_MS
+
+
+def highest_rate(args):
+    """Bisects for the highest rate that Tollgate sustains, in short trials on fresh clusters."""
+    low, high = args.search
+    for _ in range(SEARCH_STEPS):
+        rate = int(round((low * high) ** 0.5, -3))
+        with Tollgate(args) as tollgate:
+            result = tollgate.offer(rate, min(3, args.seconds))
+        print(f"trial at {rate:,}/s: {result}", flush=True)
+        low, high = (rate, high) if is_sustained(result) else (low, rate)
+    return low
+
+
+def rate_arguments(parser):
+    """The flags of those who look for Tollgate's best throughput."""
+    parser.add_argument("--rate", type=int, help="offer Tollgate this, and do not search")
+    parser.add_argument(
+        "--search", type=int, nargs=2, default=[100_000, 800_000], help="between these rates"
+    )
+
+
+def sustain(tollgate, rate, seconds):
+    """A full run, which says whether Tollgate kept up."""
+    result = tollgate.offer(rate, seconds)
+    return result | {"offered": rate, "sustained": is_sustained(result)}
+
+
+class Table:
+    """Prints every run as it ends, and each row's median and range at the end."""
+
+    def __init__(self):
+        self.rows = {}
+        print(f"{os.cpu_count()} cores, load {os.getloadavg()[0]:.1f}, {os.uname().release}")
+
+    def add(self, row, result):
+        self.rows.setdefault(row, []).append(result)
+        figures = "  ".join(f"{key} {show(value)}" for key, value in result.items())
+        print(f"{row}, run {len(self.rows[row])}:  {figures}", flush=True)
+
+    def median(self, row, column):
+        return statistics.median(result[column] for result in self.rows[row])
+
+    def summarize(self, *columns):
+        print("\n| median (range) |", " | ".join(columns), "|")
+        print("|---" * (len(columns) + 1) + "|")
+        for row, results in self.rows.items():
+            print(f"| {row} |", " | ".join(self.cell(row, column) for column in columns), "|")
+            if missed := sum(result.get("sustained") is False for result in results):
+                print(f"| (not sustained in {missed} of those runs) |")
+        print()
+
+    def cell(self, row, column):
+        values = [result[column] for result in self.rows[row]]
+        return f"{show(self.median(row, column))} ({show(min(values))}-{show(max(values))})"
+
+
+def show(value):
+    if isinstance(value, bool):
+        return "yes" if value else "NO"
+    if isinstance(value, int) or value >= 100:
+        return f"{value:,.0f}"
+    return f"{value:.1f}" if value >= 10 else f"{value:.2f}"

@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""One shard of Tollgate against TigerBeetle, five replicas each, in turns on this machine."""
+
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import (
+    REPLICAS,
+    WARMUP_S,
+    Stage,
+    Table,
+    Tollgate,
+    arguments,
+    sustain,
+    driver,
+    free_ports,
+    highest_rate,
+    rate_arguments,
+    run,
+)
+
+PEAK = 50_000
+CLUSTER = "--cluster=1"
+DISK_GIB = 25
+
+
+def tigerbeetle(stage, args):
+    """Runs a fresh cluster at the peak, and then with full batches from each number of clients."""
+    binary, files = args.binary.resolve(), [stage.dir / f"{n}.tigerbeetle" for n in range(REPLICAS)]
+    addresses = "--addresses=" + ",".join(f"127.0.0.1:{port}" for port in free_ports(REPLICAS))
+
+    def start(n):
+        run(binary, "format", CLUSTER, f"--replica={n}", f"--replica-count={REPLICAS}", files[n])
+        stage.spawn(binary, "start", addresses, *args.flags.split(), files[n])
+
+    with ThreadPoolExecutor(REPLICAS) as pool:
+        list(pool.map(start, range(REPLICAS)))
+    log = Path(stage.log.name)
+    stage.until("TigerBeetle", lambda: log.read_text().count("listening on") == REPLICAS)
+    command = [args.driver, "--library", args.library.resolve(), CLUSTER, addresses]
+    command += ["--accounts", args.accounts, "--warmup", WARMUP_S, "--seconds", args.seconds]
+    command += ["--rate", PEAK, "--clients", *args.clients]
+    # Its client never gives up.
+    said = run(*command, timeout=300 + 10 * args.seconds)
+    return [json.loads(line) for line in said.splitlines()]
+
+
+def main():
+    parser = arguments(__doc__, seconds=6)
+    rate_arguments(parser)
+    parser.add_argument("binary", type=Path, help="tigerbeetle, release 0.17")
+    parser.add_argument("library", type=Path, help="libtb_client.so of the same release")
+    parser.add_argument("--clients", type=int, nargs="+", default=[3], help="of full batches")
+    parser.add_argument("--flags", default="--cache-grid=4GiB", help="for `tigerbeetle start`")
+    args, table = parser.parse_args(), Table()
+    if shutil.disk_usage(args.dir).free < DISK_GIB << 30:
+        parser.error(f"its five data files need {DISK_GIB} GiB; pass another --dir")
+    args.driver = driver("tigerbeetle")
+    print(run(args.binary.resolve(), "version").strip(), args.flags)
+
+    rate = args.rate or highest_rate(args)
+    for _ in range(args.runs):
+        with Stage(args.dir) as stage:
+            at_peak, *flat_out = tigerbeetle(stage, args)
+        table.add("TigerBeetle, 50,000/s", at_peak)
+        table.add("TigerBeetle, best", max(flat_out, key=lambda result: result["per_s"]))
+        with Tollgate(args) as tollgate:
+            table.add("Tollgate, 50,000/s", sustain(tollgate, PEAK, args.seconds))
+            table.add("Tollgate, best", sustain(tollgate, rate, args.seconds))
+
+    table.summarize("per_s", "p50_ms", "p99_ms", "p999_ms")
+    for load, column in ("best", "per_s"), ("50,000/s", "p99_ms"):
+        ratio = table.median(f"Tollgate, {load}", column) / table.median(f"TigerBeetle, {load}", column)
+        print(f"{load}: Tollgate's {column} is {ratio:.3g} times TigerBeetle's")
+    print("Every balance was right after every run.")
+
+
+if __name__ == "__main__":
+    main()
