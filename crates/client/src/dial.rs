@@ -2,13 +2,14 @@
 
 use std::{
     io,
+    net::SocketAddr,
     sync::{Arc, PoisonError, RwLock},
 };
 
 use futures::FutureExt;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream, lookup_host},
 };
 use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
 use tollgate_wire::{
@@ -100,8 +101,7 @@ pub(crate) async fn open(
     port: u16,
     tls: Option<(TlsConnector, ServerName<'static>)>,
 ) -> Result<Stream, Loss> {
-    let socket = TcpStream::connect((host, port)).await?;
-    tcp::tune(&socket)?;
+    let socket = connect(host, port).await?;
     let Some((connector, name)) = tls else { return Ok(Box::new(socket)) };
     match connector.connect(name, socket).await {
         Ok(stream) => Ok(Box::new(stream)),
@@ -110,4 +110,23 @@ pub(crate) async fn open(
         }
         Err(error) => Err(error.into()),
     }
+}
+
+/// Tries each of the host's addresses in turn.
+async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
+    let mut last = Err(io::ErrorKind::AddrNotAvailable.into());
+    for address in lookup_host((host, port)).await? {
+        last = connect_to(address).await;
+        if last.is_ok() {
+            break;
+        }
+    }
+    last
+}
+
+/// The socket is tuned first, since a connection's first timeout is fixed by its handshake.
+async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    tcp::tune(&socket)?;
+    socket.connect(address).await
 }
