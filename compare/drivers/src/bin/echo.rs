@@ -19,7 +19,7 @@ use quinn::{AckFrequencyConfig, Endpoint, TransportConfig};
 use serde_json::json;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, join},
-    net::{TcpListener, TcpStream},
+    net::{TcpListener, TcpSocket},
     time::{sleep, timeout_at},
 };
 use tokio_rustls::{
@@ -109,8 +109,9 @@ async fn dial(args: &Args, roots: Arc<RootCertStore>) -> Result<Stream> {
             let config =
                 config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
             let connector = TlsConnector::from(Arc::new(config.with_no_client_auth()));
-            let socket = TcpStream::connect(args.address).await?;
+            let socket = TcpSocket::new_v4()?;
             let tuned = tune(&socket)?;
+            let socket = socket.connect(args.address).await?;
             Ok(Stream::new(connector.connect(NAME.try_into()?, socket).await?, Some(tuned)))
         }
         Protocol::Quic => {
@@ -124,7 +125,7 @@ async fn dial(args: &Args, roots: Arc<RootCertStore>) -> Result<Stream> {
     }
 }
 
-fn tune(socket: &TcpStream) -> Result<OwnedFd> {
+fn tune(socket: &impl AsFd) -> Result<OwnedFd> {
     tcp::tune(socket)?;
     Ok(socket.as_fd().try_clone_to_owned()?)
 }
