@@ -58,7 +58,11 @@ async fn main() -> Result<()> {
     let mut roots = RootCertStore::empty();
     roots.add(fs::read(&args.certificate)?.into())?;
     let roots = Arc::new(roots);
-    let streams = try_join_all((0..CONNECTIONS).map(|_| dial(&args, roots.clone()))).await?;
+    // One at a time, or QUIC would take the queue of handshakes for the network's round trip.
+    let mut streams = Vec::new();
+    for _ in 0..CONNECTIONS {
+        streams.push(dial(&args, roots.clone()).await?);
+    }
     let scored = Instant::now()..Instant::now() + Duration::from_secs(seconds);
     let scores = try_join_all(streams.into_iter().map(|it| ping(it, scored.clone()))).await?;
     let score = scores.into_iter().fold(Score::new(scored), Score::merged);
