@@ -11,7 +11,7 @@
 //! | `plan` | what a seed stands for: shape, settings, workload and faults |
 //! | `workload` | what clients ask, and the history of it for the black-box checker |
 //! | `nemesis` | which fault strikes when, within what the design promises to survive |
-//! | `run` | one seed: trouble, then healing, then the verdict |
+//! | `run` | one seed: trouble, then healing, then the verdicts |
 //! | `paths` | the rare paths, so that a batch can show that it reached them |
 //! | `story` | scenarios in a few words, on the same world and under the same oracle |
 //! | `fuzz` | frames that nobody honest would send |

@@ -113,11 +113,9 @@ impl Nemesis {
     fn announce(&mut self, world: &mut World, workload: &mut Workload) {
         let shard = self.any_shard(world);
         let (fault, victim) = (self.dice.pick(&self.faults), self.victim(world, shard));
-        if self
-            .faults
-            .iter()
-            .any(|it| matches!(it, Fault::RestoreCopy | Fault::RollBack | Fault::Trap))
-        {
+        let goes_back =
+            |it: &Fault| matches!(it, Fault::RestoreCopy | Fault::RollBack | Fault::Trap);
+        if self.faults.iter().any(goes_back) {
             world.seated(shard).into_iter().for_each(|host| world.back_up(host));
         }
         workload.surge(world.now, shard);
@@ -126,7 +124,7 @@ impl Nemesis {
     }
 
     fn pounce(&mut self, world: &mut World, workload: &mut Workload, moment: Moment, host: HostId) {
-        // A cascade is under way on the other shards, and a newcomer depends on its leader.
+        // By the time that a revert is told, the cascade has gone on to other shards.
         let victim = match moment {
             Moment::Cascade => world.leader(self.any_shard(world)).unwrap_or(host),
             _ if self.dice.chance(0.3) => self.victim(world, world.hosts[host].node.shard),

@@ -344,7 +344,7 @@ mod moves {
             wait 600ms
             outdated replicas              => none
         "
-        a_replaced_leader_lets_go_of_its_clients: "
+        clients_follow_a_leader_whose_seat_moves: "
             fund alice 100
             move seat 0 of alice
             wait 600ms

@@ -3,7 +3,8 @@
 //! The oracle sees each record that any replica writes, and each sync. From those it keeps one
 //! committed log a shard (`log`), and what that log means for the money (`truth`). Every replica's
 //! books (`replicas`), every answer (`answers`) and all pending value (`speculation`) are held
-//! against these in the very turn in which they appear.
+//! against these in the very turn in which they appear. It can also go back to a checkpoint, for a
+//! cluster that is restored from a backup (`restore`).
 //!
 //! It keeps the first violation and looks no further, since the rest would follow from that one.
 

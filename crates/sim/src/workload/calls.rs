@@ -15,7 +15,8 @@ use crate::{
 const PATIENCE: Micros = 60 * SECOND;
 
 pub struct Call {
-    client: usize,
+    /// None between a client's restart and its asking again.
+    client: Option<usize>,
     shard: ShardId,
     asked_at: Micros,
     purpose: Purpose,
@@ -23,8 +24,9 @@ pub struct Call {
 
 #[derive(Debug)]
 pub enum Purpose {
-    /// With its acknowledgment once there is one, and the ticket if that had one.
-    Transfer(Transfer, Option<Option<Ticket>>),
+    Submit,
+    /// The end of a transfer that has been acknowledged, perhaps with a ticket.
+    FollowUp(TransferId, Option<Ticket>),
     Lookup(TransferId),
     Read(WalletId),
     /// Follows a shard's whole feed from this place.
@@ -59,15 +61,15 @@ impl Workload {
         let mut tags: Vec<Tag> = self
             .calls
             .iter()
-            .filter(|(_, call)| call.client == client)
+            .filter(|(_, call)| call.client == Some(client))
             .map(|(&tag, _)| tag)
             .collect();
         tags.sort_unstable();
         for tag in tags {
             let call = self.calls.remove(&tag).expect("it was just seen");
             match call.purpose {
-                Purpose::Transfer(_, Some(_)) => {
-                    self.calls.insert(tag, Call { client: usize::MAX, ..call });
+                Purpose::FollowUp(..) => {
+                    self.calls.insert(tag, Call { client: None, ..call });
                     self.agenda.add(world.now + self.dice.scale(MS..SECOND), Chore::FollowUp(tag));
                 }
                 Purpose::Feed(cursor) => self.read_feed(world, call.shard, cursor),
@@ -78,11 +80,11 @@ impl Workload {
 
     pub(super) fn follow_up(&mut self, world: &mut World, tag: Tag) {
         let call = self.calls.get_mut(&tag).expect("nobody else knew of it");
-        let Purpose::Transfer(transfer, Some(ticket)) = &call.purpose else { return };
-        let (id, ticket) = (transfer.id.clone(), ticket.clone().map(Box::new));
-        call.client = self.dice.below(world.shape.clients);
+        let Purpose::FollowUp(id, ticket) = &call.purpose else { return };
+        let (id, ticket) = (id.clone(), ticket.clone().map(Box::new));
+        let client = *call.client.insert(self.dice.below(world.shape.clients));
         let request = Request::Lookup { id, ticket, wait: Tier::Safe };
-        world.order((call.client, call.shard), tag, request, PATIENCE);
+        world.order((client, call.shard), tag, request, PATIENCE);
     }
 
     pub(super) fn ask(
@@ -95,7 +97,8 @@ impl Workload {
         self.tags += 1;
         let client = self.dice.below(world.shape.clients);
         let hurried = self.busy && !matches!(purpose, Purpose::Feed(_));
-        self.calls.insert(self.tags, Call { client, shard, asked_at: world.now, purpose });
+        self.calls
+            .insert(self.tags, Call { client: Some(client), shard, asked_at: world.now, purpose });
         let deadline = if hurried { self.mix.deadline } else { PATIENCE };
         world.order((client, shard), self.tags, request, deadline);
     }
@@ -105,13 +108,9 @@ impl Workload {
         let sent = Sent { at_us: world.now, call, transfer: transfer.clone(), tier, downgrade };
         self.history.push(Record::Sent(sent));
         self.sent.push(transfer.clone());
-        let request = Request::Submit { transfer: transfer.clone(), tier, downgrade };
-        self.ask(
-            world,
-            world.shard_of(transfer.id.wallet),
-            request,
-            Purpose::Transfer(transfer, None),
-        );
+        let shard = world.shard_of(transfer.id.wallet);
+        let request = Request::Submit { transfer, tier, downgrade };
+        self.ask(world, shard, request, Purpose::Submit);
     }
 
     pub(super) fn read(&mut self, world: &mut World, id: WalletId) {
@@ -144,10 +143,8 @@ impl Workload {
 
     fn hear_progress(&mut self, world: &mut World, tag: Tag, progress: Progress) {
         let call = self.calls.get_mut(&tag).expect("every order has a call");
-        if let (Purpose::Transfer(_, acknowledged), Progress::Acknowledged(outcome)) =
-            (&mut call.purpose, &progress)
-        {
-            *acknowledged = Some(outcome.ticket.clone());
+        if let Progress::Acknowledged(outcome) = &progress {
+            call.purpose = Purpose::FollowUp(outcome.transfer.id.clone(), outcome.ticket.clone());
             self.tickets.extend(outcome.ticket.clone());
             if outcome.status == Status::Tentative && self.dice.chance(self.mix.onward) {
                 let payee = outcome.transfer.payee().expect("only payments go instant");
@@ -195,7 +192,7 @@ impl Workload {
     ) {
         let (asked_us, at_us) = (call.asked_at, world.now);
         match (call.purpose, result) {
-            (Purpose::Transfer(..), Ok(Reply::Answer(answer))) => {
+            (Purpose::FollowUp(..), Ok(Reply::Answer(answer))) => {
                 let outcome = Outcome::of_lookup(answer).expect("a lookup names its transfer");
                 self.record_result(world, tag, Ok(outcome));
             }

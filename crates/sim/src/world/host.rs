@@ -13,7 +13,8 @@ use tollgate_wire::{Cluster, Node};
 
 use super::{
     Event, Moment, Stop, World,
-    process::{Input, Process, ProcessEvent, guarded},
+    guard::guarded,
+    process::{Input, Process, ProcessEvent},
     trace,
 };
 use crate::{

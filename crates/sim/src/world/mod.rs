@@ -5,6 +5,7 @@
 //! puts out.
 
 mod clients;
+mod guard;
 mod host;
 mod network;
 mod process;

@@ -1,13 +1,6 @@
 //! One run of the server around one replica: its turns, its writes and its frames.
 
-use std::{
-    cell::{Cell, RefCell},
-    collections::BTreeMap,
-    io, mem,
-    panic::{self, AssertUnwindSafe},
-    sync::Once,
-    time::Instant,
-};
+use std::{collections::BTreeMap, io, mem, time::Instant};
 
 use tollgate_consensus::{Position, Write};
 use tollgate_ledger::{MemoryArchive, Status};
@@ -17,6 +10,7 @@ use tollgate_wire::{Call, Cluster, Node, Reply, Request, Role, frame};
 
 use super::{
     Event, HostId, Moment, Stop, World,
+    guard::guarded,
     host::{HostEvent, RESTART_AFTER, generation},
     trace,
 };
@@ -370,25 +364,4 @@ impl World {
             }
         }
     }
-}
-
-thread_local! {
-    static GUARDED: Cell<bool> = const { Cell::new(false) };
-    static LAST_PANIC: RefCell<String> = const { RefCell::new(String::new()) };
-}
-
-/// Runs a replica's code. A panic in it is that replica's crash, and not the simulator's.
-pub(super) fn guarded<T>(work: impl FnOnce() -> T) -> Result<T, String> {
-    static HOOK: Once = Once::new();
-    HOOK.call_once(|| {
-        let usual = panic::take_hook();
-        panic::set_hook(Box::new(move |info| match GUARDED.get() {
-            true => LAST_PANIC.set(info.to_string().replace('\n', " ")),
-            false => usual(info),
-        }));
-    });
-    GUARDED.set(true);
-    let result = panic::catch_unwind(AssertUnwindSafe(work));
-    GUARDED.set(false);
-    result.map_err(|_| LAST_PANIC.take())
 }
