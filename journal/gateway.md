@@ -49,3 +49,38 @@ Prometheus's own `up` is the alert for that.
 
 Status is cached for 400 ms and shared among callers. The gateway cannot check a token, so for each
 caller it asks one replica one question with that token, and only then shows the cache.
+
+A gateway first learnt of a new cluster file only by losing a connection, so a replica that had moved
+onto its machine could go unreported. Now each survey also asks one replica for the file.
+
+## What measuring found
+
+These are single runs on one 32-core machine that others had loaded to twice its cores or more: four
+shards of three, TLS and tokens, one gateway with two threads, `tollgate bench --via http`. They show
+orders of magnitude. They say nothing of p99 on a real network.
+
+**Handshakes.** At only 1,250 requests a second the first run had a median of 1.7 s. A caller with no
+idle connection opens another, each handshake took longer than the gap between requests, and so the
+pool ran to its limit of 2,048. The profile was half P-384 arithmetic, for which `ring` has no fast
+code. The first guess, that the certificates were on that curve, was right and not enough: the TLS
+library also preferred it for the key exchange.
+
+| instant transfers, median | 1,250/s | 12,500/s |
+|---|---|---|
+| P-384 for both | 1,688 ms | 3,523 ms |
+| P-256 certificates | 0.54 ms | 582 ms |
+| and X25519 | 0.66 ms | 2.6 ms |
+| native, beside that last run | 0.29 ms | 0.47 ms |
+
+The target gives each of 40 gateways 1,250 a second. After the change a request cost the gateway about
+200 µs of CPU at that rate and about 60 µs from 12,500 up. At 8,000 the profile was flat, with half of
+it in the kernel and most of that waking threads. At 25,000 one gateway still kept up, with a p99 of 390 ms.
+
+**Slow readers.** 512 streams of four shards each, from the start of history and never read, held the
+gateway at 525 MB, where it stayed until the kernel dropped them after 30 s. That is the bound at work,
+a page of 2,048 events for each feed, and it is larger than one would like.
+
+**The budget** first covered only request bodies, and all requests alike. But a 20 KB batch of junk has a
+megabyte of problems for an answer, which nobody need read; and eight stalled bodies could shut out
+every transfer. Now a batch is charged by its payments, a large answer until it is written, and a single
+transfer not at all, since connections bound those. A caller with no token can still keep batches out.

@@ -100,6 +100,14 @@ impl Client {
         self.dialer.cluster()
     }
 
+    /// Asks `node` for its cluster file, and keeps it if it is later. A client does this by itself
+    /// only when it loses a connection, which a move elsewhere need not cause.
+    pub async fn refresh_cluster(&self, node: Node) {
+        if let Ok(Reply::Cluster(cluster)) = self.ask_node(node, Request::Describe).await {
+            self.dialer.learn(*cluster);
+        }
+    }
+
     /// How many shards the cluster has.
     pub fn shard_count(&self) -> u16 {
         self.drivers.len() as u16

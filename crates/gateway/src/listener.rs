@@ -27,6 +27,8 @@ const BUFFER_BYTES_MAX: usize = 64 << 10;
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(6);
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    // Connections to replicas need descriptors too. With too few, accepting waits and says so.
+    let _ = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX as u64);
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;

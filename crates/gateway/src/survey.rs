@@ -20,7 +20,7 @@ use futures::{
 use tokio::sync::Mutex;
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Node, ReplicaStatus, Reply, Request};
+use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat};
 
 use crate::api::{Checkpoint, Code, Problem};
 
@@ -95,12 +95,16 @@ impl Surveyor {
             Some(reply.map(drop).map_err(Problem::from))
                 .filter(|verdict| !verdict.as_ref().is_err_and(Problem::is_transient))
         };
-        let nodes: Vec<_> = caller.cluster().nodes().collect();
-        let turn = self.turn.fetch_add(1, Ordering::Relaxed) % nodes.len();
-        if let Some(verdict) = verdict(caller.ask(nodes[turn].shard, Request::Status).await) {
+        let cluster = caller.cluster();
+        let (first, nodes) = (self.take_turn(&cluster), cluster.nodes().collect::<Vec<_>>());
+        if let Some(verdict) = verdict(caller.ask(first.shard, Request::Status).await) {
             return verdict;
         }
-        let spread = nodes.iter().cycle().skip(turn).step_by(nodes.len() / WITNESSES + 1);
+        let spread = nodes
+            .iter()
+            .cycle()
+            .skip_while(|&&node| node != first)
+            .step_by(nodes.len() / WITNESSES + 1);
         let mut replies: FuturesUnordered<_> =
             spread.take(WITNESSES).map(|&node| caller.ask_node(node, Request::Status)).collect();
         while let Some(reply) = replies.next().await {
@@ -109,6 +113,14 @@ impl Surveyor {
             }
         }
         Err(Problem::new(Code::Unavailable, "no replica could be reached to check the token"))
+    }
+
+    /// Each replica in turn, so that one that is down delays nothing for long.
+    fn take_turn(&self, cluster: &Cluster) -> Node {
+        let turn = self.turn.fetch_add(1, Ordering::Relaxed);
+        let (shards, seats) =
+            (usize::from(cluster.shard_count()), usize::from(cluster.seat_count()));
+        Node { shard: (turn % shards) as ShardId, seat: (turn / shards % seats) as Seat }
     }
 
     async fn ask_all(&self, caller: &Client, known: Option<Checkpoint>) -> Survey {
@@ -121,6 +133,10 @@ impl Surveyor {
             Ok(Reply::Status(status)) => (node, Some(status)),
             _ => (node, None),
         };
+        // For the next survey: a replica that has moved here is this machine's to report.
+        let (refresher, node) = (caller.clone(), self.take_turn(&cluster));
+        tokio::spawn(async move { refresher.refresh_cluster(node).await });
+
         let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         let replicas =
             join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::Amount;
 use tollgate_local::{birth, placement::nodes_on, read_cluster, write_cluster};
-use tollgate_wire::{Cluster, Reply, Request, Role};
+use tollgate_wire::{Cluster, Node, Reply, Request, Role};
 
 use crate::harness::{Daemon, Load, Ran, SETTINGS, Scratch, processes_in, tollgate, until};
 
@@ -85,6 +85,29 @@ impl Site {
             .count()
     }
 
+    /// Waits until the gateways' metrics, taken together, show each replica up exactly once.
+    async fn each_replica_is_reported_once(&self) {
+        let (cluster, secrets) = (self.cluster(), self.scratch.path().join("secrets"));
+        let ca =
+            reqwest::Certificate::from_pem(&fs::read(secrets.join("ca.pem")).unwrap()).unwrap();
+        let http = reqwest::Client::builder().no_proxy().add_root_certificate(ca).build().unwrap();
+        let token = birth::root_token(&secrets).unwrap();
+        let scrape = async || {
+            let mut lines = Vec::new();
+            for machine in &cluster.machines {
+                let url = format!("https://{}:{}/metrics", machine.host, machine.gateway_port);
+                let text = http.get(url).bearer_auth(token.expose()).send().await?.text().await?;
+                let up = text.lines().filter_map(|line| line.strip_prefix("tollgate_replica_up"));
+                lines.extend(up.map(String::from));
+            }
+            lines.sort();
+            Ok::<_, reqwest::Error>(lines)
+        };
+        let up = |node: Node| format!(r#"{{shard="{}",seat="{}"}} 1"#, node.shard, node.seat);
+        let wanted: Vec<_> = cluster.nodes().map(up).collect();
+        until(scrape, |lines| lines.as_ref().is_ok_and(|lines| *lines == wanted)).await.unwrap();
+    }
+
     async fn healthy(&self) {
         until(async || self.run("status --check").await, |status| status.code == Some(0)).await;
     }
@@ -143,6 +166,7 @@ async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
     let (before, _) = log.split_once("revision=3").unwrap_or((&log, ""));
     assert!(before.contains("no longer leading"), "it was fenced out while it led:\n{log}");
     load.advance(100).await;
+    site.each_replica_is_reported_once().await;
 
     let before = site.cluster();
     site.run(&format!("move 0.0 --to {home} --token wrong")).await.says(3, "token");
@@ -150,6 +174,7 @@ async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
     site.run(&format!("move 0.0 --to {home}")).await.says(0, "Done");
     until(async || site.running_on("d"), |&count| count == 1).await;
     site.healthy().await;
+    site.each_replica_is_reported_once().await;
     let told = load.finish().await;
     assert_eq!((told.reverted(), told.errors), (0, vec![]));
 }
