@@ -58,7 +58,8 @@ pub async fn run(args: &Args) -> Result<bool> {
 }
 
 async fn connect(args: &Args) -> Result<(Rig, Recording)> {
-    let options = Options { deadline: args.deadline, ..args.remote.options()? };
+    let write_gap = Duration::from_micros(args.write_gap_us);
+    let options = Options { deadline: args.deadline, write_gap, ..args.remote.options()? };
     let client = args.remote.connect_with(options.clone()).await?;
     let cluster = client.cluster();
     if let Some(shard) = args.apart.iter().find(|&&shard| shard >= cluster.shard_count()) {
