@@ -189,6 +189,16 @@ impl Consensus {
         }
     }
 
+    /// Until when silence alone cannot have replaced this leader, or none if nothing ever can.
+    ///
+    /// It goes by when messages were sent, so answers that lay unread during a pause do not extend
+    /// it. It is no lease to read by: clocks drift, and a reset connection hastens an election.
+    pub fn tenure(&self) -> Option<Instant> {
+        let followed_at = self.leadership.as_ref().and_then(Leadership::followed_at);
+        let until = followed_at.map(|at| at + self.config.election_timeout);
+        until.max(Some(self.election.held_until())).filter(|_| self.config.seats > 1)
+    }
+
     /// Whether a handover is in progress.
     pub fn is_handing_over(&self) -> bool {
         self.leadership.as_ref().is_some_and(Leadership::is_handing_over)

@@ -56,6 +56,10 @@ impl Election {
         now < self.held_until
     }
 
+    pub fn held_until(&self) -> Instant {
+        self.held_until
+    }
+
     pub fn hold(&mut self, until: Instant) {
         self.held_until = until;
     }

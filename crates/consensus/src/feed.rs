@@ -33,6 +33,8 @@ pub(crate) struct Feed {
     pub sent_round: u64,
     pub heard_at: Option<Instant>,
     pub heard_round: u64,
+    /// When we sent the latest message that it has answered. It followed us at some time after that.
+    pub followed_at: Option<Instant>,
     willing: bool,
     flights: VecDeque<Flight>,
     flight_bytes: usize,
@@ -64,6 +66,7 @@ impl Feed {
             sent_round: 0,
             heard_at: None,
             heard_round: 0,
+            followed_at: None,
             willing: false,
             flights: VecDeque::new(),
             flight_bytes: 0,
@@ -186,7 +189,8 @@ impl Feed {
         self.heard_at = Some(now);
         self.heard_round = self.heard_round.max(ack.round);
         self.willing = ack.willing;
-        self.heartbeat.take_if(|(round, _)| *round <= ack.round);
+        let answered = self.heartbeat.take_if(|(round, _)| *round <= ack.round);
+        self.followed_at = self.followed_at.max(answered.map(|(_, sent_at)| sent_at));
         let place =
             |node: &Node| (node.progress(self.seat).state, node.progress(self.seat).next_idx);
         let before = place(node);
@@ -223,6 +227,7 @@ impl Feed {
             newest = Some(flight.sent_at);
         }
         let Some(sent_at) = newest else { return };
+        self.followed_at = self.followed_at.max(newest);
         let sample = now.saturating_duration_since(sent_at).min(config.election_timeout);
         self.latency = Some(self.latency.map_or((sample, sample / 2), |(mean, spread)| {
             ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)

@@ -137,6 +137,12 @@ impl Leadership {
         1 + self.feeds.iter().filter(|feed| counts(feed)).count() >= self.config.majority()
     }
 
+    /// The latest time after which a majority is known to have still followed us.
+    pub fn followed_at(&self) -> Option<Instant> {
+        let times = self.feeds.iter().filter_map(|feed| feed.followed_at);
+        times.filter(|&at| self.is_majority(|feed| feed.followed_at >= Some(at))).max()
+    }
+
     /// The round that the newest barrier is still waiting to hear echoed.
     fn wanted_round(&self) -> Option<u64> {
         self.barriers.back().map(|last| last.round).filter(|round| !self.is_confirmed(*round))

@@ -239,6 +239,9 @@ impl<A: Archive> Replica<A> {
         if self.leader.as_ref().is_some_and(|leader| !self.leads_in(leader.term())) {
             self.end_term();
         }
+        if let Some(leader) = &mut self.leader {
+            leader.set_tenure(self.consensus.tenure());
+        }
         if let (Some(leader), Some(barrier)) = (&mut self.leader, work.barriers.drain(..).max()) {
             leader.handle_barrier(&mut self.state.at(self.now), barrier);
         }

@@ -96,7 +96,10 @@ impl Server {
             self.replica.handle_snapshot_saved(now, position);
         }
         let (is_cut_off, is_dev) = (self.cut_off(), self.network.cluster().dev);
-        for incoming in self.network.receive(now) {
+        let arrivals = self.network.receive(now);
+        // The process may have been paused meanwhile, and a leader must not think that it was not.
+        let now = Instant::now();
+        for incoming in arrivals {
             match incoming {
                 Incoming::Peer(node, _) | Incoming::PeerLost(node) if is_cut_off(node) => {}
                 Incoming::Peer(node, message) => self.replica.handle_peer(now, node, message),

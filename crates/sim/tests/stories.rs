@@ -193,6 +193,22 @@ mod caps {
             pay bob carol 20 instant only   => tentative, depends on alice:1
             pay carol dave 10 instant only  => refused by depth
         "
+        depth_counts_within_a_shard_too: "
+            set caps.depth 2
+            fund alice 100
+            open erin beside alice
+            open frank beside alice
+            isolate leader of alice
+            pay alice erin 30 instant only  => tentative
+            pay erin frank 20 instant only  => tentative, depends on alice:1
+            pay frank bob 10 instant only   => refused by depth
+        "
+        a_leader_that_may_have_been_replaced_calls_nothing_tentative: "
+            fund alice 100
+            silence followers of alice
+            wait 300ms
+            pay alice bob 10 instant only   => refused by age
+        "
         allowance_keeps_the_payees_cap: "
             set caps.incoming 600           # 100 for each other shard, and 300 to lend
             set caps.age_ms 5000

@@ -139,11 +139,12 @@ impl Speculation {
         let purse = self.purses.get(transfer.id.wallet);
         let draws =
             purse.map_or_else(Draws::new, |purse| self.draws(purse, transfer.amount - firm));
-        let beneath = draws.iter().map(|(lot, _)| self.lots[lot].depth).max().unwrap_or(0);
+        let leaned_on = purse.filter(|purse| purse.unpromised(balance(books, transfer)) < firm);
+        let depths = draws.iter().map(|(lot, _)| self.lots[lot].depth);
+        let beneath = depths.chain(leaned_on.map(Purse::credits_depth)).max().unwrap_or(0);
         if beneath >= self.limits.caps.depth {
             return Verdict::Capped(Cap::Depth);
         }
-        let leaned_on = purse.filter(|purse| purse.unpromised(balance(books, transfer)) < firm);
         let depends_on = (draws.iter().map(|(lot, _)| &self.lots[lot].transfer.id))
             .chain(leaned_on.into_iter().flat_map(Purse::credits))
             .take(DEPENDS_ON_MAX)
@@ -165,9 +166,9 @@ impl Speculation {
             None => self.add_lot(now, books, books.shard(), offer()),
         }
         if draws.is_empty() {
-            self.post(now, books, transfer, Some(attempt));
+            self.post(now, books, transfer, Some((attempt, beneath + 1)));
         } else {
-            self.hold(books, attempt.number, transfer, firm, draws);
+            self.hold(books, offer(), firm, draws);
         }
         Verdict::Tentative(depends_on)
     }
@@ -179,7 +180,9 @@ impl Speculation {
             Some(Cap::Amount)
         } else if !self.willing {
             Some(Cap::Handover)
-        } else if age > Duration::from_millis(caps.age_ms) {
+        } else if age > Duration::from_millis(caps.age_ms)
+            || self.tenure.is_some_and(|end| now > end)
+        {
             Some(Cap::Age)
         } else if self.exposure.count >= caps.count {
             Some(Cap::Count)

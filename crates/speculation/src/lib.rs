@@ -120,6 +120,8 @@ pub struct Speculation {
     limits: Limits,
     /// False once the leader means to hand over.
     willing: bool,
+    /// From when the leader may have been replaced without knowing it.
+    tenure: Option<Instant>,
     attempts: u64,
     exposure: Exposure,
 
@@ -153,6 +155,7 @@ impl Speculation {
             term,
             limits,
             willing: true,
+            tenure: None,
             attempts: 0,
             exposure: Exposure::default(),
             purses: Purses::default(),
@@ -178,6 +181,12 @@ impl Speculation {
     /// Stops or resumes taking instant transfers.
     pub fn set_willing(&mut self, willing: bool) {
         self.willing = willing;
+    }
+
+    /// Takes no instant transfers from this time on, unless it is moved. A successor may have
+    /// decided their IDs, and this leader would call them tentative.
+    pub fn set_tenure(&mut self, tenure: Option<Instant>) {
+        self.tenure = tenure;
     }
 
     /// What is under way towards `peer`.
@@ -239,7 +248,7 @@ impl Speculation {
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
         let payable = self.standing(books, wallet) == Standing::Open;
         if payable {
-            self.purses.credit(books, wallet, &receipt.transfer);
+            self.purses.credit(books, wallet, &receipt.transfer, 0);
         }
         // Promoting a lot that says something else would make firm what never arrives.
         let differs =
@@ -294,14 +303,22 @@ impl Speculation {
     }
 
     /// Proposes a transfer whose funds are final, or will be by the time that it is applied.
-    fn post(&mut self, now: Instant, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
+    /// An instant one comes with its attempt and its depth.
+    fn post(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        transfer: &Transfer,
+        instant: Option<(Attempt, u8)>,
+    ) {
+        let (attempt, depth) = instant.unzip();
         if transfer.kind == Kind::Issue {
             self.issuing += transfer.amount;
         } else {
             self.purses.debit(books, transfer.id.wallet, transfer.amount);
         }
         if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
-            self.purses.credit(books, payee, transfer);
+            self.purses.credit(books, payee, transfer, depth.unwrap_or(0));
         }
         if attempt.is_some() {
             self.proposed_at.push_back(now);

@@ -39,6 +39,7 @@ pub(crate) type Draws = SmallVec<[(LotId, Pending); 2]>;
 #[derive(Debug)]
 pub(crate) struct Held {
     transfer: Transfer,
+    depth: u8,
     /// The part that is reserved in the payer's purse. It is the whole once all lots are promoted.
     firm: Amount,
     /// The lots that it still waits for.
@@ -155,14 +156,8 @@ impl Speculation {
         });
     }
 
-    pub(crate) fn hold(
-        &mut self,
-        books: &Books,
-        number: u64,
-        transfer: &Transfer,
-        firm: Amount,
-        draws: Draws,
-    ) {
+    pub(crate) fn hold(&mut self, books: &Books, offer: Offer, firm: Amount, draws: Draws) {
+        let Offer { attempt: Attempt { number, .. }, transfer, depth } = offer;
         self.purses.change(books, transfer.id.wallet, |purse| {
             purse.held += 1;
             purse.reserved += firm;
@@ -176,7 +171,7 @@ impl Speculation {
                 }
             }
         });
-        self.held.insert(number, Held { transfer: transfer.clone(), firm, draws });
+        self.held.insert(number, Held { transfer, depth, firm, draws });
     }
 
     fn release(&mut self, books: &Books, held: &Held) {
@@ -223,7 +218,7 @@ impl Speculation {
         }
         let attempt = Attempt { term: self.term, number };
         self.release(books, &held);
-        self.post(now, books, &held.transfer, Some(attempt));
+        self.post(now, books, &held.transfer, Some((attempt, held.depth)));
         if local_payee.is_some() {
             self.promote(now, books, LotId { source: books.shard(), attempt });
         }

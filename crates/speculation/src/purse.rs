@@ -46,8 +46,8 @@ pub(crate) struct Purse {
     pub held: u32,
     /// The sum of the debits proposed. The same money can pass through many times.
     debits: u128,
-    /// The credits proposed, in log order.
-    credits: VecDeque<TransferId>,
+    /// The credits proposed, in log order, with the depth of those that are tentative.
+    credits: VecDeque<(TransferId, u8)>,
     /// The lots that are not all spent.
     pub lots: BTreeSet<LotId>,
     /// Their unspent parts.
@@ -66,7 +66,12 @@ impl Purse {
     }
 
     pub fn credits(&self) -> impl Iterator<Item = &TransferId> {
-        self.credits.iter()
+        self.credits.iter().map(|(id, _)| id)
+    }
+
+    /// The longest chain of tentative transfers that ends with one of the credits.
+    pub fn credits_depth(&self) -> u8 {
+        self.credits.iter().map(|&(_, depth)| depth).max().unwrap_or(0)
     }
 }
 
@@ -101,10 +106,10 @@ impl Purses {
         });
     }
 
-    pub fn credit(&mut self, books: &Books, id: WalletId, transfer: &Transfer) {
+    pub fn credit(&mut self, books: &Books, id: WalletId, transfer: &Transfer, depth: u8) {
         self.change(books, id, |purse| {
             purse.ahead += transfer.amount;
-            purse.credits.push_back(transfer.id.clone());
+            purse.credits.push_back((transfer.id.clone(), depth));
         });
     }
 

@@ -119,6 +119,10 @@ impl Leader {
         self.term
     }
 
+    pub fn set_tenure(&mut self, tenure: Option<Instant>) {
+        self.speculation.set_tenure(tenure);
+    }
+
     /// Takes a request, and answers it now or later. A refusal is for the caller to send.
     pub fn serve(
         &mut self,

@@ -16,6 +16,7 @@
 //! | `balance bob`, `balances` | one wallet in full; every final balance |
 //! | `leader of alice` | which seat leads |
 //! | `isolate leader of alice` | cuts it from its followers. It leads on, and they wait |
+//! | `silence followers of alice` | the same, but it cannot know that they wait |
 //! | `elect another leader of alice` | lets them go on without it |
 //! | `hand over leader of alice to seat 1` | asks for a planned handover |
 //! | `move seat 2 of alice` | starts its heir, and tells nobody else |
@@ -102,6 +103,11 @@ fn make_trouble(stage: &mut Stage, words: &[&str]) {
             let (leader, hosts) = (stage.leader(name), stage.hosts(name));
             hosts.iter().for_each(|&host| stage.world.hold_elections(host, FOREVER));
             stage.world.cut(Ends::of([leader]), Ends::of(hosts), FOREVER);
+        }
+        ["silence", "followers", "of", name] => {
+            let leader = stage.leader(name);
+            make_trouble(stage, &["isolate", "leader", "of", name]);
+            stage.world.hold_elections(leader, 0);
         }
         ["elect", "another", "leader", "of", name] => {
             let (old, hosts) = (stage.leader(name), stage.hosts(name));
