@@ -195,7 +195,7 @@ impl Consensus {
     /// it. It is no lease to read by: clocks drift, and a reset connection hastens an election.
     pub fn tenure(&self) -> Option<Instant> {
         let followed_at = self.leadership.as_ref().and_then(Leadership::followed_at);
-        let until = followed_at.map(|at| at + self.config.election_timeout);
+        let until = followed_at.map(|at| at + self.election.loyalty());
         until.max(Some(self.election.held_until())).filter(|_| self.config.seats > 1)
     }
 

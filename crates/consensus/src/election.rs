@@ -48,6 +48,12 @@ impl Election {
         self.due.max(self.held_until)
     }
 
+    /// For how long after hearing from a leader a follower backs nobody else. It is short of the
+    /// timeout, since the first to stand may have heard the leader a heartbeat earlier.
+    pub fn loyalty(&self) -> Duration {
+        self.timeout * 5 / 6
+    }
+
     pub fn is_loyal(&self, now: Instant) -> bool {
         now < self.loyal_until
     }
@@ -74,8 +80,7 @@ impl Election {
 
     pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
         self.due = now + self.timeout + self.turn_after(leader);
-        // Well short of the timeout, since the first to stand may have heard the leader earlier.
-        self.loyal_until = now + self.timeout * 3 / 5;
+        self.loyal_until = now + self.loyalty();
         (self.ballots, self.yielded, self.overslept) = (0, false, false);
     }
 

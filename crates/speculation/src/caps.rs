@@ -43,7 +43,7 @@ pub enum Cap {
     Total,
     /// [`Caps::count`].
     Count,
-    /// [`Caps::age_ms`], or the leader has had no word from a majority for an election timeout.
+    /// [`Caps::age_ms`], or the leader has had no word from a majority for too long.
     Age,
     /// [`Caps::depth`].
     Depth,

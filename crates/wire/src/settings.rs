@@ -52,7 +52,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             heartbeat_ms: 50,
-            election_timeout_ms: 250,
+            election_timeout_ms: 300,
             strict: false,
             rejoin_grace_ms: 2_000,
             pending_timeout_ms: 5_000,
