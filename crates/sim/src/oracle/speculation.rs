@@ -60,6 +60,8 @@ impl Oracle {
         }
         let depends_on = answer.depends_on.clone();
         let attempt = Acknowledged { term, transfer: transfer.clone(), depends_on };
+        let depth = self.depth(&attempt);
+        ensure!(depth <= self.settings.caps.depth, "P9", "{transfer:?} ends a chain of {depth}");
         self.attempts.acknowledged.entry(transfer.id.clone()).or_default().push(attempt);
         if !answer.depends_on.is_empty() {
             self.paths.hit(Path::SpentOnward);
@@ -68,6 +70,20 @@ impl Oracle {
             self.paths.hit(Path::AcknowledgedByDeposedLeader);
         }
         self.check_caps(host, now, transfer, answer)
+    }
+
+    /// The longest chain of uncommitted attempts that ends with this one.
+    fn depth(&self, attempt: &Acknowledged) -> u8 {
+        let shard = |id: &TransferId| id.wallet.shard(self.logs.len() as u16);
+        let uncommitted = attempt.depends_on.iter().filter(|id| self.truth.fate(id).is_none());
+        let depths = uncommitted.map(|id| match self.attempts.of(id) {
+            // An attempt of an earlier term here is lost. What was spent is a slower resend of it.
+            [only] if shard(id) != shard(&attempt.transfer.id) || only.term == attempt.term => {
+                self.depth(only)
+            }
+            _ => 0,
+        });
+        depths.max().unwrap_or(0) + 1
     }
 
     fn check_caps(&mut self, host: &Host, now: Instant, new: &Transfer, answer: &Answer) -> Check {
