@@ -18,14 +18,8 @@ from harness import REPLICAS, Stage, Table, arguments, credentials, driver, run,
 CLIENT = REPLICAS
 TIERS = ("instant", "fast", "safe")
 
-# Whether the kernel is old, what is added to each route, and to the environment.
-REMEDIES = {
-    "plain": (True, "", {}),
-    "tuned": (False, "", {}),
-    "route": (True, "rto_min 5ms quickack 1", {}),
-    "nudged": (True, "", {"TOLLGATE_NUDGE": "1"}),
-    "tuned+nudged": (False, "", {"TOLLGATE_NUDGE": "1"}),
-}
+# Whether the kernel is old, and what is added to each route.
+REMEDIES = {"plain": (True, ""), "tuned": (False, ""), "route": (True, "rto_min 5ms quickack 1")}
 
 
 def be_old_kernel():
@@ -52,9 +46,9 @@ def address(host):
 class Network(Stage):
     """The hosts, and how to run something on one."""
 
-    def wire(self, is_old, route, env):
+    def wire(self, is_old, route):
         self.hosts = range(CLIENT + 1)
-        self.options = {"preexec_fn": be_old_kernel if is_old else None, "env": os.environ | env}
+        self.options = {"preexec_fn": be_old_kernel if is_old else None}
         switch = self.on("switch")
         for host in ["switch", *self.hosts]:
             run("ip", "netns", "add", self.name(host))
@@ -113,7 +107,7 @@ def cluster(network, args):
     for host, machine in enumerate(machines):
         up = ["up", *file, "--machine", machine, "--dir", f"host{host}", "--found"]
         network.spawn(*network.on(host), binary, *up, **network.options)
-    network.options["env"] = credentials(network.dir / "secrets") | network.options["env"]
+    network.options["env"] = credentials(network.dir / "secrets")
     status = [*network.on(CLIENT), binary, "status", "--check", *file]
     network.until("the cluster", lambda: succeeds(*status, **network.options))
     bench = [binary, "bench", *file, "--json", "--quiet", "--wallets", args.accounts]

@@ -11,8 +11,7 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tollgate_wire::{
     Call, Response,
-    frame::{self, FRAME_BYTES_MAX, Hello, NUDGE, Welcome},
-    nudge::Nudger,
+    frame::{self, FRAME_BYTES_MAX, Hello, Welcome},
 };
 
 use crate::{dial::Stream, router::Loss};
@@ -45,7 +44,6 @@ pub(crate) struct Connection {
     outbound: Vec<u8>,
     written: usize,
     next_write: Option<Instant>,
-    nudger: Nudger,
 }
 
 impl Connection {
@@ -60,7 +58,6 @@ impl Connection {
             outbound,
             written: 0,
             next_write: None,
-            nudger: Nudger::default(),
         }
     }
 
@@ -76,12 +73,8 @@ impl Connection {
         frame::encode(call, &mut self.outbound);
     }
 
-    pub fn next_wake(&self, now: Instant) -> Option<Instant> {
-        if self.outbound.is_empty() { self.nudger.next_wake() } else { self.held_until(now) }
-    }
-
     /// When what is being held back may be written.
-    fn held_until(&self, now: Instant) -> Option<Instant> {
+    pub fn next_wake(&self, now: Instant) -> Option<Instant> {
         self.next_write.filter(|&due| now < due && !self.outbound.is_empty())
     }
 
@@ -127,13 +120,7 @@ impl Connection {
         if self.outbound.len() > UNSENT_BYTES_MAX {
             return Poll::Ready(Err(Loss::Broken("it does not read what it is sent".into())));
         }
-        if self.outbound.is_empty()
-            && let Socket::Open(stream) = &self.socket
-            && self.nudger.poll(now, stream.socket())
-        {
-            self.outbound.extend(NUDGE);
-        }
-        if self.outbound.is_empty() || self.held_until(now).is_some() {
+        if self.outbound.is_empty() || self.next_wake(now).is_some() {
             return Poll::Ready(Ok(()));
         }
         let mut stream = ready!(self.socket.poll_open(cx))?;
@@ -147,12 +134,9 @@ impl Connection {
             }
         }
         ready!(stream.poll_flush(cx))?;
-        if self.outbound != NUDGE {
-            self.nudger.handle_write(now);
-            self.next_write = Some(now + gap);
-        }
         self.outbound.clear();
         self.written = 0;
+        self.next_write = Some(now + gap);
         Poll::Ready(Ok(()))
     }
 }

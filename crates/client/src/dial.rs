@@ -20,21 +20,9 @@ use tollgate_wire::{
 
 use crate::{Error, connection::Connection, router::Loss};
 
-pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {
-    fn socket(&self) -> &TcpStream;
-}
+pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
-impl Duplex for TcpStream {
-    fn socket(&self) -> &TcpStream {
-        self
-    }
-}
-
-impl Duplex for tokio_rustls::client::TlsStream<TcpStream> {
-    fn socket(&self) -> &TcpStream {
-        self.get_ref().0
-    }
-}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 /// A socket, with TLS or without.
 pub(crate) type Stream = Box<dyn Duplex>;

@@ -19,9 +19,6 @@ pub const FRAME_BYTES_MAX: usize = 32 << 20;
 
 const HEADER_BYTES: usize = size_of::<u32>();
 
-/// An empty frame, which readers skip. See [`nudge`](crate::nudge).
-pub const NUDGE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
-
 /// The first frame on every connection. The version stays first, whatever else changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
@@ -62,9 +59,6 @@ pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
 
 /// Takes the first frame off the front of `bytes`, if it is all there.
 pub fn decode<T: DeserializeOwned>(bytes: &mut &[u8], limit: usize) -> Result<Option<T>, BadFrame> {
-    while let Some(rest) = bytes.strip_prefix(&NUDGE).filter(|_| *crate::nudge::IS_ON) {
-        *bytes = rest;
-    }
     let Some((header, rest)) = bytes.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*header) as usize;
     if length > limit {

@@ -4,7 +4,6 @@
 
 mod cluster;
 pub mod frame;
-pub mod nudge;
 mod reply;
 mod request;
 mod settings;

@@ -6,13 +6,12 @@ use std::{
     fs,
     net::SocketAddr,
     ops::Range,
-    os::fd::{AsFd, OwnedFd},
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Parser;
 use futures::future::try_join_all;
 use quinn::{AckFrequencyConfig, Endpoint, TransportConfig};
@@ -20,14 +19,14 @@ use serde_json::json;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, join},
     net::{TcpListener, TcpSocket},
-    time::{sleep, timeout_at},
+    time::sleep,
 };
 use tokio_rustls::{
     TlsAcceptor, TlsConnector,
-    rustls::{self, RootCertStore, crypto::ring::default_provider, pki_types::PrivateKeyDer},
+    rustls::{self, RootCertStore, crypto::CryptoProvider, pki_types::PrivateKeyDer},
 };
 use tollgate_compare::{Score, gap};
-use tollgate_wire::{frame::NUDGE, nudge::Nudger, tcp};
+use tollgate_wire::tcp;
 
 const NAME: &str = "echo";
 const MESSAGE: [u8; 256] = [1; 256];
@@ -76,7 +75,7 @@ async fn serve(args: &Args) -> Result<()> {
     let (chain, key) = (vec![issued.cert.der().clone()], PrivateKeyDer::from(issued.signing_key));
     match args.protocol {
         Protocol::Tcp => {
-            let config = rustls::ServerConfig::builder_with_provider(default_provider().into());
+            let config = rustls::ServerConfig::builder_with_provider(provider());
             let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
             let acceptor = TlsAcceptor::from(Arc::new(config.with_single_cert(chain, key)?));
             let listener = TcpListener::bind(args.address).await?;
@@ -84,10 +83,8 @@ async fn serve(args: &Args) -> Result<()> {
             fs::write(&args.certificate, issued.cert.der())?;
             loop {
                 let (socket, acceptor) = (listener.accept().await?.0, acceptor.clone());
-                let tuned = tune(&socket)?;
-                tokio::spawn(async move {
-                    echo(Stream::new(acceptor.accept(socket).await?, Some(tuned))).await
-                });
+                tcp::tune(&socket)?;
+                tokio::spawn(async move { echo(Box::new(acceptor.accept(socket).await?)).await });
             }
         }
         Protocol::Quic => {
@@ -98,7 +95,7 @@ async fn serve(args: &Args) -> Result<()> {
             while let Some(incoming) = endpoint.accept().await {
                 tokio::spawn(async move {
                     let (send, receive) = incoming.await?.accept_bi().await?;
-                    echo(Stream::new(join(receive, send), None)).await
+                    echo(Box::new(join(receive, send))).await
                 });
             }
             Ok(())
@@ -109,14 +106,14 @@ async fn serve(args: &Args) -> Result<()> {
 async fn dial(args: &Args, roots: Arc<RootCertStore>) -> Result<Stream> {
     match args.protocol {
         Protocol::Tcp => {
-            let config = rustls::ClientConfig::builder_with_provider(default_provider().into());
+            let config = rustls::ClientConfig::builder_with_provider(provider());
             let config =
                 config.with_safe_default_protocol_versions()?.with_root_certificates(roots);
             let connector = TlsConnector::from(Arc::new(config.with_no_client_auth()));
             let socket = TcpSocket::new_v4()?;
-            let tuned = tune(&socket)?;
+            tcp::tune(&socket)?;
             let socket = socket.connect(args.address).await?;
-            Ok(Stream::new(connector.connect(NAME.try_into()?, socket).await?, Some(tuned)))
+            Ok(Box::new(connector.connect(NAME.try_into()?, socket).await?))
         }
         Protocol::Quic => {
             let mut config = quinn::ClientConfig::with_root_certificates(roots)?;
@@ -124,14 +121,14 @@ async fn dial(args: &Args, roots: Arc<RootCertStore>) -> Result<Stream> {
             let endpoint = Endpoint::client(([0, 0, 0, 0], 0).into())?;
             let connection = endpoint.connect_with(config, args.address, NAME)?.await?;
             let (send, receive) = connection.open_bi().await?;
-            Ok(Stream::new(join(receive, send), None))
+            Ok(Box::new(join(receive, send)))
         }
     }
 }
 
-fn tune(socket: &impl AsFd) -> Result<OwnedFd> {
-    tcp::tune(socket)?;
-    Ok(socket.as_fd().try_clone_to_owned()?)
+#[allow(deprecated, reason = "Tollgate uses it too")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
 }
 
 /// QUIC waits for as long as an acknowledgment may be delayed, so it is given what TCP asks for.
@@ -144,9 +141,10 @@ fn transport() -> Arc<TransportConfig> {
 }
 
 async fn echo(mut stream: Stream) -> Result<()> {
+    let mut message = MESSAGE;
     loop {
-        stream.receive().await?;
-        stream.send().await?;
+        stream.read_exact(&mut message).await?;
+        stream.write_all(&message).await?;
     }
 }
 
@@ -155,8 +153,8 @@ async fn ping(mut stream: Stream, scored: Range<Instant>) -> Result<Score> {
     while Instant::now() < scored.end {
         sleep(gap(PINGS_PER_S)).await;
         let sent = Instant::now();
-        stream.send().await?;
-        stream.receive().await?;
+        stream.write_all(&MESSAGE).await?;
+        stream.read_exact(&mut [0; MESSAGE.len()]).await?;
         score.record(sent, Instant::now());
     }
     Ok(score)
@@ -166,44 +164,4 @@ trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
-struct Stream {
-    bytes: Box<dyn Duplex>,
-    /// The socket under it, if that is TCP's.
-    socket: Option<OwnedFd>,
-    nudger: Nudger,
-}
-
-impl Stream {
-    fn new(bytes: impl Duplex + 'static, socket: Option<OwnedFd>) -> Self {
-        Self { bytes: Box::new(bytes), socket, nudger: Nudger::default() }
-    }
-
-    async fn send(&mut self) -> Result<()> {
-        self.bytes.write_all(&MESSAGE).await?;
-        self.nudger.handle_write(Instant::now());
-        Ok(self.bytes.flush().await?)
-    }
-
-    /// Reads a message, and meanwhile sends the nudges that fall due.
-    async fn receive(&mut self) -> Result<()> {
-        let (mut missing, mut buffer) = (MESSAGE.len(), [0; 1024]);
-        while missing > 0 {
-            let read = self.bytes.read(&mut buffer);
-            let count = match self.socket.as_ref().zip(self.nudger.next_wake()) {
-                None => read.await?,
-                Some((socket, due)) => match timeout_at(due.into(), read).await {
-                    Ok(count) => count?,
-                    Err(_) => {
-                        if self.nudger.poll(Instant::now(), socket) {
-                            self.bytes.write_all(&NUDGE).await?;
-                        }
-                        continue;
-                    }
-                },
-            };
-            ensure!(count > 0, "the other end has gone");
-            missing -= buffer[..count].iter().filter(|&&byte| byte != 0).count();
-        }
-        Ok(())
-    }
-}
+type Stream = Box<dyn Duplex>;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::Serialize;
-use tollgate_wire::{Node, frame::NUDGE, nudge::Nudger};
+use tollgate_wire::Node;
 
 use super::{Hangup, agenda::Filed, buffer::Buffer, stream::Stream};
 
@@ -45,7 +45,6 @@ pub struct Connection {
     pub deadline: Option<Instant>,
     /// When `output` is written at the latest.
     write_by: Option<Instant>,
-    nudger: Nudger,
     /// On a dev cluster, frames that are crossing an imagined network, and when each arrives.
     in_transit: VecDeque<(Instant, Buffer)>,
     in_transit_bytes: usize,
@@ -63,7 +62,6 @@ impl Connection {
             has_frames: false,
             deadline: Some(deadline),
             write_by: None,
-            nudger: Nudger::default(),
             in_transit: VecDeque::new(),
             in_transit_bytes: 0,
             filed: Filed::default(),
@@ -80,7 +78,7 @@ impl Connection {
 
     pub fn next_wake(&self) -> Option<Instant> {
         let arrival = self.in_transit.front().map(|(arrival, _)| *arrival);
-        [self.deadline, self.write_by, arrival, self.nudger.next_wake()].into_iter().flatten().min()
+        [self.deadline, self.write_by, arrival].into_iter().flatten().min()
     }
 
     /// Queues a frame for the next write. With a `delay`, it is held back that long instead.
@@ -105,11 +103,6 @@ impl Connection {
             self.output.extend(frame.bytes());
         }
         self.write_by = None;
-        if !self.output.is_empty() {
-            self.nudger.handle_write(now);
-        } else if self.nudger.poll(now, self.stream.socket()) {
-            self.output.extend(&NUDGE);
-        }
         self.stream.write(&mut self.output)
     }
 }

@@ -32,10 +32,6 @@ impl Stream {
         (event.is_writable() || self.ending) && !std::mem::replace(&mut self.writable, true)
     }
 
-    pub fn socket(&self) -> &TcpStream {
-        &self.socket
-    }
-
     pub fn is_readable(&self) -> bool {
         self.readable
     }
