@@ -2,7 +2,8 @@
 //!
 //! Most connections carry a few small frames a second. No later packet reveals a lost one, so plain
 //! TCP waits 200 ms to send it again, and doubles the wait for as long as a partition lasts. Linux
-//! lets both be shortened, fully from 6.15 on. Elsewhere the stream is as correct, and slower.
+//! lets both be shortened, fully from 6.15 on. Elsewhere the stream is as correct, and slower,
+//! unless the operator sets the same on the route.
 
 use std::{io, os::fd::AsFd, time::Duration};
 
@@ -22,12 +23,20 @@ pub fn tune(socket: &impl AsFd) -> io::Result<()> {
     Ok(())
 }
 
+/// Whether this kernel lets [`tune`] shorten the wait for a lost packet.
+pub fn has_short_timers() -> bool {
+    #[cfg(target_os = "linux")]
+    return linux::has_short_timers();
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 #[cfg(target_os = "linux")]
 mod linux {
     use std::{os::fd::AsRawFd, time::Duration};
 
     use libc::c_int;
-    use socket2::Socket;
+    use socket2::{Domain, Socket, Type};
 
     // From linux/tcp.h. Neither libc nor socket2 has them yet.
     const TCP_RTO_MAX_MS: c_int = 44;
@@ -54,6 +63,12 @@ mod linux {
         CONGESTION_CONTROLS.into_iter().find(|name| socket.set_tcp_congestion(name).is_ok());
         socket.set_tcp_thin_linear_timeouts(true).ok();
         socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX)).ok();
+    }
+
+    pub(super) fn has_short_timers() -> bool {
+        Socket::new(Domain::IPV4, Type::STREAM, None).is_ok_and(|socket| {
+            SHORT_TIMERS_US.into_iter().any(|time_us| set(&socket, TCP_RTO_MIN_US, time_us))
+        })
     }
 
     /// Whether the kernel took it.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use tollgate_local::{Folder, Host, Launch, read_cluster};
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, tcp};
 
 use crate::{exit::Exit, logging::Logging, output::counted, signals};
 
@@ -38,6 +38,12 @@ pub async fn run(args: Args) -> Result<Exit> {
     let cluster = read_cluster(&args.cluster)?;
     let mut host = Host::open(launch(&args, &cluster)?, cluster)?;
     host.check_ports()?;
+    if !tcp::has_short_timers() {
+        tracing::warn!(
+            "on this kernel a lost packet can cost 200 ms; use Linux 6.15 or later, or give the \
+             routes to other machines `rto_min 5ms quickack 1` (see docs/operations.md)"
+        );
+    }
     if args.found {
         host.found().await?;
     } else if !host.folder().cluster_file().exists() {
