@@ -81,7 +81,7 @@ def main():
     rate_arguments(parser)
     parser.add_argument("--bin", type=Path, default="/usr/lib/postgresql/15/bin", help="its tools")
     parser.add_argument("--uniform", type=int, default=128, help="connections, with no hot row")
-    parser.add_argument("--hot", type=int, default=32, help="connections, with the merchant")
+    parser.add_argument("--hot", type=int, default=16, help="connections, with the merchant")
     args, table = parser.parse_args(), Table()
     args.driver = driver("postgres")
     print(run(args.bin / "postgres", "--version").strip())
