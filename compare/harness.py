@@ -19,7 +19,7 @@ MERCHANT = 0.16
 WARMUP_S = 2
 
 # An offered rate counts as sustained if nothing is refused and p99 stays below this. A backlog that
-# grows passes it within seconds. It is less than a closed loop of full batches sees from its peer.
+# grows passes it within seconds. It is about what TigerBeetle's clients see at its best.
 SUSTAINED_P99_MS = 250
 SEARCH_STEPS = 4
 
@@ -92,7 +92,7 @@ def free_ports(count):
 def driver(name):
     """Builds one of the programs in drivers/, and gives its path."""
     target = HERE.parent / "target/compare"
-    build = ["cargo", "build", "--release", "--locked", "--target-dir", target, "--bin", name]
+    build = ["cargo", "build", "--release", "--target-dir", target, "--bin", name]
     run(*build, cwd=HERE / "drivers")
     return target / "release" / name
 

@@ -21,6 +21,7 @@ from harness import (
     run,
 )
 
+SIDES = ("Tollgate", "TigerBeetle")
 PEAK = 50_000
 CLUSTER = "--cluster=1"
 DISK_GIB = 25
@@ -72,8 +73,8 @@ def main():
 
     table.summarize("per_s", "p50_ms", "p99_ms", "p999_ms")
     for load, column in ("best", "per_s"), ("50,000/s", "p99_ms"):
-        ratio = table.median(f"Tollgate, {load}", column) / table.median(f"TigerBeetle, {load}", column)
-        print(f"{load}: Tollgate's {column} is {ratio:.3g} times TigerBeetle's")
+        ours, its = (table.median(f"{side}, {load}", column) for side in SIDES)
+        print(f"{load}: Tollgate's {column} is {ours / its:.3g} times TigerBeetle's")
     print("Every balance was right after every run.")
 
 

@@ -124,9 +124,18 @@ impl Score {
         self.waits_us.value_at_quantile(quantile) as f64 / 1e3
     }
 
-    /// As for Tollgate, the time counts until the last answer.
-    pub fn report(&self) -> Value {
-        let seconds = (self.last_answer - self.scored.start).as_secs_f64();
+    /// Of an open loop. As for Tollgate, the time counts until the backlog is answered.
+    pub fn report_open(&self) -> Value {
+        self.report(self.last_answer)
+    }
+
+    /// Of a closed loop, which has as much in flight at the start as at the end.
+    pub fn report_closed(&self) -> Value {
+        self.report(self.scored.end)
+    }
+
+    fn report(&self, end: Instant) -> Value {
+        let seconds = (end - self.scored.start).as_secs_f64();
         json!({
             "per_s": (self.count() as f64 / seconds) as u64,
             "p50_ms": self.quantile_ms(0.5),

@@ -44,7 +44,7 @@ async fn main() -> Result<()> {
         score = score.merged(part?);
     }
     expected.check(&balances(&client).await?)?;
-    println!("{}", score.report());
+    println!("{}", score.report_closed());
     Ok(())
 }
 

@@ -63,9 +63,9 @@ fn main() -> Result<()> {
     let mut run = Run { workload, clients: clients.collect::<Result<_>>()?, last_id: 0 };
     run.set_up()?;
     let expected = Expected::new(vec![FUNDS; workload.last_account() as usize]);
-    println!("{}", run.offer(rate, &expected)?.report());
+    println!("{}", run.offer(rate, &expected)?.report_open());
     for count in counts {
-        println!("{}", run.batches(count, &expected)?.report());
+        println!("{}", run.batches(count, &expected)?.report_closed());
     }
     expected.check(&run.balances()?)
 }
