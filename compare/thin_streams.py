@@ -40,7 +40,7 @@ def be_old_kernel():
 
 
 def address(host):
-    return f"10.77.0.{host + 1}"
+    return f"198.18.0.{host + 1}"
 
 
 class Network(Stage):
@@ -61,7 +61,7 @@ class Network(Stage):
             setup = f"""link set lo up
                 link set eth0 up
                 address add {address(host)}/32 dev eth0
-                route add 10.77.0.0/24 dev eth0 congctl cubic {route}"""
+                route add 198.18.0.0/24 dev eth0 congctl cubic {route}"""
             run(*self.on(host), "ip", "-batch", "-", input=setup)
 
     def name(self, host):
