@@ -70,7 +70,8 @@ Measured beforehand, a miss and an insert through fjall's ordinary interface cos
 time-ordered keys and 12 to 16 µs with random ones, with stalls of up to 500 ms. A shard at 400,000
 transfers a second has 2.5 µs for everything. So the engine is kept off the replica's thread:
 
-- The newest 65,536 events and their hash index are in memory. A thread sorts each full batch and
+- The newest events and their hash index are in memory, in batches of up to 65,536.
+  A thread sorts each full batch and
   ingests it as finished tables. There is no journal and no memtable; the log is the journal.
 - Events are stored 64 to a key. Index keys put the client's key before the wallet, and UUIDv7 keys
   apart from all others, so a new one is above everything on disk and its miss is one comparison.

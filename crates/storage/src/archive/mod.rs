@@ -10,13 +10,9 @@
 
 mod batch;
 mod key;
-#[cfg(not(feature = "rocksdb"))]
 mod lsm;
-#[cfg(not(feature = "rocksdb"))]
 mod manifest;
 mod recent;
-#[cfg(feature = "rocksdb")]
-mod rocks;
 mod store;
 mod tree;
 mod workers;

@@ -10,13 +10,10 @@ use std::{ops::Range, path::Path, sync::Arc};
 
 use tollgate_ledger::Event;
 
-#[cfg(not(feature = "rocksdb"))]
-use super::lsm::Lsm as Engine;
-#[cfg(feature = "rocksdb")]
-use super::rocks::Rocks as Engine;
 use super::{
     batch::Batch,
     key::{self, HighWater, IndexKey, KINDS},
+    lsm::Lsm,
     tree::{Sink, Tree, Usage},
 };
 use crate::{
@@ -43,8 +40,8 @@ pub(super) struct Writer {
 
 impl Store {
     pub fn open(dir: &Path) -> Result<(Self, Writer)> {
-        let events = Box::new(Engine::open(&dir.join("events"), Usage::Events)?);
-        let index = Box::new(Engine::open(&dir.join("index"), Usage::Index)?);
+        let events = Box::new(Lsm::open(&dir.join("events"), Usage::Events)?);
+        let index = Box::new(Lsm::open(&dir.join("index"), Usage::Index)?);
         std::fs::File::open(dir)?.sync_all()?;
         let store = Self { events, index };
         let writer = store.resume()?;
