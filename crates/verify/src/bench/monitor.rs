@@ -95,6 +95,8 @@ pub struct Watch {
 impl Watch {
     pub async fn keep(rig: &Rig, during_us: Range<u64>, counts_escrow: bool) -> Self {
         let client = &rig.client.with_deadline(ASK_MAX);
+        // The first ping to a shard also finds its leader, and shakes hands with it.
+        join_all((0..rig.shards()).map(|shard| client.ping(shard))).await;
         let at = |gap_us| {
             stream::iter(during_us.clone().step_by(gap_us)).then(|at| rig.clock.sleep_until(at))
         };
