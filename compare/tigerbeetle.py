@@ -24,7 +24,8 @@ from harness import (
 SIDES = ("Tollgate", "TigerBeetle")
 PEAK = 50_000
 CLUSTER = "--cluster=1"
-DISK_GIB = 25
+CACHES = "--cache-grid=4GiB --experimental --cache-accounts=1GiB"
+DISK_GIB = 35
 
 
 def tigerbeetle(stage, args):
@@ -54,7 +55,7 @@ def main():
     parser.add_argument("binary", type=Path, help="tigerbeetle, release 0.17")
     parser.add_argument("library", type=Path, help="libtb_client.so of the same release")
     parser.add_argument("--clients", type=int, nargs="+", default=[3], help="of full batches")
-    parser.add_argument("--flags", default="--cache-grid=4GiB", help="for `tigerbeetle start`")
+    parser.add_argument("--flags", default=CACHES, help="for `tigerbeetle start`")
     args, table = parser.parse_args(), Table()
     if shutil.disk_usage(args.dir).free < DISK_GIB << 30:
         parser.error(f"its five data files need {DISK_GIB} GiB; pass another --dir")
