@@ -1,9 +1,11 @@
 //! A backup as three CSV files that reconcile: each wallet's changes in `history.csv` add up to
-//! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued.
+//! its row in `balances.csv`, and the balances and `escrow.csv` to what was issued. What a
+//! retention has forgotten is brought forward, as one row for each wallet.
 //!
 //! No field can hold a comma, a quote or a line break, so none is ever quoted.
 
 use std::{
+    collections::BTreeMap,
     fmt::{self, Display},
     fs::File,
     io::{self, BufWriter, Write},
@@ -43,7 +45,11 @@ impl Backup {
             let books = self.books(shard)?;
             write_balances(&mut balances, &books)?;
             escrow.add(&books);
-            for (number, event) in (1..).zip(self.events(shard)?) {
+            let forgotten = books.horizon().forgotten();
+            if forgotten > 0 {
+                bring_forward(&mut history, &books, self.events(shard)?)?;
+            }
+            for (number, event) in (forgotten + 1..).zip(self.events(shard)?) {
                 write_event(&mut history, number, &event?)?;
             }
         }
@@ -58,6 +64,27 @@ fn write_balances(table: &mut Table, books: &Books) -> Result<()> {
     wallets
         .into_iter()
         .try_for_each(|(id, it)| table.row(format_args!("{id},{},{}", it.balance, it.closed)))
+}
+
+/// The balances before the first of `events`, which end at `books`.
+fn bring_forward(
+    table: &mut Table,
+    books: &Books,
+    events: impl Iterator<Item = Result<Event>>,
+) -> Result<()> {
+    let mut balances: BTreeMap<_, _> =
+        books.wallets().map(|(id, it)| (id, i128::from(it.balance.0))).collect();
+    for event in events {
+        if let Fact::Transfer { transfer, step, .. } = event?.fact {
+            for (wallet, change) in changes(&transfer, &step).into_iter().flatten() {
+                *balances.entry(wallet).or_default() -= change;
+            }
+        }
+    }
+    let number = books.horizon().forgotten();
+    balances.into_iter().filter(|&(_, balance)| balance != 0).try_for_each(|(wallet, balance)| {
+        table.row(format_args!("{wallet},{balance},brought_forward,,,,,,,,,{number}"))
+    })
 }
 
 /// One row for each wallet that the event concerns.

@@ -3,7 +3,7 @@
 //! ```text
 //! manifest.json    what the backup holds, and each file's hash. Written last
 //! shard-0.books    the pages of the books as they were cut
-//! shard-0.events   every event up to the cut: the history, and the memory of every ID
+//! shard-0.events   every event kept, up to the cut: the history, and the memory of every ID
 //! ```
 //!
 //! A checkpoint is a consistent cut: no shard has applied a receipt that its source has not yet
@@ -60,7 +60,10 @@ impl Backup {
             ensure!(cut.digest == listed.digest, "shard {shard}'s books are not those it cut");
             let events =
                 self.events(shard)?.try_fold(0, |count, event| event.map(|_| count + 1))?;
-            ensure!(cut.last_event == events, "shard {shard}'s events do not end at its cut");
+            ensure!(
+                cut.last_event == cut.forgotten + events,
+                "shard {shard}'s events do not end at its cut"
+            );
             cuts.push(cut);
         }
         Ok(Checkpoint { number: self.manifest.checkpoint, cuts })

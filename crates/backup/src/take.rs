@@ -1,7 +1,7 @@
 //! Taking a backup of a running cluster, as any client with the admin and read scopes could.
 //!
-//! A shard keeps the books of a cut only until later checkpoints displace them, and its events for
-//! good. So all books are fetched first, and the events, which are far larger, at leisure. Each
+//! A shard keeps the books of a cut only until later checkpoints displace them, and its events far
+//! longer. So all books are fetched first, and the events, which are far larger, at leisure. Each
 //! shard is asked for one piece at a time, which is what keeps a backup from crowding out payments.
 
 use std::path::Path;
@@ -9,7 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::{Checkpoint, Client};
-use tollgate_ledger::{Cut, Fact, PAGES, ShardId, Term};
+use tollgate_ledger::{Cut, PAGES, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
@@ -31,8 +31,8 @@ impl Backup {
         let shards = each_shard(&checkpoint, |shard, cut| {
             let books_hash = books_hashes[usize::from(shard)].clone();
             async move {
-                let (events_hash, term) = fetch_events(client, dir, shard, cut.last_event).await?;
-                let (digest, events) = (cut.digest, cut.last_event);
+                let events_hash = fetch_events(client, dir, shard, cut).await?;
+                let (digest, events, term) = (cut.digest, cut.last_event - cut.forgotten, cut.term);
                 Ok(ShardManifest { digest, events, term, books_hash, events_hash })
             }
         });
@@ -103,15 +103,11 @@ async fn fetch_books(
     file.finish().await.map(Some)
 }
 
-/// Gives the file's hash, and the last term in it.
-async fn fetch_events(
-    client: &Client,
-    dir: &Path,
-    shard: ShardId,
-    last: u64,
-) -> Result<(String, Term)> {
+/// Gives the file's hash.
+async fn fetch_events(client: &Client, dir: &Path, shard: ShardId, cut: &Cut) -> Result<String> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
-    let (mut cursor, mut fetched, mut term) = (Cursor::default(), 0, 0);
+    let (mut fetched, last) = (cut.forgotten, cut.last_event);
+    let mut cursor = Cursor { event: fetched, ..Cursor::default() };
     while fetched < last {
         let feed = client.feed(shard, Some(cursor), None).await?;
         let mut events = Vec::new();
@@ -120,14 +116,11 @@ async fn fetch_events(
             if fetched < last {
                 fetched += 1;
                 ensure!(number == fetched, "its feed gave event {number} in place of {fetched}");
-                if let Fact::Term(began) = event.fact {
-                    term = began;
-                }
                 events.push(event);
             }
         }
         file.append(&events).await?;
         cursor = feed.cursor;
     }
-    Ok((file.finish().await?, term))
+    file.finish().await
 }

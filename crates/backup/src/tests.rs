@@ -102,8 +102,8 @@ async fn damage_to_any_file_is_found() {
 #[tokio::test]
 async fn another_format_is_not_mistaken_for_damage() {
     let dir = backup().await;
-    fs::write(dir.path().join("manifest.json"), r#"{"format":2,"id":"","backup":[]}"#).unwrap();
-    assert!(Backup::open(dir.path()).unwrap_err().to_string().contains("has format 2"));
+    fs::write(dir.path().join("manifest.json"), r#"{"format":99,"id":"","backup":[]}"#).unwrap();
+    assert!(Backup::open(dir.path()).unwrap_err().to_string().contains("has format 99"));
 }
 
 #[tokio::test]

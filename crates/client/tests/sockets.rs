@@ -185,6 +185,8 @@ impl Books {
                 counters: Default::default(),
             })),
             Request::Checkpoint(number) => Reply::Cut(Box::new(Cut {
+                forgotten: 0,
+                term: 1,
                 number,
                 at_ms: 0,
                 issued: 100,

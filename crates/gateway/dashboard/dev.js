@@ -33,7 +33,7 @@ async function run(button, act) {
 }
 
 async function pay(fields) {
-  const outcome = await post("transfers", { key: `web-${crypto.randomUUID().slice(0, 8)}`, ...fields });
+  const outcome = await post("transfers", fields);
   if (outcome.ticket) tickets.set(outcome.id, outcome.ticket);
   return outcome;
 }

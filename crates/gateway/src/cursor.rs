@@ -9,8 +9,8 @@ use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use tollgate_ledger::ShardId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The text that stands for the beginning of every shard.
-const START: &str = "start";
+/// The text that stands for the oldest event that each shard keeps.
+pub const START: &str = "start";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StreamCursor {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tollgate_client::Client;
 use tollgate_ledger::{ShardId, WalletId};
-use tollgate_wire::{Cursor, FeedItem, Node, Reply, Request};
+use tollgate_wire::{Cursor, FeedItem, Node, Refusal, Reply, Request};
 
 use crate::api::Problem;
 
@@ -43,6 +43,15 @@ pub async fn before_end(client: &Client, shard: ShardId) -> u64 {
         _ => 0,
     };
     join_all((0..client.cluster().seat_count()).map(ask)).await.into_iter().max().unwrap_or(0)
+}
+
+/// The place before the oldest event that a shard keeps. If it cannot say, following will tell.
+pub async fn beginning(client: &Client, shard: ShardId) -> u64 {
+    let page = client.with_deadline(LEADER_WAIT).feed(shard, Some(Cursor::default()), None).await;
+    match page.as_ref().map_err(|error| error.refusal()) {
+        Err(Some(&Refusal::Forgotten(through))) => through,
+        _ => 0,
+    }
 }
 
 /// Everything on `shard` after `cursor`, for ever.

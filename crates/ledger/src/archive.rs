@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use crate::{Event, TransferId};
+use crate::{Event, Horizon, TransferId};
 
 /// The two events of a transfer that can be found by its ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -15,8 +15,10 @@ pub enum Mark {
 
 /// A shard's events, and an index from IDs to them.
 ///
-/// An archive only grows, and may be ahead of the books: after a restart, or while a snapshot is
-/// being fetched. The books never look beyond their own last event.
+/// An archive may be ahead of the books: after a restart, or while a snapshot is being fetched. The
+/// books never look beyond their own last event, nor behind their [`Horizon`], so each archive may
+/// drop what is behind a committed horizon in its own time. A replica leads only once its books have
+/// all that was committed.
 ///
 /// No method can fail. An archive that cannot give the right answer must stop the replica instead
 /// of returning, because a forgotten ID pays twice.
@@ -27,10 +29,15 @@ pub trait Archive {
     /// Adds event number `last() + 1`.
     fn append(&mut self, event: Event);
 
+    /// Makes `first` the number of the next event, and gives up all earlier ones. It is beyond
+    /// `last() + 1`, and that event is appended at once.
+    fn skip_to(&mut self, first: u64);
+
     /// The number of the event with this [`Event::mark`].
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64>;
 
-    /// Up to `limit` events in order, starting with number `from`; at least one if `from <= last()`.
+    /// Up to `limit` events in order, starting with number `from`; none only if that one has been
+    /// dropped, or is beyond the last.
     fn read(&self, from: u64, limit: usize) -> Vec<Event>;
 
     /// Whether so much still waits to be written that new work should be turned away.
@@ -42,13 +49,29 @@ pub trait Archive {
 /// An archive in memory, for tests and simulation.
 #[derive(Clone, Debug, Default)]
 pub struct MemoryArchive {
+    dropped: u64,
     events: Vec<Event>,
     index: HashMap<(Mark, TransferId), u64>,
 }
 
+impl MemoryArchive {
+    /// The events through this number are gone.
+    pub fn dropped(&self) -> u64 {
+        self.dropped
+    }
+
+    /// Drops all that books with this horizon never ask for.
+    pub fn forget(&mut self, horizon: &Horizon) {
+        let count = horizon.forgotten().saturating_sub(self.dropped);
+        self.events.drain(..count as usize);
+        self.dropped += count;
+        self.index.retain(|(_, id), number| horizon.keeps(id, *number));
+    }
+}
+
 impl Archive for MemoryArchive {
     fn last(&self) -> u64 {
-        self.events.len() as u64
+        self.dropped + self.events.len() as u64
     }
 
     fn append(&mut self, event: Event) {
@@ -58,11 +81,16 @@ impl Archive for MemoryArchive {
         self.events.push(event);
     }
 
+    fn skip_to(&mut self, first: u64) {
+        *self = Self { dropped: first - 1, ..Self::default() };
+    }
+
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
         self.index.get(&(mark, id.clone())).copied()
     }
 
     fn read(&self, from: u64, limit: usize) -> Vec<Event> {
-        self.events.iter().skip(from as usize - 1).take(limit).cloned().collect()
+        let Some(skipped) = from.checked_sub(self.dropped + 1) else { return Vec::new() };
+        self.events.iter().skip(skipped as usize).take(limit).cloned().collect()
     }
 }

@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Kind, Mark, Op, Reason, Receipt, Refund,
-    Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId, Wallet, WalletId,
-    wallets::Wallets,
+    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Reason,
+    Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId, Wallet,
+    WalletId, wallets::Wallets,
 };
 
 /// An op that the books would not apply. A correct leader never proposes one.
@@ -41,6 +41,8 @@ pub(crate) struct Front {
     pub last_event: u64,
     pub clock_ms: u64,
     pub checkpoint: u64,
+    pub term: Term,
+    pub horizon: Horizon,
     pub secret: Option<[u8; 32]>,
     pub grants: BTreeMap<TokenHash, Grant>,
 }
@@ -92,6 +94,11 @@ impl Books {
         self.front.checkpoint
     }
 
+    /// How far back they remember.
+    pub fn horizon(&self) -> &Horizon {
+        &self.front.horizon
+    }
+
     /// A random value that only this shard's replicas know, from its first term on.
     pub fn secret(&self) -> Option<&[u8; 32]> {
         self.front.secret.as_ref()
@@ -117,7 +124,7 @@ impl Books {
             .any(|escrowed| escrowed.receipt.transfer.id.wallet == wallet)
     }
 
-    /// Whether this ID has been decided.
+    /// Whether this ID has been decided, and not forgotten.
     pub fn knows(&self, id: &TransferId, archive: &dyn Archive) -> bool {
         self.find(Mark::Decision, id, archive).is_some()
     }
@@ -148,7 +155,8 @@ impl Books {
     }
 
     fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
-        archive.find(mark, id).filter(|&number| number <= self.front.last_event)
+        let Front { last_event, horizon, .. } = &self.front;
+        archive.find(mark, id).filter(|&number| number <= *last_event && horizon.keeps(id, number))
     }
 
     fn marked(
@@ -172,15 +180,15 @@ impl Books {
             Op::Post(transfer, attempt) => {
                 self.require_undecided(transfer, archive)?;
                 let step = self.post(transfer, *attempt)?;
-                self.record(transfer, step, archive);
+                self.decide(transfer, step, archive);
             }
             Op::Reject(transfer, reason) => {
                 self.require_undecided(transfer, archive)?;
-                self.record(transfer, Step::Rejected(*reason), archive);
+                self.decide(transfer, Step::Rejected(*reason), archive);
             }
             Op::Revert(transfer, reason, cause) => {
                 self.require_undecided(transfer, archive)?;
-                self.record(transfer, Step::Reverted(*reason, cause.clone()), archive);
+                self.decide(transfer, Step::Reverted(*reason, cause.clone()), archive);
             }
             Op::Credit { source, term, receipt } => {
                 self.credit(*source, *term, receipt, archive)?
@@ -202,6 +210,7 @@ impl Books {
             }
             Op::Begin(term, secret) => {
                 self.front.secret.get_or_insert(*secret);
+                self.front.term = *term;
                 self.emit(Fact::Term(*term), archive);
             }
             Op::Grant(grant) => {
@@ -210,6 +219,10 @@ impl Books {
                     known.clone_from(grant);
                 }
             }
+            Op::Forget(before_ms) => {
+                require(*before_ms > self.horizon().at_ms(), "a horizon that does not rise")?;
+                self.front.horizon.raise(*before_ms, at_ms, self.front.last_event);
+            }
         }
         Ok(())
     }
@@ -217,6 +230,7 @@ impl Books {
     fn require_undecided(&self, transfer: &Transfer, archive: &dyn Archive) -> Result<(), Breach> {
         transfer.flaw().map_or(Ok(()), |flaw| Err(Breach(flaw)))?;
         require(self.remote(transfer.id.wallet).is_none(), "another shard's transfer")?;
+        require(!self.horizon().bars(&transfer.id), "an ID that may have been forgotten")?;
         require(!self.knows(&transfer.id, archive), "an ID decided twice")
     }
 
@@ -317,6 +331,11 @@ impl Books {
             }
         }
         Ok(())
+    }
+
+    fn decide(&mut self, transfer: &Transfer, step: Step, archive: &mut impl Archive) {
+        self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
+        self.record(transfer, step, archive);
     }
 
     /// Writes a step into the feed, and into the history of each wallet here that it concerns.

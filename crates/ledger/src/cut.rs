@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Amount, Books, ShardId, wallets::BUCKETS};
+use crate::{Amount, Books, ShardId, Term, wallets::BUCKETS};
 
 /// One shard's side of a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,10 @@ pub struct Cut {
     pub balances: u128,
     /// The number of its last event.
     pub last_event: u64,
+    /// The events through this number had been forgotten.
+    pub forgotten: u64,
+    /// The last term that had begun.
+    pub term: Term,
     /// By peer.
     pub channels: Vec<ChannelCut>,
     /// A hash of the whole books, equal on all replicas unless one has diverged.
@@ -86,6 +90,8 @@ impl Survey {
             issued: front.issued,
             balances: self.balances,
             last_event: front.last_event,
+            forgotten: front.horizon.forgotten(),
+            term: front.term,
             channels: channels.collect(),
             digest: self.digest ^ xxh3_64(&self.books.page(0)),
         })

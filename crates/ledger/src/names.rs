@@ -88,6 +88,12 @@ impl Key {
         }
     }
 
+    /// The Unix time in the key if it is a UUIDv7, and otherwise 0.
+    pub fn date_ms(&self) -> u64 {
+        let dated = self.as_uuid().filter(|bytes| bytes[6] >> 4 == 7);
+        dated.map_or(0, |bytes| (u128::from_be_bytes(*bytes) >> 80) as u64)
+    }
+
     /// The key's text if it is not a UUID.
     pub fn as_text(&self) -> Option<&str> {
         match &self.0 {

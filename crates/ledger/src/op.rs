@@ -57,4 +57,6 @@ pub enum Op {
     Begin(Term, [u8; 32]),
     /// Gives, changes or revokes a token's rights.
     Grant(Box<Grant>),
+    /// Raises the [`Horizon`](crate::Horizon) to this Unix time.
+    Forget(u64),
 }

@@ -80,6 +80,7 @@ impl<A: Archive> Replica<A> {
                 Reply::Done
             }
             Request::Pages { checkpoint, from } => {
+                self.leader.iter_mut().for_each(|leader| leader.hold_horizon(now));
                 let pages = self.checkpoints.pages(now, checkpoint, from);
                 pages.ok_or(Refusal::CheckpointGone(self.books().checkpoint()))?
             }

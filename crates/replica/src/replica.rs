@@ -325,7 +325,8 @@ impl<A: Archive> Replica<A> {
         self.state.counters.leading_since_ms = wall_ms;
         let seats = self.cluster().seat_count();
         let cx = self.state.at(self.now);
-        self.leader = Some(Leader::new(&cx, term, (self.node.seat, seats), &self.settings));
+        self.leader =
+            Some(Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &self.settings));
     }
 
     fn end_term(&mut self) {

@@ -41,6 +41,8 @@ pub(crate) enum CatchUp {
     },
     Events {
         first: u64,
+        /// Whether all earlier ones are forgotten, so that the asker may go without them.
+        oldest: bool,
         events: Vec<Event>,
     },
     Pages {
@@ -48,7 +50,7 @@ pub(crate) enum CatchUp {
         first: u32,
         pages: Vec<Bytes>,
     },
-    /// The donor is no further than the asker.
+    /// The donor is no further than the asker, or has dropped what that needs.
     Nothing,
 }
 
@@ -137,7 +139,8 @@ impl Snapshots {
                 // Books stay frozen only for the last stretch, so they are recent when they arrive.
                 let stretch = (self.piece_bytes / EVENT_BYTES) as u64;
                 let far = last_event.saturating_add(stretch) < loan.0.books.last_event();
-                if loan.0.position.index <= theirs || far {
+                let forgotten = last_event < books.horizon().forgotten();
+                if loan.0.position.index <= theirs || far || forgotten {
                     *loan = fresh();
                 }
                 loan.1 = now + LOAN_LIFE;
@@ -211,7 +214,12 @@ impl Fetch {
         archive: &mut dyn Archive,
     ) -> Result<Option<Snapshot>, GiveUp> {
         match piece {
-            CatchUp::Events { first, events } if first == archive.last() + 1 => {
+            CatchUp::Events { first, oldest, events }
+                if first == archive.last() + 1 || (oldest && first > archive.last()) =>
+            {
+                if first > archive.last() + 1 && !events.is_empty() {
+                    archive.skip_to(first);
+                }
                 events.into_iter().for_each(|event| archive.append(event));
             }
             CatchUp::Pages { position, first, pages } => {
@@ -244,10 +252,14 @@ fn piece(
     (last_event, bound): (u64, Option<(Position, u32)>),
     bytes: usize,
 ) -> CatchUp {
+    let forgotten = lent.books.horizon().forgotten();
+    let last_event = last_event.max(forgotten);
     let missing = lent.books.last_event().saturating_sub(last_event);
     if missing > 0 {
         let events = archive.read(last_event + 1, (bytes / EVENT_BYTES).min(missing as usize));
         return CatchUp::Events { first: last_event + 1, events };
+                let forgotten = last_event < books.horizon().forgotten();
+                if loan.0.position.index <= theirs || far || forgotten {
     }
     let first =
         bound.filter(|&(position, _)| position == lent.position).map_or(0, |(_, page)| page);

@@ -39,6 +39,12 @@ pub enum Path {
     HealedWithBareMajority,
     GentleRun,
     RestoredWithEscrow,
+    ResendExpired,
+    TicketExpired,
+    CursorExpired,
+    EscrowOutlastedItsId,
+    SkippedForgottenEvents,
+    RestoredAfterForgetting,
 }
 
 impl Path {

@@ -25,6 +25,9 @@ const RECOVERY: Micros = 10 * SECOND;
 /// How often it is looked whether that is so.
 const GLANCE: Micros = 20 * MS;
 
+/// The share of seeds that go on to a life with a retention.
+const RETAINING: f64 = 0.2;
+
 /// How to run a seed.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Mode {
@@ -80,6 +83,14 @@ pub fn run(seed: u64, mode: Mode) -> Report {
         run.world.oracle.paths.hit(Path::RestoredWithEscrow);
         run.live(&plan, &mut dice);
     }
+    if !mode.fuzz && !plan.gentle && run.workload.is_idle() && dice.chance(RETAINING) {
+        run.live_with_retention(&plan, &mut dice);
+        let checkpoint = run.world.oracle.checkpoints_with_escrow().last().copied();
+        if let Some(checkpoint) = checkpoint.filter(|_| plan.restores && run.workload.is_idle()) {
+            run.world = run.world.restore(checkpoint);
+            run.live(&plan, &mut dice);
+        }
+    }
     let Run { world, .. } = run;
     Report {
         seed,
@@ -104,6 +115,16 @@ impl Run {
         self.make_trouble(plan, dice.fork());
         self.recover(plan, dice);
         self.world.oracle.finish();
+    }
+
+    /// Sets a retention under load, and does it all again. Only the oracle judges this life too.
+    fn live_with_retention(&mut self, plan: &Plan, dice: &mut Dice) {
+        self.workload.dated = true;
+        self.workload.begin(&mut self.world);
+        self.pass(plan.duration / 8);
+        self.workload.wind_down();
+        self.world.set_retention(dice.scale(100 * MS..2 * SECOND));
+        self.live(plan, dice);
     }
 
     fn endure_lies(&mut self, plan: &Plan, dice: &mut Dice) {

@@ -33,7 +33,7 @@ pub fn found(dir: &Path, cluster: &Cluster, node: Node) -> Result<()> {
     found_from(dir, cluster, node, Position::default(), &books, [])
 }
 
-/// Formats `dir` for the first start of a cluster that begins with `books` and their `events`.
+/// Formats `dir` for the first start of a cluster that begins with `books` and the `events` that they keep.
 ///
 /// Unless the books are empty, `position` must be past index 0: a peer with an empty disk would
 /// otherwise be sent the log alone.
@@ -51,6 +51,9 @@ pub fn found_from(
             return Ok(());
         }
         let mut archive = DiskArchive::open(&dir.join(ARCHIVE), folder.clone())?;
+        if let forgotten @ 1.. = books.horizon().forgotten() {
+            archive.skip_to(forgotten + 1);
+        }
         events.into_iter().for_each(|event| archive.append(event));
         if archive.last() != books.last_event() {
             return damaged("the events given are not those of the books");

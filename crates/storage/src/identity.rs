@@ -19,7 +19,7 @@ use crate::{
 pub(crate) const IDENTITY: &str = "identity";
 
 /// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const TITLE: &str = "Tollgate data folder, format ";
 
 pub(crate) struct Identity {
@@ -71,8 +71,8 @@ mod tests {
 
     #[test]
     fn another_format_is_not_mistaken_for_damage() {
-        let file = signed(&format!("{TITLE}2\nwhatever format 2\nhas to say"));
+        let file = signed(&format!("{TITLE}99\nwhatever format 99\nhas to say"));
         let error = Identity { owner: "me".into() }.check(file.as_bytes()).unwrap_err();
-        assert!(matches!(error, Error::Format { found, wanted: FORMAT } if found == "2"));
+        assert!(matches!(error, Error::Format { found, wanted: FORMAT } if found == "99"));
     }
 }

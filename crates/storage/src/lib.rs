@@ -9,7 +9,7 @@
 //! identity       whose folder this is
 //! log-00000001   segments of the log
 //! snapshot       the books at one position of the log
-//! archive/       every event, and an index from IDs to them
+//! archive/       the events, and an index from IDs to them
 //! damaged        if present: why the next start must discard all of the above
 //! aside/         what was last discarded, for a post-mortem
 //! ```

@@ -29,7 +29,7 @@ impl MemoryDisk {
         node: Node,
         position: Position,
         books: &Books,
-        archive: &impl Archive,
+        archive: &MemoryArchive,
     ) -> Result<()> {
         let fill_archive = || Ok(self.save_archive(archive)?);
         recovery::found(&self.folder(), cluster, node, position, books, fill_archive)
@@ -42,8 +42,9 @@ impl MemoryDisk {
 
     /// Makes `archive` durable. Call it before [`Snapshots::save`](crate::Snapshots::save), and at
     /// any other time to leave the archive ahead of the snapshot.
-    pub fn save_archive(&self, archive: &impl Archive) -> io::Result<()> {
-        let events = archive.read(1, usize::MAX);
+    pub fn save_archive(&self, archive: &MemoryArchive) -> io::Result<()> {
+        let first = archive.dropped() + 1;
+        let events = (first, archive.read(first, usize::MAX));
         let mut draft = Draft::new(self, ARCHIVE)?;
         draft.push(&postcard::to_stdvec(&events).expect("events can be encoded"))?;
         draft.push_checksum()?;
@@ -53,9 +54,14 @@ impl MemoryDisk {
     fn load_archive(&self) -> Result<MemoryArchive> {
         let mut archive = MemoryArchive::default();
         if let Some(file) = self.read(ARCHIVE)? {
-            let Some(Ok(events)) = verified(&file).map(postcard::from_bytes::<Vec<Event>>) else {
+            let Some(Ok((first, events))) =
+                verified(&file).map(postcard::from_bytes::<(u64, Vec<Event>)>)
+            else {
                 return damaged("the archive fails its checksum");
             };
+            if first > 1 {
+                archive.skip_to(first);
+            }
             events.into_iter().for_each(|event| archive.append(event));
         }
         Ok(archive)

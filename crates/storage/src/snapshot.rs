@@ -27,12 +27,13 @@ impl Snapshots {
     }
 
     /// Makes the archive durable through the last event of `books`, replaces the snapshot, and
-    /// drops the log's segments that it makes needless. An error loses nothing.
+    /// drops what it makes needless of the log and the archive. An error loses nothing.
     pub fn save(&mut self, position: Position, books: &Books) -> io::Result<()> {
         if let Some(archive) = &self.archive {
             archive.make_durable(books.last_event());
         }
         write(&*self.files, position, books)?;
+        self.archive.iter().for_each(|archive| archive.forget(books.horizon()));
         self.trimmer.trim(&*self.files, position)
     }
 }

@@ -177,6 +177,9 @@ impl Cluster {
         if !self.dev && self.settings.simulated_rtt_us > 0 {
             return wrong("simulated_rtt_us is for dev clusters only".into());
         }
+        if !self.dev && self.settings.retention_hours.is_some_and(|hours| hours < 24.0) {
+            return wrong("retention_hours must be at least 24, except on a dev cluster".into());
+        }
         self.settings.flaw().map_or(Ok(()), |flaw| wrong(flaw.into()))
     }
 }

@@ -156,4 +156,18 @@ pub enum Refusal {
     Unauthenticated,
     #[error("the token lacks the {} scope", .0.name())]
     Forbidden(Scope),
+    #[error(
+        "that ID is older than the cluster's retention: whether it was paid is no longer known, \
+         and it will not be paid now"
+    )]
+    Expired,
+    #[error(
+        "this cluster has a retention, so a key must be a UUIDv7, in lower case with hyphens; \
+         whether this one was paid before is not known"
+    )]
+    UndatedKey,
+    #[error("the time in that key is too far in the future; check the clock that made it")]
+    FutureKey,
+    #[error("the shard's events through number {0} are older than the retention, and are gone")]
+    Forgotten(u64),
 }

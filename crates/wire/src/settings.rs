@@ -1,5 +1,7 @@
 //! Everything that an operator can tune. It is the `[settings]` table of the cluster file.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::Caps;
@@ -26,6 +28,8 @@ pub struct Settings {
     pub checkpoint_interval_ms: u64,
     /// How much log is written between two snapshots.
     pub snapshot_bytes: u64,
+    /// How long IDs and history are kept. Unset, nothing is forgotten.
+    pub retention_hours: Option<f64>,
     /// How many log entries may be uncommitted at once.
     pub rounds_in_flight: u8,
     /// The least time between a log entry and one before it that is still uncommitted.
@@ -60,6 +64,7 @@ impl Default for Settings {
             window: None,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
+            retention_hours: None,
             rounds_in_flight: 8,
             round_gap_us: 1_300,
             lazy_round_us: 10_000,
@@ -79,6 +84,11 @@ impl Settings {
     /// four seconds of a merchant who takes 8,000 payments a second.
     pub fn window(&self, shards: u16) -> u32 {
         self.window.unwrap_or((65_536 / u32::from(shards)).max(2_048))
+    }
+
+    /// How long IDs and history are kept, unless that is for good.
+    pub fn retention(&self) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.retention_hours? * 3_600.0).ok()
     }
 
     /// What is wrong with these settings.
@@ -109,6 +119,10 @@ impl Settings {
             (matches!(self.window, None | Some(1..=100_000)), "window must be from 1 to 100000"),
             (self.checkpoint_interval_ms >= 100, "checkpoint_interval_ms must be at least 100"),
             (self.snapshot_bytes >= 1_024, "snapshot_bytes must be at least 1024"),
+            (
+                self.retention_hours.is_none_or(|hours| hours > 0.0 && hours <= 1e6),
+                "retention_hours must be above 0, and at most 1000000",
+            ),
             (self.rounds_in_flight > 0, "rounds_in_flight must be at least 1"),
             (self.offer_frames_per_s > 0, "offer_frames_per_s must be at least 1"),
             (self.lazy_frames_per_s > 0, "lazy_frames_per_s must be at least 1"),

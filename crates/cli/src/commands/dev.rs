@@ -5,7 +5,7 @@ use std::{num::NonZero, path::PathBuf, time::Duration};
 use anstream::println;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
-use tollgate_client::Client;
+use tollgate_client::{Client, new_key};
 use tollgate_ledger::{Amount, Kind, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::{Config, Folder, LocalCluster, birth};
 use tollgate_wire::{Cluster, Settings};
@@ -140,7 +140,7 @@ async fn fund(client: &Client) -> Result<()> {
     let wallets = WALLETS.map(|number| WalletId::new(number).expect("it is not zero"));
     client.open(wallets).await?;
     let fund = async |wallet| {
-        let id = TransferId { wallet, key: "welcome".parse()? };
+        let id = TransferId { wallet, key: new_key() };
         let issue = Transfer { id, kind: Kind::Issue, amount: FUNDS };
         let status = client.submit(issue, Tier::Safe, false).settled().await?.status;
         ensure!(status == Status::Completed, "funding wallet {wallet} was {status}");

@@ -26,6 +26,12 @@ pub enum Code {
     InvalidTicket,
     /// The cursor was not given for this stream by this cluster.
     InvalidCursor,
+    /// The cluster has a retention, and the key is not a UUIDv7, or is dated too far ahead.
+    InvalidKey,
+    /// The ID is older than the retention. It may or may not have been paid, and will not be now.
+    Expired,
+    /// The events after the cursor are older than the retention, and are gone.
+    CursorExpired,
     /// Too many transfers or wallets in one request.
     BatchTooLarge,
     /// Too many bytes in one request.
@@ -70,11 +76,13 @@ impl Code {
             Self::InvalidInput
             | Self::InvalidTicket
             | Self::InvalidCursor
+            | Self::InvalidKey
             | Self::BatchTooLarge
             | Self::BodyTooLarge => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Unauthenticated => StatusCode::UNAUTHORIZED,
             Self::Forbidden | Self::ForeignOrigin => StatusCode::FORBIDDEN,
             Self::NotFound | Self::UnknownPath => StatusCode::NOT_FOUND,
+            Self::Expired | Self::CursorExpired => StatusCode::GONE,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::Conflict | Self::WalletNotEmpty | Self::WalletClosed => StatusCode::CONFLICT,
             Self::Capped | Self::WindowFull | Self::FundsReserved | Self::Overloaded => {
@@ -93,7 +101,8 @@ impl fmt::Display for Code {
 
 /// What a request that failed did. `none`: it surely moved no money, and never will, which says
 /// nothing of an earlier request with the same key. `unknown`: the transfer may have happened or
-/// may yet happen, so send it again with the same key.
+/// may yet happen, so send it again with the same key. With `expired` or `invalid_key`, only your
+/// own records can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "documented together")]
@@ -191,6 +200,9 @@ impl From<Refusal> for Problem {
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,
             Refusal::ForgedTicket => Code::InvalidTicket,
+            Refusal::Expired => Code::Expired,
+            Refusal::UndatedKey | Refusal::FutureKey => Code::InvalidKey,
+            Refusal::Forgotten(_) => Code::CursorExpired,
             Refusal::Invalid(_) => Code::InvalidInput,
             Refusal::Unauthenticated => Code::Unauthenticated,
             Refusal::Forbidden(_) => Code::Forbidden,

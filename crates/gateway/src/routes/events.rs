@@ -29,7 +29,7 @@ use utoipa::IntoParams;
 use crate::{
     Gateway,
     api::{Code, Event, EventType, NewTerm, Place, Positive, Problem},
-    cursor::StreamCursor,
+    cursor::{START, StreamCursor},
     extract::{Caller, Query},
     feed::{self, News},
 };
@@ -49,7 +49,7 @@ pub struct Subscription {
     /// Only these types of transfer event, separated by commas.
     #[param(example = "reverted,withdrawn")]
     types: Option<String>,
-    /// Go on after the message with this `id`, or from the beginning with `start`. A
+    /// Go on after the message with this `id`, or from the oldest event with `start`. A
     /// `Last-Event-ID` header overrides it. With neither, the stream starts now.
     cursor: Option<String>,
 }
@@ -74,12 +74,13 @@ pub async fn events(
     let types = query.types.as_deref().map(parse_types).transpose()?;
     let header = headers.get("last-event-id").map(|id| String::from_utf8_lossy(id.as_bytes()));
     let resumed = header.as_deref().filter(|id| !id.is_empty()).or(query.cursor.as_deref());
+    let from_start = resumed == Some(START);
     let resumed =
         resumed.map(|text| parse_cursor(text, &cluster.id, shards.clone())).transpose()?;
 
     let room = gateway.feeds.clone().try_acquire_many_owned(shards.len() as u32);
     let room = room.map_err(|_| Problem::new(Code::Overloaded, "too many streams are open"))?;
-    let starts = starts(&client, shards.clone(), resumed.as_ref()).await?;
+    let starts = starts(&client, shards.clone(), resumed.as_ref(), from_start).await?;
     let events = starts.iter().map(|start| start.event).collect();
     let feeds = shards.clone().zip(starts).map(|(shard, start)| {
         feed::follow(client.clone(), shard, start, wallet).map(move |news| (shard, news)).boxed()
@@ -129,6 +130,7 @@ async fn starts(
     client: &Client,
     shards: Range<ShardId>,
     resumed: Option<&StreamCursor>,
+    from_start: bool,
 ) -> Result<Vec<Cursor>, Problem> {
     let ends = join_all(shards.clone().map(|shard| feed::end(client, shard))).await;
     let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
@@ -138,6 +140,7 @@ async fn starts(
     }
     let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
         let event = match (resumed, &end) {
+            _ if from_start => feed::beginning(client, shard).await,
             (Some(resumed), _) => resumed.event(shard),
             (None, Ok(end)) => end.event,
             (None, Err(_)) => feed::before_end(client, shard).await,

@@ -109,6 +109,11 @@ impl Desk {
         self.watchers >= WATCHERS_MAX
     }
 
+    /// The IDs that have been taken, and are not in the books.
+    pub fn undecided(&self) -> impl Iterator<Item = &TransferId> {
+        self.files.iter().filter(|(_, file)| !file.debited).map(|(id, _)| id)
+    }
+
     fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut File {
         let new = || File { tentative: None, debited, watchers: SmallVec::new() };
         let file = self.files.entry(id).or_insert_with(new);
@@ -189,6 +194,7 @@ impl Leader {
             let inquiry = self.inquire(cx, id, Watcher::new(cx.now, caller, tier, claim));
             return inquiry.map_err(|_| Refusal::Undecided);
         }
+        self.check_key(cx.books, &transfer.id)?;
         if self.is_overloaded(cx) {
             return Err(Refusal::Overloaded);
         }
@@ -262,6 +268,13 @@ impl Leader {
     }
 
     fn answer_for_unknown(&mut self, cx: &mut Context, id: TransferId, watcher: Watcher) {
+        let verdict = match watcher.claim {
+            Claim::Resender(..) => self.check_key(cx.books, &id),
+            _ => self.check_unexpired(cx.books, &id),
+        };
+        if let Err(refusal) = verdict {
+            return cx.out.answer(watcher.caller, Err(refusal));
+        }
         match &watcher.claim {
             // The attempt died with an earlier leader. That is committed before it is told.
             Claim::Ticket(ticket) => {

@@ -124,7 +124,13 @@ impl Feeds {
         while budget > 0
             && let Some(mut reader) = self.readers.pop_front()
         {
-            let items = self.page(cx, first_event, &mut reader, &mut budget);
+            let items = match self.page(cx, first_event, &mut reader, &mut budget) {
+                Ok(items) => items,
+                Err(refusal) => {
+                    cx.out.answer(reader.caller, Err(refusal));
+                    continue;
+                }
+            };
             self.fresh |= reader.cursor.event < cx.books.last_event();
             if items.is_empty() && cx.now < reader.until {
                 unserved.push_back(reader);
@@ -144,12 +150,16 @@ impl Feeds {
         first_event: u64,
         reader: &mut Reader,
         budget: &mut usize,
-    ) -> Vec<FeedItem> {
+    ) -> Result<Vec<FeedItem>, Refusal> {
         let Reader { cursor, wallet, .. } = reader;
         let end = cx.books.last_event();
         let newest = wallet.and_then(|id| cx.books.wallet(id)).map(|wallet| wallet.last_event);
         if newest.is_some_and(|newest| newest.max(first_event) <= cursor.event) {
             cursor.event = cursor.event.max(end);
+        }
+        let forgotten = cx.books.horizon().forgotten();
+        if cursor.event < forgotten {
+            return Err(Refusal::Forgotten(forgotten));
         }
         let mut items = Vec::new();
         let missing = end.saturating_sub(cursor.event).min(PAGE_EVENTS as u64) as usize;
@@ -165,7 +175,7 @@ impl Feeds {
             }
         }
         self.take_notices(cursor, *wallet, &mut items);
-        items
+        Ok(items)
     }
 
     /// Moves `cursor` past the notices that came before its next event.

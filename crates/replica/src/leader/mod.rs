@@ -9,6 +9,7 @@
 //! | `exchange` | what travels on those streams: receipts, offers and reports |
 //! | `reads` | answers that must first prove that this is still the leader |
 //! | `feed` | events and notices for those who watch |
+//! | `retention` | moving the horizon, and turning away the IDs beyond it |
 //! | `handover` | leaving office without reverting anything |
 
 mod desk;
@@ -18,6 +19,7 @@ mod handover;
 mod link;
 mod links;
 mod reads;
+mod retention;
 mod rounds;
 mod waiting;
 
@@ -36,7 +38,7 @@ use tollgate_wire::{
 pub(crate) use self::link::LinkMessage;
 use self::{
     desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, links::Links, reads::Reads,
-    rounds::Rounds, waiting::Waiting,
+    retention::Retention, rounds::Rounds, waiting::Waiting,
 };
 use crate::{Caller, Context, Output, checkpoints::Checkpoints};
 
@@ -68,6 +70,7 @@ pub(crate) struct Leader {
     reads: Reads,
     feeds: Feeds,
     handover: Handover,
+    retention: Retention,
     /// One for each uncommitted `Open`, `Close` and `Grant`, in log order, with the wallets asked
     /// for if it is an `Open`.
     errands: VecDeque<(Caller, Vec<WalletId>)>,
@@ -83,19 +86,27 @@ pub(crate) struct Leader {
 }
 
 impl Leader {
-    pub fn new(cx: &Context, term: Term, (seat, seats): (Seat, u8), settings: &Settings) -> Self {
+    pub fn new(
+        cx: &Context,
+        wall_ms: u64,
+        term: Term,
+        (seat, seats): (Seat, u8),
+        settings: &Settings,
+    ) -> Self {
         let (now, books) = (cx.now, cx.books);
         let limits = Limits {
             caps: settings.caps,
             window: settings.window(books.shards()),
             pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
         };
+        let mut speculation = Speculation::new(term, limits, books);
+        let retention = Retention::new(now, settings, books, &mut speculation.effects.ops);
         Self {
             term,
             settings: settings.clone(),
             secret: *books.secret().expect("a term begins by making sure of it"),
             first_event: books.last_event(),
-            speculation: Speculation::new(term, limits, books),
+            speculation,
             desk: Desk::default(),
             waiting: Waiting::new(now),
             rounds: Rounds::new(now, settings),
@@ -105,11 +116,12 @@ impl Leader {
             reads: Reads::default(),
             feeds: Feeds::new(now),
             handover: Handover::new(now, seat, seats),
+            retention,
             errands: VecDeque::new(),
             checkpoint: books.checkpoint(),
             checkpoint_at: now,
             auditors: Vec::new(),
-            clock: (now, 0),
+            clock: (now, wall_ms),
             tick_at: now,
             stirred: Some(now),
         }
@@ -167,6 +179,11 @@ impl Leader {
             }
             Request::Feed { after, wallet } => {
                 check_wallets(cx.books, wallet.as_slice())?;
+                let horizon = cx.books.horizon();
+                let oldest = horizon.forgotten()..horizon.forgotten_next();
+                if after.is_some_and(|cursor| oldest.contains(&cursor.event)) {
+                    self.hold_horizon(cx.now);
+                }
                 self.feeds.open(cx, caller, self.term, after, wallet)?;
                 self.speculation.effects.notices.get_or_insert_default();
                 Ok(())
@@ -243,7 +260,7 @@ impl Leader {
                     self.feeds.dismiss(cx);
                 }
             }
-            Op::Settle(..) | Op::Cut(_) | Op::Begin(..) => {}
+            Op::Settle(..) | Op::Cut(_) | Op::Begin(..) | Op::Forget(_) => {}
         }
     }
 
@@ -281,6 +298,7 @@ impl Leader {
         self.desk.expire(cx);
         self.reads.expire(cx);
         self.tend_peers(cx);
+        self.tend_horizon(cx);
         self.return_leadership(cx.now, consensus);
         // The other shards follow as they hear of it.
         let interval = Duration::from_millis(self.settings.checkpoint_interval_ms);

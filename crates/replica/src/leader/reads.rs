@@ -177,7 +177,7 @@ impl Leader {
     }
 }
 
-/// Follows a wallet's events back from `from`.
+/// Follows a wallet's events back from `from`, as far as they are kept.
 fn history(
     cx: &Context,
     wallet: WalletId,
@@ -186,13 +186,17 @@ fn history(
 ) -> Result<Reply, Refusal> {
     let newest = cx.books.wallet(wallet).ok_or(Refusal::NotFound)?.last_event;
     let strange = || Refusal::Invalid("that cursor is not from this wallet's history".into());
+    let forgotten = cx.books.horizon().forgotten();
+    if from.is_some_and(|from| (1..=forgotten).contains(&from)) {
+        return Err(Refusal::Forgotten(forgotten));
+    }
     let mut number = from.unwrap_or(newest);
     let mut events = Vec::new();
-    while number > 0 && events.len() < limit.into() {
+    while number > forgotten && events.len() < limit.into() {
         let event = (number <= newest).then(|| cx.archive.read(number, 1).pop()).flatten();
         let event = event.ok_or_else(strange)?;
         let earlier = event.earlier(wallet).ok_or_else(strange)?;
         events.push((std::mem::replace(&mut number, earlier), event));
     }
-    Ok(Reply::History { events, next: (number > 0).then_some(number) })
+    Ok(Reply::History { events, next: (number > forgotten).then_some(number) })
 }

@@ -39,6 +39,10 @@ impl Oracle {
         let Some(question) = self.questions.remove(&caller) else { return Ok(()) };
         let (shard, asked) = (host.node.shard, question.asked);
         match (&question.request, &response.result) {
+            (
+                request,
+                Err(refusal @ (Refusal::Expired | Refusal::UndatedKey | Refusal::Forgotten(_))),
+            ) => self.check_expiry(shard, request, refusal),
             (_, Err(refusal)) => self.check_refusal(&question, refusal),
             (Request::Submit { transfer, tier, downgrade }, Ok(Reply::Answer(answer))) => {
                 if !question.answered {
@@ -194,13 +198,15 @@ impl Oracle {
         next: Option<u64>,
     ) -> Check {
         let newest = events.first().map_or(0, |(number, _)| *number);
+        let forgotten = self.truth.books(shard).horizon().forgotten();
+        let is_newest = |last| last == newest || (newest == 0 && last <= forgotten);
         let fresh = self
             .truth
-            .looked_so(shard, asked, |at| at(wallet).is_some_and(|it| it.last_event == newest));
+            .looked_so(shard, asked, |at| at(wallet).is_some_and(|it| is_newest(it.last_event)));
         let mut ours =
             self.events(shard, 0, newest).rev().filter(|it| it.1.earlier(wallet).is_some());
         let whole = events.iter().all(|event| ours.next().as_ref() == Some(event))
-            && ours.next().map(|(number, _)| number) == next;
+            && ours.next().map(|it| it.0).filter(|&it| next.is_some() || it > forgotten) == next;
         ensure!(fresh && whole, "history", "wallet {wallet} was given {events:?}");
         Ok(())
     }

@@ -12,6 +12,7 @@ mod answers;
 mod log;
 mod replicas;
 mod restore;
+mod retention;
 mod speculation;
 mod truth;
 

@@ -82,6 +82,12 @@ impl Oracle {
         }
         let archive = replica.archive();
         let checked = std::mem::replace(&mut self.observed(host).events_checked, archive.last());
+        if 0 < checked && checked < archive.dropped() {
+            self.paths.hit(Path::SkippedForgottenEvents);
+        }
+        let forgotten = self.truth.books(host.node.shard).horizon().forgotten();
+        ensure!(archive.dropped() <= forgotten, "retention", "{host} has dropped what is kept");
+        let checked = checked.max(archive.dropped());
         let count = archive.last().saturating_sub(checked) as usize;
         let ours = self.truth.archive(host.node.shard);
         let agrees =

@@ -5,6 +5,7 @@ use tollgate_ledger::{Batch, Books, MemoryArchive, ShardId};
 use tollgate_wire::Cluster;
 
 use super::Oracle;
+use crate::paths::Path;
 
 /// Where the logs of a cluster's first heir start: in the next epoch of terms.
 const START: Position = Position { term: 1 << 32, index: 1 };
@@ -19,6 +20,7 @@ impl Oracle {
     ///
     /// A cut is consistent, so the ops before it still make sense in the order of their commits.
     pub fn restore(self, cluster: &Cluster, checkpoint: u64) -> Self {
+        let mut paths = self.paths;
         let mut heir = Self { attempts: self.attempts, ..Self::new(cluster) };
         for (shard, term, at_ms, op) in &self.truth.journal {
             if heir.truth.books(*shard).checkpoint() < checkpoint {
@@ -30,8 +32,11 @@ impl Oracle {
             heir.logs[usize::from(shard)].found(START);
             heir.check(|heir| heir.commit(shard, START, &Batch::default()));
         }
+        if (0..cluster.shard_count()).any(|it| heir.truth.books(it).horizon().forgotten() > 0) {
+            paths.hit(Path::RestoredAfterForgetting);
+        }
         let violation = self.violation.or(heir.violation);
-        Self { now: self.now, paths: self.paths, violation, ..heir }
+        Self { now: self.now, paths, violation, ..heir }
     }
 
     /// What a shard's replicas are founded on.

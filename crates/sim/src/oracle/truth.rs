@@ -44,6 +44,7 @@ struct State {
     channels: Vec<(Head, Head, u64)>,
     last_event: u64,
     checkpoint: u64,
+    horizon: (u64, u64),
 }
 
 /// What has become of an ID, whether or not its payer's shard knows it all.
@@ -68,6 +69,7 @@ impl State {
             channels: channels.map(|it| (it.sent, it.received, it.settled())).collect(),
             last_event: books.last_event(),
             checkpoint: books.checkpoint(),
+            horizon: (books.horizon().at_ms(), books.horizon().forgotten()),
         }
     }
 }
@@ -298,6 +300,7 @@ impl Oracle {
                 );
             }
             Op::Open(opened) => wallets.extend(opened),
+            Op::Forget(_) => self.note_horizon(shard),
             Op::Close(_) => self.paths.hit(Path::WalletClosed),
             Op::Cut(number) => {
                 if *number > cuts.last().map_or(0, |cut| cut.number) + 1 {

@@ -1,6 +1,7 @@
 //! What clients ask. There are few wallets and little money, so that everything collides.
 
 mod calls;
+mod keys;
 
 use foldhash::HashMap;
 use strum::EnumIter;
@@ -85,6 +86,8 @@ enum Chore {
 pub struct Workload {
     /// All that the clients sent and got back.
     pub history: Vec<Record>,
+    /// Whether keys are UUIDv7, and any transfer ever sent may be sent or looked up again.
+    pub dated: bool,
     mix: Mix,
     dice: Dice,
     agenda: Agenda<Chore>,
@@ -107,6 +110,7 @@ impl Workload {
         let shards = u64::from(shards);
         Self {
             history: Vec::new(),
+            dated: false,
             wallets: (1..=shards * mix.wallets_per_shard).map(wallet).collect(),
             mix,
             dice,
@@ -214,7 +218,8 @@ impl Workload {
         let (shard, tier) = (world.shard_of(actor), self.tier());
         let amount = self.dice.within(1..balance(world, actor) * 9 / 8 + 3);
         let recent = self.sent[self.sent.len().saturating_sub(RECENT)..].to_vec();
-        let recent = self.dice.pick(&recent);
+        let long_ago = self.dated && self.dice.chance(0.5);
+        let recent = self.dice.pick(if long_ago { &self.sent } else { &recent });
         match self.dice.weigh(&self.mix.acts) {
             Act::Pay => {
                 let payee = self.payee_for(actor);
@@ -277,7 +282,10 @@ impl Workload {
         amount: u64,
         tier: Tier,
     ) {
-        let key = self.sent.len().to_string().parse().expect("a number is a key");
+        let key = match self.dated {
+            true => keys::dated(&mut self.dice, world.now),
+            false => self.sent.len().to_string().parse().expect("a number is a key"),
+        };
         self.send(
             world,
             Transfer { id: TransferId { wallet, key }, kind, amount: Amount(amount) },

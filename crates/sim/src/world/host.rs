@@ -29,7 +29,7 @@ pub type HostId = usize;
 pub(super) const RESTART_AFTER: Micros = 100 * MS;
 
 /// The wall clock at time zero.
-const EPOCH_MS: u64 = 1_800_000_000_000;
+pub const EPOCH_MS: u64 = 1_800_000_000_000;
 
 pub(super) enum HostEvent {
     Start,

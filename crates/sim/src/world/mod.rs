@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::{
     clients::News,
-    host::{Host, HostId},
+    host::{EPOCH_MS, Host, HostId},
     network::{Ends, Weather},
     trouble::{Damage, Stop},
 };

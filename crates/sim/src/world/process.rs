@@ -103,7 +103,9 @@ impl Process {
     fn save_snapshot(&mut self, disk: &MemoryDisk) -> io::Result<Option<Position>> {
         let Some(Snapshot { position, books }) = self.saving.take() else { return Ok(None) };
         disk.save_archive(self.replica.archive())?;
-        self.snapshots.save(position, &books).map(|()| Some(position))
+        self.snapshots.save(position, &books)?;
+        self.replica.archive_mut().forget(books.horizon());
+        Ok(Some(position))
     }
 
     fn work(&mut self, now: Instant, wall_ms: u64) -> Output {

@@ -161,6 +161,19 @@ impl World {
         self.moments.push((Moment::Move, heir));
     }
 
+    /// Sets a retention, and restarts most hosts on it. The others read it when they next start.
+    pub fn set_retention(&mut self, period: Micros) {
+        let hours = Some(period as f64 / (3_600 * SECOND) as f64);
+        (self.shape.settings.retention_hours, self.cluster.settings.retention_hours) =
+            (hours, hours);
+        for id in 0..self.hosts.len() {
+            self.hosts[id].cluster.settings.retention_hours = hours;
+            if self.dice.chance(0.9) {
+                self.stop(id, Stop::Kill, MS);
+            }
+        }
+    }
+
     /// Whether every seat's holder is well, and the network too.
     pub fn is_calm(&self) -> bool {
         self.network.is_calm(self.now) && self.all_seated().all(|host| host.is_well(self.now))

@@ -50,6 +50,15 @@ impl Deref for IndexKey {
     }
 }
 
+/// What sorts above the keys dated before `date_ms`, the undated among them, and below all others.
+pub(super) fn boundary(date_ms: u64) -> Vec<u8> {
+    const DATE_MS_MAX: u64 = (1 << 48) - 1;
+    match date_ms.min(DATE_MS_MAX) {
+        0 => Vec::new(),
+        date_ms => [&[UUID_V7], &date_ms.to_be_bytes()[2..]].concat(),
+    }
+}
+
 /// The order of bytes. The first 16 nearly always decide it, and compare as one number.
 pub(super) fn compare(a: &[u8], b: &[u8]) -> Ordering {
     match (a.first_chunk(), b.first_chunk()) {

@@ -131,6 +131,15 @@ impl Tree for Lsm {
         Ok(changed)
     }
 
+    fn drop_below(&self, key: &[u8]) -> Result<()> {
+        if self.runs().iter().flatten().any(|table| &**table.metadata.key_range.max() < key) {
+            // The engine unlinks them with its next compaction.
+            self.tree.drop_range(..key)?;
+            self.publish();
+        }
+        Ok(())
+    }
+
     fn is_cluttered(&self) -> bool {
         self.runs().len() >= RUNS_MAX
     }

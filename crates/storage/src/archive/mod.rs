@@ -22,7 +22,7 @@ use std::{path::Path, sync::Arc};
 use key::IndexKey;
 use recent::Lookup;
 use store::Store;
-use tollgate_ledger::{Archive, Event, Mark, TransferId};
+use tollgate_ledger::{Archive, Event, Horizon, Mark, TransferId};
 pub use workers::EXIT_ARCHIVE_FAILED;
 use workers::{Shared, Workers};
 
@@ -54,7 +54,7 @@ impl DiskArchive {
         let (store, writer) = Store::open(dir)?;
         folder.0.sync_names()?;
         let last = writer.last();
-        let shared = Arc::new(Shared::new(store, last, folder)?);
+        let shared = Arc::new(Shared::new(store, &writer, folder)?);
         let workers = Arc::new(Workers::start(&shared, writer)?);
         Ok(Self { last, handle: ArchiveHandle { shared, _workers: workers } })
     }
@@ -76,6 +76,13 @@ impl ArchiveHandle {
         }
         drop(self.shared.wait_while(recent, |recent| recent.durable() < through));
     }
+
+    /// Lets go of what is behind the horizon of a durable snapshot. The files follow a little later.
+    pub(crate) fn forget(&self, horizon: &Horizon) {
+        let floor = &mut self.shared.recent().floor;
+        floor.dropped = floor.dropped.max(horizon.forgotten());
+        floor.keys_before_ms = floor.keys_before_ms.max(horizon.unindexed_before_ms());
+    }
 }
 
 impl Archive for DiskArchive {
@@ -94,15 +101,23 @@ impl Archive for DiskArchive {
         }
     }
 
+    fn skip_to(&mut self, first: u64) {
+        assert!(first > self.last, "an archive never goes back");
+        self.last = first - 1;
+        self.handle.shared.recent().skip_to(first);
+        self.handle.shared.notify();
+    }
+
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
         let (shared, key) = (&self.handle.shared, IndexKey::new(mark, id));
         let lookup = shared.recent().find(&key);
-        match lookup {
+        let number = match lookup {
             Lookup::Found(number) => Some(number),
             Lookup::Absent => None,
             // After a crash the index may be ahead of the events.
             Lookup::Unknown => shared.or_die(shared.store.find(&key)).filter(|&it| it <= self.last),
-        }
+        };
+        number.filter(|&number| number > shared.recent().floor.dropped)
     }
 
     fn read(&self, from: u64, limit: usize) -> Vec<Event> {
@@ -110,10 +125,15 @@ impl Archive for DiskArchive {
         let shared = &self.handle.shared;
         let end = from.saturating_add(limit as u64).min(self.last + 1);
         let mut events = Vec::new();
-        while from + (events.len() as u64) < end {
+        let is_dropped = || from <= shared.recent().floor.dropped;
+        while from + (events.len() as u64) < end && !is_dropped() {
             let wanted = from + events.len() as u64..end;
             if !shared.recent().read(wanted.clone(), &mut events) {
-                shared.or_die(shared.store.read(wanted, &mut events));
+                let read = shared.store.read(wanted, &mut events);
+                // Its file may have gone since the last look.
+                if read.is_ok() || !is_dropped() {
+                    shared.or_die(read);
+                }
             }
         }
         events

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, iter, mem, ops::Range, sync::Arc};
 
 use tollgate_ledger::Event;
 
-use super::{batch::Batch, key::HighWater};
+use super::{batch::Batch, key::HighWater, store::Floor};
 
 pub(super) struct Recent {
     open: Batch,
@@ -16,6 +16,9 @@ pub(super) struct Recent {
     spare: Option<Batch>,
     /// Of the keys that are only on disk.
     retired: HighWater,
+    /// What is no longer needed, and as much of that as the disk says too.
+    pub floor: Floor,
+    pub durable_floor: Floor,
     /// The archive is being dropped.
     pub closing: bool,
 }
@@ -28,7 +31,7 @@ pub(super) enum Lookup {
 }
 
 impl Recent {
-    pub fn new(last: u64, retired: HighWater) -> Self {
+    pub fn new(last: u64, floor: Floor, retired: HighWater) -> Self {
         let open = Batch::new(last + 1);
         Self {
             open,
@@ -36,6 +39,8 @@ impl Recent {
             written: None,
             spare: None,
             retired,
+            floor,
+            durable_floor: floor,
             closing: false,
         }
     }
@@ -68,6 +73,15 @@ impl Recent {
         let first = self.last() + 1;
         let next = self.spare.take().map_or_else(|| Batch::new(first), |it| it.recycle(first));
         self.unwritten.push_back(Arc::new(mem::replace(&mut self.open, next)));
+    }
+
+    /// Gives up all events before number `first`, which is the next.
+    pub fn skip_to(&mut self, first: u64) {
+        if !self.open.numbers().is_empty() {
+            self.seal();
+        }
+        self.open = Batch::new(first);
+        self.floor.dropped = first - 1;
     }
 
     pub fn to_write(&self) -> Vec<Arc<Batch>> {

@@ -5,8 +5,11 @@
 //! appended again under the same numbers. Being behind would forget IDs, and a backup taken while
 //! running can cause it. So each block names a *witness*, the last indexed event of its batch, and
 //! an index that does not know the last block's witness is damaged.
+//!
+//! Each block also carries the [`Floor`], and no file is deleted before the last block says that it
+//! may be. So what was dropped is never mistaken for what was lost.
 
-use std::{ops::Range, path::Path, sync::Arc};
+use std::{iter, ops::Range, path::Path, sync::Arc};
 
 use tollgate_ledger::Event;
 
@@ -29,11 +32,21 @@ pub(super) struct Store {
     index: Box<dyn Tree>,
 }
 
+/// What the store need no longer hold.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Floor {
+    /// The events through this number.
+    pub dropped: u64,
+    /// The keys dated before this.
+    pub keys_before_ms: u64,
+}
+
 /// What the one thread that writes to the store remembers.
 #[derive(Default)]
 pub(super) struct Writer {
     last: u64,
     witness: u64,
+    floor: Floor,
     /// The events of the last block, if that is not full. The next batch writes it again.
     partial: Vec<u8>,
 }
@@ -45,7 +58,7 @@ impl Store {
         std::fs::File::open(dir)?.sync_all()?;
         let store = Self { events, index };
         let writer = store.resume()?;
-        store.check_witness(writer.witness)?;
+        store.check_witness(&writer)?;
         Ok((store, writer))
     }
 
@@ -59,6 +72,12 @@ impl Store {
             self.index.last_key(&[kind])?.inspect(|key| high.raise(key));
         }
         Ok(high)
+    }
+
+    /// Deletes the files that are wholly below `floor`. Both trees are in the order of time.
+    pub fn drop_below(&self, floor: Floor) -> Result<()> {
+        self.events.drop_below(&place(floor.dropped + 1).0.to_be_bytes())?;
+        self.index.drop_below(&key::boundary(floor.keys_before_ms))
     }
 
     pub fn find(&self, key: &[u8]) -> Result<Option<u64>> {
@@ -85,19 +104,21 @@ impl Store {
         let Some(key) = self.events.last_key(&[])? else { return Ok(Writer::default()) };
         let number = u64::from_be_bytes(key.try_into().map_err(unreadable)?);
         let block = self.block(number)?;
-        let (witness, events) = split(&block)?;
+        let ([witness, dropped, keys_before_ms], events) = split(&block)?;
+        let floor = Floor { dropped, keys_before_ms };
         let count = events.clone().count() as u64;
         let partial = if count < BLOCK_EVENTS { events.0.to_vec() } else { Vec::new() };
-        Ok(Writer { last: number * BLOCK_EVENTS + count, witness, partial })
+        Ok(Writer { last: number * BLOCK_EVENTS + count, witness, floor, partial })
     }
 
-    fn check_witness(&self, witness: u64) -> Result<()> {
-        if witness == 0 {
+    fn check_witness(&self, &Writer { witness, floor, .. }: &Writer) -> Result<()> {
+        if witness <= floor.dropped {
             return Ok(());
         }
         let mut events = Vec::new();
         self.read(witness..witness + 1, &mut events)?;
         match events[0].mark() {
+            Some((_, id)) if id.key.date_ms() < floor.keys_before_ms => Ok(()),
             Some((mark, id)) if self.find(&IndexKey::new(mark, id))? == Some(witness) => Ok(()),
             _ => damaged("the archive's index is behind its events"),
         }
@@ -109,9 +130,15 @@ impl Writer {
         self.last
     }
 
+    pub fn floor(&self) -> Floor {
+        self.floor
+    }
+
     /// Adds the next batches to `store`, durably. Any number of them take the same syncs.
-    pub fn write(&mut self, store: &Store, batches: Vec<Arc<Batch>>) -> Result<()> {
-        assert_eq!(batches[0].numbers().start, self.last + 1, "batches are written in order");
+    pub fn write(&mut self, store: &Store, batches: Vec<Arc<Batch>>, floor: Floor) -> Result<()> {
+        // The last block says where the archive ends, so it always stays.
+        let last = batches.last().expect("there is one to write").numbers().end - 1;
+        self.floor = Floor { dropped: floor.dropped.min(last - 1), ..floor };
         self.write_index(store, &batches)?;
         self.write_events(store, &batches)
     }
@@ -131,7 +158,12 @@ impl Writer {
 
     fn write_events(&mut self, store: &Store, batches: &[Arc<Batch>]) -> Result<()> {
         store.events.ingest(&mut |sink| {
-            for event in batches.iter().flat_map(|it| it.numbers().map(|number| it.event(number))) {
+            for (number, batch) in batches.iter().flat_map(|it| it.numbers().zip(iter::repeat(it)))
+            {
+                if number != self.last + 1 {
+                    self.skip_to(number);
+                }
+                let event = batch.event(number);
                 let length = u16::try_from(event.len()).expect("an event is small");
                 self.partial.extend_from_slice(&length.to_le_bytes());
                 self.partial.extend_from_slice(event);
@@ -145,8 +177,18 @@ impl Writer {
         })
     }
 
+    /// Leaves a gap. Those of the missing events that share a block with `first` are left empty.
+    fn skip_to(&mut self, first: u64) {
+        assert!(
+            self.last < first && first - 1 <= self.floor.dropped,
+            "batches are written in order"
+        );
+        (self.last, self.partial) = (first - 1, vec![0; 2 * place(first).1]);
+    }
+
     fn write_block(&self, sink: Sink) -> Result<()> {
-        let block = [&self.witness.to_le_bytes(), &self.partial[..]].concat();
+        let header: Header = [self.witness, self.floor.dropped, self.floor.keys_before_ms];
+        let block = [header.map(u64::to_le_bytes).as_flattened(), &self.partial].concat();
         sink(&place(self.last).0.to_be_bytes(), &block)
     }
 }
@@ -156,10 +198,13 @@ fn place(number: u64) -> (u64, usize) {
     ((number - 1) / BLOCK_EVENTS, ((number - 1) % BLOCK_EVENTS) as usize)
 }
 
-/// A block is its witness (8 bytes), then each event behind its length (2).
-fn split(block: &[u8]) -> Result<(u64, Encoded<'_>)> {
-    let (witness, events) = block.split_first_chunk().ok_or_else(|| unreadable(()))?;
-    Ok((u64::from_le_bytes(*witness), Encoded(events)))
+/// The witness and the floor.
+type Header = [u64; 3];
+
+/// A block is its header, then each event behind its length (2 bytes).
+fn split(block: &[u8]) -> Result<(Header, Encoded<'_>)> {
+    let header = block.as_chunks().0.first_chunk().ok_or_else(|| unreadable(()))?;
+    Ok((header.map(u64::from_le_bytes), Encoded(&block[size_of::<Header>()..])))
 }
 
 #[derive(Clone)]

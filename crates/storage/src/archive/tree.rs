@@ -27,6 +27,9 @@ pub(super) trait Tree: Send + Sync {
     /// Does one step of compaction, and says whether there may be more to do.
     fn tidy(&self) -> Result<bool>;
 
+    /// Deletes the files that hold nothing but keys below `key`.
+    fn drop_below(&self, key: &[u8]) -> Result<()>;
+
     /// Whether ingesting should wait for compaction.
     fn is_cluttered(&self) -> bool;
 

@@ -1,5 +1,5 @@
-//! The archive's two threads. One writes batches. The other compacts, and when it has nothing to
-//! compact, slowly verifies every file. Both sleep until a batch is sealed.
+//! The archive's two threads. One writes batches. The other drops and compacts, and when it has
+//! nothing to compact, slowly verifies every file. Both sleep until a batch is sealed.
 
 use std::{
     io,
@@ -35,8 +35,8 @@ pub(super) struct Shared {
 }
 
 impl Shared {
-    pub fn new(store: Store, last: u64, folder: Folder) -> Result<Self> {
-        let recent = Mutex::new(Recent::new(last, store.high_water()?));
+    pub fn new(store: Store, writer: &Writer, folder: Folder) -> Result<Self> {
+        let recent = Mutex::new(Recent::new(writer.last(), writer.floor(), store.high_water()?));
         Ok(Self { store, recent, changed: Condvar::new(), folder })
     }
 
@@ -76,10 +76,11 @@ impl Shared {
             if recent.closing {
                 return Ok(());
             }
-            let batches = recent.to_write();
+            let (batches, floor) = (recent.to_write(), recent.floor);
             drop(recent);
             let count = batches.len();
-            writer.write(&self.store, batches)?;
+            writer.write(&self.store, batches, floor)?;
+            self.recent().durable_floor = writer.floor();
             let _needless = self.recent().note_written(count);
             self.notify();
         }
@@ -88,6 +89,8 @@ impl Shared {
     fn tend(&self, mut scrub: Scrub) -> Result<()> {
         loop {
             let (mut busy, seen) = (false, self.recent().durable());
+            let floor = self.recent().durable_floor;
+            self.store.drop_below(floor)?;
             for tree in self.store.trees() {
                 busy |= tree.tidy()?;
             }

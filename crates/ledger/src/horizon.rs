@@ -1,0 +1,113 @@
+//! What the books have forgotten, and why that cannot pay anybody twice.
+//!
+//! A key's *date* is the time in it if it is a UUIDv7, and otherwise 0. An ID dated before the
+//! horizon can no longer be decided, and an event is forgotten only once the horizon has passed the
+//! date of every ID up to it. So an ID is always either remembered or refused, whatever any clock
+//! says. A wrong clock can only make that happen at the wrong time.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::TransferId;
+
+/// Events are forgotten a stretch at a time, and a retention has about this many stretches.
+const MILESTONES_MAX: usize = 128;
+/// A key that is dated further ahead than this is an outlier.
+const OUTLIER_LEAD_MS: u64 = 86_400_000;
+/// Beyond this many, an outlier keeps all later events until its date.
+const OUTLIERS_MAX: usize = 1_024;
+
+/// How far back a shard's books remember. It is the same on all of its replicas.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Horizon {
+    at_ms: u64,
+    forgotten: u64,
+    youngest_ms: u64,
+    /// Rising in both fields.
+    milestones: Vec<Milestone>,
+    /// IDs dated far ahead, which nothing refuses until a retention is set. They are remembered by
+    /// name, so that one client's wrong clock does not keep everybody's history for centuries.
+    outliers: BTreeSet<TransferId>,
+}
+
+/// The events through this one, and their IDs, are dated no later than this.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Milestone {
+    event: u64,
+    at_ms: u64,
+}
+
+impl Horizon {
+    /// IDs dated before this Unix time are expired. It is 0 until a retention is set, and only rises.
+    pub fn at_ms(&self) -> u64 {
+        self.at_ms
+    }
+
+    /// The events through this number are forgotten. The last event never is.
+    pub fn forgotten(&self) -> u64 {
+        self.forgotten
+    }
+
+    /// The last event of the stretch that will be forgotten next.
+    pub fn forgotten_next(&self) -> u64 {
+        self.milestones.first().map_or(self.forgotten, |milestone| milestone.event)
+    }
+
+    /// The latest date of any ID decided, outliers apart.
+    pub fn youngest_ms(&self) -> u64 {
+        self.youngest_ms
+    }
+
+    /// The books never ask an archive for an ID dated before this, so its index may drop them.
+    pub fn unindexed_before_ms(&self) -> u64 {
+        // No undated key is decided after the first milestone, so they all go with the first stretch.
+        if self.forgotten > 0 { self.at_ms } else { 0 }
+    }
+
+    /// Whether `id` may have been decided and forgotten. If so, it can never be decided again.
+    pub fn bars(&self, id: &TransferId) -> bool {
+        self.at_ms > 0 && (id.key.date_ms() < self.at_ms || self.outliers.contains(id))
+    }
+
+    /// Whether the books may rely on the event with this number, found under `id`.
+    pub(crate) fn keeps(&self, id: &TransferId, number: u64) -> bool {
+        number > self.forgotten && id.key.date_ms() >= self.unindexed_before_ms()
+    }
+
+    pub(crate) fn note_decided(&mut self, id: &TransferId, clock_ms: u64) {
+        let date_ms = id.key.date_ms();
+        if date_ms.saturating_sub(clock_ms) > OUTLIER_LEAD_MS && self.outliers.len() < OUTLIERS_MAX
+        {
+            self.outliers.insert(id.clone());
+        } else {
+            self.youngest_ms = self.youngest_ms.max(date_ms);
+        }
+    }
+
+    /// Rises to `at_ms`, at a moment when the leader's clock says `now_ms`.
+    pub(crate) fn raise(&mut self, at_ms: u64, now_ms: u64, last_event: u64) {
+        self.at_ms = at_ms;
+        self.add(Milestone { event: last_event, at_ms: now_ms.max(self.youngest_ms) });
+        self.outliers.retain(|id| id.key.date_ms() >= at_ms);
+        let passed =
+            self.milestones.partition_point(|it| it.at_ms < at_ms && it.event < last_event);
+        if let Some(last) = self.milestones.drain(..passed).next_back() {
+            self.forgotten = last.event;
+        }
+    }
+
+    fn add(&mut self, new: Milestone) {
+        let all = &mut self.milestones;
+        // Those that a clock dated too late would otherwise be in the way for good.
+        all.retain(|old| old.at_ms < new.at_ms);
+        if all.last().is_none_or(|last| last.event < new.event) {
+            all.push(new);
+        }
+        if all.len() > MILESTONES_MAX {
+            let gap = |&place: &usize| all[place + 1].at_ms - all[place - 1].at_ms;
+            let least_missed = (1..MILESTONES_MAX).min_by_key(gap).expect("there are many");
+            all.remove(least_missed);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Moving the horizon, and turning away the IDs beyond it.
+//!
+//! The books see to it that nothing is paid twice. What is left for the leader is that the horizon
+//! moves at the right time, although it never moves back and any clock may be wrong:
+//!
+//! - It first takes a date when the leader's clock and a client's key agree on roughly what day it is.
+//! - After that it follows the wall clock, but hardly faster than the monotonic one runs.
+//! - It never passes a transfer that has been accepted and is not yet in the books.
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::{Books, Horizon, Op, TransferId};
+use tollgate_wire::{Refusal, Settings};
+
+use super::Leader;
+use crate::Context;
+
+/// A horizon that bars undated keys, and no date yet.
+const UNDATED: u64 = 1;
+const STEP_MAX: Duration = Duration::from_secs(60);
+/// How far ahead a new key may be dated. Everything after it is kept that much longer.
+const LEAD_MAX: Duration = Duration::from_secs(3_600);
+/// How long the horizon waits for a reader of the oldest events to ask for more.
+const READER_PATIENCE: Duration = Duration::from_secs(120);
+
+pub(super) struct Retention {
+    period: Option<Duration>,
+    /// Nothing dated before this is accepted. The books' horizon follows as soon as it can.
+    floor_ms: u64,
+    proposed_ms: u64,
+    stepped_at: Instant,
+    read_at: Option<Instant>,
+}
+
+impl Retention {
+    /// Adds to `ops` what must come before this term's first transfer.
+    pub fn new(now: Instant, settings: &Settings, books: &Books, ops: &mut Vec<Op>) -> Self {
+        let (period, mut floor_ms) = (settings.retention(), books.horizon().at_ms());
+        if period.is_some() && floor_ms == 0 {
+            floor_ms = UNDATED;
+            ops.push(Op::Forget(floor_ms));
+        }
+        Self { period, floor_ms, proposed_ms: floor_ms, stepped_at: now, read_at: None }
+    }
+
+    fn step(&mut self, now: Instant, wall_ms: u64, horizon: &Horizon) {
+        let Some(period) = self.period else { return };
+        let (period_ms, elapsed) = (period.as_millis() as u64, now - self.stepped_at);
+        let mut goal_ms = wall_ms.saturating_sub(period_ms);
+        if self.floor_ms == UNDATED {
+            if horizon.youngest_ms() < goal_ms {
+                return;
+            }
+            goal_ms = goal_ms.min(horizon.youngest_ms().saturating_sub(period_ms));
+        } else if elapsed < STEP_MAX.min(period / 32) {
+            return;
+        } else {
+            if self.read_at.is_some_and(|at| now - at < READER_PATIENCE.min(period)) {
+                goal_ms = goal_ms.saturating_sub(period_ms / 4);
+            }
+            let reach_ms = self.floor_ms.saturating_add(elapsed.as_millis() as u64 * 5 / 4);
+            if goal_ms.saturating_sub(reach_ms) > period_ms {
+                tracing::warn!(wall_ms, reach_ms, "the horizon is far behind; is the clock right?");
+            }
+            goal_ms = goal_ms.min(reach_ms);
+        }
+        (self.floor_ms, self.stepped_at) = (self.floor_ms.max(goal_ms), now);
+    }
+}
+
+impl Leader {
+    pub(super) fn tend_horizon(&mut self, cx: &Context) {
+        let retention = &mut self.retention;
+        retention.step(cx.now, self.clock.1, cx.books.horizon());
+        if retention.proposed_ms < retention.floor_ms {
+            let dates = self.desk.undecided().map(|id| id.key.date_ms());
+            let at_ms = dates.fold(retention.floor_ms, u64::min);
+            if at_ms > retention.proposed_ms {
+                retention.proposed_ms = at_ms;
+                self.propose(Op::Forget(at_ms));
+            }
+        }
+    }
+
+    /// Somebody is reading, or about to read, the events that are next to go: a backup, most likely.
+    /// The horizon waits for it, by a quarter of the retention at most.
+    pub fn hold_horizon(&mut self, now: Instant) {
+        self.retention.read_at = Some(now);
+    }
+
+    /// Whether an ID that is neither in the books nor on the desk is surely new.
+    pub(super) fn check_unexpired(&self, books: &Books, id: &TransferId) -> Result<(), Refusal> {
+        if books.horizon().bars(id) {
+            Err(Refusal::Expired)
+        } else if id.key.date_ms() < self.retention.floor_ms {
+            // Expiry is for good, so it is committed before it is told.
+            Err(Refusal::Undecided)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Whether such an ID may be given to a transfer.
+    pub(super) fn check_key(&self, books: &Books, id: &TransferId) -> Result<(), Refusal> {
+        let Retention { period, floor_ms, .. } = self.retention;
+        if floor_ms == 0 {
+            return Ok(());
+        }
+        let date_ms = id.key.date_ms();
+        match self.check_unexpired(books, id) {
+            Err(Refusal::Expired) if date_ms == 0 => return Err(Refusal::UndatedKey),
+            result => result?,
+        }
+        // The horizon vouches for the time too, so a clock that jumps back turns nobody away at once.
+        let period = period.unwrap_or(LEAD_MAX);
+        let now_ms = self.clock.1.max(floor_ms.saturating_add(period.as_millis() as u64));
+        let lead = Duration::from_millis(date_ms.saturating_sub(now_ms));
+        if lead > LEAD_MAX.min(period) { Err(Refusal::FutureKey) } else { Ok(()) }
+    }
+}
