@@ -257,9 +257,10 @@ fn piece(
     let missing = lent.books.last_event().saturating_sub(last_event);
     if missing > 0 {
         let events = archive.read(last_event + 1, (bytes / EVENT_BYTES).min(missing as usize));
-        return CatchUp::Events { first: last_event + 1, events };
-                let forgotten = last_event < books.horizon().forgotten();
-                if loan.0.position.index <= theirs || far || forgotten {
+        if events.is_empty() {
+            return CatchUp::Nothing;
+        }
+        return CatchUp::Events { first: last_event + 1, oldest: last_event == forgotten, events };
     }
     let first =
         bound.filter(|&(position, _)| position == lent.position).map_or(0, |(_, page)| page);

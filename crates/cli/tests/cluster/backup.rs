@@ -13,7 +13,7 @@ use crate::harness::{Daemon, Dev, Load, PATIENCE, Ran, SETTINGS, payment, tollga
 
 type Row = BTreeMap<String, String>;
 
-fn rows(file: &Path) -> Vec<Row> {
+pub fn rows(file: &Path) -> Vec<Row> {
     let text = fs::read_to_string(file).unwrap();
     let mut lines = text.lines().map(|line| line.split(',').map(String::from));
     let header = lines.next().unwrap();
@@ -21,7 +21,7 @@ fn rows(file: &Path) -> Vec<Row> {
 }
 
 /// Adds `column` of each row to the wallet in its column `wallet`.
-fn add(sums: &mut BTreeMap<WalletId, i64>, rows: &[Row], wallet: &str, column: &str) {
+pub fn add(sums: &mut BTreeMap<WalletId, i64>, rows: &[Row], wallet: &str, column: &str) {
     for row in rows {
         *sums.entry(row[wallet].parse().unwrap()).or_default() +=
             row[column].parse::<i64>().unwrap();
@@ -45,7 +45,7 @@ async fn run(dir: &Path, line: &str) -> Ran {
 }
 
 /// Stops a cluster, and starts another on `backup`.
-async fn replace(old: Dev, backup: &Path) -> Dev {
+pub async fn replace(old: Dev, backup: &Path) -> Dev {
     let shards = old.cluster().shard_count();
     drop(old);
     let dir = backup.with_extension("restored");

@@ -21,3 +21,4 @@ mod rollback;
 mod security;
 mod supervision;
 mod tiers;
+mod versions;

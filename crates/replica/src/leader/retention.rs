@@ -118,3 +118,50 @@ impl Leader {
         if lead > LEAD_MAX.min(period) { Err(Refusal::FutureKey) } else { Ok(()) }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Amount, Kind, MemoryArchive, Reason, Transfer};
+
+    use super::*;
+
+    const MINUTE: u64 = 60_000;
+    const DAY: u64 = 1_440 * MINUTE;
+    const NOW: u64 = 20_000 * DAY;
+
+    /// The floor after each of these readings of the wall clock, a minute apart, on a shard that has
+    /// just been given a retention of a day, and has decided one ID, which is dated `NOW`.
+    fn floors<const N: usize>(walls_ms: [u64; N], is_read: bool) -> [u64; N] {
+        let id = format!("1:{:08x}-{:04x}-7000-8000-000000000000", NOW >> 16, NOW & 0xffff);
+        let issue = Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+        let (mut books, mut now) = (Books::new(0, 1), Instant::now());
+        books
+            .apply(&Op::Reject(issue, Reason::UnknownPayee), NOW, &mut MemoryArchive::default())
+            .unwrap();
+        let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
+        let mut retention = Retention::new(now, &settings, &books, &mut Vec::new());
+        walls_ms.map(|wall_ms| {
+            retention.read_at = is_read.then_some(now);
+            now += Duration::from_millis(MINUTE);
+            retention.step(now, wall_ms, books.horizon());
+            retention.floor_ms
+        })
+    }
+
+    #[test]
+    fn a_clock_that_jumps_ahead_gains_seconds_and_one_that_jumps_back_nothing() {
+        let floors = floors([NOW, NOW + MINUTE, NOW + 999 * DAY, 0, NOW + 4 * MINUTE], false);
+        assert_eq!(floors.map(|it| (it - (NOW - DAY)) / 1_000), [0, 60, 135, 135, 210]);
+    }
+
+    #[test]
+    fn a_clock_that_is_wrong_from_the_start_is_not_believed() {
+        assert_eq!(floors([NOW + 999 * DAY, NOW + DAY / 2], false), [UNDATED, NOW - DAY]);
+    }
+
+    #[test]
+    fn a_reader_holds_the_horizon_but_not_for_good() {
+        let floors = floors([NOW, NOW + DAY / 4, NOW + DAY / 4 + MINUTE], true);
+        assert_eq!(floors.map(|it| it - (NOW - DAY)), [0, 0, MINUTE]);
+    }
+}

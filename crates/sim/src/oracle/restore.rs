@@ -7,9 +7,6 @@ use tollgate_wire::Cluster;
 use super::Oracle;
 use crate::paths::Path;
 
-/// Where the logs of a cluster's first heir start: in the next epoch of terms.
-const START: Position = Position { term: 1 << 32, index: 1 };
-
 impl Oracle {
     /// The checkpoints that caught money on its way between shards.
     pub fn checkpoints_with_escrow(&self) -> &[u64] {
@@ -20,17 +17,19 @@ impl Oracle {
     ///
     /// A cut is consistent, so the ops before it still make sense in the order of their commits.
     pub fn restore(self, cluster: &Cluster, checkpoint: u64) -> Self {
+        // The heir's logs start in the next epoch of terms.
+        let start = Position { term: ((self.logs[0].last().term >> 32) + 1) << 32, index: 1 };
         let mut paths = self.paths;
         let mut heir = Self { attempts: self.attempts, ..Self::new(cluster) };
         for (shard, term, at_ms, op) in &self.truth.journal {
             if heir.truth.books(*shard).checkpoint() < checkpoint {
-                let position = Position { term: *term, ..START };
+                let position = Position { term: *term, ..start };
                 heir.check(|heir| heir.take_op(*shard, position, op, *at_ms));
             }
         }
         for shard in 0..cluster.shard_count() {
-            heir.logs[usize::from(shard)].found(START);
-            heir.check(|heir| heir.commit(shard, START, &Batch::default()));
+            heir.logs[usize::from(shard)].found(start);
+            heir.check(|heir| heir.commit(shard, start, &Batch::default()));
         }
         if (0..cluster.shard_count()).any(|it| heir.truth.books(it).horizon().forgotten() > 0) {
             paths.hit(Path::RestoredAfterForgetting);

@@ -91,7 +91,9 @@ impl Oracle {
         ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
         let Some(Tenure { exposed, .. }) = &mut self.observed(host).tenure else { return Ok(()) };
         exposed.push((new.clone(), answer.depends_on.is_empty().then_some(now)));
-        exposed.retain(|(transfer, _)| !replica.books().knows(&transfer.id, replica.archive()));
+        // One that was barred while still exposed would break the books' rules when it commits.
+        let (books, archive) = (replica.books(), replica.archive());
+        exposed.retain(|(it, _)| !books.knows(&it.id, archive) && !books.horizon().bars(&it.id));
 
         let total: Amount = exposed.iter().map(|(transfer, _)| transfer.amount).sum();
         let oldest = exposed.iter().find_map(|(_, proposed_at)| *proposed_at);

@@ -3,6 +3,7 @@
 mod archive;
 mod crashes;
 mod folder;
+mod forgetting;
 mod kills;
 mod mutations;
 

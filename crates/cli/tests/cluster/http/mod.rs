@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod events;
 mod operations;
+mod retention;
 mod transfers;
 
 use reqwest::{Certificate, Method, RequestBuilder, header::HeaderMap};

@@ -1,0 +1,87 @@
+//! A retention of a few seconds, from outside.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tollgate_client::new_key;
+use tollgate_ledger::Tier;
+use tollgate_wire::Node;
+use uuid::Builder;
+
+use super::{Http, has};
+use crate::{
+    backup::{add, replace, rows},
+    harness::{Dev, until},
+};
+
+/// It takes the lead back once it can, so the last answers come from its repaired disk.
+const ABSENTEE: Node = Node { shard: 0, seat: 0 };
+
+async fn assert_expired(http: &Http, first: &Value) {
+    let [id, ticket] = ["id", "ticket"].map(|name| first[name].as_str().unwrap());
+    let resend =
+        json!({"key": first["key"], "from": first["from"], "to": first["to"], "amount": 7});
+    has(
+        &http.post("/v1/transfers", resend).await.problem(410, "expired"),
+        json!({"effect": "unknown"}),
+    );
+    http.get(&format!("/v1/transfers/{id}")).await.problem(410, "expired");
+    http.get(&format!("/v1/transfers/{id}?ticket={ticket}")).await.problem(410, "expired");
+}
+
+#[tokio::test]
+async fn what_is_forgotten_is_refused_also_after_a_repair_and_a_restore() {
+    let dev = Dev::start_with(2, 3, |config| {
+        (config.settings.retention_hours, config.settings.snapshot_bytes) = (Some(0.003), 1_024);
+    })
+    .await;
+    let (http, alice, bob) =
+        (Http::new(&dev), dev.wallet(0, 100_000).await, dev.wallet(1, 0).await);
+    let old_cursor = http.events("shard=0").await.last_id;
+    let instant = async || http.pay(&new_key().to_string(), alice, bob, 7, "instant").await;
+    let first = until(instant, |answer| answer["ticket"].is_string()).await;
+    dev.pay(alice, bob, 1, Tier::Safe).await;
+    dev.kill(ABSENTEE).await;
+
+    let future = Builder::from_unix_timestamp_millis(1 << 47, &[0; 10]).into_uuid().to_string();
+    for (key, effect) in [("order-17", "unknown"), (&future, "none")] {
+        let body = json!({"key": key, "from": alice, "to": bob, "amount": 1});
+        let problem = http.post("/v1/transfers", body).await.problem(422, "invalid_key");
+        has(&problem, json!({"effect": effect}));
+    }
+
+    // Until the oldest event kept is well past all that the absentee has.
+    let oldest = async || {
+        dev.pay(alice, bob, 1, Tier::Safe).await;
+        http.events("shard=0&cursor=start").await.message().await.unwrap()["number"].as_u64()
+    };
+    until(oldest, |&number| number > Some(40)).await;
+    let mut stream = http.events(&format!("shard=0&cursor={old_cursor}")).await;
+    has(&stream.message().await.unwrap(), json!({"code": "cursor_expired"}));
+    assert_expired(&http, &first).await;
+
+    dev.wipe(ABSENTEE).await.unwrap();
+    dev.resume(ABSENTEE).await;
+    dev.caught_up(ABSENTEE).await;
+    until(async || dev.leader(0).await.ok(), |&leader| leader == Some(ABSENTEE)).await;
+    assert_expired(&http, &first).await;
+    let history = http.get(&format!("/v1/wallets/{alice}/history?limit=1000")).await;
+    assert!(history.ok()["next"].is_null() && !history.text.contains("issue"), "{history:?}");
+
+    let kept = TempDir::new().unwrap();
+    let (backup, csv) = (kept.path().join("backup"), kept.path().join("csv"));
+    let finals = dev.finals([alice, bob]).await;
+    dev.run(&format!("backup {}", backup.display())).await.says(0, "");
+    dev.run(&format!("export {} --from {}", csv.display(), backup.display())).await.says(0, "");
+    let (history, mut sums) = (rows(&csv.join("history.csv")), BTreeMap::new());
+    add(&mut sums, &history, "wallet", "change");
+    assert_eq!([sums[&alice], sums[&bob]], finals.map(|balance| balance as i64));
+    assert!(history.iter().any(|row| row["step"] == "brought_forward"));
+
+    let dev = replace(dev, &backup).await;
+    assert_expired(&Http::new(&dev), &first).await;
+    assert_eq!(dev.finals([alice, bob]).await, finals);
+    dev.pay(alice, bob, 1, Tier::Safe).await;
+    dev.assert_balanced().await;
+}

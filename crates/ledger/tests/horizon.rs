@@ -1,0 +1,119 @@
+//! The books under a horizon: an ID is remembered or refused, and never neither.
+
+use tollgate_ledger::{
+    Amount, Archive, Books, Breach, Key, Kind, MemoryArchive, Op, Transfer, TransferId, WalletId,
+};
+use uuid::Builder;
+
+const HOUR: u64 = 3_600_000;
+const DAY: u64 = 24 * HOUR;
+const START: u64 = 20_000 * DAY;
+
+/// Books with one wallet, whose archive drops all that it may, as soon as it may.
+struct Shard {
+    books: Books,
+    archive: MemoryArchive,
+    now_ms: u64,
+}
+
+fn wallet() -> WalletId {
+    WalletId::new(1).unwrap()
+}
+
+fn dated(date_ms: u64) -> Key {
+    Builder::from_unix_timestamp_millis(date_ms, &[0; 10]).into_uuid().into()
+}
+
+impl Shard {
+    fn new() -> Self {
+        let mut shard =
+            Self { books: Books::new(0, 1), archive: MemoryArchive::default(), now_ms: START };
+        shard.apply(Op::Open(vec![wallet()])).unwrap();
+        shard
+    }
+
+    fn apply(&mut self, op: Op) -> Result<(), Breach> {
+        let result = self.books.apply(&op, self.now_ms, &mut self.archive);
+        self.archive.forget(self.books.horizon());
+        result
+    }
+
+    fn issue(&mut self, key: &Key) -> Result<(), Breach> {
+        let id = TransferId { wallet: wallet(), key: key.clone() };
+        self.apply(Op::Post(Transfer { id, kind: Kind::Issue, amount: Amount(1) }, None))
+    }
+
+    fn knows(&self, key: &Key) -> bool {
+        self.books.knows(&TransferId { wallet: wallet(), key: key.clone() }, &self.archive)
+    }
+
+    /// Lets time pass with a retention of a day, and an issue every minute.
+    fn pass(&mut self, time_ms: u64) {
+        for _ in 0..time_ms / 60_000 {
+            self.now_ms += 60_000;
+            self.issue(&dated(self.now_ms)).unwrap();
+            self.apply(Op::Forget(self.now_ms - DAY)).unwrap();
+        }
+    }
+
+    fn minutes_kept(&self) -> u64 {
+        self.archive.last() - self.archive.dropped()
+    }
+}
+
+#[test]
+fn a_day_is_kept_and_little_more() {
+    let mut shard = Shard::new();
+    shard.pass(DAY);
+    for _ in 0..72 {
+        shard.pass(HOUR);
+        assert!((1_440..1_470).contains(&shard.minutes_kept()), "{}", shard.minutes_kept());
+        assert!(shard.knows(&dated(shard.now_ms - DAY)));
+    }
+    assert!(shard.books.page(0).len() < 2_000, "the milestones have piled up");
+}
+
+#[test]
+fn no_key_is_paid_again_whatever_its_date() {
+    let mut shard = Shard::new();
+    let dates =
+        [START - 9 * DAY, START, START + HOUR + 1, START + 2 * DAY + 1, START + 9_999 * DAY];
+    let keys: Vec<_> = dates.map(dated).into_iter().chain(["order-17".parse().unwrap()]).collect();
+    keys.iter().for_each(|key| shard.issue(key).unwrap());
+    for hour in 0..96 {
+        shard.pass(HOUR);
+        assert!(keys.iter().all(|key| shard.issue(key).is_err()), "in hour {hour}");
+        assert!(hour >= 24 || keys.iter().all(|key| shard.knows(key)), "in hour {hour}");
+    }
+    assert!(!keys.iter().any(|key| shard.knows(key)));
+    assert!(shard.minutes_kept() < 1_470, "a key from the far future held everything back");
+}
+
+#[test]
+fn too_many_keys_from_the_future_cost_disk_and_not_money() {
+    let mut shard = Shard::new();
+    let keys: Vec<_> = (0..1_100).map(|ms| dated(START + 3 * DAY + 1 + ms)).collect();
+    keys.iter().for_each(|key| shard.issue(key).unwrap());
+    for _ in 0..5 {
+        shard.pass(DAY);
+        assert!(keys.iter().all(|key| shard.issue(key).is_err()));
+    }
+    assert!(shard.minutes_kept() < 1_470);
+}
+
+#[test]
+fn a_leader_whose_clock_was_far_ahead_leaves_no_mark() {
+    let mut shard = Shard::new();
+    shard.pass(HOUR);
+    let next = Op::Forget(shard.books.horizon().at_ms() + 1);
+    shard.books.apply(&next, START + 9_999 * DAY, &mut shard.archive).unwrap();
+    shard.pass(2 * DAY);
+    assert!((1_440..1_470).contains(&shard.minutes_kept()));
+}
+
+#[test]
+fn the_horizon_never_goes_back() {
+    let mut shard = Shard::new();
+    shard.apply(Op::Forget(START)).unwrap();
+    assert!(shard.apply(Op::Forget(START - 1)).is_err() && shard.apply(Op::Forget(0)).is_err());
+}
