@@ -32,7 +32,10 @@ fn assert_holds_what_is_kept(books: &Books, archive: &DiskArchive) {
     assert_eq!(events.len() as u64, books.last_event() + 1 - first);
     for (number, event) in (first..).zip(events) {
         assert_eq!(event.mark(), Some((Mark::Decision, &id(number))));
-        assert_eq!(books.knows(&id(number), archive), KEPT + number >= books.horizon().at_ms());
+        assert_eq!(
+            books.knows(&id(number), archive),
+            KEPT + number >= books.horizon().unindexed_before_ms()
+        );
     }
 }
 
