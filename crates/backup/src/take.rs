@@ -19,7 +19,7 @@ use crate::{
 
 const SHARDS_AT_ONCE_MAX: usize = 64;
 
-/// How many checkpoints are tried, if each is displaced before its books have been fetched.
+/// How many checkpoints are tried, if each is displaced before it has been fetched.
 const TRIES_MAX: usize = 5;
 
 impl Backup {
@@ -27,20 +27,12 @@ impl Backup {
     /// that was committed before the call, and has been read back when this returns.
     pub async fn take(client: &Client, dir: &Path) -> Result<(Self, Checkpoint)> {
         create_empty(dir)?;
-        let (checkpoint, books_hashes) = fetch_all_books(client, dir).await?;
-        let shards = each_shard(&checkpoint, |shard, cut| {
-            let books_hash = books_hashes[usize::from(shard)].clone();
-            async move {
-                let events_hash = fetch_events(client, dir, shard, cut).await?;
-                let (digest, events, term) = (cut.digest, cut.last_event - cut.forgotten, cut.term);
-                Ok(ShardManifest { digest, events, term, books_hash, events_hash })
-            }
-        });
+        let (checkpoint, shards) = fetch(client, dir).await?;
         let manifest = Manifest {
             cluster: client.cluster().id.clone(),
             checkpoint: checkpoint.number,
             at_ms: checkpoint.at_ms(),
-            shards: shards.await?,
+            shards,
         };
         let backup = Self { dir: dir.into(), manifest };
         let finish = move || {
@@ -52,29 +44,40 @@ impl Backup {
     }
 }
 
-/// Gives the checkpoint that it got, and the hash of each shard's file.
-async fn fetch_all_books(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<String>)> {
+/// Gives the checkpoint that it got, and what it wrote for each shard.
+async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardManifest>)> {
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
-        let hashes = each_shard(&checkpoint, |shard, cut| fetch_books(client, dir, shard, cut));
         // Every shard runs to its end, so that no write is under way when its file is made anew.
-        if let Some(hashes) = hashes.await?.into_iter().collect() {
-            return Ok((checkpoint, hashes));
-        }
+        let books = each_shard(&checkpoint, |shard, cut| fetch_books(client, dir, shard, cut));
+        let Some(books) = books.await? else { continue };
+        let events = each_shard(&checkpoint, |shard, cut| fetch_events(client, dir, shard, cut));
+        let Some(events) = events.await? else { continue };
+        let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
+            let (digest, events, term) = (cut.digest, cut.last_event - cut.forgotten, cut.term);
+            ShardManifest { digest, events, term, books_hash, events_hash }
+        };
+        let shards =
+            checkpoint.cuts.iter().zip(books.into_iter().zip(events)).map(describe).collect();
+        return Ok((checkpoint, shards));
     }
-    bail!("checkpoints are cut faster than the books can be fetched; raise checkpoint_interval_ms")
+    bail!(
+        "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention"
+    )
 }
 
-async fn each_shard<'a, T, F: Future<Output = Result<T>>>(
+/// Gives none if any shard does.
+async fn each_shard<'a, T, F: Future<Output = Result<Option<T>>>>(
     checkpoint: &'a Checkpoint,
     fetch: impl Fn(ShardId, &'a Cut) -> F,
-) -> Result<Vec<T>> {
+) -> Result<Option<Vec<T>>> {
     let with_context = |(shard, cut)| {
         let fetched = fetch(shard, cut);
         async move { fetched.await.with_context(|| format!("cannot back up shard {shard}")) }
     };
     let fetches: Vec<_> = (0..).zip(&checkpoint.cuts).map(with_context).collect();
-    stream::iter(fetches).buffered(SHARDS_AT_ONCE_MAX).try_collect().await
+    let all: Vec<_> = stream::iter(fetches).buffered(SHARDS_AT_ONCE_MAX).try_collect().await?;
+    Ok(all.into_iter().collect())
 }
 
 /// Gives the file's hash, or none if the shard no longer has the cut.
@@ -103,13 +106,23 @@ async fn fetch_books(
     file.finish().await.map(Some)
 }
 
-/// Gives the file's hash.
-async fn fetch_events(client: &Client, dir: &Path, shard: ShardId, cut: &Cut) -> Result<String> {
+/// Gives the file's hash, or none if the shard has forgotten events since the cut.
+async fn fetch_events(
+    client: &Client,
+    dir: &Path,
+    shard: ShardId,
+    cut: &Cut,
+) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
     let (mut fetched, last) = (cut.forgotten, cut.last_event);
     let mut cursor = Cursor { event: fetched, ..Cursor::default() };
     while fetched < last {
-        let feed = client.feed(shard, Some(cursor), None).await?;
+        let feed = match client.feed(shard, Some(cursor), None).await {
+            Err(error) if matches!(error.refusal(), Some(Refusal::Forgotten(_))) => {
+                return file.finish().await.map(|_| None);
+            }
+            feed => feed?,
+        };
         let mut events = Vec::new();
         for item in feed.items {
             let FeedItem::Event(number, event) = item else { continue };
@@ -122,5 +135,5 @@ async fn fetch_events(client: &Client, dir: &Path, shard: ShardId, cut: &Cut) ->
         file.append(&events).await?;
         cursor = feed.cursor;
     }
-    file.finish().await
+    file.finish().await.map(Some)
 }

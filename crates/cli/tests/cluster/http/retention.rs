@@ -66,8 +66,7 @@ async fn what_is_forgotten_is_refused_also_after_a_repair_and_a_restore() {
     dev.caught_up(ABSENTEE).await;
     until(async || dev.leader(0).await.ok(), |&leader| leader == Some(ABSENTEE)).await;
     assert_expired(&http, &first).await;
-    let history = http.get(&format!("/v1/wallets/{alice}/history?limit=1000")).await;
-    assert!(history.ok()["next"].is_null() && !history.text.contains("issue"), "{history:?}");
+    http.get(&format!("/v1/wallets/{alice}/history?cursor=2")).await.problem(410, "cursor_expired");
 
     let kept = TempDir::new().unwrap();
     let (backup, csv) = (kept.path().join("backup"), kept.path().join("csv"));
