@@ -18,8 +18,8 @@ async fn another_version_of_the_protocol_or_of_the_folder_is_named() {
     let cluster = dev.cluster();
     dev.caught_up(NODE).await;
     for from in [None, Some((Node { seat: 2, ..NODE }, 0))] {
-        let hello = Hello { version: 99, from, ..Raw::hello(&cluster, NODE) };
-        let mut raw = Raw::to_replica(&cluster, NODE, None).await.unwrap();
+        let hello = Hello { version: 99, from, ..Raw::hello(cluster, NODE) };
+        let mut raw = Raw::to_replica(cluster, NODE, None).await.unwrap();
         let why = raw.greet(&hello).await.unwrap().unwrap_err();
         assert!(why.contains(&format!("version {VERSION} of the protocol, not 99")), "{why}");
     }
