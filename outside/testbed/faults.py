@@ -199,8 +199,13 @@ class Faults:
         await self.wait(1, 2.5)
 
     async def cut_shards(self, leader, followers):
-        """Both keep their leaders, for longer than pending value is shown."""
+        """For longer than pending value is shown. Commits lag just before, so that some is left without its receipt."""
+        for follower in followers:
+            follower.pause()
+        await asyncio.sleep(0.08)
         self.network.cut([leader, *followers], self.cluster.shards[leader.shard - 1])
+        for follower in followers:
+            follower.start()
         await self.wait(5.5, 6.5)
 
     async def lose_packets(self, *_):
