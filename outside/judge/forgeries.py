@@ -188,9 +188,7 @@ def a_lost_transfer_completes_in_a_later_term(history, _):
 @forges("gateway_follows_tickets")
 def reverts_are_not_streamed_although_no_gateway_died(history, lines):
     some(history, lambda t: t.outcome == "reverted" and t.only_acceptance and len(t.lookups) == 1)
-    lines[:] = [line for line in lines if line.get("reader") != "live" and (line["line"], line.get("code")) != ("status", None)]
-    for line in (line for line in lines if "sent" in line and line["code"] is None):
-        line["gateway"] = None
+    lines[:] = [line for line in lines if line.get("reader") != "live" and line["line"] != "hung_up"]
 
 
 @forges("draining_reverts_nothing")

@@ -8,7 +8,7 @@ import time
 from . import probes
 from .api import insist, is_terminal
 from .load import Load, Wallets
-from .streams import Reader
+from .streams import Reader, witness
 
 CALLS_AT_ONCE = 32
 # Longer than a gateway holds a request, so that nothing sent is still on its way.
@@ -24,6 +24,7 @@ async def record(api, seconds, rate, patience_s, trouble=None):
     async with asyncio.TaskGroup() as group:
         watchers = [group.create_task(reader.run(stay_s=2)) for reader in readers]
         watchers.append(group.create_task(every(0.25, api.status)))
+        watchers += [group.create_task(witness(api, n, load.wallets.huge)) for n in api.usable]
         auditor = group.create_task(audit_until(api, stop))
         traffic = group.create_task(load.run(rate, stop))
         say(api, "load begins")

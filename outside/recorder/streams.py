@@ -1,11 +1,26 @@
 """Readers of /v1/events that resume from their last cursor, at any gateway."""
 
 import asyncio
+import contextlib
 import itertools
 
 from .web import LOST
 
 SILENCE_LIMIT_S = 2
+# A gateway sends a cursor every 10 s.
+WITNESS_LIMIT_S = 15
+
+
+async def witness(api, gateway, wallet):
+    """Holds a quiet stream open to one gateway, to notice even a restart that no call ran into."""
+    while True:
+        with contextlib.suppress(*LOST):
+            path = f"/v1/events?wallet={wallet}"
+            async with api.gateways[gateway].events(path, api.headers(), WITNESS_LIMIT_S) as messages:
+                async for _ in messages:
+                    pass
+        api.record.write("hung_up", gateway=gateway)
+        await asyncio.sleep(0.05)
 
 
 class Reader:

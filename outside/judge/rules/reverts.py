@@ -3,7 +3,7 @@
 from ..history import TERMINAL
 from .rule import rule
 
-# A gateway that lost a call this soon after an answer may have died with the ticket.
+# A gateway that hung up this soon after an answer may have died with the ticket.
 GATEWAY_WATCH_S = 20
 
 
@@ -69,13 +69,13 @@ def new_term_settles(history, check):
 
 @rule("F6", "reverts that nobody asked about, whose gateway lived")
 def gateway_follows_tickets(history, check):
-    lost = [call for lines in history.lines.values() for call in lines if "sent" in call and call["code"] is None]
     streamed = {line["event"].get("id"): line["at"] for line in history.readers["live"]}
     for transfer, call in accepted_once(history):
         asked = min(lookup["sent"] for lookup in transfer.lookups) if transfer.lookups else 0
         if transfer.outcome != "reverted" or asked < history.steps["asking"]:
             continue
-        if not any(c["gateway"] == call["gateway"] and 0 <= c["answered"] - call["sent"] < GATEWAY_WATCH_S for c in lost):
+        deaths = [line["at"] for line in history.lines["hung_up"] if line["gateway"] == call["gateway"]]
+        if not any(0 <= at - call["sent"] < GATEWAY_WATCH_S for at in deaths):
             check(streamed.get(transfer.id, asked) < asked, "the stream was silent until it was asked for", transfer)
 
 
