@@ -26,7 +26,9 @@ def report(lines):
     breaches, idle = [], []
     for rule in sorted(RULES.values(), key=lambda rule: (rule.promise[0] != "P", int(re.sub(r"\D", "", rule.promise)))):
         tally = rule.apply(history)
-        verdict = f"{len(tally.breaches)} BREACHES" if tally.breaches else "held" if tally.exercised else "NOT EXERCISED"
+        verdict = (
+            f"{len(tally.breaches)} BREACHES" if tally.breaches else "held" if tally.exercised else "NOT EXERCISED"
+        )
         print(f"{rule.promise:5}{rule.name:26}{verdict:15}{tally.checked:8}{tally.exercised:10}  {rule.exercised_by}")
         breaches += [(rule, breach) for breach in tally.breaches[:SHOWN_PER_RULE]]
         idle += [] if tally.exercised or tally.breaches else [rule.name]
@@ -42,7 +44,9 @@ def describe(history):
     transfers, sends = history.transfers.values(), history.lines["send"]
     counts = {
         "lines": Counter({kind: len(lines) for kind, lines in history.lines.items()}),
-        "faults": Counter([line["name"] for line in history.lines["fault"]] + [d["how"] for d in history.lines["disk"]]),
+        "faults": Counter(
+            [line["name"] for line in history.lines["fault"]] + [d["how"] for d in history.lines["disk"]]
+        ),
         "answers": Counter(call["body"].get("code") or call["body"].get("status", "none came") for call in sends),
         "downgrades": Counter(filter(None, (call["body"].get("downgraded") for call in sends))),
         "outcomes": Counter(f"{t.outcome or 'never happened'} {t.reason or ''}".strip() for t in transfers),

@@ -209,12 +209,16 @@ def exposure_passes_its_cap(history, _):
 
 @forges("losses_are_capped")
 def a_leader_loses_more_than_the_cap(history, _):
-    history.settings["caps"]["total"] = some(history, lambda t: t.reason == "leader_lost" and t.only_acceptance).amount - 1
+    history.settings["caps"]["total"] = (
+        some(history, lambda t: t.reason == "leader_lost" and t.only_acceptance).amount - 1
+    )
 
 
 @forges("chains_are_capped")
 def a_chain_is_deeper_than_the_cap(history, _):
-    next(t for t, _ in accepted_once(history) for s in spent(history, t) if s.outcome == "reverted" and s.only_acceptance)
+    next(
+        t for t, _ in accepted_once(history) for s in spent(history, t) if s.outcome == "reverted" and s.only_acceptance
+    )
     history.settings["caps"]["depth"] = 1
 
 
@@ -252,7 +256,9 @@ def everything_after_a_return_comes_late(history, lines):
         raise StopIteration
     for _, returned, _ in sorted(returns(history), key=lambda each: -each[1]):
         for line in lines:
-            line.update({name: line[name] + 11 for name in ("at", "sent", "answered", "began") if line.get(name, 0) > returned})
+            line.update(
+                {name: line[name] + 11 for name in ("at", "sent", "answered", "began") if line.get(name, 0) > returned}
+            )
 
 
 @forges("replicas_agree")

@@ -79,7 +79,9 @@ def pending_is_not_final(history, check):
     balances = {wallet: Balances(history, wallet) for wallet in history.header["opened"]}
     for read in (read for read in history.answered("read") if read["body"]["depends_on"]):
         wallet = balances[read["wallet"]]
-        places = [n for n in wallet.between(read["sent"], read["answered"]) if wallet.values[n] == int(read["body"]["final"])]
+        places = [
+            n for n in wallet.between(read["sent"], read["answered"]) if wallet.values[n] == int(read["body"]["final"])
+        ]
         if places:
             counted = {event.body["id"] for event in wallet.events[: places[0]] if event.change(read["wallet"]) > 0}
             check(counted.isdisjoint(read["body"]["depends_on"]), "counted twice", read)
@@ -125,7 +127,9 @@ def never_overdrawn(history, check):
         for event, after in zip(balances.events, balances.values[1:]):
             check(after >= 0, f"wallet {wallet} goes to {after}", event.body, telling=after == 0)
     for read in history.answered("read"):
-        check(int(read["body"]["reserved"]) <= int(read["body"]["final"]), "reserved is beyond final", read, telling=False)
+        check(
+            int(read["body"]["reserved"]) <= int(read["body"]["final"]), "reserved is beyond final", read, telling=False
+        )
 
 
 @rule("P8", "fast and safe payments from wallets that live on pending value", needs_whole=False)
@@ -133,7 +137,9 @@ def only_instant_speculates(history, check):
     poor = set(history.header["poor"])
     for transfer in history.transfers.values():
         if all(call["request"].get("tier") != "instant" or call["body"].get("downgraded") for call in transfer.sends):
-            spent_pending = transfer.outcome == "reverted" or any(call["body"]["depends_on"] for call in transfer.answers)
+            spent_pending = transfer.outcome == "reverted" or any(
+                call["body"]["depends_on"] for call in transfer.answers
+            )
             check(not spent_pending, "it was never instant", transfer, telling=transfer.payer in poor)
 
 

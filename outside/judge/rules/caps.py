@@ -30,7 +30,9 @@ def exposure_is_capped(history, check):
     caps = history.settings["caps"]
     for shard in (shard for call in history.answered("status") for shard in call["body"]["shards"]):
         limits = {"exposure": caps["total"], "exposure_count": caps["count"], "incoming": caps["incoming"]}
-        check(all(int(shard[name]) <= limits[name] for name in limits), "beyond a cap", shard, telling=shard["exposure"])
+        check(
+            all(int(shard[name]) <= limits[name] for name in limits), "beyond a cap", shard, telling=shard["exposure"]
+        )
 
 
 @rule("P9", "leaders that were lost with tentative transfers")
@@ -45,7 +47,9 @@ def losses_are_capped(history, check):
         # One that spent pending value waits for that, not to commit.
         debits = [call for call in calls if not call["body"]["depends_on"]]
         span_s = max(c["sent"] for c in calls) - min(c["answered"] for c in debits) if debits else 0
-        within = total <= caps["total"] and len(calls) <= caps["count"] and span_s <= caps["age_ms"] / 1000 + AGE_SLACK_S
+        within = (
+            total <= caps["total"] and len(calls) <= caps["count"] and span_s <= caps["age_ms"] / 1000 + AGE_SLACK_S
+        )
         check(within, f"shard {shard} lost {total} in {len(calls)} transfers over {span_s:.3f} s of term {term}")
 
 
@@ -61,7 +65,9 @@ def chains_are_capped(history, check):
     for transfer, _ in accepted_once(history):
         if transfer.outcome == "reverted":
             links = depth(transfer.id)
-            check(links <= history.settings["caps"]["depth"], f"it ends a chain of {links}", transfer, telling=links > 1)
+            check(
+                links <= history.settings["caps"]["depth"], f"it ends a chain of {links}", transfer, telling=links > 1
+            )
 
 
 @rule("P11", "debits that filled a window")

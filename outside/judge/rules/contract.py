@@ -38,7 +38,9 @@ def streams_resume_exactly(history, check):
             live[shard].pop()
         differences += [first_difference(live[shard], replayed)]
         differences += [first_difference(numbers, range(numbers[0], numbers[0] + len(numbers)))]
-    heard = [[line["event"]["number"], line["event"]["id"]] for line in history.readers["wallet"] if "id" in line["event"]]
+    heard = [
+        [line["event"]["number"], line["event"]["id"]] for line in history.readers["wallet"] if "id" in line["event"]
+    ]
     differences += [first_difference(heard, by_wallet(history)[history.header["watched"]])]
     for difference in differences:
         check(not difference, difference, telling=False)
@@ -70,7 +72,12 @@ def numbers_keep_digits(history, check):
         values = [value for name, value in call["body"].items() if name not in ("key", "ticket")]
         large = [value for value in values if isinstance(value, str) and value.isdigit()]
         small = all(isinstance(v, int) and v <= LARGEST_SAFE for v in values if isinstance(v, (int, float)))
-        check(small and all(int(value) > LARGEST_SAFE for value in large), "a number has the wrong form", call, telling=large)
+        check(
+            small and all(int(value) > LARGEST_SAFE for value in large),
+            "a number has the wrong form",
+            call,
+            telling=large,
+        )
 
 
 def check_probes(history, check, topic):

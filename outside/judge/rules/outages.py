@@ -80,7 +80,9 @@ def replicas_agree(history, check):
 @rule("F8", "recoveries", needs_whole=False)
 def cluster_recovers(history, check):
     """By itself, once the faults end; and no process stops unless it was stopped or its files were damaged."""
-    check(history.whole, "the recorder gave up at this step", *history.lines["step"][-1:], *history.lines["status"][-1:])
+    check(
+        history.whole, "the recorder gave up at this step", *history.lines["step"][-1:], *history.lines["status"][-1:]
+    )
     for line in history.lines["healed"] + history.lines["stuck"]:
         check(line["line"] == "healed", "it did not recover", line, *history.lines["fault"][-1:])
     for line in history.lines["exit"]:

@@ -24,7 +24,9 @@ def reverts_are_told(history, check):
         tickets = all(call["body"]["ticket"] for call in transfer.told("tentative"))
         denied = any(call["ticket"] and call["code"] in (404, 422) for call in transfer.lookups)
         reverted = transfer.outcome == "reverted"
-        check(tickets and not denied and transfer.told(*TERMINAL), "its ticket got no verdict", transfer, telling=reverted)
+        check(
+            tickets and not denied and transfer.told(*TERMINAL), "its ticket got no verdict", transfer, telling=reverted
+        )
         if reverted:
             moved = any(event.body["debit"] or event.body["credit"] for event in transfer.events)
             known = transfer.reason in ("leader_lost", "superseded", "funds_withdrawn")

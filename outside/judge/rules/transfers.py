@@ -33,7 +33,9 @@ def paid_once(history, check):
     for transfer in history.transfers.values():
         life = [(e.body["type"], number(e.body["debit"]), number(e.body["credit"])) for e in transfer.events]
         life.sort(key=lambda step: step[0])
-        check(life in lives(history, transfer), "no transfer has such events", transfer, telling=len(transfer.sends) > 1)
+        check(
+            life in lives(history, transfer), "no transfer has such events", transfer, telling=len(transfer.sends) > 1
+        )
 
 
 @rule("P3", "events and answers")
