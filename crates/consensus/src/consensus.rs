@@ -228,6 +228,11 @@ impl Consensus {
         self.rejoin.override_doubt();
     }
 
+    /// The caller has found that its state is not from the leader's history. Falls silent for good.
+    pub fn diverge(&mut self) {
+        self.halt(Mute::Diverged);
+    }
+
     /// Adopts every generation that is higher than the one known for its seat.
     pub fn set_generations(&mut self, now: Instant, generations: &[u32]) {
         self.now = now;

@@ -168,9 +168,11 @@ impl Node {
         self.take_ballots()
     }
 
-    /// Whether the log holds `position`, or a snapshot has covered its index.
+    /// Whether the log holds `position`, or a snapshot may have covered it. Terms never fall along
+    /// a log, so one that ends in an earlier term has not.
     pub fn holds(&self, position: Position) -> bool {
-        position.index < self.log().base().index
+        let base = self.log().base();
+        (position.index < base.index && position.term <= base.term)
             || self.log().position(position.index) == Some(position)
     }
 
@@ -190,6 +192,9 @@ impl Node {
             // `raft` takes term 0 to match any entry that it lacks.
             return Outcome::Refused { index: previous.index, hint: last };
         }
+        // `raft` may answer with our commit index, on trust that the leader has all that. If it has
+        // not, that would count us towards a majority for entries that we have never seen.
+        let vouched = append.commit.max(previous.index + append.entries.len() as u64);
         self.step(eraftpb::Message {
             log_term: previous.term,
             index: previous.index,
@@ -201,7 +206,7 @@ impl Node {
         let hint = Position { term: answer.log_term, index: answer.reject_hint };
         match answer.reject {
             true => Outcome::Refused { index: answer.index, hint },
-            false => Outcome::Synced(answer.index),
+            false => Outcome::Synced(answer.index.min(vouched)),
         }
     }
 

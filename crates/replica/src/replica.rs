@@ -13,7 +13,7 @@ use crate::{
     gossip::Gossip,
     leader::{Leader, LinkMessage},
     message::Body,
-    snapshots::Snapshots,
+    snapshots::{CatchUp, Snapshots},
 };
 
 /// One replica of one shard. Poll it after each batch of other calls, and at its next wake.
@@ -105,27 +105,39 @@ impl<A: Archive> Replica<A> {
         if from == self.node || self.cluster().placement(from).is_none() {
             return;
         }
-        let State { books, archive, out, .. } = &mut self.state;
         match (message.0, from.shard == self.node.shard) {
             (Body::Consensus(message), true) => {
                 self.consensus.handle_message(now, from.seat, message)
             }
-            (Body::CatchUp(message), true) => {
-                self.snapshots.handle(
-                    now,
-                    (from.seat, message),
-                    (self.applied, books),
-                    archive,
-                    out,
-                );
-            }
+            (Body::CatchUp(message), true) => self.handle_catch_up(now, from, message),
             (Body::Digest { checkpoint, digest }, true) => {
                 self.checkpoints.handle_digest(from.seat, checkpoint, digest);
             }
             (Body::Link(message), false) => self.handle_link(now, from, message),
-            (Body::Revision(theirs), _) => self.gossip.handle_revision(from, theirs, out),
+            (Body::Revision(theirs), _) => {
+                self.gossip.handle_revision(from, theirs, &mut self.state.out)
+            }
             (Body::Cluster(cluster), _) => self.handle_cluster(now, *cluster),
             _ => {}
+        }
+    }
+
+    fn handle_catch_up(&mut self, now: Instant, from: Node, message: CatchUp) {
+        let State { books, archive, out, .. } = &mut self.state;
+        match message {
+            CatchUp::Ask(ask) => {
+                // A mute replica's books may be from a history that its shard has lost.
+                let books = self.consensus.mute().is_none().then_some((self.applied, &*books));
+                let answer = self.snapshots.lend(now, (from.seat, ask), books, archive);
+                out.peers.push((from, Body::CatchUp(answer).into()));
+            }
+            CatchUp::Piece(seam, piece) => {
+                let taken = self.snapshots.take(now, (from.seat, seam, piece), books, archive);
+                if taken.is_err() && self.consensus.leader() == Some(from.seat) {
+                    tracing::error!("this replica holds events that its shard has lost");
+                    self.consensus.diverge();
+                }
+            }
         }
     }
 

@@ -4,6 +4,10 @@
 //! before the leader. The asker pulls one piece at a time: first the events that its archive lacks,
 //! then the pages of the books. Events are final wherever they come from, so a transfer that breaks
 //! off keeps what it got, and a replica that was away for an hour fetches only that hour.
+//!
+//! That holds unless a shard has lost commits, and one side still has them. Joining two histories
+//! would give right books and a wrong archive, which no digest shows and which pays resends twice.
+//! So each piece comes with a *seam*, the last event that both sides should have.
 
 use std::{
     collections::BTreeMap,
@@ -33,12 +37,21 @@ const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CatchUp {
-    /// The next piece, please. `bound` is the snapshot being put together, and the next page of it.
-    Ask {
-        applied: u64,
-        last_event: u64,
-        bound: Option<(Position, u32)>,
-    },
+    Ask(Ask),
+    /// With the seam and its number, unless there is none or it has been dropped.
+    Piece(Option<(u64, Event)>, Piece),
+}
+
+/// The next piece, please. `bound` is the snapshot being put together, and the next page of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    applied: u64,
+    last_event: u64,
+    bound: Option<(Position, u32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Piece {
     Events {
         first: u64,
         /// Whether all earlier ones are forgotten, so that the asker may go without them.
@@ -50,7 +63,7 @@ pub(crate) enum CatchUp {
         first: u32,
         pages: Vec<Bytes>,
     },
-    /// The donor is no further than the asker, or has dropped what that needs.
+    /// The donor is mute, is no further than the asker, or has dropped what that needs.
     Nothing,
 }
 
@@ -124,44 +137,60 @@ impl Snapshots {
         }
     }
 
-    pub fn handle(
+    /// Answers an asker from `books`, or with nothing if they are not to be lent.
+    pub fn lend(
         &mut self,
         now: Instant,
-        (from, message): (Seat, CatchUp),
-        (applied, books): (Position, &Books),
-        archive: &mut dyn Archive,
-        out: &mut Output,
-    ) {
-        if let CatchUp::Ask { applied: theirs, last_event, bound } = message {
-            let piece = if applied.index > theirs {
-                let fresh = || (Snapshot { position: applied, books: books.clone() }, now);
-                let loan = self.loans.entry(from).or_insert_with(fresh);
-                // Books stay frozen only for the last stretch, so they are recent when they arrive.
-                let stretch = (self.piece_bytes / EVENT_BYTES) as u64;
-                let far = last_event.saturating_add(stretch) < loan.0.books.last_event();
-                let forgotten = last_event < books.horizon().forgotten();
-                if loan.0.position.index <= theirs || far || forgotten {
-                    *loan = fresh();
-                }
-                loan.1 = now + LOAN_LIFE;
-                piece(&loan.0, archive, (last_event, bound), self.piece_bytes)
-            } else {
-                CatchUp::Nothing
-            };
-            out.peers.push((Node { seat: from, ..self.node }, Body::CatchUp(piece).into()));
-        } else if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor == from) {
-            match fetch.take(now, message, archive) {
-                Ok(None) => {}
-                Ok(Some(snapshot)) => {
-                    let sound = snapshot.books.shard() == books.shard()
-                        && snapshot.books.shards() == books.shards()
-                        && snapshot.books.last_event() <= archive.last();
-                    self.fetched = sound.then_some(snapshot);
-                    self.fetch = None;
-                }
-                Err(GiveUp) => self.fetch = None,
-            }
+        (asker, ask): (Seat, Ask),
+        books: Option<(Position, &Books)>,
+        archive: &dyn Archive,
+    ) -> CatchUp {
+        let Ask { applied: theirs, last_event, bound } = ask;
+        let Some((applied, books)) = books.filter(|(applied, _)| applied.index > theirs) else {
+            return CatchUp::Piece(None, Piece::Nothing);
+        };
+        let fresh = || (Snapshot { position: applied, books: books.clone() }, now);
+        let loan = self.loans.entry(asker).or_insert_with(fresh);
+        // Books stay frozen only for the last stretch, so they are recent when they arrive.
+        let stretch = (self.piece_bytes / EVENT_BYTES) as u64;
+        let far = last_event.saturating_add(stretch) < loan.0.books.last_event();
+        let forgotten = last_event < books.horizon().forgotten();
+        if loan.0.position.index <= theirs || far || forgotten {
+            *loan = fresh();
         }
+        loan.1 = now + LOAN_LIFE;
+        let shared = last_event.min(loan.0.books.last_event());
+        let seam = event(archive, shared).map(|event| (shared, event));
+        CatchUp::Piece(seam, piece(&loan.0, archive, (last_event, bound), self.piece_bytes))
+    }
+
+    /// Takes a donor's answer. Either side may be the wrong one, so a fork only ends this fetch.
+    pub fn take(
+        &mut self,
+        now: Instant,
+        (from, seam, piece): (Seat, Option<(u64, Event)>, Piece),
+        books: &Books,
+        archive: &mut dyn Archive,
+    ) -> Result<(), Fork> {
+        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor == from) else {
+            return Ok(());
+        };
+        if seam.is_some_and(|(at, theirs)| event(archive, at).is_some_and(|ours| ours != theirs)) {
+            self.fetch = None;
+            return Err(Fork);
+        }
+        match fetch.take(now, piece, archive) {
+            Ok(None) => {}
+            Ok(Some(snapshot)) => {
+                let sound = snapshot.books.shard() == books.shard()
+                    && snapshot.books.shards() == books.shards()
+                    && snapshot.books.last_event() <= archive.last();
+                self.fetched = sound.then_some(snapshot);
+                self.fetch = None;
+            }
+            Err(GiveUp) => self.fetch = None,
+        }
+        Ok(())
     }
 
     pub fn poll(
@@ -180,7 +209,7 @@ impl Snapshots {
                 let bound =
                     fetch.binder.as_ref().map(|(at, binder)| (*at, binder.next_page() as u32));
                 let ask =
-                    CatchUp::Ask { applied: applied.index, last_event: archive.last(), bound };
+                    CatchUp::Ask(Ask { applied: applied.index, last_event: archive.last(), bound });
                 out.peers
                     .push((Node { seat: fetch.donor, ..self.node }, Body::CatchUp(ask).into()));
             }
@@ -202,6 +231,9 @@ impl Snapshots {
     }
 }
 
+/// The donor's history is not ours.
+pub(crate) struct Fork;
+
 /// This donor is of no use. The leader will say so again if a snapshot is still needed.
 struct GiveUp;
 
@@ -210,11 +242,11 @@ impl Fetch {
     fn take(
         &mut self,
         now: Instant,
-        piece: CatchUp,
+        piece: Piece,
         archive: &mut dyn Archive,
     ) -> Result<Option<Snapshot>, GiveUp> {
         match piece {
-            CatchUp::Events { first, oldest, events }
+            Piece::Events { first, oldest, events }
                 if first == archive.last() + 1 || (oldest && first > archive.last()) =>
             {
                 if first > archive.last() + 1 && !events.is_empty() {
@@ -222,7 +254,7 @@ impl Fetch {
                 }
                 events.into_iter().for_each(|event| archive.append(event));
             }
-            CatchUp::Pages { position, first, pages } => {
+            Piece::Pages { position, first, pages } => {
                 self.binder.take_if(|(bound, _)| *bound < position);
                 let (bound, binder) =
                     self.binder.get_or_insert_with(|| (position, Binder::default()));
@@ -237,12 +269,16 @@ impl Fetch {
                     }));
                 }
             }
-            CatchUp::Nothing => return Err(GiveUp),
-            CatchUp::Events { .. } | CatchUp::Ask { .. } => return Ok(None),
+            Piece::Nothing => return Err(GiveUp),
+            Piece::Events { .. } => return Ok(None),
         }
         (self.asked, self.due) = (false, now);
         Ok(None)
     }
+}
+
+fn event(archive: &dyn Archive, number: u64) -> Option<Event> {
+    (1..=archive.last()).contains(&number).then(|| archive.read(number, 1).pop()).flatten()
 }
 
 /// The next piece of `lent` for an asker that has events through `last_event`.
@@ -251,20 +287,20 @@ fn piece(
     archive: &dyn Archive,
     (last_event, bound): (u64, Option<(Position, u32)>),
     bytes: usize,
-) -> CatchUp {
+) -> Piece {
     let forgotten = lent.books.horizon().forgotten();
     let last_event = last_event.max(forgotten);
     let missing = lent.books.last_event().saturating_sub(last_event);
     if missing > 0 {
         let events = archive.read(last_event + 1, (bytes / EVENT_BYTES).min(missing as usize));
         if events.is_empty() {
-            return CatchUp::Nothing;
+            return Piece::Nothing;
         }
-        return CatchUp::Events { first: last_event + 1, oldest: last_event == forgotten, events };
+        return Piece::Events { first: last_event + 1, oldest: last_event == forgotten, events };
     }
     let first =
         bound.filter(|&(position, _)| position == lent.position).map_or(0, |(_, page)| page);
-    CatchUp::Pages {
+    Piece::Pages {
         position: lent.position,
         first,
         pages: pages_from(&lent.books, first as usize, bytes),

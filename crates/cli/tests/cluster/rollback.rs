@@ -6,7 +6,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use tollgate_ledger::{Status, Tier, WalletId};
-use tollgate_wire::{Fault, Node, Request, Role};
+use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role};
 
 use crate::harness::{Dev, copy_folder, files_in, until};
 
@@ -146,4 +146,52 @@ async fn strict_waits_with_an_honest_disk_until_an_operator_vouches_for_it() {
     trap.dev.run("trust-disk 0.2").await.says(1, "pass --yes");
     trap.dev.run("trust-disk 0.2 --yes").await.says(0, "go by its disk");
     trap.assert_remembers().await;
+}
+
+/// Were it to take a snapshot instead, its archive would keep the lost transfers in the places of
+/// real ones, and a resend of those would be paid again.
+#[tokio::test]
+async fn a_replica_with_lost_commits_stops_even_if_the_log_has_moved_on() {
+    let dev = Dev::start_with(1, 3, |config| {
+        (config.settings.snapshot_bytes, config.settings.rejoin_grace_ms) = (1_024, 200);
+    })
+    .await;
+    let (alice, bob) = (dev.wallet(0, 1_000).await, dev.wallet(0, 0).await);
+    let pay = async || _ = dev.pay(alice, bob, 1, Tier::Safe).await;
+    // A snapshot makes the archive durable, and a restart forgets the log before it.
+    let pay_past_snapshot = async |node| {
+        let snapshot = || fs::read(dev.dir_of(node).join("snapshot")).unwrap();
+        for _ in 0..3 {
+            let before = snapshot();
+            until(pay, |()| snapshot() != before).await;
+        }
+    };
+    dev.caught_up(C).await;
+    dev.kill(C).await;
+    pay_past_snapshot(A).await;
+    let lost = dev.caught_up(A).await.applied_index;
+    for node in [A, B] {
+        dev.kill(node).await;
+    }
+    fs::remove_dir_all(dev.dir_of(B)).unwrap();
+    for node in [B, C] {
+        dev.resume(node).await;
+    }
+    until(async || dev.status(B).await, Option::is_some).await;
+    dev.run("trust-disk 0.1 --yes").await.says(0, "go by its disk");
+    for _ in 0..lost {
+        pay().await;
+    }
+    for node in [B, C] {
+        pay_past_snapshot(node).await;
+        dev.restart(node).await;
+        dev.caught_up(node).await;
+    }
+
+    dev.resume(A).await;
+    let has_decided = |it: &ReplicaStatus| it.diverged || it.role != Role::Rejoining;
+    let status = until(async || dev.status(A).await, |it| it.as_ref().is_some_and(has_decided));
+    let status = status.await.unwrap();
+    assert_eq!((status.diverged, status.role), (true, Role::Rejoining));
+    assert_eq!(status.counters.snapshots_fetched, 0, "its folder is all that is left of them");
 }

@@ -203,6 +203,22 @@ fn a_replica_that_knows_better_stops_rather_than_follow_a_leader_that_forgot() {
 }
 
 #[test]
+fn it_stops_too_if_what_was_forgotten_is_only_in_its_snapshot() {
+    let mut shard = Shard::found(1, five());
+    let before = shard.machines[C].drive.clone();
+    shard.cut(&[A, B, C], &[D, E]);
+    (0..20).for_each(|_| _ = shard.commit());
+    shard.snapshot(A);
+    shard.cuts.clear();
+    [A, B].into_iter().for_each(|id| shard.crash(id));
+    shard.restart_with(C, before);
+    shard.oracle = Default::default();
+    shard.run(ms(4000));
+    shard.start(A);
+    shard.until("A stops", |shard| mute(shard, A) == Some(Mute::Diverged));
+}
+
+#[test]
 fn an_empty_replica_is_rebuilt_from_a_snapshot() {
     let mut shard = Shard::format(1, five());
     shard.limits = Limits { tail_bytes: 0, ..Limits::default() };
