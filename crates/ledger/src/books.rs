@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Promises,
-    Reason, Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId,
-    Wallet, WalletId, wallets::Wallets,
+    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Reason,
+    Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId, Wallet,
+    WalletId, wallets::Wallets,
 };
 
 /// An op that the books would not apply. A correct leader never proposes one.
@@ -43,7 +43,6 @@ pub(crate) struct Front {
     pub checkpoint: u64,
     pub term: Term,
     pub horizon: Horizon,
-    pub promises: Promises,
     pub secret: Option<[u8; 32]>,
     pub grants: BTreeMap<TokenHash, Grant>,
 }
@@ -92,11 +91,6 @@ impl Books {
     /// The channel to and from another shard.
     pub fn channel(&self, peer: ShardId) -> &Channel {
         &self.front.channels[usize::from(peer)]
-    }
-
-    /// The credits that await their verdicts.
-    pub fn promises(&self) -> &Promises {
-        &self.front.promises
     }
 
     /// The number of the last event.
@@ -209,18 +203,12 @@ impl Books {
                 self.credit(*source, *term, receipt, archive)?
             }
             Op::Settle(peer, report) => self.settle(*peer, report, archive)?,
-            Op::Promise(transfer, term) => {
-                let payee = transfer.payee().filter(|&id| unpayable(self.wallet(id)).is_none());
-                payee.inspect(|&payee| self.front.promises.make(payee, transfer, *term));
-            }
-            Op::Void(source, term) => self.front.promises.void(*source, self.shards(), *term),
             Op::Open(ids) => {
                 require(ids.iter().all(|&id| self.remote(id).is_none()), "another shard's wallet")?;
                 ids.iter().for_each(|&id| self.wallets.add(id, Wallet::default()));
             }
             Op::Close(id) => {
                 require(!self.has_escrow(*id, |_| 0), "a refund could lose its home")?;
-                require(!self.front.promises.binds(*id), "a promise could not be kept")?;
                 let wallet = self.open_wallet(*id)?;
                 require(wallet.balance.is_zero(), "closing would destroy money")?;
                 wallet.closed = true;
@@ -326,7 +314,6 @@ impl Books {
             self.front.channels[peer].emit(transfer, None, Some(refund), self.front.clock_ms);
         } else {
             self.deposit(wallet, transfer.amount)?;
-            self.front.promises.keep(wallet, &transfer.id);
             self.record(transfer, Step::Credited, archive);
         }
         let channel = &mut self.front.channels[peer];

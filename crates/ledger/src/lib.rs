@@ -19,7 +19,6 @@ mod money;
 mod names;
 mod op;
 mod pages;
-mod promise;
 mod transfer;
 mod wallets;
 
@@ -35,6 +34,5 @@ pub use money::Amount;
 pub use names::{Attempt, BadName, Key, ShardId, Term, TransferId, WalletId};
 pub use op::{Batch, Op};
 pub use pages::{BadPage, Binder, PAGES};
-pub use promise::Promises;
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};
 pub use wallets::Wallet;

@@ -33,7 +33,7 @@ impl Batch {
     }
 }
 
-/// One change to the books. Only a promise is conditional, and only it is ever undone.
+/// One change to the books. None is conditional, and none is ever undone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
     /// Carries a transfer out, as far as this shard can. The attempt goes on its receipt.
@@ -65,8 +65,4 @@ pub enum Op {
     Grant(Box<Grant>),
     /// Raises the [`Horizon`](crate::Horizon) to this Unix time.
     Forget(u64),
-    /// Promises to credit a debit that its source proposed in this term, if the payee can be paid.
-    Promise(Transfer, Term),
-    /// Drops the promises to this source's terms before this one.
-    Void(ShardId, Term),
 }

@@ -201,15 +201,3 @@ fn frozen_books_stay_as_they_were_and_survive_paging() {
     shard.books = binder.finish().unwrap();
     assert_eq!((shard.balance(ALICE), shard.cut().digest), (90, digest));
 }
-
-#[test]
-fn a_promise_keeps_its_payee_open_until_a_later_term_voids_it() {
-    let (_, mut theirs) = Shard::pair();
-    theirs.apply(Op::Promise(pay(ALICE, "lost", NOBODY, 5), 3)).unwrap();
-    assert!(theirs.books.promises().is_empty());
-    theirs.apply(Op::Promise(pay(ALICE, "early", CAROL, 5), 3)).unwrap();
-    theirs.apply(Op::Void(0, 3)).unwrap();
-    assert_eq!(theirs.apply(Op::Close(wallet(CAROL))), Err(Breach("a promise could not be kept")));
-    theirs.apply(Op::Void(0, 4)).unwrap();
-    theirs.apply(Op::Close(wallet(CAROL))).unwrap();
-}

@@ -16,7 +16,7 @@ mod token;
 pub use cluster::{BadCluster, Cluster, Machine, Node, Placement, Seat, Shard};
 pub use reply::{Answer, Balance, Feed, FeedItem, Leadership, Lot, Refusal, Reply, Response};
 pub use request::{BATCH_MAX, Call, Cursor, Fault, Request};
-pub use settings::{EarlyCredit, Settings};
+pub use settings::Settings;
 pub use status::{Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role};
 pub use ticket::{BadTicket, Seal, Ticket};
 pub use token::Token;

@@ -46,24 +46,10 @@ pub struct Settings {
     pub lazy_frames_per_s: u32,
     /// How long news that nobody is waiting for may wait for other traffic to ride with.
     pub ride_along_ms: u64,
-    /// Which credits are replicated while their debits are still committing. An experiment.
-    pub early_credit: EarlyCredit,
     /// On a dev cluster: the round trip to imitate.
     pub simulated_rtt_us: u64,
     /// The limits on instant transfers.
     pub caps: Caps,
-}
-
-/// Which debits a source sends word of as it proposes them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum EarlyCredit {
-    /// None.
-    Off,
-    /// Those that a client awaits at the safe tier.
-    Safe,
-    /// Those of every tier.
-    All,
 }
 
 impl Default for Settings {
@@ -87,7 +73,6 @@ impl Default for Settings {
             offer_frames_per_s: 2_500,
             lazy_frames_per_s: 300,
             ride_along_ms: 25,
-            early_credit: EarlyCredit::Off,
             simulated_rtt_us: 0,
             caps: Caps::default(),
         }

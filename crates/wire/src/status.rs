@@ -110,8 +110,6 @@ pub struct Counters {
     pub withdrawal_frames: u64,
     /// Log entries proposed.
     pub rounds: u64,
-    /// The bytes in them.
-    pub round_bytes: u64,
     /// Terms in which it led.
     pub elections_won: u64,
     /// When the first commit of its latest term as leader was applied, in Unix time.

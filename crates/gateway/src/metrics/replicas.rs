@@ -51,7 +51,6 @@ const COUNTERS: Table<Counters, u64> = &[
     ("lots_withdrawn", "Lots withdrawn", |of| of.lots_withdrawn),
     ("elections_won", "Terms in which it led", |of| of.elections_won),
     ("rounds", "Log entries proposed", |of| of.rounds),
-    ("round_bytes", "Bytes in those entries", |of| of.round_bytes),
     ("snapshots_fetched", "Snapshots fetched from a peer", |of| of.snapshots_fetched),
 ];
 

@@ -114,11 +114,6 @@ impl Desk {
         self.files.iter().filter(|(_, file)| !file.debited).map(|(id, _)| id)
     }
 
-    /// Whether somebody is waiting for this transfer at the safe tier.
-    pub fn is_awaited(&self, id: &TransferId) -> bool {
-        self.files.get(id).is_some_and(|file| file.watchers.iter().any(|it| it.awaits(Tier::Safe)))
-    }
-
     fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut File {
         let new = || File { tentative: None, debited, watchers: SmallVec::new() };
         let file = self.files.entry(id).or_insert_with(new);

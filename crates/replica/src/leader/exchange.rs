@@ -11,8 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Books, Channel, Op, Receipt, Report, ShardId, Status, Term, Transfer,
-    TransferId,
+    Amount, Attempt, Books, Channel, Op, Receipt, Report, ShardId, Status, Transfer,
 };
 use tollgate_speculation::{News, Offer};
 use tollgate_wire::Node;
@@ -44,10 +43,6 @@ pub(super) enum Item {
     Ask(Amount),
     /// Please answer.
     Probe,
-    /// A debit that has been proposed, with whether a client is waiting for its credit.
-    Word(Transfer, bool),
-    /// The promise has committed that a word of this term asked for.
-    Promised(TransferId, Term),
 }
 
 impl Item {
@@ -250,7 +245,6 @@ impl Leader {
                 Item::Offers(offers) => {
                     cx.counters.lots_withdrawn +=
                         self.speculation.align(now, books, peer, offers) as u64;
-                    self.void_promises(books, peer, frame.term);
                     self.inlets.resize(peer, Amount::ZERO);
                     self.answer_probe(now, peer);
                 }
@@ -266,9 +260,6 @@ impl Leader {
                     self.answer_probe(now, peer);
                 }
                 Item::Probe => self.answer_probe(now, peer),
-                Item::Word(word, awaited) => self.take_word(books, frame.term, word, awaited),
-                Item::Promised(id, term) if term == self.term => self.advance_early(cx, &id, false),
-                Item::Promised(..) => {}
             }
         }
         let incoming = self.speculation.exposure().incoming;
@@ -296,7 +287,6 @@ impl Leader {
             let covered =
                 channel.after(reported).take((report.through.sequence - reported) as usize);
             for escrowed in covered.filter(|each| each.receipt.refund.is_none() && !each.refunded) {
-                self.early.reported(&escrowed.receipt.transfer.id);
                 self.desk.tell(cx, &escrowed.receipt.transfer, Status::Completed);
             }
             self.speculation.outlet_mut(peer).report(report.through.sequence);
@@ -310,7 +300,6 @@ impl Leader {
     pub(super) fn credited(&mut self, cx: &mut Context, source: ShardId, receipt: &Receipt) {
         if let Some(refund) = receipt.refund {
             cx.counters.refunded += 1;
-            self.early.reported(&receipt.transfer.id);
             self.desk.tell(cx, &receipt.transfer, Status::Refunded(refund.reason));
         }
         if self.peer(source).queued < cx.books.channel(source).sent.sequence {
@@ -334,9 +323,7 @@ impl Leader {
         sequence: u64,
     ) -> Option<Status> {
         let peer = books.remote(transfer.payee()?)?;
-        if sequence <= self.speculation.outlet(peer).reported()
-            || self.early.has_completed(&transfer.id)
-        {
+        if sequence <= self.speculation.outlet(peer).reported() {
             Some(Status::Completed)
         } else {
             (sequence > self.peers[usize::from(peer)].inherited).then_some(Status::Debited)

@@ -7,14 +7,12 @@
 //! | `rounds` | when proposed ops become a log entry |
 //! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
 //! | `exchange` | what travels on those streams: receipts, offers and reports |
-//! | `early` | credits that are replicated while their debits are still committing |
 //! | `reads` | answers that must first prove that this is still the leader |
 //! | `feed` | events and notices for those who watch |
 //! | `retention` | moving the horizon, and turning away the IDs beyond it |
 //! | `handover` | leaving office without reverting anything |
 
 mod desk;
-mod early;
 mod exchange;
 mod feed;
 mod handover;
@@ -39,8 +37,8 @@ use tollgate_wire::{
 
 pub(crate) use self::link::LinkMessage;
 use self::{
-    desk::Desk, early::Early, exchange::Peer, feed::Feeds, handover::Handover, links::Links,
-    reads::Reads, retention::Retention, rounds::Rounds, waiting::Waiting,
+    desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, links::Links, reads::Reads,
+    retention::Retention, rounds::Rounds, waiting::Waiting,
 };
 use crate::{Caller, Context, Output, checkpoints::Checkpoints};
 
@@ -69,7 +67,6 @@ pub(crate) struct Leader {
     /// By shard.
     peers: Vec<Peer>,
     inlets: Inlets,
-    early: Early,
     reads: Reads,
     feeds: Feeds,
     handover: Handover,
@@ -116,7 +113,6 @@ impl Leader {
             links: Links::new(now, term, seats, books, settings),
             peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),
             inlets: Inlets::new(settings.caps.incoming, books.shards()),
-            early: Early::default(),
             reads: Reads::default(),
             feeds: Feeds::new(now),
             handover: Handover::new(now, seat, seats),
@@ -247,15 +243,12 @@ impl Leader {
         match op {
             Op::Post(transfer, attempt) => {
                 let awaited = self.posted(cx, transfer);
-                self.advance_early(cx, &transfer.id, true);
                 if let Some(peer) = transfer.payee().and_then(|payee| cx.books.remote(payee)) {
                     self.send_receipts(cx, peer, links::Priority::of(awaited, attempt.is_none()));
                 }
             }
             Op::Reject(..) | Op::Revert(..) => self.undone(cx, op),
             Op::Credit { source, receipt, .. } => self.credited(cx, *source, receipt),
-            Op::Promise(transfer, term) => self.promised(cx, transfer, *term),
-            Op::Void(..) => {}
             Op::Open(_) | Op::Close(_) | Op::Grant(_) => {
                 let (caller, mut wallets) = self.errands.pop_front().expect("it was asked for");
                 self.rounds.unweigh(wallets.len());
@@ -293,13 +286,10 @@ impl Leader {
             answer.map(|answer| cx.out.answer(caller, answer)).is_none()
         });
         self.feeds.poll(cx, self.first_event, &mut self.speculation.effects.notices);
-        self.poll_parked(cx);
-        self.announce(cx);
         self.flush_links(cx);
 
         let ops = &mut self.speculation.effects.ops;
         let proposed = self.rounds.poll(cx, wall_ms, ops, consensus);
-        self.early.seen = ops.len();
         proposed | self.reads.poll(consensus) | self.poll_handover(cx.now, consensus)
     }
 
@@ -334,7 +324,6 @@ impl Leader {
         let callers = (self.desk.into_callers().into_iter())
             .chain(self.waiting.into_callers())
             .chain(self.reads.into_callers())
-            .chain(self.early.into_callers())
             .chain(self.feeds.into_callers())
             .chain(self.errands.into_iter().map(|(caller, _)| caller))
             .chain(self.auditors.into_iter().map(|(caller, _)| caller));

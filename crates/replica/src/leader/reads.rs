@@ -118,17 +118,11 @@ impl Leader {
                 Read::Transfer(id, watcher) => self.answer_inquiry(cx, id, watcher),
                 Read::Suspicion(peer) => self.halt(peer),
                 Read::Request(caller, request) => {
-                    if let Some(request) = self.early.park(cx, caller, request) {
-                        self.answer_request(cx, caller, request);
+                    if let Some(result) = self.answer_read(cx, caller, request).transpose() {
+                        cx.out.answer(caller, result);
                     }
                 }
             }
-        }
-    }
-
-    pub(super) fn answer_request(&mut self, cx: &mut Context, caller: Caller, request: Request) {
-        if let Some(result) = self.answer_read(cx, caller, request).transpose() {
-            cx.out.answer(caller, result);
         }
     }
 
@@ -171,7 +165,7 @@ impl Leader {
         if cx.books.wallet(id).ok_or(Refusal::NotFound)?.closed {
             return Ok(Some(Reply::Done));
         }
-        if self.speculation.is_closing(id) || self.early.binds(cx.books, id) {
+        if self.speculation.is_closing(id) {
             return Err(Refusal::Undecided);
         }
         self.begin_errand(cx, caller, Vec::new())?;

@@ -96,9 +96,7 @@ impl Rounds {
         while self.next_wake(queued).is_some_and(|due| due <= cx.now) {
             let ops = queued.drain(..queued.len().min(ROUND_OPS_MAX)).collect();
             let batch = Batch { at_ms, ops };
-            let bytes = batch.encode();
-            cx.counters.round_bytes += bytes.len() as u64;
-            let index = consensus.propose(bytes.into()).expect("a leader may propose");
+            let index = consensus.propose(batch.encode().into()).expect("a leader may propose");
             self.backlog += batch.ops.len();
             self.in_flight.push_back((index, cx.now, batch));
             self.last_at = cx.now;

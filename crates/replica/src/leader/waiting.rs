@@ -81,12 +81,6 @@ impl Leader {
                         (self.settings.funds_wait_ms, Some(Refusal::Capped(cap)))
                     }
                     Verdict::Capped(cap) => break Refusal::Capped(cap),
-                    // The payer may already have been told that the promised money is there.
-                    Verdict::Blocked(Obstacle::Shortfall | Obstacle::PendingFunds)
-                        if cx.books.promises().binds(transfer.id.wallet) =>
-                    {
-                        (self.settings.funds_wait_ms, Some(Refusal::FundsReserved))
-                    }
                     Verdict::Blocked(obstacle) => self.patience(cx, obstacle),
                 };
             let until = sender.since + Duration::from_millis(patience);
