@@ -18,6 +18,7 @@ other, and a leader's death takes its held debits with it even if their funding 
 **Chosen: memory.** The wall is a crate boundary: `ledger` does not depend on `speculation`, and checks
 each op itself. The executable model of this design, run beforehand, held conservation and whole
 reverts over 30,000 random runs, and broke within 30 when any one of its eight rules was removed.
+Conditional credits were later built and measured: see [early-credit.md](early-credit.md).
 
 **Decided while building it.**
 
