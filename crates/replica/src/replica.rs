@@ -347,7 +347,8 @@ impl<A: Archive> Replica<A> {
 
     fn end_term(&mut self) {
         if let Some(leader) = self.leader.take() {
-            tracing::info!(term = leader.term(), "no longer leading");
+            let mute = self.consensus.mute().map(tracing::field::debug);
+            tracing::info!(term = leader.term(), mute, "no longer leading");
             leader.depose(self.leadership(), &mut self.state.out);
         }
     }

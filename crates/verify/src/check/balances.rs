@@ -147,7 +147,12 @@ impl Balances {
                 continue;
             };
             let movements = run_of(&movements, wallet.get(), |movement| movement.account);
-            let subject = Subject { wallet, opening, account: Account::new(movements) };
+            let subject = Subject {
+                wallet,
+                shards: header.shards,
+                opening,
+                account: Account::new(movements),
+            };
             subject.check_reads(run_of(&self.reads, wallet, |read| read.wallet), stories, verdict);
             subject.check_debits(movements, verdict);
             for story in run_of(&rejected, wallet, |story| story.transfer.id.wallet) {
@@ -199,6 +204,7 @@ fn movements(header: &Header, story: &Story) -> [Option<Movement>; 2] {
 /// One wallet under examination.
 struct Subject {
     wallet: WalletId,
+    shards: u16,
     opening: u64,
     account: Account,
 }
@@ -236,7 +242,8 @@ impl Subject {
         if read.reserved > read.r#final {
             breach(Rule::FinalFunds, format!("had {} reserved out of {shown}", read.reserved));
         }
-        let pays_in = |story: &Story| story.sent_us() <= read.at_us && story.pays(self.wallet);
+        let pays_in =
+            |story: &Story| story.sent_us() <= read.at_us && story.pays(self.wallet, self.shards);
         for id in read.depends_on.iter().filter(|id| !stories.named(id).any(pays_in)) {
             breach(Rule::PendingBacked, format!("depended on {id}, which was not paying it"));
         }

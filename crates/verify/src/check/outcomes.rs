@@ -107,10 +107,12 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
 
 fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories) -> [Flaw; 2] {
     let payer = story.transfer.id.wallet;
-    let funders = |id| stories.named(id).filter(move |funder| funder.pays(payer));
+    let funders = |id| stories.named(id).filter(move |funder| funder.pays(payer, header.shards));
     let unknown = |id| funders(id).next().is_none();
     let dead = |id| !unknown(id) && funders(id).all(Story::fell_through);
     let cause: Option<&TransferId> = story.fate.as_ref().and_then(|fate| fate.cause.as_deref());
+    // A refund is never tentative, so its withdrawal is nobody's cause.
+    let false_cause = |id| !funders(id).any(|funder| funder.transfer.payee() == Some(payer));
     // A resend is a new attempt, and may find other funds.
     let survived = story.calls.len() == 1 && story.debited_us != NEVER;
     [
@@ -120,7 +122,8 @@ fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories) -> [Flaw; 2
             "went through, though a transfer whose pending value it spent did not",
         ),
         (
-            header.alone && story.depends_on.iter().chain(cause).any(unknown),
+            header.alone
+                && (story.depends_on.iter().any(unknown) || cause.is_some_and(false_cause)),
             Rule::Cascade,
             "was said to rest on a transfer that never paid its payer",
         ),

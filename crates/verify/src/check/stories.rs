@@ -88,9 +88,12 @@ impl Story {
         matches!(self.stage(), Some(Stage::Reverted | Stage::Rejected))
     }
 
-    /// Whether it can bring `wallet` money: as its payee, or as a payer who is refunded.
-    pub fn pays(&self, wallet: WalletId) -> bool {
-        let comes_back = matches!(self.stage(), Some(Stage::Refunded) | None);
+    /// Whether it can bring `wallet` money: as its payee, or as a payer who is refunded. Only a
+    /// payment to another of the `shards` ever is.
+    pub fn pays(&self, wallet: WalletId, shards: u16) -> bool {
+        let crosses = |payee: WalletId| payee.shard(shards) != wallet.shard(shards);
+        let comes_back = matches!(self.stage(), Some(Stage::Refunded) | None)
+            && self.transfer.payee().is_some_and(crosses);
         self.transfer.payee() == Some(wallet)
             || (comes_back && self.transfer.payer() == Some(wallet))
     }

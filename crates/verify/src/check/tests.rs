@@ -191,6 +191,10 @@ fn a_wallet_rests_on_a_payment_of_its_own_only_if_that_is_refunded() {
         "send 1:a 2 10 fast; told 1 debited; send 1:b 3 50 instant; told 2 tentative on=1:a";
     sound(&format!("{chain}; told 1 refunded reason=unknown_payee; told 2 completed"));
     breaks(Rule::Cascade, &format!("{chain}; told 1 completed; told 2 completed"));
+    let blamed = "told 2 reverted reason=funds_withdrawn cause=1:a";
+    breaks(Rule::Cascade, &format!("{chain}; told 1 refunded reason=unknown_payee; {blamed}"));
+    let local = "send 1:a 3 10 fast; send 1:b 2 50 instant; told 2 tentative on=1:a";
+    breaks(Rule::Cascade, &format!("{local}; told 2 completed"));
 }
 
 #[test]
