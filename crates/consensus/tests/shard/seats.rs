@@ -55,6 +55,21 @@ fn a_replaced_replica_helps_nobody_to_a_majority() {
     }
 }
 
+/// Above, seat 2 has the best log and sends only to the heir, so no guard is needed to stop it.
+#[test]
+fn nor_does_it_help_one_who_has_heard_and_still_has_its_address() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    let heir = shard.replace(4);
+    shard.cut(&[1, 4], &[0, 2, 3, heir]);
+    shard.until("the heir takes over", |shard| shard.role(heir) != Some(Role::Mute));
+    [0, 3, heir].into_iter().for_each(|id| shard.crash(id));
+    shard.run(ms(100));
+    shard.cuts.clear();
+    shard.machines[2].routes[4] = 4;
+    assert_eq!(shard.try_commit(ms(10_000)), None);
+    assert_eq!(shard.process(4).consensus.mute(), Some(Mute::Replaced));
+}
+
 #[test]
 fn the_old_folder_cannot_pass_for_its_heir() {
     let mut shard = Shard::found(1, Config::new(0, 3));

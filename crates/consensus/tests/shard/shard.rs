@@ -22,7 +22,7 @@ pub struct Machine {
     pub drive: Drive,
     pub process: Option<Process>,
     /// Where it sends each seat's messages: the newest holder that it has heard from or of.
-    routes: Vec<Id>,
+    pub routes: Vec<Id>,
     /// Added to each of its syncs.
     pub slowness: Duration,
     pub sent: u64,
