@@ -13,7 +13,7 @@ use std::{
 use slab::Slab;
 use tokio::{runtime, sync::oneshot, time::Sleep};
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Node, Reply, Request, Seat};
+use tollgate_wire::{Cluster, Node, Reply, Request, Seat};
 
 use crate::{
     Error, ErrorKind, Handle, Options, Progress,
@@ -84,6 +84,7 @@ impl Driver {
             router: Router::new(shard, seats, options.outstanding_max),
             waiters: Slab::new(),
             dialer: dialer.clone(),
+            cluster: dialer.cluster(),
             connections: (0..seats).map(|_| None).collect(),
             write_gap: options.write_gap,
             next_describe: Instant::now(),
@@ -133,6 +134,8 @@ struct Task {
     /// By tag.
     waiters: Slab<Waiter>,
     dialer: Arc<Dialer>,
+    /// The cluster file as it was on the last turn.
+    cluster: Arc<Cluster>,
     /// By seat.
     connections: Vec<Option<Connection>>,
     write_gap: Duration,
@@ -148,6 +151,7 @@ impl Future for Task {
         let seats = 0..self.connections.len() as Seat;
         let closed = self.take_orders(cx, now);
         seats.clone().for_each(|seat| self.read(cx, now, seat));
+        self.leave_former_holders(now);
         self.router.poll(now);
         while let Some(action) = self.router.poll_action() {
             self.act(action);
@@ -224,6 +228,20 @@ impl Task {
                 (Waiter::Describe, Ok(Reply::Cluster(cluster))) => self.dialer.learn(*cluster),
                 _ => {}
             },
+        }
+    }
+
+    /// A replica that has been replaced may not know it, and go on answering pings for its seat.
+    fn leave_former_holders(&mut self, now: Instant) {
+        let before = std::mem::replace(&mut self.cluster, self.dialer.cluster());
+        if before.revision == self.cluster.revision {
+            return;
+        }
+        for seat in 0..self.connections.len() as Seat {
+            let node = Node { shard: self.shard, seat };
+            if before.placement(node) != self.cluster.placement(node) {
+                self.lose(now, seat, Loss::Broken("its seat has moved".into()));
+            }
         }
     }
 

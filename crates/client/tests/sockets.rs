@@ -147,6 +147,17 @@ async fn a_leader_that_has_moved_is_found() {
 }
 
 #[tokio::test]
+async fn a_former_holder_of_the_leaders_seat_does_not_keep_the_client() {
+    let new_home = replica(Ok(2), 0, completes).await;
+    let moved = Cluster { revision: 2, ..cluster(&[&[new_home, 2, 3]]) };
+    let follower = replica(Ok(2), 0, move |_| Ok(Reply::Cluster(moved.clone().into()))).await;
+    // It has not heard of the move. It answers every ping, and never leads again.
+    let former = replica(Ok(1), 2, completes).await;
+    let client = client(&[&[former, follower, 3]]);
+    client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+}
+
+#[tokio::test]
 async fn another_cluster_is_a_clear_error() {
     let client = client(&[&[replica(Err("this is cluster b".into()), 0, completes).await]]);
     let error = client.ping(0).await.unwrap_err();

@@ -212,6 +212,10 @@ impl World {
             });
             connections.len() as Session - 1
         });
+        // Like the real client, it leaves a host once it has heard that the seat has moved on.
+        if connections[session as usize].host < host {
+            self.agenda.add(self.now, Event::Client(ClientEvent::Reset(session)));
+        }
         let mut frame = self.encode(call);
         self.network.garble(self.now, &mut frame);
         self.transmit(session, Way::ToHost, ClientEvent::Call(session, frame));
