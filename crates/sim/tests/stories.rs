@@ -97,6 +97,18 @@ mod cascade {
             status carol:1             => reverted, because of bob:1
             balances                   => alice 100, bob 0, carol 0, dave 0
         "
+        a_new_leader_is_shown_a_fresh_offer_again_but_not_an_old_one: "
+            fund alice 100
+            isolate leader of alice
+            pay alice bob 80 instant   => tentative
+            hand over leader of bob to seat 1
+            wait 200ms
+            balance bob                => final 0, pending 80, depends on alice:1
+            wait 500ms                 # for all that its leader knows, it is dead by now
+            hand over leader of bob to seat 2
+            wait 200ms
+            balance bob                => final 0
+        "
         no_shard_waits_for_a_dead_third_one: "
             set pending_timeout_ms 400
             fund alice 100

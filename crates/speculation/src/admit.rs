@@ -79,7 +79,7 @@ impl Speculation {
             return self.accept(now, books, transfer, firm, peer);
         }
         if let Some(peer) = peer {
-            self.outlet_mut(peer).accepted(None);
+            self.outlet_mut(peer).accepted(now, None);
         }
         self.post(now, books, transfer, None);
         Verdict::Proposed
@@ -159,7 +159,7 @@ impl Speculation {
         let offer = || Offer { attempt, transfer: transfer.clone(), depth: beneath + 1 };
         match peer {
             Some(peer) => {
-                self.outlet_mut(peer).accepted(Some(offer()));
+                self.outlet_mut(peer).accepted(now, Some(offer()));
                 self.effects.news.push((peer, News::Offer(offer())));
             }
             None if draws.is_empty() => self.effects.notice(Notice::Pending, transfer),

@@ -4,11 +4,18 @@
 //! spend locally. Half of it is split equally. The other half is lent to whichever sources are
 //! busy, because equal parts waste nearly all the room when traffic is uneven.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::{Duration, Instant},
+};
 
 use tollgate_ledger::{Amount, Attempt, Channel, Receipt, Refund, ShardId};
 
 use crate::Offer;
+
+/// For how long an offer is made again on each new link. That starts its lot's timeout again, and a
+/// deposed leader would otherwise keep a dead debit on show for as long as links keep opening.
+const OFFER_FRESH: Duration = Duration::from_millis(500);
 
 /// What this shard has under way towards one other.
 #[derive(Debug, Default)]
@@ -19,8 +26,8 @@ pub struct Outlet {
     reported: u64,
     /// The sequence number of the last receipt whose refund has been proposed.
     refunded: u64,
-    /// The offers whose debits have not committed, by attempt number.
-    offers: BTreeMap<u64, Offer>,
+    /// The offers whose debits have not committed and when each was made, by attempt number.
+    offers: BTreeMap<u64, (Offer, Instant)>,
     /// The offers whose receipts have not been reported: sequence number and amount.
     unreported: VecDeque<(u64, Amount)>,
     allowance: Amount,
@@ -38,9 +45,15 @@ impl Outlet {
         self.reported
     }
 
-    /// The offers whose debits have not committed.
-    pub fn offers(&self) -> impl Iterator<Item = &Offer> {
-        self.offers.values()
+    /// The attempts that were offered, and whose debits have not committed.
+    pub fn live_attempts(&self) -> Vec<Attempt> {
+        self.offers.values().map(|(offer, _)| offer.attempt).collect()
+    }
+
+    /// Those of their offers that are still worth making again.
+    pub fn fresh_offers(&self, now: Instant) -> Vec<Offer> {
+        let fresh = self.offers.values().filter(|(_, made_at)| now < *made_at + OFFER_FRESH);
+        fresh.map(|(offer, _)| offer.clone()).collect()
     }
 
     /// Takes the peer's report, which frees window and allowance.
@@ -93,12 +106,12 @@ impl Outlet {
         self.allowance.beyond(self.used)
     }
 
-    pub(crate) fn accepted(&mut self, offer: Option<Offer>) {
+    pub(crate) fn accepted(&mut self, now: Instant, offer: Option<Offer>) {
         self.unwritten += 1;
         if let Some(offer) = offer {
             self.used += offer.transfer.amount;
             self.used_peak = self.used_peak.max(self.used);
-            self.offers.insert(offer.attempt.number, offer);
+            self.offers.insert(offer.attempt.number, (offer, now));
         }
     }
 
@@ -117,7 +130,7 @@ impl Outlet {
     }
 
     fn take_offer(&mut self, attempt: Attempt) -> Amount {
-        self.offers.remove(&attempt.number).expect("an offer ends once").transfer.amount
+        self.offers.remove(&attempt.number).expect("an offer ends once").0.transfer.amount
     }
 }
 

@@ -87,24 +87,17 @@ impl Speculation {
         self.lots.contains_key(&id).then(|| self.withdraw_lot(books, id)).is_some()
     }
 
-    /// Makes the lots from `source` those of its live `offers`. Says how many were withdrawn.
+    /// Withdraws every lot from `source` but those of its `live` attempts, and says how many.
     ///
     /// The source's receipts must have been taken first, or a lot whose debit has committed would
     /// be withdrawn, and its spenders reverted for nothing.
-    pub fn align(
-        &mut self,
-        now: Instant,
-        books: &Books,
-        source: ShardId,
-        offers: Vec<Offer>,
-    ) -> usize {
-        let live: BTreeSet<Attempt> = offers.iter().map(|offer| offer.attempt).collect();
+    pub fn align(&mut self, books: &Books, source: ShardId, live: Vec<Attempt>) -> usize {
+        let live = BTreeSet::from_iter(live);
         let first = LotId { source, attempt: Attempt { term: 0, number: 0 } };
         let theirs =
             self.lots.range(first..).map(|(&id, _)| id).take_while(|id| id.source == source);
         let dead: Vec<LotId> = theirs.filter(|id| !live.contains(&id.attempt)).collect();
         dead.iter().for_each(|&id| self.withdraw_lot(books, id));
-        offers.into_iter().for_each(|offer| self.show(now, books, source, offer));
         dead.len()
     }
 

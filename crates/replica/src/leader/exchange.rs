@@ -34,8 +34,8 @@ pub(super) enum Item {
     Receipt(Receipt, bool),
     Offer(Offer),
     Withdrawal(Attempt),
-    /// All live offers. Any other lot from this shard is dead.
-    Offers(Vec<Offer>),
+    /// The attempts of all live offers. Any other lot from this shard is dead.
+    Offers(Vec<Attempt>),
     Report(Report),
     /// What the link with this number may have outstanding.
     Allowance(u64, Amount),
@@ -152,11 +152,13 @@ impl Leader {
 
     fn open_link(&mut self, cx: &mut Context, peer: ShardId) {
         let outlet = self.speculation.outlet(peer);
-        let (reported, offers) = (outlet.reported(), outlet.offers().cloned().collect());
+        let (reported, live) = (outlet.reported(), outlet.live_attempts());
+        let fresh = outlet.fresh_offers(cx.now).into_iter().map(Item::Offer);
         let state = self.peer(peer);
         (state.queued, state.heard_at, state.probed_at) = (reported, cx.now, None);
         self.send_receipts(cx, peer, Priority::Awaited);
-        self.links.send(cx.now, peer, Priority::Awaited, [Item::Offers(offers)]);
+        self.links.send(cx.now, peer, Priority::Awaited, [Item::Offers(live)]);
+        self.links.send(cx.now, peer, Priority::Awaited, fresh);
         self.answer_probe(cx.now, peer);
     }
 
@@ -242,9 +244,8 @@ impl Leader {
                     let withdrawn = self.speculation.withdraw(books, peer, attempt);
                     cx.counters.lots_withdrawn += u64::from(withdrawn);
                 }
-                Item::Offers(offers) => {
-                    cx.counters.lots_withdrawn +=
-                        self.speculation.align(now, books, peer, offers) as u64;
+                Item::Offers(live) => {
+                    cx.counters.lots_withdrawn += self.speculation.align(books, peer, live) as u64;
                     self.inlets.resize(peer, Amount::ZERO);
                     self.answer_probe(now, peer);
                 }
