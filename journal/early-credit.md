@@ -99,9 +99,8 @@ that commit.
 
 ## Wrong guesses
 
-- *"Today's design fits the far budget with room to spare."* By arithmetic it has 20 ms. Here the median
+- *"Today's design fits the far budget."* By arithmetic it has 20 ms. Here the median
   alone took 8 to 11 of them.
-- *"A payee's reads suffer only in a failure."* They wait a further round trip on a healthy cluster.
 - *"Promises for every tier will finish an instant chain a round trip sooner."* The first hop did gain
   that (139 to 105 ms), but the chain gained only 13 ms, and at 2 ms it lost about 20. Merely not gathering
   receipts gained as much at 30 ms, and 15 ms at 2 ms. So the likely cause is that words use up the
