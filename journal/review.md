@@ -20,6 +20,10 @@ better comes back. [disks.md](../docs/disks.md) says that it stops as diverged. 
 Not closed: a replica whose archive has a lost event that neither its snapshot nor its recorded
 commit index covers. A batch must have reached the disk within the last round before it stopped.
 
+Apart from that, **one wrong clock silenced the alert on old escrow.** Receipts were dated by the books'
+clock, which never goes back, so their age was 0 until real time caught up. They now bear their own
+leader's time. Events still keep the later date.
+
 ## Checks that could not fail
 
 Each test that had been rewritten was run against a system broken on purpose.

@@ -188,7 +188,7 @@ impl Books {
         match op {
             Op::Post(transfer, attempt) => {
                 self.require_undecided(transfer, archive)?;
-                let step = self.post(transfer, *attempt)?;
+                let step = self.post(transfer, *attempt, at_ms)?;
                 self.decide(transfer, step, archive);
             }
             Op::Reject(transfer, reason) => {
@@ -200,7 +200,7 @@ impl Books {
                 self.decide(transfer, Step::Reverted(*reason, cause.clone()), archive);
             }
             Op::Credit { source, term, receipt } => {
-                self.credit(*source, *term, receipt, archive)?
+                self.credit(*source, *term, receipt, at_ms, archive)?
             }
             Op::Settle(peer, report) => self.settle(*peer, report, archive)?,
             Op::Open(ids) => {
@@ -262,7 +262,12 @@ impl Books {
         Ok(())
     }
 
-    fn post(&mut self, transfer: &Transfer, attempt: Option<Attempt>) -> Result<Step, Breach> {
+    fn post(
+        &mut self,
+        transfer: &Transfer,
+        attempt: Option<Attempt>,
+        at_ms: u64,
+    ) -> Result<Step, Breach> {
         let (wallet, amount) = (transfer.id.wallet, transfer.amount);
         match transfer.kind {
             Kind::Issue => {
@@ -278,7 +283,7 @@ impl Books {
                 if let Some(peer) = self.remote(payee) {
                     self.debit(wallet, amount)?;
                     let channel = &mut self.front.channels[usize::from(peer)];
-                    let sequence = channel.emit(transfer, attempt, None, self.front.clock_ms);
+                    let sequence = channel.emit(transfer, attempt, None, at_ms);
                     return Ok(Step::Debited(sequence));
                 }
                 self.open_wallet(payee)?;
@@ -294,6 +299,7 @@ impl Books {
         source: ShardId,
         term: Term,
         receipt: &Receipt,
+        at_ms: u64,
         archive: &mut impl Archive,
     ) -> Result<(), Breach> {
         let (peer, transfer) = (usize::from(source), &receipt.transfer);
@@ -311,7 +317,7 @@ impl Books {
             self.record(transfer, Step::Refunded(reason), archive);
         } else if let Some(reason) = unpayable(self.wallet(wallet)) {
             let refund = Refund { of: receipt.head.sequence, reason };
-            self.front.channels[peer].emit(transfer, None, Some(refund), self.front.clock_ms);
+            self.front.channels[peer].emit(transfer, None, Some(refund), at_ms);
         } else {
             self.deposit(wallet, transfer.amount)?;
             self.record(transfer, Step::Credited, archive);

@@ -79,7 +79,8 @@ pub struct Report {
 pub struct Escrowed {
     /// The receipt.
     pub receipt: Receipt,
-    /// When it was written, in Unix time.
+    /// When it was written, by its leader's clock. The books' own never goes back, so after one
+    /// that ran ahead it would make all escrow look new.
     pub since_ms: u64,
     /// Whether its refund has been applied here.
     pub refunded: bool,

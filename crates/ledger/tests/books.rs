@@ -201,3 +201,15 @@ fn frozen_books_stay_as_they_were_and_survive_paging() {
     shard.books = binder.finish().unwrap();
     assert_eq!((shard.balance(ALICE), shard.cut().digest), (90, digest));
 }
+
+#[test]
+fn a_clock_that_was_once_far_ahead_does_not_hide_the_age_of_later_escrow() {
+    let (mut ours, mut theirs) = Shard::pair();
+    for Shard { books, archive } in [&mut ours, &mut theirs] {
+        books.apply(&Op::Cut(1), 1_000_000, archive).unwrap();
+    }
+    ours.books.apply(&post(pay(ALICE, "k", NOBODY, 1)), 7, &mut ours.archive).unwrap();
+    let credit = Op::Credit { source: 0, term: 1, receipt: ours.last_receipt() };
+    theirs.books.apply(&credit, 8, &mut theirs.archive).unwrap();
+    assert_eq!([ours, theirs].map(|it| it.books.channel(it.peer()).outbox[0].since_ms), [7, 8]);
+}
