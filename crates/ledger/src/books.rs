@@ -74,15 +74,6 @@ impl Books {
         self.wallets.get(id)
     }
 
-    /// Brings these transfers' wallets into the processor's cache. Fetched one after the other with
-    /// nothing between, their misses overlap, and then cost far less than each would alone.
-    pub fn anticipate<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
-        let wallets = transfers.flat_map(|transfer| [transfer.payer(), transfer.payee()]).flatten();
-        std::hint::black_box(
-            wallets.filter_map(|id| self.wallet(id)).fold(0, |all, it| all ^ it.last_event),
-        );
-    }
-
     /// How many wallets were ever opened here.
     pub fn wallet_count(&self) -> u64 {
         self.wallets.len() as u64

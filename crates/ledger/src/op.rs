@@ -6,8 +6,6 @@ use crate::{
     Attempt, Grant, Reason, Receipt, Report, ShardId, Term, Transfer, TransferId, WalletId,
 };
 
-const OP_BYTES_USUAL: usize = 48;
-
 /// One log entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
@@ -20,11 +18,7 @@ pub struct Batch {
 impl Batch {
     /// The bytes that the log holds.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.ops.len() * OP_BYTES_USUAL);
-        crate::encode(self, &mut bytes);
-        // The log keeps them in memory, and counts only their length.
-        bytes.shrink_to_fit();
-        bytes
+        postcard::to_stdvec(self).expect("ops can be encoded")
     }
 
     /// The batch in these bytes, if they are one.

@@ -23,14 +23,6 @@ impl<A: Archive> Replica<A> {
         }
     }
 
-    /// A hint that these calls are about to be handled, which makes handling many of them cheaper.
-    pub fn anticipate<'a>(&self, calls: impl Iterator<Item = &'a Call>) {
-        self.books().anticipate(calls.filter_map(|call| match call {
-            Call::Request(_, Request::Submit { transfer, .. }) => Some(transfer),
-            _ => None,
-        }));
-    }
-
     /// Forgets a client. What it has asked for goes on, and the answers are dropped.
     pub fn handle_session_closed(&mut self, session: Session) {
         self.access.set_token(session, None);

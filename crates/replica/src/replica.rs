@@ -305,10 +305,6 @@ impl<A: Archive> Replica<A> {
         let Some(Batch { at_ms, ops }) = batch else {
             return tracing::error!(index = entry.position.index, "skipped an unreadable entry");
         };
-        self.books().anticipate(ops.iter().filter_map(|op| match op {
-            Op::Post(transfer, _) => Some(transfer),
-            _ => None,
-        }));
         for op in ops {
             self.apply_op(&op, at_ms, wall_ms);
         }

@@ -99,10 +99,6 @@ impl Server {
         let arrivals = self.network.receive(now);
         // The process may have been paused meanwhile, and a leader must not think that it was not.
         let now = Instant::now();
-        self.replica.anticipate(arrivals.as_slice().iter().filter_map(|incoming| match incoming {
-            Incoming::Call(_, call) => Some(call),
-            _ => None,
-        }));
         for incoming in arrivals {
             match incoming {
                 Incoming::Peer(node, _) | Incoming::PeerLost(node) if is_cut_off(node) => {}

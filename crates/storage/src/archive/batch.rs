@@ -80,7 +80,7 @@ impl Batch {
             self.table.insert_unique(self.hasher.hash_one(&*key), offset, rehash);
             self.high.raise(&key);
         }
-        tollgate_ledger::encode(event, &mut self.encoded);
+        postcard::to_io(event, &mut self.encoded).expect("an event can be encoded");
         self.ends.push(self.encoded.len() as u32);
     }
 
