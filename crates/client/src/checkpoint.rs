@@ -59,32 +59,10 @@ impl Client {
         // A deposed leader would name a number that its successor has cut long ago. A read finds
         // the true ones, and those are then asked.
         self.gather(Request::Balances(Vec::new()), Ok).await?;
-        self.settle_on(|leaders| leaders.iter().map(|each| each.checkpoint + 1).max())
-            .await
-            .map(|checkpoint| checkpoint.expect("a cluster has shards"))
-    }
-
-    /// The latest checkpoint that all shards have reached, if there is one. It cuts none.
-    pub async fn last_checkpoint(&self) -> Result<Option<Checkpoint>, Missing> {
-        self.settle_on(|leaders| {
-            leaders.iter().map(|each| each.checkpoint).min().filter(|&number| number > 0)
-        })
-        .await
-    }
-
-    /// What each shard's leader says about itself, in the order of shards.
-    pub async fn leaders(&self) -> Result<Vec<ReplicaStatus>, Missing> {
-        self.gather(Request::Status, into_status).await
-    }
-
-    /// Fetches the checkpoint that `pick` names, and picks again if some shard no longer has it.
-    async fn settle_on(
-        &self,
-        pick: fn(&[ReplicaStatus]) -> Option<u64>,
-    ) -> Result<Option<Checkpoint>, Missing> {
         let mut tries = 0;
         loop {
-            let Some(number) = pick(&self.leaders().await?) else { return Ok(None) };
+            let next = self.leaders().await?.iter().map(|each| each.checkpoint + 1).max();
+            let number = next.expect("a cluster has shards");
             let cuts = self.gather(Request::Checkpoint(number), move |reply| match reply {
                 Reply::Cut(cut) if cut.number == number => Ok(*cut),
                 _ => Err(Error::wrong_reply()),
@@ -92,9 +70,14 @@ impl Client {
             tries += 1;
             match cuts.await {
                 Err(missing) if missing.was_overtaken() && tries < TRIES_MAX => {}
-                cuts => return cuts.map(|cuts| Some(Checkpoint { number, cuts })),
+                cuts => return cuts.map(|cuts| Checkpoint { number, cuts }),
             }
         }
+    }
+
+    /// What each shard's leader says about itself, in the order of shards.
+    pub async fn leaders(&self) -> Result<Vec<ReplicaStatus>, Missing> {
+        self.gather(Request::Status, into_status).await
     }
 
     /// Asks every shard, and gives all of the answers or none.

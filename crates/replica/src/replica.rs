@@ -414,11 +414,6 @@ impl<A: Archive> Replica<A> {
     pub fn archive_mut(&mut self) -> &mut A {
         &mut self.state.archive
     }
-
-    /// Stops, and gives the archive back.
-    pub fn into_archive(self) -> A {
-        self.state.archive
-    }
 }
 
 fn generations(cluster: &Cluster, node: Node) -> Vec<u32> {

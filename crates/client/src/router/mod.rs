@@ -112,7 +112,8 @@ impl Router {
     }
 
     /// How many orders have not had their last report.
-    pub fn outstanding(&self) -> usize {
+    #[cfg(test)]
+    fn outstanding(&self) -> usize {
         self.jobs.len()
     }
 
