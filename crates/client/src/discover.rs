@@ -3,6 +3,7 @@
 use http_body_util::{BodyExt, Limited};
 use hyper::{Method, Request, Uri, body::Bytes, client::conn::http1, header};
 use hyper_util::rt::TokioIo;
+use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
 use tollgate_wire::{Cluster, frame::FRAME_BYTES_MAX};
 
 use crate::{
@@ -10,6 +11,46 @@ use crate::{
     dial::{self, Stream},
     router::Loss,
 };
+
+/// A gateway's URL, taken apart.
+pub struct GatewayUrl {
+    /// The name or address to connect to.
+    pub host: String,
+    /// The port that the URL names, or else its scheme's.
+    pub port: u16,
+    /// For https: the connector, and the name that the certificate must bear.
+    pub tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// What goes in the `Host` header.
+    pub authority: String,
+    /// What goes before every path.
+    prefix: String,
+}
+
+impl GatewayUrl {
+    /// Fails unless `url` is http, or https and `options` has the cluster's CA.
+    pub fn parse(url: &str, options: &Options) -> Result<Self, Error> {
+        let bad_url = || Error::config(format!("{url:?} is not a URL like http://127.0.0.1:7400"));
+        let uri: Uri = url.parse().map_err(|_| bad_url())?;
+        let authority = uri.authority().ok_or_else(bad_url)?;
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
+        let (tls, usual_port) = match (uri.scheme_str(), &options.ca_pem) {
+            (Some("http"), _) => (None, 80),
+            (Some("https"), Some(ca_pem)) => {
+                let name = host.clone().try_into().map_err(|_| bad_url())?;
+                (Some((dial::connector(ca_pem)?, name)), 443)
+            }
+            (Some("https"), None) => return Err(Error::config("https needs the cluster's ca.pem")),
+            _ => return Err(bad_url()),
+        };
+        Ok(Self {
+            host,
+            port: authority.port_u16().unwrap_or(usual_port),
+            tls,
+            authority: authority.to_string(),
+            prefix: uri.path().trim_end_matches('/').into(),
+        })
+    }
+}
 
 /// What a gateway answered.
 #[derive(Clone, Debug)]
@@ -39,23 +80,12 @@ pub async fn ask_gateway(
     json: Option<String>,
     options: &Options,
 ) -> Result<HttpAnswer, Error> {
-    let bad_url = || Error::config(format!("{url:?} is not a URL like http://127.0.0.1:7400"));
-    let uri: Uri = url.parse().map_err(|_| bad_url())?;
-    let host = uri.host().ok_or_else(bad_url)?.trim_matches(['[', ']']);
-    let (tls, usual_port) = match (uri.scheme_str(), &options.ca_pem) {
-        (Some("http"), _) => (None, 80),
-        (Some("https"), Some(ca_pem)) => {
-            let name = host.to_owned().try_into().map_err(|_| bad_url())?;
-            (Some((dial::connector(ca_pem)?, name)), 443)
-        }
-        (Some("https"), None) => return Err(Error::config("https needs the cluster's ca.pem")),
-        _ => return Err(bad_url()),
-    };
+    let GatewayUrl { host, port, tls, authority, prefix } = GatewayUrl::parse(url, options)?;
     let method = if json.is_some() { Method::POST } else { Method::GET };
     let mut request = Request::builder()
         .method(&method)
-        .uri(format!("{}{path}", uri.path().trim_end_matches('/')))
-        .header(header::HOST, uri.authority().ok_or_else(bad_url)?.as_str())
+        .uri(format!("{prefix}{path}"))
+        .header(header::HOST, authority)
         .header(header::CONTENT_TYPE, "application/json");
     if let Some(token) = &options.token {
         request = request.header(header::AUTHORIZATION, format!("Bearer {}", token.expose()));
@@ -64,7 +94,7 @@ pub async fn ask_gateway(
 
     let mut effect = Effect::None;
     let fetch = async {
-        let stream = dial::open(host, uri.port_u16().unwrap_or(usual_port), tls).await?;
+        let stream = dial::open(&host, port, tls).await?;
         effect = if method.is_safe() { Effect::None } else { Effect::Unknown };
         exchange(stream, request).await
     };

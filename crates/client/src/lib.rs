@@ -51,7 +51,7 @@ mod wallets;
 pub use audit::Audit;
 pub use checkpoint::{Checkpoint, Missing};
 pub use client::{Client, Options, new_key};
-pub use discover::{HttpAnswer, ask_gateway};
+pub use discover::{GatewayUrl, HttpAnswer, ask_gateway};
 pub use error::{Effect, Error, ErrorKind};
 pub use handle::Handle;
 pub use outcome::{Outcome, Progress};

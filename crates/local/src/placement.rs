@@ -182,17 +182,7 @@ mod tests {
         };
         let machines: Vec<_> = (0..machines).map(machine).collect();
         let shards = place(&machines, shards, replicas, 7399).unwrap();
-        let (id, settings) = ("test".into(), Default::default());
-        Cluster {
-            id,
-            revision: 1,
-            dev: false,
-            root_token_hash: None,
-            restored_from: None,
-            settings,
-            machines,
-            shards,
-        }
+        crate::birth::cluster(machines, shards, Default::default())
     }
 
     /// The difference between the machines with the most and the fewest replicas that count.

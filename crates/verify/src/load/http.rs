@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow};
 use http_body_util::{BodyExt, Limited};
 use hyper::{
     Request, StatusCode, Uri,
@@ -20,9 +20,8 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
-use tokio_rustls::TlsConnector;
-use tollgate_client::Options;
-use tollgate_wire::{tcp, tls};
+use tollgate_client::{GatewayUrl, Options};
+use tollgate_wire::tcp;
 
 /// The most connections, and so the most requests under way. Others wait, and are late.
 const CONNECTIONS_MAX: usize = 2_048;
@@ -49,9 +48,7 @@ pub enum Unanswered {
 type Connection = (SendRequest<String>, OwnedSemaphorePermit);
 
 pub struct Gateway {
-    host: String,
-    port: u16,
-    tls: Option<TlsConnector>,
+    url: GatewayUrl,
     headers: HeaderMap,
     deadline: Duration,
     /// The last one used is used next, so that few stay warm.
@@ -64,17 +61,9 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(url: &str, options: &Options) -> Result<Self> {
-        let bad_url = || format!("{url:?} is not a URL like http://127.0.0.1:7400");
-        let uri: Uri = url.parse().with_context(bad_url)?;
-        let authority = uri.authority().with_context(bad_url)?;
-        let (tls, usual_port) = match (uri.scheme_str(), &options.ca_pem) {
-            (Some("http"), _) => (None, 80),
-            (Some("https"), Some(ca_pem)) => (Some(tls::client_config(ca_pem)?.into()), 443),
-            (Some("https"), None) => bail!("https needs the cluster's ca.pem; pass --ca"),
-            _ => bail!(bad_url()),
-        };
+        let url = GatewayUrl::parse(url, options)?;
         let mut headers = HeaderMap::new();
-        headers.insert(HOST, authority.as_str().try_into()?);
+        headers.insert(HOST, url.authority.as_str().try_into()?);
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(token) = &options.token {
             let mut bearer = HeaderValue::try_from(format!("Bearer {}", token.expose()))?;
@@ -82,9 +71,7 @@ impl Gateway {
             headers.insert(AUTHORIZATION, bearer);
         }
         Ok(Self {
-            host: authority.host().trim_matches(['[', ']']).into(),
-            port: authority.port_u16().unwrap_or(usual_port),
-            tls,
+            url,
             headers,
             deadline: options.deadline + GRACE,
             idle: Mutex::default(),
@@ -153,10 +140,10 @@ impl Gateway {
     }
 
     async fn dial(&self) -> Result<SendRequest<String>> {
-        let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        let socket = TcpStream::connect((self.url.host.as_str(), self.url.port)).await?;
         tcp::tune(&socket)?;
-        match &self.tls {
-            Some(tls) => greet(tls.connect(self.host.clone().try_into()?, socket).await?).await,
+        match &self.url.tls {
+            Some((tls, name)) => greet(tls.connect(name.clone(), socket).await?).await,
             None => greet(socket).await,
         }
     }
