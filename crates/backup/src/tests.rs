@@ -107,6 +107,6 @@ async fn another_format_is_not_mistaken_for_damage() {
 }
 
 #[tokio::test]
-async fn a_restored_cluster_starts_in_the_next_epoch() {
+async fn a_restore_starts_in_the_next_epoch() {
     assert_eq!(Backup::open(backup().await.path()).unwrap().start().term, 3 << 32);
 }

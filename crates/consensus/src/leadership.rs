@@ -12,7 +12,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 
-use crate::feed::Feed;
+use crate::follower::Follower;
 use crate::message::{Ack, Append, Body, Outcome};
 use crate::node::Node;
 use crate::outbox::{After, Outbox};
@@ -30,7 +30,7 @@ pub(crate) struct Leadership {
     limits: Limits,
     /// The term's first entry. Until it commits, the commit index may be out of date.
     first: Position,
-    feeds: Vec<Feed>,
+    followers: Vec<Follower>,
     round: u64,
     barriers: VecDeque<Barrier>,
     handover: Option<Handover>,
@@ -57,7 +57,7 @@ impl Leadership {
             config: config.clone(),
             limits,
             first: node.log().last(),
-            feeds: config.peers().map(|seat| Feed::new(now, seat, node)).collect(),
+            followers: config.peers().map(|seat| Follower::new(now, seat, node)).collect(),
             round: 0,
             barriers: VecDeque::new(),
             handover: None,
@@ -66,15 +66,18 @@ impl Leadership {
         }
     }
 
-    fn feed_mut(&mut self, seat: Seat) -> &mut Feed {
-        self.feeds.iter_mut().find(|feed| feed.seat == seat).expect("every peer has a feed")
+    fn follower_mut(&mut self, seat: Seat) -> &mut Follower {
+        self.followers
+            .iter_mut()
+            .find(|follower| follower.seat == seat)
+            .expect("every peer is a follower")
     }
 
     pub fn handle_ack(&mut self, now: Instant, node: &mut Node, from: Seat, ack: Ack) {
         let (Outcome::Synced(index) | Outcome::Refused { index, .. }) = ack.outcome;
-        let feed = self.feeds.iter_mut().find(|feed| feed.seat == from);
-        if let Some(feed) = feed.filter(|_| index <= node.log().last().index) {
-            feed.handle_ack(
+        let follower = self.followers.iter_mut().find(|follower| follower.seat == from);
+        if let Some(follower) = follower.filter(|_| index <= node.log().last().index) {
+            follower.handle_ack(
                 now,
                 &self.config,
                 node,
@@ -84,31 +87,33 @@ impl Leadership {
     }
 
     pub fn handle_peer_lost(&mut self, node: &mut Node, seat: Seat) {
-        self.feed_mut(seat).restart(node);
+        self.follower_mut(seat).restart(node);
     }
 
     /// Another process holds `seat` now, and is bound by nothing that the last one said.
     pub fn forget(&mut self, now: Instant, node: &mut Node, seat: Seat) {
-        *self.feed_mut(seat) = Feed::new(now, seat, node);
+        *self.follower_mut(seat) = Follower::new(now, seat, node);
     }
 
     /// Proposes the entry that will be the floor of the process now in `seat`, unless it has one.
     pub fn lay_floor(&mut self, node: &mut Node, seat: Seat) {
-        self.feed_mut(seat).floor.get_or_insert_with(|| node.propose(Bytes::new()));
+        self.follower_mut(seat).floor.get_or_insert_with(|| node.propose(Bytes::new()));
     }
 
     pub fn floor(&self, node: &Node, seat: Seat) -> Option<Position> {
-        let feed = self.feeds.iter().find(|feed| feed.seat == seat)?;
-        feed.floor.filter(|floor| floor.index <= node.commit())
+        let follower = self.followers.iter().find(|follower| follower.seat == seat)?;
+        follower.floor.filter(|floor| floor.index <= node.commit())
     }
 
     /// A seat whose floor has committed, and that has not been told.
     pub fn take_admitted(&mut self, node: &Node) -> Option<Seat> {
         let committed = |floor: Position| floor.index <= node.commit();
-        let admitted = |feed: &&mut Feed| !feed.floor_told && feed.floor.is_some_and(committed);
-        let feed = self.feeds.iter_mut().find(admitted)?;
-        feed.floor_told = true;
-        Some(feed.seat)
+        let admitted = |follower: &&mut Follower| {
+            !follower.floor_told && follower.floor.is_some_and(committed)
+        };
+        let follower = self.followers.iter_mut().find(admitted)?;
+        follower.floor_told = true;
+        Some(follower.seat)
     }
 
     pub fn barrier(&mut self, node: &Node, number: u64) {
@@ -130,17 +135,18 @@ impl Leadership {
     }
 
     fn is_confirmed(&self, round: u64) -> bool {
-        self.is_majority(|feed| feed.heard_round >= round)
+        self.is_majority(|follower| follower.heard_round >= round)
     }
 
-    fn is_majority(&self, counts: impl Fn(&Feed) -> bool) -> bool {
-        1 + self.feeds.iter().filter(|feed| counts(feed)).count() >= self.config.majority()
+    fn is_majority(&self, counts: impl Fn(&Follower) -> bool) -> bool {
+        1 + self.followers.iter().filter(|follower| counts(follower)).count()
+            >= self.config.majority()
     }
 
     /// The latest time after which a majority is known to have still followed us.
     pub fn followed_at(&self) -> Option<Instant> {
-        let times = self.feeds.iter().filter_map(|feed| feed.followed_at);
-        times.filter(|&at| self.is_majority(|feed| feed.followed_at >= Some(at))).max()
+        let times = self.followers.iter().filter_map(|follower| follower.followed_at);
+        times.filter(|&at| self.is_majority(|follower| follower.followed_at >= Some(at))).max()
     }
 
     /// The round that the newest barrier is still waiting to hear echoed.
@@ -149,9 +155,9 @@ impl Leadership {
     }
 
     pub fn is_caught_up(&self, now: Instant, node: &Node, seat: Seat) -> bool {
-        self.feeds
+        self.followers
             .iter()
-            .any(|feed| feed.seat == seat && feed.is_caught_up(now, &self.config, node))
+            .any(|follower| follower.seat == seat && follower.is_caught_up(now, &self.config, node))
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -159,15 +165,15 @@ impl Leadership {
     }
 
     pub fn hand_over(&mut self, now: Instant, node: &Node, to: Option<Seat>) {
-        let eligible = |feed: &&Feed| match to {
-            Some(seat) => feed.seat == seat,
-            None => feed.is_caught_up(now, &self.config, node),
+        let eligible = |follower: &&Follower| match to {
+            Some(seat) => follower.seat == seat,
+            None => follower.is_caught_up(now, &self.config, node),
         };
-        let best =
-            (self.feeds.iter().filter(eligible)).min_by_key(|feed| self.rank(now, node, feed));
-        if let Some(feed) = best {
+        let best = (self.followers.iter().filter(eligible))
+            .min_by_key(|follower| self.rank(now, node, follower));
+        if let Some(follower) = best {
             let until = now + self.config.election_timeout;
-            self.handover = Some(Handover { to: feed.seat, until, ask_at: now });
+            self.handover = Some(Handover { to: follower.seat, until, ask_at: now });
         }
     }
 
@@ -180,8 +186,8 @@ impl Leadership {
         }
         let recent =
             |at: Instant, timeouts| now < at.max(self.listening_since) + timeout * timeouts;
-        let heard =
-            self.is_majority(|feed| recent(feed.heard_at.unwrap_or(self.listening_since), 2));
+        let heard = self
+            .is_majority(|follower| recent(follower.heard_at.unwrap_or(self.listening_since), 2));
         let stalled = node.writer.waiting_since().is_some_and(|since| !recent(since, 4));
         !heard || (stalled && node.commit() > node.synced().index)
     }
@@ -195,48 +201,49 @@ impl Leadership {
         let wanted_round = self.wanted_round().unwrap_or(0);
         let heartbeat = self.config.heartbeat;
         // When one heartbeat is due, those nearly due go with it, so that they share a wake-up.
-        let beating = self.feeds.iter().any(|feed| now >= feed.sent_at + heartbeat);
-        for feed in &mut self.feeds {
-            let beat = (beating && now >= feed.sent_at + heartbeat / 2)
-                || (feed.eager && feed.sent_round < wanted_round)
-                || feed.sent_round == 0;
-            let batch_due = now >= feed.sent_at + self.config.lazy_feed;
-            let due = beat || batch_due || feed.eager || !feed.is_streaming(node);
-            let mut send = |feed: &mut Feed, mut append: Append| {
-                if feed.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
-                    feed.gossiped_at = Some(now);
+        let beating = self.followers.iter().any(|follower| now >= follower.sent_at + heartbeat);
+        for follower in &mut self.followers {
+            let beat = (beating && now >= follower.sent_at + heartbeat / 2)
+                || (follower.eager && follower.sent_round < wanted_round)
+                || follower.sent_round == 0;
+            let batch_due = now >= follower.sent_at + self.config.lazy_feed;
+            let due = beat || batch_due || follower.eager || !follower.is_streaming(node);
+            let mut send = |follower: &mut Follower, mut append: Append| {
+                if follower.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
+                    follower.gossiped_at = Some(now);
                     append.known = Some(Box::new(*roster.known()));
                 }
-                outbox.send(After::Nothing, feed.seat, Body::Append(append));
+                outbox.send(After::Nothing, follower.seat, Body::Append(append));
             };
-            while due && feed.can_send(node, &limits) {
-                let append = feed.entries(now, round, node, &limits);
-                send(feed, append);
+            while due && follower.can_send(node, &limits) {
+                let append = follower.entries(now, round, node, &limits);
+                send(follower, append);
             }
-            if beat && feed.sent_round < round {
-                let append = feed.heartbeat(now, round, node);
-                send(feed, append);
+            if beat && follower.sent_round < round {
+                let append = follower.heartbeat(now, round, node);
+                send(follower, append);
             }
         }
         self.press_handover(now, node, outbox);
     }
 
     /// Lower is better. An eager follower keeps its place against one that is barely quicker.
-    fn rank(&self, now: Instant, node: &Node, feed: &Feed) -> impl Ord + use<> {
-        let latency = feed.latency(&self.config) * if feed.eager { 3 } else { 4 };
-        (!feed.is_prompt(now, &self.config, node), latency, feed.seat)
+    fn rank(&self, now: Instant, node: &Node, follower: &Follower) -> impl Ord + use<> {
+        let latency = follower.latency(&self.config) * if follower.eager { 3 } else { 4 };
+        (!follower.is_prompt(now, &self.config, node), latency, follower.seat)
     }
 
     fn choose_eager(&mut self, now: Instant, node: &Node) {
         let wanted = usize::from(self.config.eager_followers).max(self.config.majority() - 1);
-        let prompt = self.feeds.iter().filter(|feed| feed.is_prompt(now, &self.config, node));
+        let prompt =
+            self.followers.iter().filter(|follower| follower.is_prompt(now, &self.config, node));
         let everyone = prompt.count() < wanted || self.handover.is_some();
-        let mut feeds = std::mem::take(&mut self.feeds);
-        feeds.sort_unstable_by_key(|feed| self.rank(now, node, feed));
-        for (place, feed) in feeds.iter_mut().enumerate() {
-            feed.eager = everyone || place < wanted;
+        let mut followers = std::mem::take(&mut self.followers);
+        followers.sort_unstable_by_key(|follower| self.rank(now, node, follower));
+        for (place, follower) in followers.iter_mut().enumerate() {
+            follower.eager = everyone || place < wanted;
         }
-        self.feeds = feeds;
+        self.followers = followers;
     }
 
     /// The heir is asked only when all is committed, so that we can still tell every outcome.
@@ -253,15 +260,18 @@ impl Leadership {
 
     pub fn next_wake(&self, node: &Node) -> Option<Instant> {
         let in_a_hurry = node.commit() < node.log().last().index || self.wanted_round().is_some();
-        let has_spare = self.feeds.iter().any(|feed| !feed.eager);
-        let wake = |feed: &Feed| {
-            let heartbeat = feed.sent_at + self.config.heartbeat;
-            let batch =
-                feed.can_send(node, &self.limits).then(|| feed.sent_at + self.config.lazy_feed);
-            let late = feed.late_at(&self.config).filter(|_| feed.eager && in_a_hurry && has_spare);
+        let has_spare = self.followers.iter().any(|follower| !follower.eager);
+        let wake = |follower: &Follower| {
+            let heartbeat = follower.sent_at + self.config.heartbeat;
+            let batch = follower
+                .can_send(node, &self.limits)
+                .then(|| follower.sent_at + self.config.lazy_feed);
+            let late = follower
+                .late_at(&self.config)
+                .filter(|_| follower.eager && in_a_hurry && has_spare);
             [batch, late].into_iter().flatten().fold(heartbeat, Instant::min)
         };
-        self.feeds
+        self.followers
             .iter()
             .map(wake)
             .chain(self.handover.as_ref().map(|handover| handover.until))

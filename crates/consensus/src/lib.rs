@@ -12,7 +12,7 @@
 //! | `rejoin` | every start is mute until it has shown that it forgot nothing that matters |
 //! | `roster` | which process holds each seat, and how far each seat is known to have got |
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
-//! | `leadership`, `feed` | what a leader sends to whom, in as few packets as it can |
+//! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |
 //! | `writer`, `outbox` | no promise leaves before it is on disk |
 //!
 //! Left out on purpose: configuration changes (seats are fixed, and a replica moves by taking over
@@ -21,7 +21,7 @@
 mod config;
 mod consensus;
 mod election;
-mod feed;
+mod follower;
 mod leadership;
 mod log;
 mod message;

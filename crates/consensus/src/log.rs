@@ -83,7 +83,7 @@ pub(crate) fn to_raft(entry: Entry) -> eraftpb::Entry {
 }
 
 /// `raft` sends entries and snapshots whenever it sees a chance. Told that they are unavailable
-/// for now, it leaves the sending to [`crate::feed`], and no follower enters its snapshot state.
+/// for now, it leaves the sending to [`crate::follower`], and no follower enters its snapshot state.
 impl raft::Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
         let voters = (1..=u64::from(self.seats)).collect();

@@ -277,7 +277,7 @@ impl Node {
         log.stable_entries(index, term);
     }
 
-    /// The requests for votes among what `raft` wants to send. Appends are for feeds to send.
+    /// The requests for votes among what `raft` wants to send. Appends are sent by `follower`.
     fn take_ballots(&mut self) -> Vec<(Seat, Body)> {
         self.take_entries();
         let canvass = |request: eraftpb::Message| {

@@ -21,10 +21,10 @@ pub(crate) enum After {
 #[derive(Default)]
 pub(crate) struct Outbox {
     fresh: Vec<(After, Seat, Body)>,
-    held: Vec<Held>,
+    parked: Vec<Parked>,
 }
 
-struct Held {
+struct Parked {
     write: u64,
     to: Seat,
     body: Body,
@@ -38,7 +38,7 @@ impl Outbox {
     /// Drops what was meant for the process that held `seat` until now.
     pub fn forget(&mut self, seat: Seat) {
         self.fresh.retain(|(_, to, _)| *to != seat);
-        self.held.retain(|held| held.to != seat);
+        self.parked.retain(|parked| parked.to != seat);
     }
 
     /// Emits all that may leave. The writer must just have been flushed.
@@ -47,25 +47,25 @@ impl Outbox {
             match after {
                 After::Nothing => emit(to, body),
                 After::Promises => {
-                    hold(&mut self.held, Held { write: writer.promised(), to, body })
+                    park(&mut self.parked, Parked { write: writer.promised(), to, body })
                 }
                 After::Everything => {
-                    hold(&mut self.held, Held { write: writer.issued(), to, body })
+                    park(&mut self.parked, Parked { write: writer.issued(), to, body })
                 }
             }
         }
         let mut free = Vec::new();
-        for held in self.held.extract_if(.., |held| held.write <= writer.synced()) {
-            hold(&mut free, Held { write: 0, ..held });
+        for parked in self.parked.extract_if(.., |parked| parked.write <= writer.synced()) {
+            park(&mut free, Parked { write: 0, ..parked });
         }
-        for held in free {
-            emit(held.to, held.body);
+        for parked in free {
+            emit(parked.to, parked.body);
         }
     }
 }
 
-fn hold(queue: &mut Vec<Held>, new: Held) {
-    let alike = |old: &&mut Held| {
+fn park(queue: &mut Vec<Parked>, new: Parked) {
+    let alike = |old: &&mut Parked| {
         (old.write, old.to) == (new.write, new.to) && is_same_kind(&old.body, &new.body)
     };
     match queue.iter_mut().rev().find(alike) {

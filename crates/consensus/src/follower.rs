@@ -1,4 +1,4 @@
-//! A leader's stream of entries to one follower.
+//! What a leader knows of one follower, and its stream of entries to it.
 //!
 //! Nothing is ever resent on a timer. A heartbeat is an empty append at the end of what was sent,
 //! so a follower that missed something refuses it, and one that is merely slow gets no duplicates.
@@ -22,7 +22,7 @@ const FIRST_FLIGHTS: usize = 8;
 /// No follower counts as late sooner than this, however steady it has been: timers are coarse.
 const MIN_PATIENCE: Duration = Duration::from_millis(2);
 
-pub(crate) struct Feed {
+pub(crate) struct Follower {
     pub seat: Seat,
     pub eager: bool,
     /// The entry that is this follower's floor once it commits, if it asked for one.
@@ -53,7 +53,7 @@ struct Flight {
     sent_at: Instant,
 }
 
-impl Feed {
+impl Follower {
     pub fn new(now: Instant, seat: Seat, node: &mut Node) -> Self {
         node.reset_progress(seat);
         Self {
