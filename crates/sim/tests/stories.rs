@@ -336,6 +336,17 @@ mod closing {
             heal
             status alice:1                 => refunded, payee_closed
         "
+        a_held_payment_within_a_shard_is_reverted_if_its_payee_closes: "
+            fund alice 100
+            open erin beside bob
+            isolate leader of alice
+            pay alice bob 80 instant       => tentative
+            pay bob erin 70 instant        => tentative, depends on alice:1
+            close erin                     => closed
+            heal
+            status bob:1                   => reverted, payee_closed
+            balances                       => alice 20, bob 80, erin 0
+        "
     }
 }
 
