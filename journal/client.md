@@ -27,7 +27,7 @@ that is one round trip for each new leader, and the backlog is sent once, in its
 Only a *named leader* in a higher term fences out the old one. A bare higher term does not: a
 candidate that was cut off just after raising its term would lock the client out of a healthy shard.
 
-On real processes (two shards of five, TLS, default timeouts, 4,000 payments a second, one busy
+On real processes (two shards of five, TLS, an election timeout of 250 ms, 4,000 payments a second, one busy
 machine), the longest wait for an acknowledgment in each of five trials was:
 
 | the leader is | ms | requests failed |

@@ -25,7 +25,7 @@ stays off: measured beforehand, with it on 10 of 1,000 seeds committed different
 | `raft` would | we do |
 |---|---|
 | count ticks, with timeouts from a global generator | deadlines, seeded from the incarnation. It is never ticked, so a paused process has no ticks to make up |
-| send each entry to every follower at once | feed the quickest two, and the rest in batches. Our `Storage` tells it that entries are "temporarily unavailable", so it sends none |
+| send each entry to every follower at once | feed the quickest few, and the rest in batches. Our `Storage` tells it that entries are "temporarily unavailable", so it sends none |
 | send heartbeats regardless of appends, and a further round for each read | a heartbeat is an empty append, sent only after silence; every append carries a number that confirms reads |
 | hold a follower in a snapshot state until told how it went | keep offering the log's oldest position, until the follower has fetched a snapshot that reaches it |
 | hold all of a follower's messages until its sync | hold only promises, so that a slow disk does not look like a dead replica |
@@ -47,12 +47,13 @@ with a 2.2 ms round trip and 1% of packets lost.
 | **2, and a late one is replaced at once** | 4.2 | 3.1 | 3.9 µs | 2.75 / 5.75 / 6.0 ms |
 
 "Late" is the follower's smoothed latency plus four deviations, and at least 2 ms. Half the packets
-cost 3 ms of tail under heavy loss. The number of eager followers is a setting.
+cost 3 ms of tail under heavy loss. The number of eager followers is a setting, whose default has
+since become three.
 
 ## Elections
 
 From a leader's failure to its successor's first commit, in 1,000 simulated failovers each, with
-50 ms heartbeats and a 250 ms timeout:
+50 ms heartbeats and a 250 ms timeout (the default has since become 300):
 
 | | round trip | median / p99 / worst | split votes |
 |---|---|---|---|

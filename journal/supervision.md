@@ -26,7 +26,7 @@ of its cluster file.
 
 ## Many replicas on few cores
 
-We expected 320 replicas on two cores to depose their leaders without end at the default timeouts.
+We expected 320 replicas on two cores to depose their leaders without end at the default timeouts, then 50 and 250 ms.
 Idle, they do not. One run each of 64 × 5, pinned to two cores of a busy machine, measured for 10 s
 after a first start and again after resuming:
 

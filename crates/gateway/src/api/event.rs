@@ -164,8 +164,9 @@ impl Event {
 }
 
 /// A shard has a new leader. Every transfer that the shard acknowledged as tentative in an earlier
-/// term, and that has no committed event before this one, is reverted. The shard's earlier
-/// `pending` events are void too: read the wallet to see what still stands.
+/// term, and that has no committed event before this one, is reverted, unless it is sent again:
+/// that is a new attempt, which may complete. The shard's earlier `pending` events are void too:
+/// read the wallet to see what still stands.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename = "term")]
 pub struct NewTerm {
