@@ -69,7 +69,7 @@ with eight load machines:
 | the same, and few frames between shards | 96.0% | 95.2% | 13,100 | 56% |
 | data on the root disk, not a loop device (0.3 ms writes) | 91.3% | 91.4% | 18,100 | 67% |
 
-None comes near 99%, and each costs something at the target's load, so the defaults stayed. In every run
+None comes near 99%, and each costs something at the target's load, so the defaults stayed. At every rate
 the instant tier's p99 was that of a bare ping to the same leaders. Each machine's network is one thread in
 user space, which is 80-90% busy from about 150,000/s on, and the slowest hosts had a quarter of their
 shards' transfers late while the quickest had 1%. Eight shards need no thin streams and held 7,800/s each;
