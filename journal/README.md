@@ -1,0 +1,38 @@
+# The journal
+
+One entry for each decision that shaped Tollgate: the problem, the options and their numbers, and the
+wrong guesses. An entry tells how things stood when it was written, and [docs/](../docs) how they stand
+now. A figure "measured beforehand" comes from an experiment made before this code existed, which is not
+in the repository.
+
+| entry | what it decides |
+|---|---|
+| **The design** | |
+| [job-and-target](job-and-target.md) | The number that counts is the share of all offered transfers that is answered on time, at the tier asked for |
+| [speculation-in-memory](speculation-in-memory.md) | Whatever may be undone lives in the leader's memory, and never in the log |
+| [early-credit](early-credit.md) | A credit waits for its debit. Committing both at once saved a round trip, and was removed |
+| [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
+| [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
+| **Replication** | |
+| [consensus-library](consensus-library.md) | TiKV's `raft` elects, matches and commits. Timers, sending and reads are our own |
+| [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
+| [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
+| [tenure](tenure.md) | A leader stops speculating before silence can have elected another |
+| **Disk** | |
+| [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
+| [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB |
+| [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
+| **Speed** | |
+| [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
+| [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced and offers never wait: what was tried on five machines and on forty |
+| [one-shard](one-shard.md) | One thread bounds a shard, and prefetching and a quicker encoder did not move that |
+| [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
+| **Around the ledger** | |
+| [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
+| [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP |
+| [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
+| [supervision](supervision.md) | No process outlives its supervisor, or loses its port while it is down |
+| **Checking** | |
+| [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines |
+| [checker](checker.md) | A history is judged by bounding each read, with no search for an order |
+| [review](review.md) | What a second reader found that the simulator could not, and the tests that could not fail |
