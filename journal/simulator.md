@@ -1,0 +1,54 @@
+# The simulator: an oracle inside, a checker outside
+
+**Problem.** The promises are about rare coincidences: a second failover in mid-cascade, a disk that is
+old just when its peers are away. Real processes meet a few such a minute, and never the same one twice.
+[docs/testing.md](../docs/testing.md) says what the simulator does; this is why, and what it found.
+
+## Choices
+
+| question | chosen | instead of |
+|---|---|---|
+| What runs? | The pure state machines, under a stand-in for the server | The whole server on a simulated runtime. It would cover the sockets too, but tie the server's threads to that runtime. Not built |
+| Who judges? | Both an oracle that sees disks and leaders, and the black-box checker | Either alone. Of 22 planted bugs the checker missed 8, and needed up to 2,445 seeds where the oracle needed 361. But the oracle uses the real books, and the checker found a bug that it had no rule for (6 below) |
+| What is committed? | Whatever any replica first applies, which must by then be synced on a majority | Asking the leader, which is the thing under test |
+| Which faults? | A few kinds a seed, and more at delicate moments | All at once, under which a shard seldom has a leader to be wrong. Not measured |
+| Where do planted bugs live? | In patches | Features or flags, which a release build could turn on. The price is that a patch goes stale when its lines change |
+
+A seed is cheap (30 ms, 14,000 events) because the oracle compares a gist of the books, and not the books,
+and because timers add to the agenda only when they move earlier.
+
+## What broke
+
+No seed found money lost or made, or a commit forgotten. The bugs were at the edges.
+
+| | found by | what broke, and why | fix | regression test |
+|---|---|---|---|---|
+| 1 | 2 of the first 5,000 seeds | After a seat moved, clients waited over 10 s. A new cluster file spread to one peer every 2 s, and a replaced replica kept its clients until it got one | A new file goes to all at once; a replaced replica keeps asking | story `news_of_a_move_spreads_at_once` |
+| 2 | reading the client, after the simulator's own audit made the same mistake | A checkpoint was numbered on a leader's word, without a barrier. A deposed one names a number that was cut long ago, so a backup could lack what was committed before it began | Read first | `no_checkpoint_is_taken_on_the_word_of_…` |
+| 3 | fuzzing, 3 of 5,000 | A refund of a receipt that was never sent made the leader panic, where the channel should halt. A wrongly trusted disk could cause that too | Check refunds before proposing them | `the_refund_of_a_receipt_that_was_never_sent_…` |
+| 4 | fuzzing, 12 in all | Panics on a receipt for less than its offer, on a checkpoint numbered 2^64 - 1, and on a fetched event that contradicts itself | Withdraw the lot; saturate; do not insist | `a_receipt_for_less_than_its_offer_…`; for the other two, only fuzzing |
+| 5 | 3 of 100,000 | A replica was cut off while its own seat *and all the peers that it knew* were replaced. Nobody was left to tell it, it answered pings for ever, and clients never looked for the seat's heir | A client drops its connection to a seat that has moved | `a_former_holder_of_the_leaders_seat_…` |
+| 6 | the checker, 1 of 100,000 | Pending value showed 1.7 s after its revert was told, with a timeout of 71 ms. A deposed leader offered it anew to each new leader of the payee's shard, and each started the timeout again | A link's opening names all live offers, but makes again only those under 500 ms old | story `a_new_leader_is_shown_a_fresh_offer_…` |
+
+The replica of 5 still runs until somebody stops it. It is fenced, and harms nothing.
+
+## What it missed
+
+The check from outside found two breaches that tens of thousands of seeds had passed over, because the oracle had no
+rule for either. A chain within one shard ignored the cap on depth: with that rule added, 87 of 1,000
+seeds failed at once. And a deposed leader called a resend `tentative` that its successor had
+completed, which the oracle still allows, since a window for that remains by design. A simulator finds
+only what its author thought to forbid.
+
+## Where the simulator was wrong
+
+Each of these was a failed seed, and was mended in the simulator.
+
+- It did not turn a replaced replica away with the new cluster file, as the server does, and it let clients
+  know of a move before any replica did.
+- A slow disk's delay was multiplied into a snapshot's time, so one could take 50 s after all was healed.
+- It took any small issue to be within the supply limit, though the workload can use the whole supply up.
+- Its audits took their number from replicas that had just restarted, and so read old cuts.
+- Its first rule for depth counted a lost attempt, where what had been spent was a slower resend of it.
+
+The checker was wrong once too: it did not know that a refund can be spent onward before it commits.
