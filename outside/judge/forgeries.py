@@ -11,11 +11,11 @@ from .rules import RULES
 from .rules.outages import returns
 from .rules.reverts import accepted_once, spent
 
-FORGERIES = {}
+FORGERIES = {}  # a list for each rule
 
 
 def forges(name):
-    return lambda forgery: FORGERIES.setdefault(name, forgery)
+    return lambda forgery: FORGERIES.setdefault(name, []).append(forgery)
 
 
 def report(lines):
@@ -23,16 +23,16 @@ def report(lines):
     honest, missed = History(lines), 0
     original = pickle.dumps(lines)
     print("\nDoctored records:")
-    for name, rule in RULES.items():
+    for name, rule, forgery in ((name, rule, forgery) for name, rule in RULES.items() for forgery in FORGERIES[name]):
         copy = pickle.loads(original)
         try:
-            FORGERIES[name](History(copy), copy)
+            forgery(History(copy), copy)
         except StopIteration:
             print(f"  {name:26}nothing in this record to doctor")
             continue
         caught = len(rule.apply(History(copy)).breaches) > len(rule.apply(honest).breaches)
         missed += not caught
-        print(f"  {name:26}{'caught' if caught else 'MISSED'}: {FORGERIES[name].__name__.replace('_', ' ')}")
+        print(f"  {name:26}{'caught' if caught else 'MISSED'}: {forgery.__name__.replace('_', ' ')}")
     return not missed
 
 
@@ -168,6 +168,14 @@ def a_closed_wallet_reopens(history, _):
 def a_ticket_is_not_found(history, _):
     lost = some(history, lambda t: t.outcome == "reverted" and t.told("tentative"))
     lost.lookups[-1].update(code=404, body={"code": "not_found"})
+
+
+@forges("reverts_are_told")
+def a_revert_blames_a_close_that_nobody_asked_for(history, _):
+    closing = {line["wallet"] for line in history.lines["close"]}
+    local = (t for t in history.transfers.values() if len(history.touches(t)) == 1 and t.payee not in closing)
+    held = next(t for t in local if t.outcome == "reverted" and spent(history, t))
+    held.events[0].body.update(reason="payee_closed", caused_by=None)
 
 
 @forges("cascades_are_whole")

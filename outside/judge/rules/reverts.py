@@ -17,6 +17,16 @@ def spent(history, transfer):
     return [history.transfers[id] for id in call["body"]["depends_on"] if id in history.transfers] if call else []
 
 
+def payee_closed_meanwhile(history, transfer):
+    """Whether it may have been waiting for pending value when its payee, on the same shard, closed."""
+    closes = [call for call in history.lines["close"] if call["wallet"] == transfer.payee]
+    too_early = any(call["code"] == 200 and call["answered"] < transfer.sent for call in closes)
+    ended = min(transfer.events[0].latest, transfer.first_told("reverted"))
+    in_time = any(call["code"] != 409 and call["sent"] < ended for call in closes)
+    held = not transfer.only_acceptance or transfer.only_acceptance["body"]["depends_on"]
+    return len(history.touches(transfer)) == 1 and held and in_time and not too_early
+
+
 @rule("P6", "tentative answers that were reverted")
 def reverts_are_told(history, check):
     """A ticket always gets a verdict, and a revert has a reason and has moved nothing."""
@@ -29,7 +39,9 @@ def reverts_are_told(history, check):
         )
         if reverted:
             moved = any(event.body["debit"] or event.body["credit"] for event in transfer.events)
-            known = transfer.reason in ("leader_lost", "superseded", "funds_withdrawn")
+            known = transfer.reason in ("leader_lost", "superseded", "funds_withdrawn") or (
+                transfer.reason == "payee_closed" and payee_closed_meanwhile(history, transfer)
+            )
             check(known and not moved, "it was not reverted whole, with a reason", transfer, telling=False)
 
 
