@@ -88,6 +88,7 @@ impl Driver {
             connections: (0..seats).map(|_| None).collect(),
             write_gap: options.write_gap,
             next_describe: Instant::now(),
+            described_by: 0,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         });
         Self { inbox, orders_max: options.outstanding_max }
@@ -140,6 +141,8 @@ struct Task {
     connections: Vec<Option<Connection>>,
     write_gap: Duration,
     next_describe: Instant,
+    /// The seat that was last asked for the cluster file.
+    described_by: Seat,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -152,6 +155,10 @@ impl Future for Task {
         let closed = self.take_orders(cx, now);
         seats.clone().for_each(|seat| self.read(cx, now, seat));
         self.leave_former_holders(now);
+        // A seat can move without any connection breaking.
+        if self.router.doubted_for(now) >= DESCRIBE_GAP {
+            self.ask_around(now);
+        }
         self.router.poll(now);
         while let Some(action) = self.router.poll_action() {
             self.act(action);
@@ -253,16 +260,24 @@ impl Task {
     /// Drops a connection. Its replica may have moved, which the others would know.
     fn forget(&mut self, now: Instant, seat: Seat) {
         self.connections[usize::from(seat)] = None;
-        let is_welcomed = |it: &Option<_>| it.as_ref().is_some_and(Connection::is_welcomed);
+        self.ask_around(now);
+    }
+
+    /// Asks the seats for the cluster file in turn, since any one of them may be behind.
+    fn ask_around(&mut self, now: Instant) {
+        let seats = self.connections.len();
+        let mut turns = (1..=seats).map(|step| (usize::from(self.described_by) + step) % seats);
+        let is_welcomed =
+            |&seat: &usize| self.connections[seat].as_ref().is_some_and(Connection::is_welcomed);
         if now >= self.next_describe
-            && let Some(other) = self.connections.iter().position(is_welcomed)
+            && let Some(seat) = turns.find(is_welcomed)
         {
-            self.describe(now, other as Seat);
+            self.describe(now, seat as Seat);
         }
     }
 
     fn describe(&mut self, now: Instant, seat: Seat) {
-        self.next_describe = now + DESCRIBE_GAP;
+        (self.next_describe, self.described_by) = (now + DESCRIBE_GAP, seat);
         let (request, route) = (Request::Describe, Route::Seat(seat));
         let order = Order { request, route, token: None, deadline: DESCRIBE_GAP };
         self.router.handle_order(now, self.waiters.insert(Waiter::Describe) as Tag, order);

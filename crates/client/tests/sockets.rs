@@ -158,6 +158,18 @@ async fn a_former_holder_of_the_leaders_seat_does_not_keep_the_client() {
 }
 
 #[tokio::test]
+async fn a_move_is_learnt_of_though_no_connection_opens_or_breaks() {
+    let new_home = replica(Ok(2), 0, completes).await;
+    let moved = Cluster { revision: 2, ..cluster(&[&[new_home, 2, 3]]) };
+    // All three greet the client before the move, and only the last hears of it.
+    let former = replica(Ok(1), 2, completes).await;
+    let behind = replica(Ok(1), 0, completes).await;
+    let follower = replica(Ok(1), 0, move |_| Ok(Reply::Cluster(moved.clone().into()))).await;
+    let client = client(&[&[former, behind, follower]]);
+    client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+}
+
+#[tokio::test]
 async fn another_cluster_is_a_clear_error() {
     let client = client(&[&[replica(Err("this is cluster b".into()), 0, completes).await]]);
     let error = client.ping(0).await.unwrap_err();

@@ -197,6 +197,11 @@ impl Router {
         }
     }
 
+    /// For how long it has been without a leader that it trusts, while orders wait for one.
+    pub(crate) fn doubted_for(&self, now: Instant) -> Duration {
+        self.scout.trouble(now)
+    }
+
     /// The next thing to do.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()

@@ -110,9 +110,13 @@ impl Scout {
         true
     }
 
+    /// How long the present run of rounds has lasted.
+    pub fn trouble(&self, now: Instant) -> Duration {
+        self.rounds_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
     fn round_gap(&self, now: Instant) -> Duration {
-        let trouble = self.rounds_since.map_or(Duration::ZERO, |since| now - since);
-        (trouble / 20).clamp(ROUND_GAP_MIN, ROUND_GAP_MAX)
+        (self.trouble(now) / 20).clamp(ROUND_GAP_MIN, ROUND_GAP_MAX)
     }
 
     fn hurry(&mut self, now: Instant) {
