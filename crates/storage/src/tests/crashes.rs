@@ -156,7 +156,7 @@ fn missing_files_are_damage() {
     let names = segments(&original);
     assert!(names.len() > 4);
     let mut losses: Vec<_> = (0..names.len() - 1).map(|at| names[at..=at].to_vec()).collect();
-    losses.extend((0..names.len() - 2).map(|at| names[at..].to_vec()));
+    losses.extend((0..names.len() - 1).map(|at| names[at..].to_vec()));
     losses.extend(["snapshot", "archive", "identity"].map(|name| vec![name.to_string()]));
     for lost in losses {
         let disk = original.image();
