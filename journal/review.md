@@ -43,3 +43,28 @@ longer had the old address. A second test gives it that, and commits if the fenc
 
 The checker had learnt that a refund may fund a transfer, and with it took a refund for a revert's
 cause, and an undecided payment within one shard for a refund. Neither can be, and both are breaches again.
+
+## A second reading: tests that were changed after they failed
+
+Was the test wrong, and is its replacement as strict? Most of the first versions were never committed,
+so each verdict comes from holding the present one against the system's code.
+
+| change | verdict |
+|---|---|
+| Simulated clients hear of a move from replicas that know, and leave a former holder | **Hid a bug.** They hear from any running replica. The real client asked only when a connection opened or broke, and then always the lowest seat, so a former holder that was cut off from its peers kept it from the heir. It now asks each seat in turn after 500 ms without a leader: `a_move_is_learnt_of_though_no_connection_opens_or_breaks`. The simulator still does not run that code |
+| A replaced replica is turned away with the cluster file | Sound: the server does so |
+| A slow disk's delay is added to a snapshot's time | Sound: the 10 s count from when the disk is well |
+| The supply limit goes by `issuable()` | Sound. Its slack of 2^40 is about all that a run can redeem. It trusts `issuable()` itself |
+| Audits are numbered from the latest cut | Sound: the client's barrier gives it that number too |
+| Depth ignores lost attempts | Sound, since a lost attempt's value dies with its leader. It also starts counting afresh at any ID with several attempts, so it can miss a chain there |
+| Exposure drops barred IDs; a second restore takes a new epoch | Sound: the books refuse to decide a barred ID, and a real restore does the same |
+| `missing_files_are_damage` | Left out the loss of the last two files. That is back in, and is found |
+| `a_read_that_meets_damage_…` | Sound: the same assertions, on a block that is not cached |
+| `gateway_follows_tickets` | Sound, and stricter: a slow answer no longer excuses a gateway |
+| The three repairs above | Sound: each only adds a condition or a case |
+| P2's half second | True, but the timeout runs from an offer's arrival, however late. It now says so |
+
+A held payment whose payee on the same shard closes is rightly `reverted`: nothing had committed, so the payer is whole.
+The outside check now allows that only if a close was asked for in time and not refused, and had not
+succeeded before the payment was sent. Its usual load never gets there. One that was made to had 129 such reverts and no breach,
+and all 129 were breaches once the closes were doctored to be late, early or refused.
