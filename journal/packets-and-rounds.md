@@ -72,9 +72,9 @@ with eight load machines:
 None comes near 99%, and each costs something at the target's load, so the defaults stayed. At every rate
 the instant tier's p99 was that of a bare ping to the same leaders. Each machine's network is one thread in
 user space, which is 80-90% busy from about 150,000/s on, and the slowest hosts had a quarter of their
-shards' transfers late while the quickest had 1%. Eight shards need no thin streams and held 7,800/s each;
-sixty-four held about 1,600/s each, because what was 7 busy links is 63 thin ones, where every offer is a
-packet and its acknowledgment another.
+shards' transfers late while the quickest had 1%. Eight shards had held 7,800/s each, and
+sixty-four held about 1,600/s each. We blamed the 63 thin links that had been 7 busy ones, until another five
+machines held only 1,600/s a shard as well, whichever of two builds they ran. The hosts matter more.
 
 **Wrong guesses.** That a coarser timer in the load generator would batch its writes: every answer woke it
 anyway. That the loop device under the data was the cost of a sync: without it, CPU fell by 3 points. That
