@@ -65,8 +65,7 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     let before = arena.statuses(arena.cluster.cluster().nodes()).await;
     let unrelated = trial.offer(&crowd, &mix).await?;
     sleep(Duration::from_secs(sized(small, 5, 0))).await;
-    let usual_until_us =
-        trial.rig.clock.now_us() - unrelated.start_us.min(trial.rig.clock.now_us());
+    let usual_until_us = trial.rig.clock.now_us().saturating_sub(unrelated.start_us);
 
     trial.strand_leader(VICTIM).await?;
     let mut waves = Vec::new();
