@@ -12,7 +12,8 @@ pub struct Outcome {
     pub transfer: Transfer,
     /// Its status.
     pub status: Status,
-    /// The tier that it was acknowledged at. For a lookup, the highest that its status satisfies.
+    /// The tier that it was acknowledged at. For a lookup, the highest that its status satisfies,
+    /// but instant if it was reverted.
     pub tier: Tier,
     /// The cap that moved it from instant to fast.
     pub downgraded: Option<Cap>,
@@ -33,7 +34,11 @@ impl Outcome {
     /// The outcome in the answer to a lookup, which names the transfer itself.
     pub fn of_lookup(mut answer: Answer) -> Option<Self> {
         let transfer = answer.transfer.take()?;
-        let tier = Tier::ALL.into_iter().rfind(|&tier| answer.status.satisfies(tier))?;
+        let tier = match answer.status {
+            // Nothing else can be, and "safe, reverted" would read as a broken promise.
+            Status::Reverted { .. } => Tier::Instant,
+            _ => Tier::ALL.into_iter().rfind(|&tier| answer.status.satisfies(tier))?,
+        };
         Some(Self::new(*transfer, tier, answer))
     }
 }
