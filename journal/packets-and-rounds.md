@@ -86,6 +86,6 @@ leaders off slow machines.
 
 ## Huge pages
 
-Leaders reached 286 MiB, against a limit of 256. The allocator was asking for huge pages. Without them, on
+Leaders reached 288 MiB, against a limit of 256. The allocator was asking for huge pages. Without them, on
 one shard of 625,000 wallets, a leader peaked at 225 MiB instead of 291, and followers at 159-175 instead
 of 203-226.
