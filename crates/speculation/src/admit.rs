@@ -106,7 +106,7 @@ impl Speculation {
         }
 
         let (ahead, reserved, pending) = match self.purses.get(transfer.id.wallet) {
-            Some(purse) => (purse.ahead, purse.reserved, purse.pending),
+            Some(purse) => (purse.ahead(), purse.reserved, purse.pending),
             None => (balance(books, transfer), Amount::ZERO, Pending::default()),
         };
         let firm = amount.min(ahead - reserved);

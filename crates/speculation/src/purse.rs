@@ -38,8 +38,9 @@ impl ops::SubAssign for Pending {
 
 #[derive(Debug, Default)]
 pub(crate) struct Purse {
-    /// The balance once everything proposed has committed.
-    pub ahead: Amount,
+    /// The balance once everything proposed has committed. A deposed leader can be paid money that
+    /// it thinks it still has, so this may be more than exists.
+    ahead: u128,
     /// The part of `ahead` that held debits have been promised.
     pub reserved: Amount,
     /// How many debits are held.
@@ -55,6 +56,10 @@ pub(crate) struct Purse {
 }
 
 impl Purse {
+    pub fn ahead(&self) -> Amount {
+        Amount(u64::try_from(self.ahead).unwrap_or(u64::MAX))
+    }
+
     pub fn only_shows_lots(&self) -> bool {
         self.held == 0 && self.debits == 0 && self.credits.is_empty()
     }
@@ -93,7 +98,7 @@ impl Purses {
                 }
             }
             Entry::Vacant(place) => {
-                let ahead = books.wallet(id).map_or(Amount::ZERO, |wallet| wallet.balance);
+                let ahead = books.wallet(id).map_or(0, |wallet| wallet.balance.0.into());
                 change(place.insert(Purse { ahead, ..Purse::default() }));
             }
         }
@@ -101,14 +106,14 @@ impl Purses {
 
     pub fn debit(&mut self, books: &Books, id: WalletId, amount: Amount) {
         self.change(books, id, |purse| {
-            purse.ahead -= amount;
+            purse.ahead -= u128::from(amount.0);
             purse.debits += u128::from(amount.0);
         });
     }
 
     pub fn credit(&mut self, books: &Books, id: WalletId, transfer: &Transfer, depth: u8) {
         self.change(books, id, |purse| {
-            purse.ahead += transfer.amount;
+            purse.ahead += u128::from(transfer.amount.0);
             purse.credits.push_back((transfer.id.clone(), depth));
         });
     }
@@ -138,7 +143,7 @@ impl Speculation {
     pub fn view(&self, id: WalletId, balance: Amount) -> View {
         let Some(purse) = self.purses.get(id) else { return View::default() };
         let unpromised = purse.unpromised(balance);
-        let proposed = purse.ahead - purse.reserved - unpromised;
+        let proposed = purse.ahead() - purse.reserved - unpromised;
         let credits = purse.credits().filter(|_| !proposed.is_zero());
         let lots = purse.lots.iter().map(|lot| &self.lots[lot].transfer.id);
         View {

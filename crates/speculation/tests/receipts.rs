@@ -12,10 +12,14 @@ fn shard() -> (Books, Speculation) {
     let mut books = Books::new(0, 2);
     let open = Op::Open(vec!["2".parse().unwrap(), "4".parse().unwrap()]);
     books.apply(&open, 0, &mut MemoryArchive::default()).unwrap();
+    let speculation = speculation(&books);
+    (books, speculation)
+}
+
+fn speculation(books: &Books) -> Speculation {
     let limits =
         Limits { caps: Caps::default(), window: 8, pending_timeout: Duration::from_secs(5) };
-    let speculation = Speculation::new(1, limits, &books);
-    (books, speculation)
+    Speculation::new(1, limits, books)
 }
 
 fn payment(id: &str, payee: &str, amount: u64) -> Transfer {
@@ -57,4 +61,25 @@ fn a_receipt_for_less_than_its_offer_reverts_what_spent_the_offer() {
     speculation.receive(now, &books, (1, 1), receipt).unwrap();
     speculation.unwind(now, &books);
     assert!(matches!(speculation.effects.ops[..], [Op::Credit { .. }, Op::Revert(..)]));
+}
+
+/// Its successor has sent the money on, and a third shard that knows no better sends it back here.
+#[test]
+fn a_deposed_leader_survives_being_paid_the_money_that_it_thinks_it_has() {
+    let ((mut books, _), now, most) = (shard(), Instant::now(), u64::MAX - 2);
+    let first = first_receipt(payment("1:a", "2", most), None, None);
+    let credit = Op::Credit { source: 1, term: 1, receipt: first.clone() };
+    books.apply(&credit, 0, &mut MemoryArchive::default()).unwrap();
+
+    for payee in ["2", "4"] {
+        let mut speculation = speculation(&books);
+        let again = payment("1:b", payee, most);
+        let again =
+            Receipt { head: first.head.then(&again, None), transfer: again, ..first.clone() };
+        speculation.receive(now, &books, (1, 1), again).unwrap();
+        let mode = Mode { instant: false, patient: false };
+        speculation.submit(now, &books, &payment("2:c", "4", most), mode);
+        speculation.submit(now, &books, &payment("4:c", "2", most), mode);
+        speculation.view("2".parse().unwrap(), Amount(most));
+    }
 }
