@@ -70,8 +70,8 @@ pub enum Provision {
 pub struct Accounts {
     population: Arc<dyn Population>,
     shared: Vec<WalletId>,
-    /// By place. They wrap, since a debit may be heard of before the credit that covers it.
-    expected: Vec<AtomicU64>,
+    /// By place.
+    sums: Vec<Sums>,
     /// A bit for each place.
     touched: Vec<AtomicU64>,
     /// How many wallets set-up has been through, and how many of them it opened and funded.
@@ -80,13 +80,22 @@ pub struct Accounts {
     pub funded: AtomicU64,
 }
 
+/// What a wallet holds, by two reckonings. They wrap, since a debit may be heard of before the
+/// credit that covers it.
+#[derive(Default)]
+struct Sums {
+    /// Counting what has completed.
+    expected: AtomicU64,
+    /// Counting credits once they are acknowledged and debits once they are sent, until they fail.
+    assured: AtomicU64,
+}
+
 impl Accounts {
     pub fn new(population: Arc<dyn Population>) -> Arc<Self> {
-        let zeros = |count| (0..count).map(|_| AtomicU64::new(0)).collect();
         Arc::new(Self {
             shared: population.shared(),
-            expected: zeros(population.len()),
-            touched: zeros(population.len().div_ceil(64)),
+            sums: (0..population.len()).map(|_| Sums::default()).collect(),
+            touched: (0..population.len().div_ceil(64)).map(|_| 0.into()).collect(),
             population,
             prepared: 0.into(),
             opened: 0.into(),
@@ -95,12 +104,31 @@ impl Accounts {
     }
 
     pub fn len(&self) -> usize {
-        self.expected.len()
+        self.sums.len()
     }
 
     /// The balance that the outcomes so far add up to.
     pub fn expected(&self, wallet: WalletId) -> u64 {
-        self.expected[self.population.place(wallet)].load(Relaxed)
+        self.sums(wallet).expected.load(Relaxed)
+    }
+
+    fn sums(&self, wallet: WalletId) -> &Sums {
+        &self.sums[self.population.place(wallet)]
+    }
+
+    /// Adds to what a wallet has been assured of: a credit acknowledged, or a debit that failed.
+    pub fn assure(&self, wallet: Option<WalletId>, amount: Amount) {
+        wallet.inspect(|&wallet| _ = self.sums(wallet).assured.fetch_add(amount.0, Relaxed));
+    }
+
+    /// Takes from it: a debit sent, or a credit that failed.
+    pub fn claim(&self, wallet: Option<WalletId>, amount: Amount) {
+        self.assure(wallet, Amount(amount.0.wrapping_neg()));
+    }
+
+    /// Whether all that has been claimed of a wallet is covered by what it has been assured of.
+    pub fn is_solvent(&self, wallet: WalletId) -> bool {
+        self.sums(wallet).assured.load(Relaxed).cast_signed() >= 0
     }
 
     /// Notes that a transfer is about to be sent.
@@ -120,7 +148,7 @@ impl Accounts {
             return;
         }
         // Read first: once the bit is set, another lane may send, and hear, and pay.
-        let (balance, bit) = (self.expected[place].load(Relaxed), 1 << (place % 64));
+        let (balance, bit) = (self.sums[place].expected.load(Relaxed), 1 << (place % 64));
         if self.touched[place / 64].fetch_or(bit, AcqRel) & bit == 0 {
             recorder.record(|| match self.population.wallet(place) {
                 wallet if self.shared.contains(&wallet) => Record::Shared { wallet },
@@ -135,7 +163,7 @@ impl Accounts {
 
     /// Notes that a transfer has completed.
     pub fn pay(&self, transfer: &Transfer) {
-        let balance = |wallet| &self.expected[self.population.place(wallet)];
+        let balance = |wallet| &self.sums(wallet).expected;
         if let Some(payer) = transfer.payer() {
             balance(payer).fetch_sub(transfer.amount.0, Relaxed);
         }
@@ -154,7 +182,9 @@ impl Accounts {
             }
             this.prepared.fetch_add(places.len() as u64, Relaxed);
             for (place, balance) in places.zip(balances) {
-                this.expected[place].store(balance.unwrap_or_default().r#final.0, Relaxed);
+                let (sums, balance) = (&this.sums[place], balance.unwrap_or_default().r#final.0);
+                sums.expected.store(balance, Relaxed);
+                sums.assured.store(balance, Relaxed);
             }
             Ok(())
         });

@@ -46,6 +46,10 @@ struct Flight {
     first: Option<Acknowledgment>,
     /// Whether it has been scored as a failure, and is only being cleared up.
     written_off: bool,
+    /// Whether what its payer had been assured of covered it, when it was sent.
+    funded: bool,
+    /// Whether its payee has been assured of it.
+    assured: bool,
 }
 
 pub struct Lane {
@@ -183,7 +187,11 @@ impl Lane {
             self.waiting_since_us[usize::from(shard)].get_or_insert(now_us);
         }
         self.accounts.touch(&order.transfer, &self.rig.recorder);
-        let slot = self.flights.insert(Flight { order, call: 0, first: None, written_off: false });
+        self.accounts.claim(order.transfer.payer(), order.transfer.amount);
+        let funded = self.accounts.is_solvent(order.transfer.id.wallet);
+        let flight =
+            Flight { order, call: 0, first: None, written_off: false, funded, assured: false };
+        let slot = self.flights.insert(flight);
         self.call(slot, now_us);
     }
 
@@ -244,6 +252,11 @@ impl Lane {
         let (downgraded, on_pending) = (told.downgraded.clone(), !told.depends_on.is_empty());
         let debited = matches!(told.outcome.status, Stage::Debited | Stage::Completed);
         flight.first = Some(Acknowledgment { at_us, downgraded, on_pending, debited });
+        let pays = debited || told.outcome.status == Stage::Tentative;
+        if pays {
+            flight.assured = true;
+            self.accounts.assure(flight.order.transfer.payee(), flight.order.transfer.amount);
+        }
         if flight.written_off {
             return;
         }
@@ -251,7 +264,6 @@ impl Lane {
         let in_time = at_us <= order.due_us + self.scoring.network.budget_us(order.tier);
         self.unmetered[1] += 1;
         self.unmetered[2] += u64::from(in_time && told.downgraded.is_none());
-        let pays = debited || told.outcome.status == Stage::Tentative;
         let Some(chain) = order.chain.filter(|_| pays) else { return };
         match self.traffic.onward(order, at_us) {
             Some(onward) => self.send(onward, self.rig.clock.now_us()),
@@ -261,9 +273,17 @@ impl Lane {
     }
 
     fn ended(&mut self, slot: usize, Told { at_us, outcome, .. }: &Told) {
-        let Flight { order, first, written_off, .. } = self.flights.remove(slot);
+        let flight = self.flights.remove(slot);
+        let is_news = self.traffic.ends(&flight.order.transfer);
+        // A debit sent later may have taken the money first, or a credit been reverted.
+        let payer = flight.order.transfer.id.wallet;
+        let funded = is_news && flight.funded && self.accounts.is_solvent(payer);
+        if !is_news || outcome.status != Stage::Completed {
+            self.take_back(&flight);
+        }
+        let Flight { order, first, written_off, .. } = flight;
         let first = first.expect("an end is also an acknowledgment");
-        if self.traffic.ends(&order.transfer) {
+        if is_news {
             match outcome.status {
                 Stage::Completed => self.accounts.pay(&order.transfer),
                 Stage::Reverted => {
@@ -277,7 +297,7 @@ impl Lane {
             self.resending -= 1;
             self.tally.resolved += 1;
         } else {
-            self.score(&order, *at_us, &Ending::Decided(&first, outcome));
+            self.score(&order, *at_us, &Ending::Decided(&first, outcome, funded));
         }
     }
 
@@ -294,10 +314,17 @@ impl Lane {
         // That a resend had no effect says nothing of the sending before it.
         let is_over = [Failed::CONFLICT, "invalid_input"].contains(&failed.code.as_str());
         if is_over || (failed.no_effect && !was_resent) {
-            self.flights.remove(slot);
+            let flight = self.flights.remove(slot);
+            self.take_back(&flight);
         } else {
             self.in_doubt.push_back(slot);
         }
+    }
+
+    /// A flight has moved no money.
+    fn take_back(&self, Flight { order: Order { transfer, .. }, assured, .. }: &Flight) {
+        self.accounts.assure(transfer.payer(), transfer.amount);
+        self.accounts.claim(transfer.payee().filter(|_| *assured), transfer.amount);
     }
 
     fn score(&mut self, order: &Order, at_us: u64, ending: &Ending) {

@@ -92,7 +92,8 @@ pub struct Acknowledgment {
 
 /// How a transfer ended for the client that offered it.
 pub enum Ending<'a> {
-    Decided(&'a Acknowledgment, &'a Outcome),
+    /// With whether the client's own records show that its payer had the money.
+    Decided(&'a Acknowledgment, &'a Outcome, bool),
     Failed(&'a Failed),
 }
 
@@ -158,7 +159,7 @@ impl Tally {
         let is_onward = order.chain.is_some_and(|chain| chain.hop > 0);
         let wait_us = |until_us: u64| until_us.saturating_sub(order.due_us);
         let (waited_us, good, left_out) = match ending {
-            Ending::Decided(first, outcome) => {
+            Ending::Decided(first, outcome, funded) => {
                 self.count_outcome(first, outcome);
                 self.on_pending += u64::from(is_onward && first.on_pending);
                 let waited = order.tier == Tier::Instant && first.debited;
@@ -166,7 +167,7 @@ impl Tally {
                 // Money that the client had been told was there is no real overdraft.
                 let short = outcome.reason.as_deref() == Some("insufficient_funds");
                 let good = first.downgraded.is_none() && outcome.status != Stage::Reverted;
-                (Some(wait_us(first.at_us)), good && !short, short && !is_onward)
+                (Some(wait_us(first.at_us)), good && !short, short && !is_onward && !funded)
             }
             Ending::Failed(failed) => {
                 *self.refusals.entry(failed.code.clone()).or_default() += 1;
@@ -297,7 +298,7 @@ mod tests {
         let first = Acknowledgment { at_us, downgraded, on_pending: false, debited: false };
         let outcome = match ending {
             "reverted" => Stage::Reverted.into(),
-            "overdraft" => {
+            "overdraft" | "funded" => {
                 Outcome { reason: Some("insufficient_funds".into()), ..Stage::Rejected.into() }
             }
             _ => Stage::Completed.into(),
@@ -305,7 +306,7 @@ mod tests {
         let failed = Failed { at_us, call: 0, code: ending.into(), no_effect: ending != "timeout" };
         let ending = match ending {
             "conflict" | "overloaded" | "timeout" => Ending::Failed(&failed),
-            _ => Ending::Decided(&first, &outcome),
+            _ => Ending::Decided(&first, &outcome, ending == "funded"),
         };
         let mut tally = Tally::new(2);
         tally.score(&Scoring::default(), &order, at_us, &ending);
@@ -329,6 +330,7 @@ mod tests {
     fn only_real_overdrafts_and_conflicts_are_left_out() {
         assert_eq!(scored(1, "overdraft", None), (0, 0));
         assert_eq!(scored(1, "conflict", None), (0, 0));
+        assert_eq!(scored(1, "funded", None), (1, 0));
         assert_eq!(scored(1, "overdraft", Some(Chain { begun_us: 0, hop: 1 })), (1, 0));
     }
 }
