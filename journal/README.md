@@ -11,13 +11,14 @@ in the repository.
 | [job-and-target](job-and-target.md) | The number that counts is the share of all offered transfers that is answered on time, at the tier asked for |
 | [speculation-in-memory](speculation-in-memory.md) | Whatever may be undone lives in the leader's memory, and never in the log |
 | [early-credit](early-credit.md) | A credit waits for its debit. Committing both at once saved a round trip, and was removed |
+| [roll-call](roll-call.md) | A transfer is rejected for lack of funds only once the other shards have shown that none are on their way |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |
 | [consensus-library](consensus-library.md) | TiKV's `raft` elects, matches and commits. Timers, sending and reads are our own |
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
-| [tenure](tenure.md) | A leader stops speculating before silence can have elected another |
+| [tenure](tenure.md) | A leader stops speculating before it can have a successor |
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
 | [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB |

@@ -39,6 +39,6 @@ Conditional credits were later built and measured: see [early-credit.md](early-c
 - *A shortfall waits a moment.* A payee who is told of a payment can spend it before the offer
   arrives, since the acknowledgment and the offer race. Rejecting that spend would be wrong in the
   user's eyes and final in the books, so a shortfall waits a quarter of `funds_wait_ms` first. The
-  price is that a real overdraft takes about 60 ms to be refused.
+  price is that a real overdraft takes about 60 ms to be refused. (A [roll call](roll-call.md) has since replaced that wait.)
 - *The ticket's secret is in the books.* The first leader proposes it. No key has to be handed out
   or kept in step, and a backup carries it.

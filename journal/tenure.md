@@ -24,8 +24,17 @@ of the timeout, the tenure is that same span, and the default timeout went from 
 **What it costs.** A paused leader's shard stalled for 265 ms on five machines before, and for 352 ms on
 forty after. The aim is 500.
 
-**What remains.** It rests on clocks, and followers whose connections are reset do not wait. Reads do not
-depend on it; they always pass a barrier.
+**Two ways round it, closed later.** Each let a test elect a successor with over 150 ms of tenure left.
+
+- *A reset connection* ended a follower's loyalty, which is what makes the failover after a crash quick. But anything on
+  the path can send a reset. A follower now dials again at once, and takes its leader for dead only if that is refused,
+  which costs one round trip. A leader for its part stops counting on a follower whose connection is reset.
+- *A handover that was given up* left its request on the way. A paused heir woke, stood, and was elected by followers who
+  set loyalty aside for a handover, while the leader had gone back to speculating. Appends now carry the number of handovers
+  given up, a ballot from an earlier one counts as ordinary, and the tenure resumes only once a majority has heard that number.
+
+**What remains.** It rests on clocks, and on a refused dial meaning that the process has ended. A firewall that refuses the
+followers' dials, and drops the leader's packets in silence, breaks that. Reads do not depend on it; they always pass a barrier.
 
 The same check found that `caps.depth` did not count payments within one shard, where the order of the
 log is the dependency and no lot is made. Proposed credits now carry their depth.

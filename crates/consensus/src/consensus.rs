@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::election::Election;
 use crate::leadership::Leadership;
-use crate::message::{Body, Report};
+use crate::message::{Body, Recalls, Report};
 use crate::node::Node;
 use crate::outbox::{After, Outbox};
 use crate::record::BySeat;
@@ -66,6 +66,8 @@ pub struct Consensus {
     greet_at: Instant,
     hail_at: BySeat<Instant>,
     acked_at: Instant,
+    /// The latest term whose leader has been heard, and the handovers that it has given up.
+    recalled: (u64, Recalls),
     /// The last index handed out as committed, or covered by the caller's snapshot.
     applied: u64,
     need_snapshot: Option<Seat>,
@@ -97,6 +99,7 @@ impl Consensus {
             greet_at: now,
             hail_at: [now; _],
             acked_at: now,
+            recalled: (0, 0),
             applied: recovered.snapshot.index,
             need_snapshot: None,
             retired: false,
@@ -189,10 +192,10 @@ impl Consensus {
         }
     }
 
-    /// Until when silence alone cannot have replaced this leader, or none if nothing ever can.
+    /// Until when this leader cannot have a successor, or none if it never can.
     ///
     /// It goes by when messages were sent, so answers that lay unread during a pause do not extend
-    /// it. It is no lease to read by: clocks drift, and a reset connection hastens an election.
+    /// it. It is no lease to read by: clocks drift, and a firewall can refuse a dial.
     pub fn tenure(&self) -> Option<Instant> {
         let followed_at = self.leadership.as_ref().and_then(Leadership::followed_at);
         let until = followed_at.map(|at| at + self.election.loyalty());
@@ -256,14 +259,22 @@ impl Consensus {
         self.track_leadership();
     }
 
-    /// A hint that the connection to `seat` was reset. If it led, an election comes sooner.
+    /// A hint that the connection to `seat` was reset. Its process may well live, so a follower
+    /// stays loyal. A leader no longer counts on that seat's loyalty.
     pub fn handle_peer_lost(&mut self, now: Instant, seat: Seat) {
         self.now = now;
-        match &mut self.leadership {
-            _ if seat == self.config.seat || seat >= self.config.seats => {}
-            Some(leadership) => leadership.handle_peer_lost(&mut self.node, seat),
-            None if self.node.leader() == Some(seat) => self.election.lost_leader(now, seat),
-            None => {}
+        let is_peer = seat != self.config.seat && seat < self.config.seats;
+        if let Some(leadership) = self.leadership.as_mut().filter(|_| is_peer) {
+            leadership.handle_peer_lost(&mut self.node, seat);
+        }
+    }
+
+    /// Nothing listens at the address of `seat`, so its process has ended. If it led, an election
+    /// comes sooner.
+    pub fn handle_peer_gone(&mut self, now: Instant, seat: Seat) {
+        self.handle_peer_lost(now, seat);
+        if seat != self.config.seat && self.node.leader() == Some(seat) {
+            self.election.lost_leader(now, seat);
         }
     }
 
@@ -274,7 +285,7 @@ impl Consensus {
             self.advance_rejoin();
         }
         if self.may_stand() && self.election.take_turn(now) {
-            self.stand(false);
+            self.stand(None);
         }
         self.note_progress();
         self.lead();
@@ -317,7 +328,7 @@ impl Consensus {
         self.is_willing() && self.leadership.is_none() && self.node.writer.is_idle()
     }
 
-    fn stand(&mut self, handover: bool) {
+    fn stand(&mut self, handover: Option<Recalls>) {
         let term = self.term();
         let canvasses = self.node.campaign(handover);
         self.canvass(term, canvasses);

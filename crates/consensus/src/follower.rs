@@ -167,6 +167,7 @@ impl Follower {
             oldest: previous == base,
             entries: Vec::new(),
             commit: node.commit(),
+            recalls: 0,
             known: None,
         }
     }

@@ -13,7 +13,7 @@ use std::time::Instant;
 use bytes::Bytes;
 
 use crate::follower::Follower;
-use crate::message::{Ack, Append, Body, Outcome};
+use crate::message::{Ack, Append, Body, Outcome, Recalls};
 use crate::node::Node;
 use crate::outbox::{After, Outbox};
 use crate::roster::Roster;
@@ -34,6 +34,9 @@ pub(crate) struct Leadership {
     round: u64,
     barriers: VecDeque<Barrier>,
     handover: Option<Handover>,
+    recalls: Recalls,
+    /// When the last handover was given up. Only what was sent since has told of that.
+    recalled_at: Option<Instant>,
     /// Silence from before this moment is not held against the followers.
     listening_since: Instant,
     fed_at: Instant,
@@ -61,6 +64,8 @@ impl Leadership {
             round: 0,
             barriers: VecDeque::new(),
             handover: None,
+            recalls: 0,
+            recalled_at: None,
             listening_since: now,
             fed_at: now,
         }
@@ -87,7 +92,10 @@ impl Leadership {
     }
 
     pub fn handle_peer_lost(&mut self, node: &mut Node, seat: Seat) {
-        self.follower_mut(seat).restart(node);
+        let follower = self.follower_mut(seat);
+        follower.restart(node);
+        // Whatever did this may be refusing its dials too, and then it takes us for dead.
+        follower.followed_at = None;
     }
 
     /// Another process holds `seat` now, and is bound by nothing that the last one said.
@@ -143,9 +151,10 @@ impl Leadership {
             >= self.config.majority()
     }
 
-    /// The latest time after which a majority is known to have still followed us.
+    /// The latest time after which a majority is known to have been loyal. A handover releases them.
     pub fn followed_at(&self) -> Option<Instant> {
-        let times = self.followers.iter().filter_map(|follower| follower.followed_at);
+        let times = (self.followers.iter().filter_map(|follower| follower.followed_at))
+            .filter(|&at| self.handover.is_none() && Some(at) >= self.recalled_at);
         times.filter(|&at| self.is_majority(|follower| follower.followed_at >= Some(at))).max()
     }
 
@@ -196,8 +205,11 @@ impl Leadership {
     pub fn feed(&mut self, now: Instant, node: &mut Node, roster: &Roster, outbox: &mut Outbox) {
         self.round += 1;
         self.fed_at = now;
+        if self.handover.take_if(|handover| now >= handover.until).is_some() {
+            (self.recalls, self.recalled_at) = (self.recalls + 1, Some(now));
+        }
         self.choose_eager(now, node);
-        let Self { round, limits, .. } = *self;
+        let Self { round, limits, recalls, .. } = *self;
         let wanted_round = self.wanted_round().unwrap_or(0);
         let heartbeat = self.config.heartbeat;
         // When one heartbeat is due, those nearly due go with it, so that they share a wake-up.
@@ -209,6 +221,7 @@ impl Leadership {
             let batch_due = now >= follower.sent_at + self.config.lazy_feed;
             let due = beat || batch_due || follower.eager || !follower.is_streaming(node);
             let mut send = |follower: &mut Follower, mut append: Append| {
+                append.recalls = recalls;
                 if follower.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
                     follower.gossiped_at = Some(now);
                     append.known = Some(Box::new(*roster.known()));
@@ -248,13 +261,13 @@ impl Leadership {
 
     /// The heir is asked only when all is committed, so that we can still tell every outcome.
     fn press_handover(&mut self, now: Instant, node: &Node, outbox: &mut Outbox) {
-        self.handover.take_if(|handover| now >= handover.until);
         let Some(handover) = &mut self.handover else { return };
         let last = node.log().last();
         let ready = node.progress(handover.to).matched == last.index && node.reached() == last;
         if ready && now >= handover.ask_at {
             handover.ask_at = now + self.config.heartbeat;
-            outbox.send(After::Nothing, handover.to, Body::TakeOver { term: node.term() });
+            let request = Body::TakeOver { term: node.term(), recalls: self.recalls };
+            outbox.send(After::Nothing, handover.to, request);
         }
     }
 

@@ -17,6 +17,10 @@ pub(crate) type Incarnation = u64;
 /// Stands for a process that has not been met.
 pub(crate) const STRANGER: Incarnation = 0;
 
+/// How many handovers a leader has given up in its term. The request for one may still be on its
+/// way, and whoever has heard a higher count no longer sets loyalty aside for it.
+pub(crate) type Recalls = u32;
+
 /// A message between two seats of a shard. It may be lost, repeated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Message {
@@ -46,6 +50,7 @@ pub(crate) enum Body {
     /// The leader of `term` asks the receiver to stand at once.
     TakeOver {
         term: u64,
+        recalls: Recalls,
     },
     Report(Box<Report>),
 }
@@ -61,6 +66,7 @@ pub(crate) struct Append {
     pub oldest: bool,
     pub entries: Vec<Entry>,
     pub commit: u64,
+    pub recalls: Recalls,
     /// Now and then, how far each seat has got: followers do not hear from each other.
     pub known: Option<Box<BySeat<Known>>>,
 }
@@ -97,7 +103,7 @@ pub(crate) enum Ballot {
     Trial,
     Real,
     /// Real, and at the leader's own wish, so loyalty to it is no reason to refuse.
-    Handover,
+    Handover(Recalls),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -133,7 +139,7 @@ impl Body {
             Self::Ack(Ack { term, .. })
             | Self::Canvass(Canvass { term, .. })
             | Self::Vote(Vote { term, .. })
-            | Self::TakeOver { term } => is_term(*term),
+            | Self::TakeOver { term, .. } => is_term(*term),
             Self::Report(report) => report.term < MAX_COUNTER,
         }
     }

@@ -9,7 +9,7 @@ use raft::eraftpb::{self, MessageType};
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, Progress, Raft, StateRole};
 
 use crate::log::{Log, to_raft};
-use crate::message::{Append, Ballot, Body, Canvass, Outcome, Vote};
+use crate::message::{Append, Ballot, Body, Canvass, Outcome, Recalls, Vote};
 use crate::writer::Writer;
 use crate::{Config, Entry, Position, Recovered, Seat};
 
@@ -133,9 +133,9 @@ impl Node {
     }
 
     /// The log must be synced: `raft` panics on winning with one that is not.
-    pub fn campaign(&mut self, handover: bool) -> Vec<(Seat, Body)> {
-        self.raft.campaign(if handover { CAMPAIGN_TRANSFER } else { CAMPAIGN_PRE_ELECTION });
-        self.take_ballots()
+    pub fn campaign(&mut self, handover: Option<Recalls>) -> Vec<(Seat, Body)> {
+        self.raft.campaign(handover.map_or(CAMPAIGN_PRE_ELECTION, |_| CAMPAIGN_TRANSFER));
+        self.take_ballots(handover.map_or(Ballot::Real, Ballot::Handover))
     }
 
     /// A `loyal` replica has heard from its leader lately, and ignores those who would depose it.
@@ -143,11 +143,11 @@ impl Node {
         self.raft.election_elapsed = if loyal { 0 } else { self.raft.election_timeout() };
         let kind = match canvass.kind {
             Ballot::Trial => MessageType::MsgRequestPreVote,
-            Ballot::Real | Ballot::Handover => MessageType::MsgRequestVote,
+            Ballot::Real | Ballot::Handover(_) => MessageType::MsgRequestVote,
         };
         let mut request = message(kind, from, canvass.term);
         (request.log_term, request.index) = (canvass.last.term, canvass.last.index);
-        if canvass.kind == Ballot::Handover {
+        if let Ballot::Handover(_) = canvass.kind {
             request.context = Bytes::from_static(CAMPAIGN_TRANSFER);
         }
         self.step(request);
@@ -165,7 +165,7 @@ impl Node {
             false => MessageType::MsgRequestVoteResponse,
         };
         self.step(eraftpb::Message { reject: !vote.granted, ..message(kind, from, vote.term) });
-        self.take_ballots()
+        self.take_ballots(Ballot::Real)
     }
 
     /// Whether the log holds `position`, or a snapshot may have covered it. Terms never fall along
@@ -278,13 +278,12 @@ impl Node {
     }
 
     /// The requests for votes among what `raft` wants to send. Appends are sent by `follower`.
-    fn take_ballots(&mut self) -> Vec<(Seat, Body)> {
+    fn take_ballots(&mut self, real: Ballot) -> Vec<(Seat, Body)> {
         self.take_entries();
         let canvass = |request: eraftpb::Message| {
             let kind = match request.msg_type {
                 MessageType::MsgRequestPreVote => Ballot::Trial,
-                MessageType::MsgRequestVote if request.context.is_empty() => Ballot::Real,
-                MessageType::MsgRequestVote => Ballot::Handover,
+                MessageType::MsgRequestVote => real,
                 _ => return None,
             };
             let last = Position { term: request.log_term, index: request.index };

@@ -150,12 +150,27 @@ impl<A: Archive> Replica<A> {
         }
     }
 
-    /// A hint that the connection to `node` was reset or refused.
+    /// A hint that the connection to `node` was reset.
     pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
         if node.shard == self.node.shard {
             self.consensus.handle_peer_lost(now, node.seat);
+            self.pass_on_tenure();
         } else if let Some(leader) = &mut self.leader {
             leader.handle_peer_lost(now, node);
+        }
+    }
+
+    /// Nothing listens at the address of `node`.
+    pub fn handle_peer_gone(&mut self, now: Instant, node: Node) {
+        self.handle_peer_lost(now, node);
+        if node.shard == self.node.shard {
+            self.consensus.handle_peer_gone(now, node.seat);
+        }
+    }
+
+    fn pass_on_tenure(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.set_tenure(self.consensus.tenure());
         }
     }
 
@@ -251,9 +266,7 @@ impl<A: Archive> Replica<A> {
         if self.leader.as_ref().is_some_and(|leader| !self.leads_in(leader.term())) {
             self.end_term();
         }
-        if let Some(leader) = &mut self.leader {
-            leader.set_tenure(self.consensus.tenure());
-        }
+        self.pass_on_tenure();
         if let (Some(leader), Some(barrier)) = (&mut self.leader, work.barriers.drain(..).max()) {
             leader.handle_barrier(&mut self.state.at(self.now), barrier);
         }

@@ -101,9 +101,11 @@ impl Server {
         let now = Instant::now();
         for incoming in arrivals {
             match incoming {
-                Incoming::Peer(node, _) | Incoming::PeerLost(node) if is_cut_off(node) => {}
+                Incoming::Peer(node, _) | Incoming::PeerLost(node) | Incoming::PeerGone(node)
+                    if is_cut_off(node) => {}
                 Incoming::Peer(node, message) => self.replica.handle_peer(now, node, message),
                 Incoming::PeerLost(node) => self.replica.handle_peer_lost(now, node),
+                Incoming::PeerGone(node) => self.replica.handle_peer_gone(now, node),
                 Incoming::Cluster(cluster) => self.replica.handle_cluster(now, *cluster),
                 Incoming::Call(session, call) => {
                     if is_dev {

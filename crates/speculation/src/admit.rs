@@ -180,9 +180,7 @@ impl Speculation {
             Some(Cap::Amount)
         } else if !self.willing {
             Some(Cap::Handover)
-        } else if age > Duration::from_millis(caps.age_ms)
-            || self.tenure.is_some_and(|end| now > end)
-        {
+        } else if age > Duration::from_millis(caps.age_ms) || !self.has_tenure(now) {
             Some(Cap::Age)
         } else if self.exposure.count >= caps.count {
             Some(Cap::Count)

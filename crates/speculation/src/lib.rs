@@ -189,6 +189,11 @@ impl Speculation {
         self.tenure = tenure;
     }
 
+    /// Whether this leader can be sure that it has no successor.
+    pub fn has_tenure(&self, now: Instant) -> bool {
+        self.tenure.is_none_or(|end| now <= end)
+    }
+
     /// What is under way towards `peer`.
     pub fn outlet(&self, peer: ShardId) -> &Outlet {
         &self.outlets[usize::from(peer)]

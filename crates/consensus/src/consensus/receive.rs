@@ -3,7 +3,7 @@
 use raft::StateRole;
 
 use super::{Ask, Consensus, Instant};
-use crate::message::{Ack, Append, Ballot, Body, Canvass, Outcome, Report, Vote};
+use crate::message::{Ack, Append, Ballot, Body, Canvass, Outcome, Recalls, Report, Vote};
 use crate::outbox::After;
 use crate::record::{BySeat, Known};
 use crate::{Message, Mute, Seat};
@@ -39,7 +39,7 @@ impl Consensus {
             Body::Ack(ack) => self.handle_ack(from, ack),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass),
             Body::Vote(vote) => self.handle_vote(from, vote),
-            Body::TakeOver { term } => self.handle_take_over(from, term),
+            Body::TakeOver { term, recalls } => self.handle_take_over(from, term, recalls),
         }
         self.track_leadership();
     }
@@ -89,6 +89,7 @@ impl Consensus {
         self.node.follow(append.term, from);
         self.track_leadership();
         self.election.heard_leader(self.now, from);
+        self.recalled = self.recalled.max((append.term, append.recalls));
         if let Some(known) = &append.known {
             self.learn(known);
         }
@@ -126,9 +127,12 @@ impl Consensus {
         }
     }
 
-    fn handle_canvass(&mut self, from: Seat, canvass: Canvass) {
+    fn handle_canvass(&mut self, from: Seat, mut canvass: Canvass) {
         if !self.rejoin.may_vote_for(canvass.last) {
             return;
+        }
+        if matches!(canvass.kind, Ballot::Handover(it) if (canvass.term - 1, it) < self.recalled) {
+            canvass.kind = Ballot::Real;
         }
         let loyal = self.leadership.is_some() || self.election.is_loyal(self.now);
         let Some(vote) = self.node.handle_canvass(from, canvass, loyal) else { return };
@@ -168,10 +172,11 @@ impl Consensus {
         }
     }
 
-    fn handle_take_over(&mut self, from: Seat, term: u64) {
+    fn handle_take_over(&mut self, from: Seat, term: u64, recalls: Recalls) {
         let from_leader = (term, Some(from)) == (self.term(), self.leader());
-        if from_leader && self.is_willing() && !self.election.is_held(self.now) {
-            self.stand(true);
+        let stands = from_leader && (term, recalls) >= self.recalled;
+        if stands && self.is_willing() && !self.election.is_held(self.now) {
+            self.stand(Some(recalls));
         }
     }
 }

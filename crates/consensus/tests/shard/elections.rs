@@ -54,15 +54,59 @@ fn across_zones_it_takes_three_round_trips_more() {
 }
 
 #[test]
-fn a_reset_connection_spares_the_timeout() {
+fn a_refused_dial_spares_the_timeout() {
     let (stalls, _) = failovers(ms(1), |shard| {
         shard.crash(0);
         shard.run(ms(2));
         for id in 1..5 {
-            shard.act(id, |process, now| process.consensus.handle_peer_lost(now, 0));
+            shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0));
         }
     });
     assert!(stalls[990] < ms(100));
+}
+
+/// Runs until seat 0 has a successor, which it must not have while its tenure lasts.
+fn outlive_tenure(shard: &mut Shard) {
+    shard.until("another leads", |shard| (1..5).any(|id| shard.role(id) == Some(Role::Leader)));
+    shard.act(0, |process, now| {
+        let left = process.consensus.tenure().unwrap().saturating_duration_since(now);
+        assert_eq!(left, Duration::ZERO, "a replaced leader still has tenure");
+    });
+}
+
+#[test]
+fn a_reset_connection_replaces_no_leader_within_its_tenure() {
+    let mut shard = five();
+    shard.run(ms(500));
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    shard.run(ms(2));
+    for id in 1..5 {
+        shard.act(id, |process, now| process.consensus.handle_peer_lost(now, 0));
+    }
+    outlive_tenure(&mut shard);
+}
+
+#[test]
+fn a_firewall_that_refuses_both_ways_ends_the_tenure_too() {
+    let mut shard = five();
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    shard.run(ms(2));
+    for id in 1..5 {
+        shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0));
+        shard.act(0, |process, now| process.consensus.handle_peer_lost(now, id as u8));
+    }
+    outlive_tenure(&mut shard);
+}
+
+#[test]
+fn a_handover_that_was_given_up_and_arrives_late_replaces_no_leader_within_its_tenure() {
+    let mut shard = five();
+    shard.pause(4, ms(400));
+    shard.act(0, |process, now| process.consensus.hand_over(now, Some(4)));
+    shard.run(ms(399));
+    assert!(!shard.process(0).consensus.is_handing_over());
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    outlive_tenure(&mut shard);
 }
 
 #[test]
@@ -73,7 +117,7 @@ fn a_healthy_leader_outlasts_whatever_befalls_one_follower() {
     shard.cut(&[2], &[0]);
     shard.run(ms(3000));
     shard.cuts.clear();
-    shard.act(3, |process, now| process.consensus.handle_peer_lost(now, 0));
+    shard.act(3, |process, now| process.consensus.handle_peer_gone(now, 0));
     shard.run(ms(1000));
     shard.crash(4);
     shard.start(4);

@@ -258,7 +258,7 @@ impl<'a> Storm<'a> {
         let seat = self.shard.machines[id].config.seat;
         for other in 0..self.shard.machines.len() {
             if self.shard.rng.random_bool(0.8) {
-                self.shard.act(other, |process, now| process.consensus.handle_peer_lost(now, seat));
+                self.shard.act(other, |process, now| process.consensus.handle_peer_gone(now, seat));
             }
         }
     }

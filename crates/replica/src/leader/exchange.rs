@@ -16,7 +16,7 @@ use tollgate_ledger::{
 use tollgate_speculation::{News, Offer};
 use tollgate_wire::Node;
 
-use super::{Leader, LinkMessage, link::Frame, links::Priority, reads::Read};
+use super::{Leader, LinkMessage, link::Frame, links::Priority, reads::Read, roll::Call};
 use crate::{Context, message::Body};
 
 /// How long a link may owe us an answer before it is probed, and a probe before it is given up.
@@ -43,6 +43,9 @@ pub(super) enum Item {
     Ask(Amount),
     /// Please answer.
     Probe,
+    /// The roll call, and its answer: all that I had acknowledged when I heard it has gone before.
+    Call(Call),
+    Present(Call),
 }
 
 impl Item {
@@ -135,6 +138,9 @@ impl Leader {
         if !self.is_live(peer) {
             self.speculation.outlet_mut(peer).allow(Amount::ZERO);
         }
+        if !self.links.link(peer).is_open() {
+            self.roll.miss(cx.now, peer);
+        }
     }
 
     pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
@@ -147,6 +153,7 @@ impl Leader {
 
     fn drop_link(&mut self, now: Instant, peer: ShardId) {
         self.links.change(peer, |link| link.seek(now));
+        self.roll.miss(now, peer);
         self.speculation.outlet_mut(peer).allow(Amount::ZERO);
     }
 
@@ -160,6 +167,13 @@ impl Leader {
         self.links.send(cx.now, peer, Priority::Awaited, [Item::Offers(live)]);
         self.links.send(cx.now, peer, Priority::Awaited, fresh);
         self.answer_probe(cx.now, peer);
+        self.call(cx.now, peer);
+    }
+
+    /// Asks `peer` to show that we have all that it has acknowledged.
+    pub(super) fn call(&mut self, now: Instant, peer: ShardId) {
+        let call = self.roll.call(now, peer);
+        self.links.send(now, peer, Priority::Awaited, [Item::Call(call)]);
     }
 
     /// Tells `peer` how far we have got, and its allowance.
@@ -261,6 +275,11 @@ impl Leader {
                     self.answer_probe(now, peer);
                 }
                 Item::Probe => self.answer_probe(now, peer),
+                Item::Call(call) if self.speculation.has_tenure(now) => {
+                    self.links.send(now, peer, Priority::Awaited, [Item::Present(call)]);
+                }
+                Item::Call(_) => {}
+                Item::Present(call) => self.roll.take_answer(now, peer, call),
             }
         }
         let incoming = self.speculation.exposure().incoming;
@@ -349,6 +368,9 @@ impl Leader {
                     self.links.send(cx.now, peer, Priority::Awaited, [Item::Probe]);
                 }
                 _ => {}
+            }
+            if open && self.roll.is_owed(cx.now, peer) && !self.peer(peer).halted {
+                self.call(cx.now, peer);
             }
             if let Some(less) = self.speculation.outlet_mut(peer).give_back(self.inlets.floor()) {
                 self.links.send(cx.now, peer, Priority::Bookkeeping, [Item::Ask(less)]);

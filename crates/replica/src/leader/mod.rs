@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `desk` | transfers under way, and who is waiting to hear of each |
 //! | `waiting` | transfers that cannot be decided yet |
+//! | `roll` | evidence that no money is on its way to one that lacks it |
 //! | `rounds` | when proposed ops become a log entry |
 //! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
 //! | `exchange` | what travels on those streams: receipts, offers and reports |
@@ -20,6 +21,7 @@ mod link;
 mod links;
 mod reads;
 mod retention;
+mod roll;
 mod rounds;
 mod waiting;
 
@@ -38,12 +40,14 @@ use tollgate_wire::{
 pub(crate) use self::link::LinkMessage;
 use self::{
     desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, links::Links, reads::Reads,
-    retention::Retention, rounds::Rounds, waiting::Waiting,
+    retention::Retention, roll::Roll, rounds::Rounds, waiting::Waiting,
 };
 use crate::{Caller, Context, Output, checkpoints::Checkpoints};
 
 /// How long a request may wait before its client is told to ask again.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// How many times `funds_wait_ms` a silent shard holds up rejections: by default, past a failover.
+const ABSENT_AFTER_WAITS: u32 = 4;
 /// How often the slow timers are looked at.
 const TICK: Duration = Duration::from_millis(250);
 /// The most requests that wait for a checkpoint, or for an op other than a transfer.
@@ -62,6 +66,7 @@ pub(crate) struct Leader {
     speculation: Speculation,
     desk: Desk,
     waiting: Waiting,
+    roll: Roll,
     rounds: Rounds,
     links: Links,
     /// By shard.
@@ -99,6 +104,7 @@ impl Leader {
             window: settings.window(books.shards()),
             pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
         };
+        let funds_wait = Duration::from_millis(settings.funds_wait_ms);
         let mut speculation = Speculation::new(term, limits, books);
         let retention = Retention::new(now, settings, books, &mut speculation.effects.ops);
         Self {
@@ -109,6 +115,7 @@ impl Leader {
             speculation,
             desk: Desk::default(),
             waiting: Waiting::new(now),
+            roll: Roll::new(now, (books.shard(), books.shards()), funds_wait * ABSENT_AFTER_WAITS),
             rounds: Rounds::new(now, settings),
             links: Links::new(now, term, seats, books, settings),
             peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),

@@ -2,7 +2,8 @@
 //!
 //! A payer who has just been paid may be quicker than the offer or receipt that says so, and a full
 //! window may have room in a moment. Such a transfer waits briefly, holding its ID and nothing
-//! else. A waiting transfer has not been accepted, so giving up on it changes nothing.
+//! else. A waiting transfer has not been accepted, so giving up on it changes nothing. A rejection
+//! is for good, so none is made for lack of funds until the roll call shows that none are on their way.
 
 use std::{
     collections::VecDeque,
@@ -16,16 +17,27 @@ use tollgate_wire::Refusal;
 use super::{Leader, desk::Watcher};
 use crate::{Caller, Context};
 
-/// The most transfers that wait. Beyond that they are decided at once.
+/// The most transfers that wait. Beyond that they are refused.
 const WAITING_MAX: usize = 2_048;
 /// The pause after trying them all, for each one tried, which keeps that to a small share of time.
 const RETRY_PAUSE_EACH: Duration = Duration::from_micros(4);
+/// How long a shortfall is given to cure itself before the roll is called. Most offers take less.
+const SHORTFALL_GRACE: Duration = Duration::from_millis(20);
 
 /// A new transfer and its first sender, whose `wait` is the tier that it is to get.
 pub(super) struct Submission {
     pub transfer: Transfer,
     pub downgrade: bool,
     pub sender: Watcher,
+}
+
+/// What to do about a transfer that cannot be decided yet.
+enum Course {
+    /// Try again by then. If there is no room to wait, refuse it.
+    Wait(Instant, Refusal),
+    Refuse(Refusal),
+    /// Decide it on the funds that there are.
+    Decide,
 }
 
 pub(super) struct Waiting {
@@ -61,37 +73,35 @@ impl Leader {
         let refusal = loop {
             let mode = Mode { instant: sender.wait == Tier::Instant, patient };
             let held = self.speculation.held_count();
-            let (patience, refusal) =
-                match self.speculation.submit(cx.now, cx.books, transfer, mode) {
-                    Verdict::Tentative(depends_on) => {
-                        cx.counters.held += (self.speculation.held_count() - held) as u64;
-                        return self.acknowledge(cx, submission, depends_on);
-                    }
-                    Verdict::Proposed => {
-                        self.rounds.hurry();
-                        return self.desk.open(submission.transfer.id, Some(submission.sender));
-                    }
-                    Verdict::Capped(cap) if *downgrade => {
-                        (sender.wait, sender.downgraded) = (Tier::Fast, Some(cap));
-                        cx.counters.downgraded[cap as usize] += 1;
-                        continue;
-                    }
-                    // These two pass by themselves, within moments of a change of leader.
-                    Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => {
-                        (self.settings.funds_wait_ms, Some(Refusal::Capped(cap)))
-                    }
-                    Verdict::Capped(cap) => break Refusal::Capped(cap),
-                    Verdict::Blocked(obstacle) => self.patience(cx, obstacle),
-                };
-            let until = sender.since + Duration::from_millis(patience);
-            if cx.now < until && self.waiting.queue.len() < WAITING_MAX {
-                self.desk.open(transfer.id.clone(), None);
-                self.waiting.due = Some(self.waiting.due.map_or(until, |due| due.min(until)));
-                return self.waiting.queue.push_back(submission);
-            }
-            match refusal {
-                Some(refusal) => break refusal,
-                None => patient = false,
+            let course = match self.speculation.submit(cx.now, cx.books, transfer, mode) {
+                Verdict::Tentative(depends_on) => {
+                    cx.counters.held += (self.speculation.held_count() - held) as u64;
+                    return self.acknowledge(cx, submission, depends_on);
+                }
+                Verdict::Proposed => {
+                    self.rounds.hurry();
+                    return self.desk.open(submission.transfer.id, Some(submission.sender));
+                }
+                Verdict::Capped(cap) if *downgrade => {
+                    (sender.wait, sender.downgraded) = (Tier::Fast, Some(cap));
+                    cx.counters.downgraded[cap as usize] += 1;
+                    continue;
+                }
+                // These two pass by themselves, within moments of a change of leader.
+                Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => {
+                    self.wait_briefly(cx.now, sender.since, Refusal::Capped(cap))
+                }
+                Verdict::Capped(cap) => break Refusal::Capped(cap),
+                Verdict::Blocked(obstacle) => self.face(cx.now, sender.since, obstacle),
+            };
+            match course {
+                Course::Wait(until, _) if self.waiting.queue.len() < WAITING_MAX => {
+                    self.desk.open(transfer.id.clone(), None);
+                    self.waiting.due = Some(self.waiting.due.map_or(until, |due| due.min(until)));
+                    return self.waiting.queue.push_back(submission);
+                }
+                Course::Wait(_, refusal) | Course::Refuse(refusal) => break refusal,
+                Course::Decide => patient = false,
             }
         };
         cx.counters.refused += 1;
@@ -99,18 +109,32 @@ impl Leader {
         self.desk.abandon(cx, &transfer.id);
     }
 
-    /// How many milliseconds an obstacle is given, and the refusal after that. With none, the
-    /// transfer is then decided on the funds that there are.
-    fn patience(&self, cx: &Context, obstacle: Obstacle) -> (u64, Option<Refusal>) {
-        let wait_ms = self.settings.funds_wait_ms;
-        match obstacle {
-            Obstacle::Shortfall if cx.books.shards() == 1 => (0, None),
-            // Most are real overdrafts, whose senders should not wait long to hear so.
-            Obstacle::Shortfall => (wait_ms / 4, None),
-            Obstacle::PendingFunds => (wait_ms, None),
-            Obstacle::ReservedFunds => (wait_ms, Some(Refusal::FundsReserved)),
-            Obstacle::Window => (wait_ms, Some(Refusal::WindowFull)),
+    /// What to do about an obstacle to a transfer that arrived at `since`.
+    fn face(&mut self, now: Instant, since: Instant, obstacle: Obstacle) -> Course {
+        let wait = Duration::from_millis(self.settings.funds_wait_ms);
+        let call_from = match obstacle {
+            Obstacle::Shortfall if self.roll.covers(since) => return Course::Decide,
+            Obstacle::Shortfall => since + wait.min(SHORTFALL_GRACE),
+            Obstacle::PendingFunds => since + wait,
+            Obstacle::ReservedFunds => {
+                return self.wait_briefly(now, since, Refusal::FundsReserved);
+            }
+            Obstacle::Window => return self.wait_briefly(now, since, Refusal::WindowFull),
+        };
+        // Shards that fail one after another must not hold it up for ever.
+        let limit = call_from + self.roll.patience();
+        if now < call_from {
+            Course::Wait(call_from, Refusal::Overloaded)
+        } else if now >= limit || self.roll.covers(since) {
+            Course::Decide
+        } else {
+            Course::Wait(self.roll.want(now, since).min(limit), Refusal::Overloaded)
         }
+    }
+
+    fn wait_briefly(&self, now: Instant, since: Instant, refusal: Refusal) -> Course {
+        let until = since + Duration::from_millis(self.settings.funds_wait_ms);
+        if now < until { Course::Wait(until, refusal) } else { Course::Refuse(refusal) }
     }
 
     /// Tries again all that wait. Any event may have freed one, so this runs on every poll that
@@ -122,10 +146,15 @@ impl Leader {
             return;
         }
         self.waiting.due = None;
+        self.roll.review(cx.now);
         self.waiting.retry_from = cx.now + RETRY_PAUSE_EACH * count as u32;
         for _ in 0..count {
             let submission = self.waiting.queue.pop_front().expect("they were counted");
             self.admit(cx, submission);
+        }
+        let links = &self.links;
+        for peer in self.roll.poll(cx.now, |peer| links.link(peer).is_open()) {
+            self.call(cx.now, peer);
         }
     }
 }

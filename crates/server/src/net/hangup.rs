@@ -48,6 +48,11 @@ impl Hangup {
         }
     }
 
+    /// Whether nothing was listening.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == ErrorKind::ConnectionRefused)
+    }
+
     /// Whether it is part of ordinary life, and nothing for an operator to read about.
     pub fn is_ordinary(&self) -> bool {
         self.is_by_other_end() || matches!(self, Self::Superseded)

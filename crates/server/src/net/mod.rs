@@ -64,8 +64,10 @@ impl<M: Serialize + DeserializeOwned> Message for M {}
 #[derive(Debug, PartialEq)]
 pub enum Incoming<M> {
     Peer(Node, M),
-    /// Its last connection was closed, reset or refused.
+    /// Its last connection was closed or reset.
     PeerLost(Node),
+    /// There is no connection with it, and a dial was refused: nothing listens at its address.
+    PeerGone(Node),
     /// A peer has turned us away, and shown its cluster file.
     Cluster(Box<Cluster>),
     Call(Id, Call),

@@ -6,6 +6,9 @@
 //!
 //! Replicas repeat what matters, so a message for a peer that is away or far behind is dropped. A
 //! queue of stale messages would only delay the fresh ones.
+//!
+//! A reset does not show that a process has ended: anything on the path can send one. So a replica
+//! of our own shard is dialled again at once, and is called gone only if that is refused.
 
 use std::{
     net::SocketAddr,
@@ -37,6 +40,9 @@ const BACKOFF_UNWELCOME: Duration = Duration::from_secs(1);
 /// How long successive dials wait for an answer, over and over. The kernel would repeat a lost SYN
 /// only after a second; the longer wait is for peers that are really that far away.
 const DIAL_TIMEOUTS_MS: [u64; 4] = [150, 300, 300, 1_000];
+/// The most dials after resets that skip the pause, in each `BACKOFF_UNWELCOME`. A dying process
+/// may close its port last, so one is not enough.
+const REDIALS_MAX: u32 = 3;
 
 /// The ways to one peer.
 #[derive(Default)]
@@ -46,6 +52,8 @@ pub struct Route {
     /// Dials that have failed since the last welcome.
     failures: u32,
     dial_after: Option<Instant>,
+    /// The dials that have skipped the pause, and when the first did.
+    redials: Option<(u32, Instant)>,
 }
 
 impl Route {
@@ -53,6 +61,17 @@ impl Route {
         let pause = BACKOFF_MIN * 2u32.pow(self.failures.min(8));
         self.dial_after = self.dial_after.max(Some(now + pause.min(BACKOFF_MAX)));
         self.failures = self.failures.wrapping_add(1);
+    }
+
+    /// Lifts the pause before the next dial, unless that has been done too often.
+    fn try_hasten(&mut self, now: Instant) -> bool {
+        self.redials.take_if(|(_, since)| now >= *since + BACKOFF_UNWELCOME);
+        let (count, _) = self.redials.get_or_insert((0, now));
+        let hastens = *count < REDIALS_MAX;
+        if hastens {
+            (*count, self.dial_after) = (*count + 1, None);
+        }
+        hastens
     }
 }
 
@@ -154,14 +173,22 @@ impl<M: Message> Network<M> {
         if route.dialled.take_if(|dialled| *dialled == id).is_some() {
             route.back_off(now);
         }
-        if route.dialled.or(route.accepted).is_none() {
-            self.report_loss(node, hangup);
+        if route.dialled.or(route.accepted).is_some() {
+            return;
+        }
+        let is_in_doubt = hangup.is_by_other_end() && !hangup.is_refusal();
+        let redials = is_in_doubt && node.shard == self.node.shard && route.try_hasten(now);
+        self.report_loss(node, hangup);
+        if redials {
+            self.dial(now, node);
         }
     }
 
     /// Only the other end's word counts as a loss. Silence is for the replica's own timers to judge.
     fn report_loss(&mut self, node: Node, hangup: &Hangup) {
-        if hangup.is_by_other_end() {
+        if hangup.is_refusal() {
+            self.incoming.push(Incoming::PeerGone(node));
+        } else if hangup.is_by_other_end() {
             self.incoming.push(Incoming::PeerLost(node));
         }
     }
@@ -213,6 +240,7 @@ impl<M: Message> Network<M> {
             Err(why) => {
                 connection.party = Party::Unwelcoming(node);
                 route.dial_after = Some(now + BACKOFF_UNWELCOME);
+                route.redials = Some((REDIALS_MAX, now));
                 let address = connection.address;
                 self.complaints.log(now, Some(address), &Hangup::Unwelcome(node, why));
             }

@@ -193,8 +193,21 @@ fn a_dead_peer_is_reported_and_reached_again_by_name_when_it_returns() {
     all.run_until(reach);
     let cluster = all.networks.pop().unwrap().cluster;
     all.run_until(|all| all.received[0].contains(&Incoming::PeerLost(node(2))));
+    all.run_until(|all| all.received[0].contains(&Incoming::PeerGone(node(2))));
     all.networks.push(Network::bind(cluster, node(2), None).unwrap());
     all.run_until(reach);
+}
+
+#[test]
+fn a_peer_whose_connection_is_reset_is_dialled_again_and_not_called_gone() {
+    let mut all = Shardlet::open();
+    all.send(0, 1, "hello");
+    all.run_until_heard(1, 0, "hello");
+    all.networks[1].close(Instant::now(), 1, Hangup::Slow);
+    all.run_until(|all| {
+        all.networks[1].connections.values().any(|it| it.party == Party::Peer(node(0)))
+    });
+    assert_eq!(all.received[0], [Incoming::PeerLost(node(1))]);
 }
 
 #[test]

@@ -12,6 +12,7 @@
 //! | `pay alice bob 80 instant` | gives the acknowledgment. Add `only` to forbid a downgrade, or `as 1` to reuse a key |
 //! | `send alice bob 80 safe` | the same without waiting |
 //! | `status alice:1` | what its client is told in the end |
+//! | `heard alice:1` | what it has been told by now. Each step is followed by 30 ms |
 //! | `lookup alice:1`, `ticket alice:1` | asks anew, without or with its first ticket |
 //! | `balance bob`, `balances` | one wallet in full; every final balance |
 //! | `leader of alice` | which seat leads |
@@ -23,7 +24,9 @@
 //! | `outdated replicas` | those that run on an earlier cluster file |
 //! | `slow disks of alice by 200ms` | slows its shard's commits |
 //! | `separate alice from bob` | cuts their shards apart |
-//! | `stop shard of alice` | takes its power |
+//! | `separate leader of alice from bob` | cuts only that replica from the other shard |
+//! | `stall alice towards bob for 200ms` | holds up what one shard sends the other |
+//! | `stop shard of alice`, `stop leader of alice` | takes its power |
 //! | `restart the client` | it forgets all but its tickets |
 //! | `heal`, `wait 300ms` | ends all trouble; lets time pass |
 //!
@@ -81,6 +84,7 @@ fn play(stage: &mut Stage, words: &[&str]) -> String {
             }
         }
         ["status", id] => return stage.status(id),
+        ["heard", id] => return stage.heard(id),
         ["lookup", id] => return stage.look_up(id, false),
         ["ticket", id] => return stage.look_up(id, true),
         ["balance", name] => return stage.balance(name),
@@ -129,6 +133,18 @@ fn make_trouble(stage: &mut Stage, words: &[&str]) {
         ["separate", one, "from", other] => {
             let (one, other) = (stage.hosts(one), stage.hosts(other));
             stage.world.cut(Ends::of(one), Ends::of(other), FOREVER);
+        }
+        ["separate", "leader", "of", one, "from", other] => {
+            let (one, other) = (stage.leader(one), stage.hosts(other));
+            stage.world.cut(Ends::of([one]), Ends::of(other), FOREVER);
+        }
+        ["stall", one, "towards", other, "for", time] => {
+            let (one, other) = (stage.hosts(one), stage.hosts(other));
+            stage.world.stall(Ends::of(one), Ends::of(other), duration(time));
+        }
+        ["stop", "leader", "of", name] => {
+            let leader = stage.leader(name);
+            stage.world.stop(leader, Stop::PowerCut, FOREVER);
         }
         ["stop", "shard", "of", name] => {
             for host in stage.hosts(name) {

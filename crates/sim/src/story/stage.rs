@@ -117,10 +117,17 @@ impl Stage {
     }
 
     pub fn status(&mut self, id: &str) -> String {
+        self.wait_until(|stage| stage.latest(id).is_some_and(Progress::is_last));
+        self.heard(id)
+    }
+
+    pub fn heard(&self, id: &str) -> String {
+        self.say(self.latest(id))
+    }
+
+    fn latest(&self, id: &str) -> Option<&Progress> {
         let id = self.cast.id(id);
-        let (&tag, _) = self.transfers.iter().rfind(|(_, it)| it.0 == id).expect("it was sent");
-        self.wait_until(|stage| stage.transfers[&tag].1.last().is_some_and(Progress::is_last));
-        self.say(self.transfers[&tag].1.last())
+        self.transfers.values().rfind(|it| it.0 == id).expect("it was sent").1.last()
     }
 
     pub fn look_up(&mut self, id: &str, by_ticket: bool) -> String {

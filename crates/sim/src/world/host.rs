@@ -35,8 +35,12 @@ pub(super) enum HostEvent {
     Start,
     /// A frame from another replica.
     Frame(HostId, Vec<u8>),
-    /// The connection with that replica was reset.
-    Reset(Node),
+    /// The connection with that host was reset.
+    Reset(HostId),
+    /// That host tries to connect.
+    Dial(HostId),
+    /// Nothing listened at that replica's address.
+    Refused(Node),
     /// A peer has refused it as the former holder of its seat, and sent this file to say why.
     TurnedAway(Box<Cluster>),
     /// For the process of the start with this number, and no later one.
@@ -154,7 +158,9 @@ impl World {
                 self.start(id);
             }
             HostEvent::Frame(from, frame) => self.receive_frame(id, from, &frame),
-            HostEvent::Reset(node) => self.deliver(id, Input::PeerLost(node)),
+            HostEvent::Reset(peer) => self.receive_reset(id, peer),
+            HostEvent::Dial(from) => self.receive_dial(id, from),
+            HostEvent::Refused(node) => self.deliver(id, Input::PeerGone(node)),
             HostEvent::TurnedAway(cluster) => self.deliver(id, Input::Cluster(cluster)),
             HostEvent::Process(start, event) if start == host.starts && host.process.is_some() => {
                 self.handle_process_event(id, event);

@@ -11,7 +11,7 @@ use tollgate_wire::{Call, Cluster, Node, Reply, Request, Role, frame};
 use super::{
     Event, HostId, Moment, Stop, World,
     guard::guarded,
-    host::{HostEvent, RESTART_AFTER, generation},
+    host::{Host, HostEvent, RESTART_AFTER, generation},
     trace,
 };
 use crate::{
@@ -28,6 +28,7 @@ const HASTY_TURNS_MAX: u32 = 1_000;
 pub(super) enum Input {
     Peer(Node, PeerMessage),
     PeerLost(Node),
+    PeerGone(Node),
     Call(Session, Call),
     SessionClosed(Session),
     Synced(u64),
@@ -114,6 +115,7 @@ impl Process {
             match input {
                 Input::Peer(from, message) => replica.handle_peer(now, from, message),
                 Input::PeerLost(node) => replica.handle_peer_lost(now, node),
+                Input::PeerGone(node) => replica.handle_peer_gone(now, node),
                 Input::Call(session, call) => replica.handle_call(now, session, call),
                 Input::SessionClosed(session) => replica.handle_session_closed(session),
                 Input::Synced(number) => replica.handle_synced(number),
@@ -160,10 +162,7 @@ impl World {
         let (sender, theirs) = (self.hosts[from].node, self.hosts[from].generation);
         let host = &mut self.hosts[id];
         let Some(process) = &mut host.process else {
-            if host.powered {
-                self.reset_connection(id, from);
-            }
-            return;
+            return self.receive_dial(id, from);
         };
         if theirs > 0 {
             let known = process.heirs.entry(sender).or_default();
@@ -185,7 +184,29 @@ impl World {
     /// Lets `peer` find that its connection with host `id` is gone.
     pub(super) fn reset_connection(&mut self, id: HostId, peer: HostId) {
         if let Some(at) = self.network.arrival(self.now, id, peer) {
-            self.agenda.add(at, Event::Host(peer, HostEvent::Reset(self.hosts[id].node)));
+            self.agenda.add(at, Event::Host(peer, HostEvent::Reset(id)));
+        }
+    }
+
+    /// A host finds its connection with `peer` reset, and dials again.
+    pub(super) fn receive_reset(&mut self, id: HostId, peer: HostId) {
+        let node = self.hosts[peer].node;
+        self.deliver(id, Input::PeerLost(node));
+        if node.shard == self.hosts[id].node.shard
+            && let Some(at) = self.network.arrival(self.now, id, peer)
+        {
+            self.agenda.add(at, Event::Host(peer, HostEvent::Dial(id)));
+        }
+    }
+
+    /// A host that has power and no process refuses whoever dials it.
+    pub(super) fn receive_dial(&mut self, id: HostId, from: HostId) {
+        let Host { node, powered, ref process, .. } = self.hosts[id];
+        if powered
+            && process.is_none()
+            && let Some(at) = self.network.arrival(self.now, id, from)
+        {
+            self.agenda.add(at, Event::Host(from, HostEvent::Refused(node)));
         }
     }
 

@@ -56,9 +56,9 @@ impl World {
         self.network.weather = (weather, self.now + lasting);
     }
 
-    /// Tells a host that its connection with `peer` was reset, though nothing is wrong.
+    /// Tells a host that `peer` has refused its dial, though nothing is wrong.
     pub fn false_alarm(&mut self, id: HostId, peer: Node) {
-        self.deliver(id, Input::PeerLost(peer));
+        self.deliver(id, Input::PeerGone(peer));
     }
 
     /// Stops a host's process, perhaps in the middle of a write, and starts it again later.

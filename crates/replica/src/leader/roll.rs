@@ -1,0 +1,151 @@
+//! The roll call: evidence that no money is on its way, before a transfer is rejected for lack of it.
+//!
+//! A leader puts an offer or a receipt on its link in the very step in which it acknowledges the
+//! transfer, and links keep order. So once a shard's leader has answered a call that we made after a
+//! transfer arrived, we have all that it acknowledged before that transfer was sent. Only a leader
+//! within its tenure answers, since a successor may have acknowledged more.
+//!
+//! A call costs two frames a shard, so one serves all who wait, and calls have a budget. A shard that
+//! has long owed an answer is *absent*, and nobody waits for it: one that is down must not keep the
+//! others from rejecting overdrafts.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::ShardId;
+
+/// The pause after a call, for each shard called, and the least.
+const PAUSE_EACH: Duration = Duration::from_millis(1);
+const PAUSE_MIN: Duration = Duration::from_millis(5);
+/// When a shard that has not answered is called again. Nothing else would show a lost frame soon.
+const REPEAT_AFTER: Duration = Duration::from_millis(50);
+
+/// When a call was made, in nanoseconds of the caller's term. The answer echoes it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Call(u64);
+
+pub(super) struct Roll {
+    began: Instant,
+    /// For how long a shard may owe an answer before it is absent.
+    patience: Duration,
+    /// By shard. Our own is none.
+    members: Vec<Option<Member>>,
+    /// All but the absent have answered a call made at this time or later. None if all are absent.
+    answered: Option<Instant>,
+    /// When the latest transfer arrived that needs a call.
+    wanted: Option<Instant>,
+    next_call: Instant,
+}
+
+struct Member {
+    called: Instant,
+    /// When the latest call that it has answered was made.
+    answered: Instant,
+    /// Since when it has owed an answer, or had no link.
+    silent_since: Option<Instant>,
+}
+
+impl Roll {
+    pub fn new(now: Instant, (own, shards): (ShardId, u16), patience: Duration) -> Self {
+        let member = || Member { called: now, answered: now, silent_since: Some(now) };
+        Self {
+            began: now,
+            patience,
+            members: (0..shards).map(|shard| (shard != own).then(member)).collect(),
+            answered: (shards > 1).then_some(now),
+            wanted: None,
+            next_call: now,
+        }
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.patience
+    }
+
+    fn member(&mut self, peer: ShardId) -> &mut Member {
+        self.members[usize::from(peer)].as_mut().expect("a shard does not call itself")
+    }
+
+    /// Whether all that other shards had acknowledged at `time` is here, but for the absent.
+    pub fn covers(&self, time: Instant) -> bool {
+        self.answered.is_none_or(|answered| time < answered)
+    }
+
+    /// Asks for a call that will cover `time`, and says when to look again.
+    pub fn want(&mut self, now: Instant, time: Instant) -> Instant {
+        self.wanted = self.wanted.max(Some(time));
+        self.next_call.max(now + PAUSE_MIN)
+    }
+
+    /// Works out who is absent by now, and forgets what was wanted: it may be needed no longer.
+    pub fn review(&mut self, now: Instant) {
+        let is_present = |it: &&Member| it.silent_since.is_none_or(|at| now < at + self.patience);
+        self.answered =
+            self.members.iter().flatten().filter(is_present).map(|it| it.answered).min();
+        self.wanted = None;
+    }
+
+    /// The shards to call now, of those that `can_call`.
+    pub fn poll(&mut self, now: Instant, can_call: impl Fn(ShardId) -> bool) -> Vec<ShardId> {
+        let Some(wanted) = self.wanted.filter(|_| now >= self.next_call) else { return Vec::new() };
+        let is_due = |it: &Member| {
+            it.answered <= wanted && (it.called <= wanted || now >= it.called + REPEAT_AFTER)
+        };
+        let due = (0..).zip(&self.members).filter(|(_, it)| it.as_ref().is_some_and(is_due));
+        let due: Vec<_> = due.map(|(peer, _)| peer).filter(|&peer| can_call(peer)).collect();
+        if !due.is_empty() {
+            self.next_call = now + PAUSE_MIN.max(PAUSE_EACH * due.len() as u32);
+        }
+        due
+    }
+
+    /// A call for `peer`, which owes an answer from now on.
+    pub fn call(&mut self, now: Instant, peer: ShardId) -> Call {
+        self.miss(now, peer);
+        self.member(peer).called = now;
+        Call((now - self.began).as_nanos() as u64)
+    }
+
+    /// There is no link to `peer`.
+    pub fn miss(&mut self, now: Instant, peer: ShardId) {
+        self.member(peer).silent_since.get_or_insert(now);
+    }
+
+    /// Whether `peer` owes an answer to a call that is due to be repeated.
+    pub fn is_owed(&mut self, now: Instant, peer: ShardId) -> bool {
+        let member = self.member(peer);
+        member.silent_since.is_some() && now >= member.called + REPEAT_AFTER
+    }
+
+    pub fn take_answer(&mut self, now: Instant, peer: ShardId, Call(nanos): Call) {
+        let made = self.began + Duration::from_nanos(nanos).min(now - self.began);
+        let member = self.member(peer);
+        member.answered = member.answered.max(made);
+        member.silent_since = (member.answered < member.called).then_some(now);
+        // One that was absent counts again.
+        let answered = member.answered;
+        self.answered = Some(self.answered.map_or(answered, |all| all.min(answered)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_of_overdrafts_costs_a_thousand_calls_a_second_at_most() {
+        let start = Instant::now();
+        let (mut roll, mut calls) = (Roll::new(start, (0, 64), Duration::from_secs(1)), 0);
+        for step in 1..=100_000 {
+            let now = start + Duration::from_micros(100) * step;
+            roll.review(now);
+            roll.want(now, now - Duration::from_micros(1));
+            for peer in roll.poll(now, |_| true) {
+                let call = roll.call(now, peer);
+                roll.take_answer(now, peer, call);
+                calls += 1;
+            }
+        }
+        assert!((9_000..=10_000 + 63).contains(&calls), "{calls} in 10 s");
+    }
+}
