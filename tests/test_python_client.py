@@ -7,7 +7,7 @@ from itertools import islice
 
 import httpx
 import pytest
-from conftest import ROOT, dev_cluster
+from conftest import PATIENCE_S, ROOT, dev_cluster
 
 from tollgate import Client, Outcome, Payment, TollgateError, new_key
 
@@ -49,6 +49,30 @@ class Breaking(httpx.HTTPTransport):
         return httpx.Response(response.status_code, headers=response.headers, content=broken())
 
 
+class Renaming(httpx.HTTPTransport):
+    """Makes one gateway look like many, of which `hint` is said to be beside every leader."""
+
+    def __init__(self, hint: str):
+        super().__init__()
+        self.hint, self.hangs, self.asked = hint, False, []
+
+    def handle_request(self, request):
+        name = request.url.host
+        self.asked.append(name)
+        request.url = request.url.copy_with(host="127.0.0.1")
+        request.headers["host"] = "127.0.0.1"
+        patience_s = request.extensions["timeout"]["read"]
+        request.extensions["timeout"] = httpx.Timeout(PATIENCE_S).as_dict()
+        response = super().handle_request(request)
+        if self.hangs and name == self.hint:
+            assert patience_s < 1
+            response.close()
+            raise httpx.ReadTimeout("hung")
+        hint = response.headers["tollgate-leader"]
+        response.headers["tollgate-leader"] = hint.replace("127.0.0.1", self.hint)
+        return response
+
+
 def test_keys_are_uuidv7():
     assert uuid.UUID(new_key()).version == 7
 
@@ -73,6 +97,18 @@ def test_every_tier_settles_even_if_the_first_gateway_is_dead(dev):
         outcome = ledger.transfer(key=tier, payer=alice, payee=bob, amount=10, tier=tier)
         assert (outcome.status, ledger.settle(outcome).status) == (status, "completed")
     assert ledger.wallet(bob).final == 30
+
+
+@pytest.mark.parametrize("hint, asked", [("b", "abab" + "ba" + "a"), ("stranger", "aaaa" + "a" + "a")])
+def test_a_hint_is_followed_only_to_a_given_gateway_and_only_while_that_answers(dev, hint, asked):
+    gateways, payers = Renaming(hint), [dev.wallet(0, 100), dev.wallet(1, 100)]
+    bob, urls = dev.wallet(2), [dev.url.replace("127.0.0.1", name) for name in "ab"]
+    ledger = Client(urls, transport=gateways, deadline_s=PATIENCE_S)
+    for number, shard in enumerate([0, 0, 1, 1, 0, 1]):
+        gateways.hangs = number >= 4
+        ledger.transfer(key=f"k{number}", payer=payers[shard], payee=bob, amount=1)
+    assert "".join(gateways.asked) == asked
+    assert dev.client().wallet(bob).final == 6
 
 
 def test_a_lost_answer_is_asked_for_again_and_pays_once(dev):

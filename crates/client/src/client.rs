@@ -13,8 +13,8 @@ use tollgate_wire::{Cluster, Node, Reply, Request, Ticket, Token};
 use crate::{
     Error, ErrorKind, Handle, Outcome, Progress,
     dial::Dialer,
-    discover,
     driver::{Driver, Waiter},
+    http,
     router::{Order, Route},
 };
 
@@ -77,7 +77,7 @@ impl Client {
     /// A client of the cluster whose gateway is at `url`. The gateway is asked only where the
     /// replicas are.
     pub async fn connect(url: &str, options: Options) -> Result<Self, Error> {
-        Self::new(discover::cluster(url, &options).await?, options)
+        Self::new(http::cluster(url, &options).await?, options)
     }
 
     /// The same client with another token.
@@ -116,6 +116,11 @@ impl Client {
     /// The shard that `wallet` lives on.
     pub fn shard_of(&self, wallet: WalletId) -> ShardId {
         wallet.shard(self.shard_count())
+    }
+
+    /// The replica that it takes for a shard's leader, if it has found one. That may be out of date.
+    pub fn leader(&self, shard: ShardId) -> Option<Node> {
+        Some(Node { shard, seat: self.drivers.get(usize::from(shard))?.leader()? })
     }
 
     /// Sends a transfer. `downgrade` lets an instant one beyond a cap become fast.

@@ -58,6 +58,8 @@ impl Waiter {
 struct Inbox {
     orders: Vec<(Order, Waiter)>,
     waker: Option<Waker>,
+    /// The one thing that goes the other way: whom the task takes for the leader.
+    leader: Option<Seat>,
     /// Set when either the client or the task is gone.
     closed: bool,
 }
@@ -92,6 +94,10 @@ impl Driver {
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         });
         Self { inbox, orders_max: options.outstanding_max }
+    }
+
+    pub fn leader(&self) -> Option<Seat> {
+        lock(&self.inbox).leader
     }
 
     pub fn send(&self, order: Order, waiter: Waiter) {
@@ -160,6 +166,7 @@ impl Future for Task {
             self.ask_around(now);
         }
         self.router.poll(now);
+        lock(&self.inbox).leader = self.router.leader();
         while let Some(action) = self.router.poll_action() {
             self.act(action);
         }

@@ -12,6 +12,7 @@ mod extract;
 mod feed;
 #[cfg(test)]
 mod fuzz;
+mod hint;
 mod listener;
 mod metrics;
 mod origin;

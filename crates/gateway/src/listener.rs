@@ -1,9 +1,10 @@
 //! Connections: accepting them, bounding them, and letting them finish.
 
-use std::{convert::Infallible, io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
 
 use hyper::{server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -12,6 +13,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tollgate_wire::tcp;
 
 use crate::door::Door;
 
@@ -21,6 +23,9 @@ const BACKLOG: u32 = 4_096;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// From the end of one request until the next one's head is whole, so also the idle time.
 const HEAD_TIME_MAX: Duration = Duration::from_secs(60);
+/// Drops a caller that has vanished, or has read nothing for this long.
+#[cfg(target_os = "linux")]
+const UNREAD_TIME_MAX: Duration = Duration::from_secs(30);
 /// Bounds a request's head, and what is queued for a reader that is slow.
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// Longer than a transfer's deadline, so that none that was accepted goes unanswered.
@@ -31,6 +36,8 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     let _ = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX as u64);
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
+    // A connection's first timeout is fixed by its handshake, before it can be tuned itself.
+    tune(&socket)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }
@@ -83,11 +90,14 @@ async fn connection(
     }
 }
 
-fn tune(stream: &TcpStream) -> io::Result<()> {
-    // Drops a client that has vanished, or has read nothing for this long.
+/// The remedy for loss that replicas have, with more patience for callers who are idle or slow.
+fn tune(socket: &impl AsFd) -> io::Result<()> {
+    tcp::tune(socket)?;
+    let socket = SockRef::from(socket);
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(Duration::from_secs(30)))?;
-    stream.set_nodelay(true)
+    socket.set_tcp_user_timeout(Some(UNREAD_TIME_MAX))?;
+    // Thousands may be idle, and `HEAD_TIME_MAX` ends those whose callers have vanished.
+    socket.set_keepalive(false)
 }
 
 async fn converse(

@@ -75,6 +75,14 @@ pub struct Machine {
     pub gateway_port: u16,
 }
 
+impl Machine {
+    /// Its gateway's host and port, as they stand in a URL.
+    pub fn gateway(&self) -> String {
+        let Self { host, gateway_port: port, .. } = self;
+        if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+    }
+}
+
 /// One shard's replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -132,10 +140,14 @@ impl Cluster {
         self.machines.iter().find(|machine| machine.name == name)
     }
 
+    /// The machine that a replica runs on, if there is such a replica.
+    pub fn machine_of(&self, node: Node) -> Option<&Machine> {
+        self.machine(&self.placement(node)?.machine)
+    }
+
     /// A replica's host and port, if there is such a replica.
     pub fn address(&self, node: Node) -> Option<(&str, u16)> {
-        let placement = self.placement(node)?;
-        Some((&self.machine(&placement.machine)?.host, placement.port))
+        Some((&self.machine_of(node)?.host, self.placement(node)?.port))
     }
 
     /// The hash of the root token, if the cluster has tokens and TLS.

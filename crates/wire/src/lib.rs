@@ -4,6 +4,7 @@
 
 mod cluster;
 pub mod frame;
+mod hint;
 mod reply;
 mod request;
 mod settings;
@@ -14,6 +15,7 @@ pub mod tls;
 mod token;
 
 pub use cluster::{BadCluster, Cluster, Machine, Node, Placement, Seat, Shard};
+pub use hint::Hint;
 pub use reply::{Answer, Balance, Feed, FeedItem, Leadership, Lot, Refusal, Reply, Response};
 pub use request::{BATCH_MAX, Call, Cursor, Fault, Request};
 pub use settings::Settings;

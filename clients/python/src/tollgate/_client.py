@@ -1,7 +1,7 @@
 """The client.
 
 Every request can be repeated without harm, because every transfer has a key. So whatever fails
-for a passing reason is sent again, to the next gateway, until the deadline.
+for a passing reason is sent again, to another gateway, until the deadline.
 """
 
 from __future__ import annotations
@@ -17,16 +17,20 @@ from urllib.parse import quote
 
 import httpx
 
+from ._gateways import Gateways
 from ._types import Event, Json, Outcome, Payment, Tier, TollgateError, Wallet
 
 _BATCH_SIZE = 1_000
 _OPEN_SIZE = 100_000
 # Longer than a lookup's wait, and than the gap between a stream's heartbeats.
 _TIMEOUT = httpx.Timeout(15.0, connect=2.0)
+# For a gateway that was chosen only to save time. The next try is patient.
+_HINTED_TIMEOUT = httpx.Timeout(0.5)
+_LIMITS = httpx.Limits(max_connections=100, max_keepalive_connections=20, keepalive_expiry=30.0)
 
 
 class Client:
-    """Talks to one gateway, or to any of several. Threads may share it.
+    """Talks to one gateway, or to whichever of several is quickest. Threads may share it.
 
     `url`, `token` and `ca` default to TOLLGATE_URL, TOLLGATE_TOKEN and TOLLGATE_CA. No new try
     starts once `deadline_s` has passed since a call began.
@@ -44,14 +48,19 @@ class Client:
         url = url or os.environ.get("TOLLGATE_URL", "http://127.0.0.1:7400")
         token = token or os.environ.get("TOLLGATE_TOKEN")
         ca = ca or os.environ.get("TOLLGATE_CA")
-        self._urls = [each.rstrip("/") for each in ([url] if isinstance(url, str) else url)]
-        self._turn = 0
         self._deadline_s = deadline_s
-        self._http = httpx.Client(
-            headers={"Authorization": f"Bearer {token}"} if token else {},
-            verify=ssl.create_default_context(cafile=ca),
-            timeout=_TIMEOUT,
-            transport=transport,
+        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        verify = ssl.create_default_context(cafile=ca)
+        self._gateways = Gateways(
+            httpx.Client(
+                base_url=f"{each.rstrip('/')}/v1/",
+                headers=headers,
+                verify=verify,
+                timeout=_TIMEOUT,
+                limits=_LIMITS,
+                transport=transport,
+            )
+            for each in ([url] if isinstance(url, str) else url)
         )
 
     def __enter__(self) -> Client:
@@ -62,7 +71,7 @@ class Client:
 
     def close(self) -> None:
         """Closes its connections."""
-        self._http.close()
+        self._gateways.close()
 
     def open_wallets(self, ids: Iterable[int]) -> None:
         """Opens those that are not open yet."""
@@ -76,7 +85,7 @@ class Client:
 
     def wallet(self, id: int) -> Wallet:
         """A wallet's balances."""
-        return Wallet.from_json(self._call("GET", f"wallets/{id}"))
+        return Wallet.from_json(self._call("GET", f"wallets/{id}", id))
 
     def history(self, id: int) -> Iterator[Event]:
         """A wallet's committed events, newest first."""
@@ -91,12 +100,12 @@ class Client:
     def issue(self, *, key: str, to: int, amount: int) -> Outcome:
         """Makes new money."""
         body = {"key": key, "to": to, "amount": amount}
-        return Outcome.from_json(self._call("POST", "issues", json=body))
+        return Outcome.from_json(self._call("POST", "issues", to, json=body))
 
     def redeem(self, *, key: str, payer: int, amount: int) -> Outcome:
         """Takes final money out of the ledger."""
         body = {"key": key, "from": payer, "amount": amount}
-        return Outcome.from_json(self._call("POST", "redemptions", json=body))
+        return Outcome.from_json(self._call("POST", "redemptions", payer, json=body))
 
     def transfer(
         self,
@@ -112,7 +121,7 @@ class Client:
         payment = Payment(
             key=key, payer=payer, payee=payee, amount=amount, tier=tier, downgrade=downgrade
         )
-        return Outcome.from_json(self._call("POST", "transfers", json=payment.to_json()))
+        return Outcome.from_json(self._call("POST", "transfers", payer, json=payment.to_json()))
 
     def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
         """Makes any number of payments, and gives each one's outcome or error, in order."""
@@ -153,20 +162,21 @@ class Client:
         """Events from `cursor`, from "start" or from now, reconnecting for ever and missing none
         that is committed. The first is of type `cursor`, and says that the stream has begun."""
         while True:
+            gateway = self._gateways.usual()
             try:
-                for event in self._stream({"wallet": wallet, "cursor": cursor}):
+                for event in self._stream(gateway, {"wallet": wallet, "cursor": cursor}):
                     cursor = event.cursor
                     yield event
             except TollgateError as error:
                 if not error.transient:
                     raise
-            self._turn += 1
+            self._gateways.shun(gateway)
             time.sleep(random.uniform(0.1, 1.0))
 
-    def _stream(self, params: Json) -> Iterator[Event]:
+    def _stream(self, gateway: httpx.Client, params: Json) -> Iterator[Event]:
         params = {name: value for name, value in params.items() if value is not None}
         try:
-            with self._http.stream("GET", self._url("events"), params=params) as response:
+            with gateway.stream("GET", "events", params=params) as response:
                 if response.is_error:
                     raise _refusal(response)
                 fields: dict[str, str] = {}
@@ -203,31 +213,38 @@ class Client:
             if not left or not tries.pause():
                 return [results[at] for at in range(len(payments))]
 
-    def _call(self, method: str, path: str, **content: Any) -> Json:
+    def _call(self, method: str, path: str, about: int | None = None, **content: Any) -> Json:
+        """Tries first the gateway beside the leader of the wallet that it is `about`, if known."""
         tries, unsure = _Tries(self._deadline_s), False
+        hinted = self._gateways.hinted(about) if about else None
         while True:
             try:
-                return self._send(method, path, **content)
+                return self._send(method, path, hinted, **content)
             except TollgateError as error:
                 # One try's refusal says nothing of an earlier try whose answer was lost.
                 unsure = error.may_have_happened = unsure or error.may_have_happened
-                if not error.transient or not tries.pause():
+                at_once = hinted is not None and error.code == "unreachable"
+                if not error.transient or not (tries.has_time() if at_once else tries.pause()):
                     raise
+                hinted = None
 
-    def _send(self, method: str, path: str, **content: Any) -> Json:
+    def _send(
+        self, method: str, path: str, hinted: httpx.Client | None = None, **content: Any
+    ) -> Json:
+        gateway = hinted or self._gateways.usual()
+        timeout = _HINTED_TIMEOUT if hinted else _TIMEOUT
         try:
-            response = self._http.request(method, self._url(path), **content)
+            response = gateway.request(method, path, timeout=timeout, **content)
         except httpx.TransportError as error:
-            self._turn += 1
+            self._gateways.shun(gateway)
             raise _unreachable(error) from error
+        if response.is_server_error:
+            self._gateways.shun(gateway)
         if response.is_error:
-            self._turn += response.is_server_error
             raise _refusal(response)
+        self._gateways.learn(response.headers.get("tollgate-leader", ""))
         answer: Json = response.json()
         return answer
-
-    def _url(self, path: str) -> str:
-        return f"{self._urls[self._turn % len(self._urls)]}/v1/{path}"
 
 
 class _Tries:
@@ -236,6 +253,10 @@ class _Tries:
     def __init__(self, deadline_s: float):
         self._end = time.monotonic() + deadline_s
         self._pause_s = 0.05
+
+    def has_time(self) -> bool:
+        """Whether another try may start now."""
+        return time.monotonic() < self._end
 
     def pause(self) -> bool:
         """Waits before another try, unless there is no time for one."""

@@ -27,15 +27,20 @@ pub struct Args {
     /// Agree to run without TLS and tokens
     #[arg(long)]
     insecure: bool,
-    /// How many cores it may use
-    #[arg(long, env = "TOLLGATE_GATEWAY_THREADS", default_value_t = 2)]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..))]
+    /// How many cores it may use [default: 2 on a machine of 8 or more, and otherwise 1]
+    #[arg(long, env = "TOLLGATE_GATEWAY_THREADS", default_value_t = usual_threads())]
+    #[arg(hide_default_value = true, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: u16,
     /// Where a dev cluster's supervisor takes faults
     #[arg(long, hide = true)]
     dev_control: Option<SocketAddr>,
     #[command(flatten)]
     logging: Logging,
+}
+
+/// Two threads wake each other for every request, which a small machine's replicas would pay for.
+fn usual_threads() -> u16 {
+    if std::thread::available_parallelism().is_ok_and(|cores| cores.get() >= 8) { 2 } else { 1 }
 }
 
 pub async fn run(args: Args) -> Result<Exit> {

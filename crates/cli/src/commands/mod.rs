@@ -112,6 +112,7 @@ impl Command {
             Self::Check(args) => check::run(&args).map(Exit::unless),
             Self::Drill(args) => light(drill::run(args)),
             Self::Replica(args) => replica::run(args),
+            Self::Gateway(args) if args.threads == 1 => light(gateway::run(args)),
             Self::Gateway(args) => on_threads(args.threads, gateway::run(args)),
             Self::Found(args) => found::run(args),
         }

@@ -4,8 +4,9 @@
 
 use std::{collections::BTreeMap, fs};
 
-use rustix::process::Signal;
-use tollgate_client::{Client, Options};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+use tollgate_client::{Client, Options, ask_gateway};
 use tollgate_ledger::Amount;
 use tollgate_local::{birth, placement::nodes_on, read_cluster, write_cluster};
 use tollgate_wire::{Cluster, Node, Reply, Request, Role};
@@ -46,11 +47,15 @@ impl Site {
         read_cluster(&self.scratch.path().join("cluster.toml")).unwrap()
     }
 
-    fn client(&self) -> Client {
+    fn options(&self) -> Options {
         let secrets = self.scratch.path().join("secrets");
         let (token, ca_pem) =
             (birth::root_token(&secrets).ok(), fs::read(secrets.join("ca.pem")).ok());
-        Client::new(self.cluster(), Options { token, ca_pem, ..Options::default() }).unwrap()
+        Options { token, ca_pem, ..Options::default() }
+    }
+
+    fn client(&self) -> Client {
+        Client::new(self.cluster(), self.options()).unwrap()
     }
 
     fn command(&self, line: &str) -> tokio::process::Command {
@@ -106,6 +111,22 @@ impl Site {
         let up = |node: Node| format!(r#"{{shard="{}",seat="{}"}} 1"#, node.shard, node.seat);
         let wanted: Vec<_> = cluster.nodes().map(up).collect();
         until(scrape, |lines| lines.as_ref().is_ok_and(|lines| *lines == wanted)).await.unwrap();
+    }
+
+    /// Waits until each gateway that is up hints at a `wanted` one for shard 1, as its status does.
+    async fn hints_lead_to(&self, wanted: impl Fn(&str) -> bool) {
+        let (cluster, options) = (self.cluster(), self.options());
+        for name in self.machines.keys() {
+            let url = format!("https://{}", cluster.machine(name).unwrap().gateway());
+            let get = async |path| ask_gateway(&url, path, None, &options).await.ok();
+            let agreed = async || {
+                let (read, status) = (get("/v1/wallets/1000000").await?, get("/v1/status").await?);
+                let (hint, status) = (read.hint()?, serde_json::from_slice::<Value>(&status.body));
+                assert_eq!((hint.shard, hint.shards), (1, 3));
+                (status.ok()?["shards"][1]["gateway"] == hint.gateway).then(|| hint.gateway.into())
+            };
+            until(agreed, |named: &Option<String>| named.as_deref().is_some_and(&wanted)).await;
+        }
     }
 
     async fn healthy(&self) {
@@ -200,6 +221,30 @@ async fn a_dead_machine_is_replaced_and_cannot_come_back() {
     // Now nothing commits without the newcomer.
     site.stop("b", Signal::KILL).await;
     load.advance(200).await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn every_gateway_names_the_one_beside_the_leader_and_bench_outlives_one_that_hangs() {
+    let (mut site, load) = Site::found().await;
+    let (cluster, leader) = (site.cluster(), Node { shard: 1, seat: 0 });
+    let beside = cluster.machine_of(leader).unwrap();
+    site.hints_lead_to(|gateway| gateway == beside.gateway()).await;
+
+    // Its leader goes on, so the other gateways keep naming it.
+    let own_file = format!("--cluster {}/cluster.toml", beside.name);
+    let is_it = |line: &str| line.contains("tollgate gateway ") && line.contains(&own_file);
+    let (pid, _) = processes_in(site.scratch.path()).into_iter().find(|it| is_it(&it.1)).unwrap();
+    let pid = Pid::from_raw(pid as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let bench = "bench --json --via http --rate 200 --wallets 200 --warmup 0 --duration 3s";
+    let report = site.run(&format!("{bench} --deadline 80s --history history")).await;
+    kill_process(pid, Signal::CONT).unwrap();
+    assert_eq!(report.says(0, "").json()["refusals"], json!({}));
+    site.run("check history").await.says(0, "No violation");
+
+    site.stop(&beside.name, Signal::KILL).await;
+    site.hints_lead_to(|gateway| gateway != beside.gateway()).await;
     load.finish().await;
 }
 

@@ -197,6 +197,11 @@ impl Router {
         }
     }
 
+    /// The seat that orders go to, if any has said that it leads.
+    pub(crate) fn leader(&self) -> Option<Seat> {
+        self.scout.leader()
+    }
+
     /// For how long it has been without a leader that it trusts, while orders wait for one.
     pub(crate) fn doubted_for(&self, now: Instant) -> Duration {
         self.scout.trouble(now)

@@ -67,6 +67,8 @@ pub struct Shard {
     /// The seat of its leader.
     #[schema(value_type = Option<u8>)]
     pub leader: Option<Seat>,
+    /// The host and port of the gateway on its leader's machine, which is the quickest to ask.
+    pub gateway: Option<String>,
     /// The highest term among its replicas.
     pub term: u64,
     /// How many wallets were ever opened on it.

@@ -6,7 +6,7 @@ use axum::{Json, extract::State, http::header, response::IntoResponse};
 use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, Node, Role};
+use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, Machine, Node, Role};
 
 use crate::{
     Gateway,
@@ -98,6 +98,7 @@ fn shard(cluster: &Cluster, survey: &Survey, shard: ShardId) -> Shard {
     Shard {
         shard,
         leader: leader.map(|leader| leader.node.seat),
+        gateway: leader.and_then(|leader| cluster.machine_of(leader.node)).map(Machine::gateway),
         term: up.clone().map(|each| each.leadership.term).max().unwrap_or(0),
         wallets: up.map(|each| each.wallets).max().unwrap_or(0),
         exposure: leading.exposure.into(),

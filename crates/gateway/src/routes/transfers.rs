@@ -20,6 +20,7 @@ use crate::{
         RedemptionRequest, Text, TierName, TransferRequest,
     },
     extract::{Body, Caller, Path, Query, Raw, decode, decode_object},
+    hint::Hinted,
 };
 
 /// About what one payment of a batch holds while it is under way, however short its text.
@@ -34,16 +35,18 @@ const LAST_LOOK: Duration = Duration::from_secs(1);
 /// Answers once the transfer has reached its tier, or has been rejected. Sending the same transfer
 /// again never pays twice, and gives its present status. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", request_body = TransferRequest,
-    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome)))]
+    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
+        headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn transfer(
     State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
     Body(request): Body<TransferRequest>,
-) -> Result<Json<Outcome>, Problem> {
+) -> Result<Hinted<Outcome>, Problem> {
     let (arrived, asked) = (Instant::now(), request.tier.as_ref().map(|tier| tier.0));
+    let payer = request.from.into();
     let outcome = pay(&client, request).await?;
     gateway.meters.time_transfer(asked.unwrap_or(Tier::Safe), arrived.elapsed());
-    Ok(Json(outcome))
+    Ok(Hinted::new(&client, payer, outcome))
 }
 
 /// Make many payments at once
@@ -113,24 +116,32 @@ fn unless_unauthorised(results: Vec<BatchResult>) -> Result<Vec<BatchResult>, Pr
 ///
 /// Always safe. Needs the `issue` scope.
 #[utoipa::path(post, path = "/v1/issues", tag = "transfers", request_body = IssueRequest,
-    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome)))]
+    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
+        headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn issue(
     Caller(client): Caller,
     Body(request): Body<IssueRequest>,
-) -> Result<Json<Outcome>, Problem> {
-    submit(&client, request.into(), Tier::Safe, true).await.map(Json)
+) -> Result<Hinted<Outcome>, Problem> {
+    submit_safely(&client, request.into()).await
 }
 
 /// Take money out of the ledger
 ///
 /// Always safe, and from final funds only. Needs the `issue` scope.
 #[utoipa::path(post, path = "/v1/redemptions", tag = "transfers", request_body = RedemptionRequest,
-    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome)))]
+    responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
+        headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn redeem(
     Caller(client): Caller,
     Body(request): Body<RedemptionRequest>,
-) -> Result<Json<Outcome>, Problem> {
-    submit(&client, request.into(), Tier::Safe, true).await.map(Json)
+) -> Result<Hinted<Outcome>, Problem> {
+    submit_safely(&client, request.into()).await
+}
+
+async fn submit_safely(client: &Client, transfer: Transfer) -> Result<Hinted<Outcome>, Problem> {
+    let wallet = transfer.id.wallet;
+    let outcome = submit(client, transfer, Tier::Safe, true).await?;
+    Ok(Hinted::new(client, wallet, outcome))
 }
 
 fn pay(
@@ -183,12 +194,13 @@ pub struct Lookup {
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers",
     params(("id" = String, Path, description = "`<from>:<key>`", example = "1:order-17",
         pattern = "^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$"), Lookup),
-    responses((status = 200, description = "Its status", body = Outcome)))]
+    responses((status = 200, description = "Its status", body = Outcome,
+        headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn lookup(
     Caller(client): Caller,
     Path(Text(id)): Path<Text<TransferId>>,
     Query(query): Query<Lookup>,
-) -> Result<Json<Outcome>, Problem> {
+) -> Result<Hinted<Outcome>, Problem> {
     let ticket = query.ticket.map(|text| ticket_for(&id, &text)).transpose()?;
     let wait = query.wait.map_or(Tier::Instant, |tier| tier.0);
     let timeout_ms = query.timeout_ms.unwrap_or(WAIT_MS_DEFAULT);
@@ -198,7 +210,7 @@ pub async fn lookup(
     }
     let look = async |wait, deadline| {
         let found = client.with_deadline(deadline).lookup(id.clone(), ticket.clone(), wait).await;
-        found.map(|outcome| Json(outcome.into())).map_err(Problem::from)
+        found.map(|outcome| Hinted::new(&client, id.wallet, outcome.into())).map_err(Problem::from)
     };
     match look(wait, Duration::from_millis(timeout_ms)).await {
         Err(problem) if problem.is_transient() => look(Tier::Instant, LAST_LOOK).await,

@@ -14,6 +14,7 @@ use crate::{
         Wallet,
     },
     extract::{Body, Caller, Path, Query},
+    hint::Hinted,
 };
 
 const OPEN_MAX: usize = 100_000;
@@ -70,13 +71,15 @@ pub fn named(request: &OpenRequest) -> Result<Vec<WalletId>, Problem> {
 /// Needs the `read` scope.
 #[utoipa::path(get, path = "/v1/wallets/{id}", tag = "wallets",
     params(("id" = Positive, Path, description = "The wallet's number")),
-    responses((status = 200, description = "Its balances", body = Wallet)))]
+    responses((status = 200, description = "Its balances", body = Wallet,
+        headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn wallet(
     Caller(client): Caller,
     Path(id): Path<Positive>,
-) -> Result<Json<Wallet>, Problem> {
+) -> Result<Hinted<Wallet>, Problem> {
     let never = || Problem::new(Code::NotFound, format_args!("wallet {} was never opened", id.0));
-    Ok(Json(Wallet::new(id.into(), client.balance(id.into()).await?.ok_or_else(never)?)))
+    let balance = client.balance(id.into()).await?.ok_or_else(never)?;
+    Ok(Hinted::new(&client, id.into(), Wallet::new(id.into(), balance)))
 }
 
 /// Close a wallet, for good

@@ -26,6 +26,9 @@ pub struct Args {
     /// The gateways for --via http [default: --url, or all that --cluster names]
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub(super) gateways: Vec<String>,
+    /// Use the gateways in turn, and not the one on the machine of each payer's leader
+    #[arg(long)]
+    pub(super) ignore_hints: bool,
     /// The budgets that count as on time
     #[arg(long, value_enum, default_value = "near")]
     pub(super) network: Network,

@@ -71,7 +71,8 @@ async fn connect(args: &Args) -> Result<(Rig, Recording)> {
     recorder
         .record(|| Record::Header(Header::new(cluster.shard_count(), &cluster.settings, false)));
     let gateways = if args.via == Via::Http { plan::gateways(args, &cluster) } else { Vec::new() };
-    Ok((Rig { gateways, tick_us: args.tick_us, ..Rig::new(client, options, recorder) }, recording))
+    let (follows_hints, tick_us) = (!args.ignore_hints, args.tick_us);
+    Ok((Rig { gateways, follows_hints, tick_us, ..Rig::new(client, options, recorder) }, recording))
 }
 
 async fn set_up(args: &Args, rig: &Rig, accounts: &Arc<Accounts>) -> Result<Setup> {

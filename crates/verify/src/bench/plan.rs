@@ -133,14 +133,10 @@ fn threads(args: &Args, rig: &Rig, rate: f64) -> usize {
 /// The URLs of the gateways to use. There is at least one.
 pub fn gateways(args: &Args, cluster: &Cluster) -> Vec<String> {
     let scheme = if cluster.root_token_hash.is_some() { "https" } else { "http" };
-    let url = |host: &str, port| match host.contains(':') {
-        true => format!("{scheme}://[{host}]:{port}"),
-        false => format!("{scheme}://{host}:{port}"),
-    };
     if !args.gateways.is_empty() {
         args.gateways.clone()
     } else if args.remote.cluster.is_some() {
-        cluster.machines.iter().map(|machine| url(&machine.host, machine.gateway_port)).collect()
+        cluster.machines.iter().map(|machine| format!("{scheme}://{}", machine.gateway())).collect()
     } else {
         vec![args.remote.url.clone()]
     }

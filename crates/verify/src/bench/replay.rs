@@ -8,12 +8,12 @@ use std::{
     fs,
     ops::Range,
     path::Path,
-    sync::Arc,
 };
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tollgate_client::{HttpAnswer, ask_gateway};
 use tollgate_ledger::{Amount, Key, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::{Action, FaultRequest};
 use tollgate_wire::Refusal;
@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     history::Record,
-    load::{Gateway, Order, Rig},
+    load::{Order, Rig},
 };
 
 const LOOKUPS_AT_ONCE_MAX: usize = 2_048;
@@ -149,7 +149,7 @@ pub struct Struck {
 /// Makes a replay's faults, through a dev cluster's gateway.
 #[derive(Default)]
 pub struct Saboteur {
-    gateway: Option<Arc<Gateway>>,
+    url: String,
     faults: Vec<(u64, FaultRequest)>,
 }
 
@@ -159,7 +159,7 @@ impl Saboteur {
             return Ok(Self::default());
         }
         ensure!(rig.client.cluster().dev, "faults.csv needs a dev cluster; remove it, or use one");
-        Ok(Self { gateway: Some(Gateway::new(url, &rig.options)?.into()), faults })
+        Ok(Self { url: url.into(), faults })
     }
 
     /// Makes each fault at its time. A shard that the file leaves broken is healed once the
@@ -176,7 +176,7 @@ impl Saboteur {
             let mut struck = Vec::new();
             for (at_us, fault @ FaultRequest { action, .. }) in faults {
                 rig.clock.sleep_until(load_us.start + at_us).await;
-                let error = self.make(fault).await.err().map(|error| format!("{error:#}"));
+                let error = self.make(rig, fault).await.err().map(|error| format!("{error:#}"));
                 rig.note(&format!(
                     "{action} on shard {shard}: {}",
                     error.as_deref().unwrap_or("done")
@@ -191,11 +191,12 @@ impl Saboteur {
         struck
     }
 
-    async fn make(&self, fault: FaultRequest) -> Result<()> {
-        let gateway = self.gateway.as_ref().expect("there are faults");
-        let (status, body) = gateway.post("/v1/faults", serde_json::to_string(&fault)?).await?;
+    async fn make(&self, rig: &Rig, fault: FaultRequest) -> Result<()> {
+        let json = Some(serde_json::to_string(&fault)?);
+        let HttpAnswer { status, body, .. } =
+            ask_gateway(&self.url, "/v1/faults", json, &rig.options).await?;
         let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
-        ensure!(status.is_success(), "{}", problem["detail"].as_str().unwrap_or(status.as_str()));
+        ensure!(status == 200, "{}", problem["detail"].as_str().unwrap_or(&status.to_string()));
         Ok(())
     }
 }

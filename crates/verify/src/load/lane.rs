@@ -76,14 +76,14 @@ pub struct Lane {
 impl Lane {
     pub fn new(
         rig: Rig,
+        (via, news): (Via, mpsc::UnboundedReceiver<News>),
         accounts: Arc<Accounts>,
         scoring: Scoring,
         meter: Arc<Meter>,
         traffic: Box<dyn Traffic>,
         start_us: u64,
-    ) -> Result<Self> {
-        let (via, news) = Via::new(&rig)?;
-        Ok(Self {
+    ) -> Self {
+        Self {
             waiting_since_us: vec![None; rig.shards().into()],
             tally: Tally::new(rig.shards()),
             flights: Slab::new(),
@@ -98,7 +98,7 @@ impl Lane {
             start_us,
             via,
             news,
-        })
+        }
     }
 
     pub async fn run(mut self) -> Result<Tally> {

@@ -6,11 +6,12 @@
 //! share nothing but the [`Accounts`].
 
 mod accounts;
+mod gateways;
 mod grid;
-mod http;
 mod lane;
 mod latencies;
 mod pacer;
+mod pool;
 mod rig;
 mod script;
 mod tally;
@@ -27,9 +28,8 @@ use std::{
 
 pub use accounts::{Accounts, Population, Provision};
 use anyhow::{Context, Result};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 pub use grid::Grid;
-pub use http::Gateway;
 pub use latencies::Latencies;
 pub use rig::{Clock, Rig, Task, cores};
 pub use script::{Listed, Script};
@@ -38,9 +38,9 @@ use tokio::sync::{mpsc, watch};
 use tollgate_ledger::{Tier, Transfer};
 pub use workload::{Keys, Mix, Workload};
 
-use self::lane::Lane;
+use self::{lane::Lane, via::Via};
 
-/// How long a lane waits to be connected to every shard. One may be down.
+/// How long a lane waits to be connected to every shard and gateway. One may be down.
 const CONNECT_MAX: Duration = Duration::from_secs(1);
 
 /// The time that lanes get between being told when to start and starting.
@@ -123,12 +123,12 @@ impl Load {
             let (accounts, scoring, meter) = (accounts.clone(), scoring.clone(), meter.clone());
             let (connecting, mut start) = (connecting.clone(), start.clone());
             rig.spawn("lane", async move |rig: Rig| {
-                let pings = join_all((0..rig.shards()).map(|shard| rig.client.ping(shard)));
-                let _ = tokio::time::timeout(CONNECT_MAX, pings).await;
+                let (via, news) = Via::new(&rig)?;
+                let _ = tokio::time::timeout(CONNECT_MAX, via.connect()).await;
                 drop(connecting);
                 start.changed().await?;
                 let start_us = *start.borrow();
-                Lane::new(rig, accounts, scoring, meter, traffic, start_us)?.run().await
+                Lane::new(rig, (via, news), accounts, scoring, meter, traffic, start_us).run().await
             })
         };
         let lanes = traffic.into_iter().map(spawn).collect::<Result<_>>()?;

@@ -38,6 +38,8 @@ pub struct Rig {
     pub options: Options,
     /// The URLs to send transfers to. With none, they go straight to the leaders.
     pub gateways: Vec<String>,
+    /// Whether to prefer the gateway that is hinted for a shard.
+    pub follows_hints: bool,
     /// The least time between two wake-ups of a lane's timer.
     pub tick_us: u64,
     pub clock: Clock,
@@ -50,7 +52,15 @@ impl Rig {
 
     pub fn new(client: Client, options: Options, recorder: Recorder) -> Self {
         let clock = Clock(Instant::now());
-        Self { client, options, gateways: Vec::new(), tick_us: Self::TICK_US, clock, recorder }
+        Self {
+            client,
+            options,
+            gateways: Vec::new(),
+            follows_hints: true,
+            tick_us: Self::TICK_US,
+            clock,
+            recorder,
+        }
     }
 
     pub fn shards(&self) -> u16 {

@@ -1,51 +1,56 @@
 //! The two ways to send a transfer, and one form for what comes back by either.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use hyper::StatusCode;
+use futures::future::{OptionFuture, join_all};
 use serde::Deserialize;
 use smol_str::SmolStr;
 use tokio::{sync::mpsc, time::sleep};
-use tollgate_client::{self as client, Client, Effect, ErrorKind};
-use tollgate_ledger::{Tier, TransferId};
+use tollgate_client::{self as client, Client, Effect, ErrorKind, HttpAnswer};
+use tollgate_ledger::{ShardId, Tier, TransferId};
 use tollgate_wire::{Refusal, Ticket};
 
-use super::{Clock, Gateway, Rig, http::Unanswered};
+use super::{
+    Clock, Rig,
+    gateways::{Answered, Gateways},
+    pool::Unanswered,
+};
 use crate::history::{Failed, Outcome, Sent, Stage, Told, spelling};
 
 /// A flight's slot, and what was heard of it. The lane fills in the call's number.
 pub type News = (usize, Result<Told, Failed>);
 
-/// Lookups that nobody is timing are gathered for this long, to disturb the leaders less.
-const FOLLOW_UP_GAP: Duration = Duration::from_millis(20);
+/// Lookups that nobody is timing leave together, this often for each shard. Sent one by one, they
+/// would cost the leaders more packets than the transfers do.
+const FOLLOW_UP_GAP_US: u64 = 100_000;
 
 pub struct Via {
     client: Client,
     clock: Clock,
-    gateways: Vec<Arc<Gateway>>,
-    turn: usize,
+    /// With none, transfers go straight to the leaders.
+    gateways: Option<Arc<Gateways>>,
     news: mpsc::UnboundedSender<News>,
 }
 
 impl Via {
     pub fn new(rig: &Rig) -> Result<(Self, mpsc::UnboundedReceiver<News>)> {
-        let gateways = rig.gateways.iter().map(|url| Gateway::new(url, &rig.options).map(Arc::new));
-        let gateways: Vec<_> = gateways.collect::<Result<_>>()?;
-        let client = if gateways.is_empty() {
-            rig.client.clone()
-        } else {
-            let options = client::Options { write_gap: FOLLOW_UP_GAP, ..rig.options.clone() };
-            Client::new((*rig.client.cluster()).clone(), options)?
-        };
+        let gateways =
+            if rig.gateways.is_empty() { None } else { Some(Gateways::new(rig)?.into()) };
         let (news, arrivals) = mpsc::unbounded_channel();
-        Ok((Self { client, clock: rig.clock, gateways, turn: 0, news }, arrivals))
+        Ok((Self { client: rig.client.clone(), clock: rig.clock, gateways, news }, arrivals))
+    }
+
+    /// Opens its connections, so that no transfer has to wait for a handshake.
+    pub async fn connect(&self) {
+        let pings = join_all((0..self.client.shard_count()).map(|shard| self.client.ping(shard)));
+        tokio::join!(pings, OptionFuture::from(self.gateways.as_deref().map(Gateways::connect)));
     }
 
     /// Sends a transfer. News of it follows until some is terminal, or a failure.
-    pub fn send(&mut self, slot: usize, sent: Sent) {
+    pub fn send(&self, slot: usize, sent: Sent) {
         let (clock, news) = (self.clock, self.news.clone());
-        if self.gateways.is_empty() {
+        let Some(gateways) = self.gateways.clone() else {
             return self.client.submit_with(
                 sent.transfer,
                 sent.tier,
@@ -54,11 +59,11 @@ impl Via {
                     let _ = news.send((slot, heard(step.into_result(), clock.now_us())));
                 },
             );
-        }
-        self.turn = (self.turn + 1) % self.gateways.len();
-        let (gateway, client) = (self.gateways[self.turn].clone(), self.client.clone());
+        };
+        let client = self.client.clone();
         tokio::spawn(async move {
-            let (answer, ticket) = match post(&gateway, &sent, clock).await {
+            let shard = client.shard_of(sent.transfer.id.wallet);
+            let (answer, ticket) = match post(&gateways, shard, &sent, clock).await {
                 Ok((told, ticket)) => (Ok(told), ticket),
                 Err((code, no_effect)) => {
                     (Err(Failed { at_us: clock.now_us(), call: 0, code, no_effect }), None)
@@ -67,6 +72,10 @@ impl Via {
             let goes_on = answer.as_ref().is_ok_and(|told| !told.outcome.status.is_terminal());
             let _ = news.send((slot, answer));
             if goes_on {
+                let phase_us =
+                    FOLLOW_UP_GAP_US * u64::from(shard) / u64::from(client.shard_count());
+                let due_us = (clock.now_us() + phase_us).next_multiple_of(FOLLOW_UP_GAP_US);
+                clock.sleep_until(due_us - phase_us).await;
                 let end = follow_up(&client, sent.transfer.id, ticket).await;
                 let _ = news.send((slot, heard(end, clock.now_us())));
             }
@@ -128,27 +137,31 @@ struct Problem {
 
 /// One payment in one request. An error is its code, and whether it surely had no effect.
 async fn post(
-    gateway: &Arc<Gateway>,
+    gateways: &Gateways,
+    shard: ShardId,
     Sent { transfer, tier, downgrade, .. }: &Sent,
     clock: Clock,
-) -> Result<(Told, Option<Ticket>), (SmolStr, bool)> {
+) -> Posted {
     let (TransferId { wallet, key }, amount) = (&transfer.id, transfer.amount);
     let to = transfer.payee().map_or(0, |payee| payee.get());
     let body = format!(
         r#"{{"key":"{key}","from":{wallet},"to":{to},"amount":{amount},"tier":"{tier}","downgrade":{downgrade}}}"#
     );
-    let (status, body) =
-        gateway.post("/v1/transfers", body).await.map_err(|error| match error {
-            Unanswered::Unsent(_) => ("unreachable".into(), true),
-            Unanswered::Lost(_) => ("timeout".into(), false),
+    let Answered { answer, is_resend } =
+        gateways.post(shard, &body).await.map_err(|why| match why {
+            Unanswered::Unsent => ("unreachable".into(), true),
+            Unanswered::Lost => ("timeout".into(), false),
         })?;
-    read(status, &body, clock.now_us()).unwrap_or_else(|_| Err(("bad_answer".into(), false)))
+    let posted =
+        read(&answer, clock.now_us()).unwrap_or_else(|_| Err(("bad_answer".into(), false)));
+    // That a resend had no effect says nothing of the sending before it.
+    posted.map_err(|(code, no_effect)| (code, no_effect && !is_resend))
 }
 
 type Posted = Result<(Told, Option<Ticket>), (SmolStr, bool)>;
 
-fn read(status: StatusCode, body: &[u8], at_us: u64) -> Result<Posted> {
-    if !status.is_success() {
+fn read(HttpAnswer { status, body, .. }: &HttpAnswer, at_us: u64) -> Result<Posted> {
+    if *status != 200 {
         let Problem { code, effect } = serde_json::from_slice(body)?;
         return Ok(Err((code, effect.as_deref() == Some("none"))));
     }

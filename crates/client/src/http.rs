@@ -1,0 +1,165 @@
+//! Requests to a gateway: for the cluster file, and for what only a gateway offers.
+
+use http_body_util::{BodyExt, Limited};
+use hyper::{
+    HeaderMap, Method, Request, Uri,
+    body::Bytes,
+    client::conn::http1::{self, SendRequest},
+    header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue},
+};
+use hyper_util::rt::TokioIo;
+use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
+use tollgate_wire::{Cluster, Hint, frame::FRAME_BYTES_MAX};
+
+use crate::{Effect, Error, ErrorKind, Options, dial, router::Loss};
+
+/// A gateway's URL, taken apart, and what every request to it carries.
+pub struct GatewayUrl {
+    /// As it stands in the URL, so an IPv6 address has its brackets.
+    host: String,
+    port: u16,
+    /// For https: the connector, and the name that the certificate must bear.
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// What goes before every path.
+    prefix: String,
+    headers: HeaderMap,
+}
+
+/// A connection to a gateway, which takes one request at a time.
+pub struct GatewayConnection(SendRequest<String>);
+
+/// What a gateway answered.
+#[derive(Clone, Debug)]
+pub struct HttpAnswer {
+    /// The HTTP status.
+    pub status: u16,
+    /// The whole body.
+    pub body: Bytes,
+    hint: Option<HeaderValue>,
+}
+
+impl GatewayUrl {
+    /// Fails unless `url` is http, or https and `options` has the cluster's CA.
+    pub fn parse(url: &str, options: &Options) -> Result<Self, Error> {
+        let bad_url = || Error::config(format!("{url:?} is not a URL like http://127.0.0.1:7400"));
+        let uri: Uri = url.parse().map_err(|_| bad_url())?;
+        let authority = uri.authority().ok_or_else(bad_url)?;
+        let (tls, usual_port) = match (uri.scheme_str(), &options.ca_pem) {
+            (Some("http"), _) => (None, 80),
+            (Some("https"), Some(ca_pem)) => {
+                let name = bare(authority.host()).to_owned().try_into().map_err(|_| bad_url())?;
+                (Some((dial::connector(ca_pem)?, name)), 443)
+            }
+            (Some("https"), None) => return Err(Error::config("https needs the cluster's ca.pem")),
+            _ => return Err(bad_url()),
+        };
+        let mut headers = HeaderMap::new();
+        headers.insert(HOST, authority.as_str().try_into().map_err(|_| bad_url())?);
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(token) = &options.token {
+            let bearer = format!("Bearer {}", token.expose());
+            headers.insert(AUTHORIZATION, bearer.try_into().map_err(Error::config)?);
+        }
+        Ok(Self {
+            host: authority.host().into(),
+            port: authority.port_u16().unwrap_or(usual_port),
+            tls,
+            prefix: uri.path().trim_end_matches('/').into(),
+            headers,
+        })
+    }
+
+    /// Its host and port, as a [`Hint`] would name them.
+    pub fn address(&self) -> String {
+        format!("{}:{}", self.host, self.port)
+    }
+
+    /// Opens a connection, tuned like those to replicas.
+    pub async fn connect(&self) -> Result<GatewayConnection, Loss> {
+        let stream = dial::open(bare(&self.host), self.port, self.tls.clone()).await?;
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await.map_err(broken)?;
+        // It ends when the sender is dropped.
+        tokio::spawn(connection);
+        Ok(GatewayConnection(sender))
+    }
+}
+
+impl GatewayConnection {
+    /// Whether it can take a request, as it cannot once the gateway has closed it.
+    pub async fn is_usable(&mut self) -> bool {
+        self.0.ready().await.is_ok()
+    }
+
+    /// Sends a POST of `json`, or else a GET, to the `url` that it was opened to.
+    pub async fn ask(
+        &mut self,
+        url: &GatewayUrl,
+        path: &str,
+        json: Option<String>,
+    ) -> Result<HttpAnswer, Loss> {
+        let method = if json.is_some() { Method::POST } else { Method::GET };
+        let request = Request::builder().method(method).uri(url.prefix.clone() + path);
+        let mut request = request.body(json.unwrap_or_default()).map_err(broken)?;
+        request.headers_mut().clone_from(&url.headers);
+        let (mut head, body) = self.0.send_request(request).await.map_err(broken)?.into_parts();
+        let body = Limited::new(body, FRAME_BYTES_MAX).collect().await.map_err(broken)?.to_bytes();
+        Ok(HttpAnswer {
+            status: head.status.as_u16(),
+            body,
+            hint: head.headers.remove(Hint::HEADER),
+        })
+    }
+}
+
+impl HttpAnswer {
+    /// Which gateway is beside the leader that answered, if it says.
+    pub fn hint(&self) -> Option<Hint<'_>> {
+        Hint::parse(self.hint.as_ref()?.to_str().ok()?)
+    }
+}
+
+pub(crate) async fn cluster(url: &str, options: &Options) -> Result<Cluster, Error> {
+    let anonymous = Options { token: None, ..options.clone() };
+    let why = match ask_gateway(url, "/v1/cluster", None, &anonymous).await? {
+        HttpAnswer { status: 200, body, .. } => match serde_json::from_slice(&body) {
+            Ok(cluster) => return Ok(cluster),
+            Err(error) => error.to_string(),
+        },
+        HttpAnswer { status, .. } => format!("it answered {status}"),
+    };
+    Err(Error { kind: mismatch(url, why), effect: Effect::None })
+}
+
+/// Sends the gateway at `url` one request, once: a POST of `json`, or else a GET.
+pub async fn ask_gateway(
+    url: &str,
+    path: &str,
+    json: Option<String>,
+    options: &Options,
+) -> Result<HttpAnswer, Error> {
+    let (gateway, mut effect) = (GatewayUrl::parse(url, options)?, Effect::None);
+    let fetch = async {
+        let mut connection = gateway.connect().await?;
+        effect = if json.is_some() { Effect::Unknown } else { Effect::None };
+        connection.ask(&gateway, path, json).await
+    };
+    let kind = match tokio::time::timeout(options.deadline, fetch).await {
+        Ok(Ok(answer)) => return Ok(answer),
+        Ok(Err(Loss::Mismatch(why))) => mismatch(url, why),
+        Ok(Err(Loss::Broken(why))) => ErrorKind::Unreachable(format!("cannot reach {url}: {why}")),
+        Err(_) => ErrorKind::Unreachable(format!("{url} did not answer before the deadline")),
+    };
+    Err(Error { kind, effect })
+}
+
+fn bare(host: &str) -> &str {
+    host.trim_matches(['[', ']'])
+}
+
+fn mismatch(url: &str, why: String) -> ErrorKind {
+    ErrorKind::Mismatch(format!("{url} is not a gateway that this client can use: {why}"))
+}
+
+fn broken(error: impl ToString) -> Loss {
+    Loss::Broken(error.to_string())
+}

@@ -1,0 +1,146 @@
+//! Choosing a gateway for each transfer, as docs/api.md advises any caller to.
+//!
+//! A transfer goes to the gateway that was last hinted for its shard, if that is one of ours, and
+//! otherwise to each in turn. One that fails or falls silent is shunned for a while, and what it
+//! owed is sent to another, which the transfer's key makes harmless.
+
+use std::{
+    sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use futures::future::join_all;
+use tokio::time::sleep;
+use tollgate_client::HttpAnswer;
+use tollgate_ledger::ShardId;
+use tollgate_wire::Hint;
+
+use super::{
+    Rig,
+    pool::{Pool, Unanswered},
+};
+
+/// How long a gateway may answer nothing at all while it owes something. One slow answer proves
+/// nothing: a safe transfer rightly waits for as long as its payee's shard is down.
+const SILENCE_MAX: Duration = Duration::from_millis(200);
+const SHUN_TIME: Duration = Duration::from_secs(2);
+
+/// One lane's gateways.
+pub struct Gateways {
+    pools: Vec<Arc<Pool>>,
+    follows_hints: bool,
+    choice: Mutex<Choice>,
+}
+
+/// An answer, which may be to a second sending.
+pub struct Answered {
+    pub answer: HttpAnswer,
+    /// Whether a gateway that did not answer may have passed the transfer on.
+    pub is_resend: bool,
+}
+
+impl Gateways {
+    pub fn new(rig: &Rig) -> Result<Self> {
+        let pools = rig.gateways.iter().map(|url| Pool::new(url, &rig.options).map(Arc::new));
+        Ok(Self {
+            pools: pools.collect::<Result<_>>()?,
+            follows_hints: rig.follows_hints,
+            choice: Choice::new(rig.shards(), rig.gateways.len()).into(),
+        })
+    }
+
+    /// Opens the connections that a load starts with.
+    pub async fn connect(&self) {
+        join_all(self.pools.iter().map(Pool::fill)).await;
+    }
+
+    /// Posts a transfer whose payer is on `shard`.
+    pub async fn post(&self, shard: ShardId, json: &str) -> Result<Answered, Unanswered> {
+        let first = self.choice().pick(shard, Instant::now());
+        let was_sent = tokio::select! {
+            biased;
+            answer = self.ask(first, json) => match answer {
+                Ok(answer) => return Ok(Answered { answer, is_resend: false }),
+                Err(why) if self.pools.len() == 1 => return Err(why),
+                Err(why) => why == Unanswered::Lost,
+            },
+            () = self.silence(first), if self.pools.len() > 1 => true,
+        };
+        let second = self.choice().instead_of(first, Instant::now());
+        match self.ask(second, json).await {
+            Ok(answer) => Ok(Answered { answer, is_resend: was_sent }),
+            Err(why) => Err(if was_sent { Unanswered::Lost } else { why }),
+        }
+    }
+
+    async fn ask(&self, gateway: usize, json: &str) -> Result<HttpAnswer, Unanswered> {
+        let answer = self.pools[gateway].post("/v1/transfers", json.into()).await?;
+        let mut choice = self.choice();
+        choice.answers[gateway] += 1;
+        if self.follows_hints
+            && let Some(Hint { gateway, shard, .. }) = answer.hint()
+            && let Some(hinted) = choice.hinted.get_mut(usize::from(shard))
+        {
+            *hinted = self.pools.iter().position(|pool| pool.address == gateway);
+        }
+        Ok(answer)
+    }
+
+    async fn silence(&self, gateway: usize) {
+        let answers = || self.choice().answers[gateway];
+        loop {
+            let before = answers();
+            sleep(SILENCE_MAX).await;
+            if answers() == before {
+                return;
+            }
+        }
+    }
+
+    fn choice(&self) -> MutexGuard<'_, Choice> {
+        self.choice.lock().expect("nothing panics with it")
+    }
+}
+
+struct Choice {
+    /// By shard.
+    hinted: Vec<Option<usize>>,
+    /// By gateway.
+    answers: Vec<u64>,
+    shunned_until: Vec<Option<Instant>>,
+    turn: usize,
+}
+
+impl Choice {
+    fn new(shards: u16, gateways: usize) -> Self {
+        Self {
+            hinted: vec![None; shards.into()],
+            answers: vec![0; gateways],
+            shunned_until: vec![None; gateways],
+            turn: 0,
+        }
+    }
+
+    fn pick(&mut self, shard: ShardId, now: Instant) -> usize {
+        let hinted = self.hinted[usize::from(shard)].filter(|&it| self.is_trusted(it, now));
+        hinted.unwrap_or_else(|| self.next(now))
+    }
+
+    fn instead_of(&mut self, failed: usize, now: Instant) -> usize {
+        self.shunned_until[failed] = Some(now + SHUN_TIME);
+        self.next(now)
+    }
+
+    /// The next in turn that is trusted, or if none is, the next of all.
+    fn next(&mut self, now: Instant) -> usize {
+        let count = self.answers.len();
+        let mut turns = (1..=count).map(|step| (self.turn + step) % count);
+        self.turn = turns.find(|&it| self.is_trusted(it, now)).unwrap_or((self.turn + 1) % count);
+        self.turn
+    }
+
+    fn is_trusted(&self, gateway: usize, now: Instant) -> bool {
+        self.shunned_until[gateway].is_none_or(|until| until <= now)
+    }
+}

@@ -1,0 +1,125 @@
+//! Requests to one gateway, over a pool of keep-alive connections.
+
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use anyhow::Result;
+use futures::future::join_all;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::timeout,
+};
+use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer, Options};
+
+/// The most connections, and so the most requests under way. Others wait, and are late.
+const CONNECTIONS_MAX: usize = 2_048;
+
+/// A handshake takes two round trips, so a request that waits for one is late. This many are
+/// opened before the load starts, and more whenever fewer than `SPARES` are idle.
+const CONNECTIONS_AT_START: usize = 6;
+const SPARES: usize = 2;
+
+/// The most connections being made at once.
+const DIALS_MAX: usize = 4;
+const REDIAL_GAP: Duration = Duration::from_millis(100);
+
+/// Added to the client's deadline, so that the gateway's own timeout is heard first.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// Why a request has no answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Unanswered {
+    Unsent,
+    Lost,
+}
+
+/// With its place among the [`CONNECTIONS_MAX`].
+type Connection = (GatewayConnection, OwnedSemaphorePermit);
+
+pub struct Pool {
+    /// As a hint would name it.
+    pub address: String,
+    url: Arc<GatewayUrl>,
+    deadline: Duration,
+    /// The last one used is used next, so that few stay warm. None is a dial that failed.
+    idle: Mutex<Vec<Option<Connection>>>,
+    /// A permit for each of `idle`.
+    free: Semaphore,
+    room: Arc<Semaphore>,
+    dials: Arc<Semaphore>,
+}
+
+impl Pool {
+    pub fn new(url: &str, options: &Options) -> Result<Self> {
+        let url = GatewayUrl::parse(url, options)?;
+        Ok(Self {
+            address: url.address(),
+            url: url.into(),
+            deadline: options.deadline + GRACE,
+            idle: Mutex::default(),
+            free: Semaphore::new(0),
+            room: Semaphore::new(CONNECTIONS_MAX).into(),
+            dials: Semaphore::new(DIALS_MAX).into(),
+        })
+    }
+
+    /// Opens the first connections.
+    pub async fn fill(self: &Arc<Self>) {
+        let places = std::iter::from_fn(|| self.room.clone().try_acquire_owned().ok());
+        join_all(places.take(CONNECTIONS_AT_START).map(|place| self.dial(place))).await;
+    }
+
+    /// Posts JSON, and gives the answer.
+    pub async fn post(
+        self: &Arc<Self>,
+        path: &str,
+        json: String,
+    ) -> Result<HttpAnswer, Unanswered> {
+        let mut why = Unanswered::Unsent;
+        let exchange = async {
+            let mut connection = self.connection().await?;
+            why = Unanswered::Lost;
+            let answer = connection.0.ask(&self.url, path, Some(json)).await.ok()?;
+            self.offer(Some(connection));
+            Some(answer)
+        };
+        timeout(self.deadline, exchange).await.ok().flatten().ok_or(why)
+    }
+
+    /// The first connection to be free, old or new. Were each waiting request to make its own, one
+    /// slow moment would start a storm of handshakes that makes the next moment slower.
+    async fn connection(self: &Arc<Self>) -> Option<Connection> {
+        loop {
+            if self.free.available_permits() <= SPARES
+                && let Ok(dial) = self.dials.clone().try_acquire_owned()
+                && let Ok(place) = self.room.clone().try_acquire_owned()
+            {
+                let pool = self.clone();
+                tokio::spawn(async move { (pool.dial(place).await, dial) });
+            }
+            // If all dials are taken and none leaves a connection over, somebody must dial again.
+            let Ok(free) = timeout(REDIAL_GAP, self.free.acquire()).await else { continue };
+            free.expect("it is never closed").forget();
+            let idle = self.idle.lock().expect("nothing panics with it").pop();
+            let mut connection = idle.expect("there is one for each permit")?;
+            if connection.0.is_usable().await {
+                return Some(connection);
+            }
+        }
+    }
+
+    async fn dial(&self, place: OwnedSemaphorePermit) {
+        let dialled = timeout(self.deadline, self.url.connect()).await;
+        self.offer(dialled.ok().and_then(Result::ok).map(|connection| (connection, place)));
+    }
+
+    /// A dial that failed is offered too, if there is nothing better, and fails one request.
+    fn offer(&self, connection: Option<Connection>) {
+        if connection.is_some() || self.free.available_permits() == 0 {
+            self.idle.lock().expect("nothing panics with it").push(connection);
+            self.free.add_permits(1);
+        }
+    }
+}
