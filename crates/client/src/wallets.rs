@@ -95,7 +95,18 @@ impl Client {
         after: Option<Cursor>,
         wallet: Option<WalletId>,
     ) -> Result<Feed, Error> {
-        match self.insist(shard, Request::Feed { after, wallet }).await? {
+        self.feed_up_to(shard, after, wallet, u16::MAX).await
+    }
+
+    /// Like [`feed`](Self::feed), but with at most `limit` items.
+    pub async fn feed_up_to(
+        &self,
+        shard: ShardId,
+        after: Option<Cursor>,
+        wallet: Option<WalletId>,
+        limit: u16,
+    ) -> Result<Feed, Error> {
+        match self.insist(shard, Request::Feed { after, wallet, limit }).await? {
             Reply::Feed(feed) => Ok(feed),
             _ => Err(Error::wrong_reply()),
         }

@@ -21,7 +21,7 @@ use crate::{
     api::{Code, Effect, Problem},
     budget::Charge,
     extract::turned_away,
-    origin,
+    origin, strangers,
 };
 
 /// Room for the largest batch, with the longest keys and numbers.
@@ -104,7 +104,10 @@ impl Door {
             match &mut read.charge {
                 Some(charge) => charge.merge(self.gateway.budget.charge(data.len())?),
                 None if size <= SMALL_BODY_BYTES => {}
-                None => read.charge = Some(self.gateway.budget.charge(size)?),
+                None => {
+                    strangers::refuse(&self.gateway, &parts.headers).await?;
+                    read.charge = Some(self.gateway.budget.charge(size)?);
+                }
             }
             read.bytes.extend_from_slice(data);
         }

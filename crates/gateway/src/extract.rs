@@ -15,6 +15,7 @@ use tollgate_wire::Token;
 use crate::{
     Gateway,
     api::{Code, Problem},
+    strangers,
 };
 
 /// Far longer than any real token. It is passed on, so it must not be allowed to fill a frame.
@@ -30,20 +31,38 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
         if state.is_open {
             return Ok(Self(state.client.clone()));
         }
-        match bearer(&parts.headers) {
-            Some(token) => Ok(Self(state.client.with_token(Some(token)))),
-            None => {
-                let detail = "send a token, as `Authorization: Bearer <token>`";
-                Err(turned_away(&parts.method, Problem::new(Code::Unauthenticated, detail)))
-            }
-        }
+        let token = bearer(&parts.headers).map_err(|why| turned_away(&parts.method, why))?;
+        Ok(Self(state.client.with_token(Some(token))))
+    }
+}
+
+/// A [`Caller`] whose token is known to be genuine, and who may therefore spend the budget.
+pub struct KnownCaller(pub Client);
+
+impl FromRequestParts<Arc<Gateway>> for KnownCaller {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Problem> {
+        let known = strangers::refuse(state, &parts.headers).await;
+        known.map_err(|why| turned_away(&parts.method, why))?;
+        Ok(Self(Caller::from_request_parts(parts, state).await?.0))
     }
 }
 
 /// The token that a request shows.
-pub fn bearer(headers: &HeaderMap) -> Option<Token> {
-    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then(|| token.into())
+pub fn bearer(headers: &HeaderMap) -> Result<Token, Problem> {
+    let shown = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
+    match shown {
+        Some((scheme, token))
+            if scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX =>
+        {
+            Ok(token.into())
+        }
+        _ => {
+            let detail = "send a token, as `Authorization: Bearer <token>`";
+            Err(Problem::new(Code::Unauthenticated, detail))
+        }
+    }
 }
 
 /// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as

@@ -4,14 +4,22 @@
 //! page a shard and falls behind in the shard's archive instead of in the gateway's memory. Every
 //! page is asked for by event number, which is the same under any leader, so none is skipped.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_client::Client;
 use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Node, Refusal, Reply, Request};
 
-use crate::api::Problem;
+use crate::api::{Code, Problem};
+
+/// The most feeds followed at once. A stream follows one for each shard that it covers.
+const FEEDS_MAX: usize = 2_048;
+/// A page is this, divided among the feeds open when it is asked for. So even if each reader stalls
+/// as it comes, all of them hold under five times as many items.
+const SHARED_ITEMS: usize = 64 * PAGE_ITEMS_MAX;
+const PAGE_ITEMS_MAX: usize = 2_048;
 
 /// How long a new stream waits for a shard's leader before it starts without.
 const LEADER_WAIT: Duration = Duration::from_millis(1_500);
@@ -47,29 +55,57 @@ pub async fn before_end(client: &Client, shard: ShardId) -> u64 {
 
 /// The place before the oldest event that a shard keeps. If it cannot say, following will tell.
 pub async fn beginning(client: &Client, shard: ShardId) -> u64 {
-    let page = client.with_deadline(LEADER_WAIT).feed(shard, Some(Cursor::default()), None).await;
+    let client = client.with_deadline(LEADER_WAIT);
+    let page = client.feed_up_to(shard, Some(Cursor::default()), None, 1).await;
     match page.as_ref().map_err(|error| error.refusal()) {
         Err(Some(&Refusal::Forgotten(through))) => through,
         _ => 0,
     }
 }
 
-/// Everything on `shard` after `cursor`, for ever.
-pub fn follow(
-    client: Client,
-    shard: ShardId,
-    cursor: Cursor,
-    wallet: Option<WalletId>,
-) -> impl Stream<Item = News> {
-    let follower = Follower { client, shard, cursor, wallet, stalled: false };
-    let pages = stream::unfold(follower, |mut follower| async {
-        let (items, last) = follower.next_page().await;
-        Some((stream::iter(items.into_iter().map(News::Item).chain([last])), follower))
-    });
-    pages.flatten()
+/// The feeds that one gateway follows.
+#[derive(Clone)]
+pub struct Feeds(Arc<Semaphore>);
+
+impl Feeds {
+    pub fn new() -> Self {
+        Self(Semaphore::new(FEEDS_MAX).into())
+    }
+
+    pub fn count(&self) -> usize {
+        FEEDS_MAX - self.0.available_permits()
+    }
+
+    /// Room for a stream's feeds, until it is dropped.
+    pub fn reserve(&self, feeds: usize) -> Result<OwnedSemaphorePermit, Problem> {
+        let room = self.0.clone().try_acquire_many_owned(feeds as u32);
+        room.map_err(|_| Problem::new(Code::Overloaded, "too many streams are open"))
+    }
+
+    /// Everything on `shard` after `cursor`, for ever.
+    pub fn follow(
+        &self,
+        client: Client,
+        shard: ShardId,
+        cursor: Cursor,
+        wallet: Option<WalletId>,
+    ) -> impl Stream<Item = News> + use<> {
+        let feeds = self.clone();
+        let follower = Follower { feeds, client, shard, cursor, wallet, stalled: false };
+        let pages = stream::unfold(follower, |mut follower| async {
+            let (items, last) = follower.next_page().await;
+            Some((stream::iter(items.into_iter().map(News::Item).chain([last])), follower))
+        });
+        pages.flatten()
+    }
+
+    fn page_items(&self) -> u16 {
+        (SHARED_ITEMS / self.count().max(1)).min(PAGE_ITEMS_MAX) as u16
+    }
 }
 
 struct Follower {
+    feeds: Feeds,
     client: Client,
     shard: ShardId,
     cursor: Cursor,
@@ -80,7 +116,8 @@ struct Follower {
 impl Follower {
     async fn next_page(&mut self) -> (Vec<FeedItem>, News) {
         loop {
-            let page = self.client.feed(self.shard, Some(self.cursor), self.wallet).await;
+            let (after, limit) = (Some(self.cursor), self.feeds.page_items());
+            let page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
             match page.map_err(Problem::from) {
                 Ok(page) => {
                     (self.cursor, self.stalled) = (page.cursor, false);

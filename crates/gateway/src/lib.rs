@@ -17,23 +17,24 @@ mod listener;
 mod metrics;
 mod origin;
 mod routes;
+mod strangers;
 mod survey;
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
-use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
 use tollgate_wire::{Cluster, tls::SecretsDir};
 
-use crate::{budget::Budget, door::Door, metrics::Meters, survey::Surveyor};
+use crate::{
+    budget::Budget, door::Door, feed::Feeds, metrics::Meters, strangers::KnownTokens,
+    survey::Surveyor,
+};
 
 /// How long a request may take. It outlasts a failover several times over.
 const DEADLINE: Duration = Duration::from_secs(5);
-/// The most feeds followed at once. A stream follows one for each shard that it covers.
-const FEEDS_MAX: usize = 2_048;
 
 /// How to run a gateway.
 #[derive(Clone, Debug)]
@@ -64,7 +65,8 @@ struct Gateway {
     nearby: Surveyor,
     meters: Meters,
     budget: Budget,
-    feeds: Arc<Semaphore>,
+    known_tokens: KnownTokens,
+    feeds: Feeds,
     stopping: CancellationToken,
 }
 
@@ -84,7 +86,8 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         nearby: Surveyor::new(machine),
         meters: Meters::new(),
         budget: Budget::new(),
-        feeds: Arc::new(Semaphore::new(FEEDS_MAX)),
+        known_tokens: KnownTokens::default(),
+        feeds: Feeds::new(),
         stopping: CancellationToken::new(),
     });
     let router = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));

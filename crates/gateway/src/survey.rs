@@ -90,7 +90,8 @@ impl Surveyor {
 
     /// Asks a leader, since it knows of the latest revocation. But status matters most when there
     /// is none, so then any replica's word will do.
-    async fn check_token(&self, caller: &Client) -> Result<(), Problem> {
+    pub async fn check_token(&self, caller: &Client) -> Result<(), Problem> {
+        let caller = caller.with_deadline(REPLICA_WAIT);
         let verdict = |reply: Result<Reply, tollgate_client::Error>| {
             Some(reply.map(drop).map_err(Problem::from))
                 .filter(|verdict| !verdict.as_ref().is_err_and(Problem::is_transient))

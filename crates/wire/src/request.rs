@@ -60,6 +60,8 @@ pub enum Request {
         after: Option<Cursor>,
         /// Only what concerns this wallet, and new terms.
         wallet: Option<WalletId>,
+        /// The most items to give, if that is at least one. The leader has a limit too.
+        limit: u16,
     },
     /// Cuts the checkpoint with this number unless that was done, and gives the `Cut`. One that
     /// was cut already needs only the read scope.

@@ -79,7 +79,7 @@ async fn mangled_requests_crash_nothing() {
         Request::Submit { transfer, tier: Tier::Instant, downgrade: true },
         Request::Balances(vec![alice; 3]),
         Request::History { wallet: alice, from: Some(2), limit: 9 },
-        Request::Feed { after: Some(Default::default()), wallet: Some(alice) },
+        Request::Feed { after: Some(Default::default()), wallet: Some(alice), limit: u16::MAX },
         Request::Pages { checkpoint: 1, from: 1 },
     ];
     let mut random = StdRng::seed_from_u64(1);
@@ -108,7 +108,7 @@ async fn clients_that_flood_and_never_read_are_shed() {
     let floods = [
         Request::Describe,
         Request::History { wallet: bob, from: None, limit: 1_000 },
-        Request::Feed { after: Some(Default::default()), wallet: None },
+        Request::Feed { after: Some(Default::default()), wallet: None, limit: u16::MAX },
         Request::Balances(vec![alice; BATCH_MAX]),
     ];
     let mut flooders = JoinSet::new();

@@ -403,7 +403,10 @@ fn a_silent_connection_is_made_anew() {
 fn waiting_for_the_feed_is_no_reason_for_doubt() {
     let mut stage = Stage::new(10);
     for _ in 0..5 {
-        stage.give(order(Request::Feed { after: None, wallet: None }, Route::Leader));
+        stage.give(order(
+            Request::Feed { after: None, wallet: None, limit: u16::MAX },
+            Route::Leader,
+        ));
         stage.wait(1_000);
         let sent = stage.only_sent();
         stage.respond(&sent, Ok(Reply::Done));

@@ -143,7 +143,6 @@ pub async fn metrics(
     Caller(client): Caller,
 ) -> Result<impl IntoResponse, Problem> {
     let survey = gateway.nearby.survey(&client).await?;
-    let feeds = crate::FEEDS_MAX - gateway.feeds.available_permits();
-    let text = gateway.meters.render(client.cluster(), survey, feeds);
+    let text = gateway.meters.render(client.cluster(), survey, gateway.feeds.count());
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }

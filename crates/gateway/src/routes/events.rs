@@ -78,12 +78,15 @@ pub async fn events(
     let resumed =
         resumed.map(|text| parse_cursor(text, &cluster.id, shards.clone())).transpose()?;
 
-    let room = gateway.feeds.clone().try_acquire_many_owned(shards.len() as u32);
-    let room = room.map_err(|_| Problem::new(Code::Overloaded, "too many streams are open"))?;
+    let room = gateway.feeds.reserve(shards.len())?;
     let starts = starts(&client, shards.clone(), resumed.as_ref(), from_start).await?;
     let events = starts.iter().map(|start| start.event).collect();
     let feeds = shards.clone().zip(starts).map(|(shard, start)| {
-        feed::follow(client.clone(), shard, start, wallet).map(move |news| (shard, news)).boxed()
+        gateway
+            .feeds
+            .follow(client.clone(), shard, start, wallet)
+            .map(move |news| (shard, news))
+            .boxed()
     });
     let reader = Reader {
         feeds: stream::select_all(feeds),

@@ -37,7 +37,7 @@ pub async fn fault(
     Body(request): Body<FaultRequest>,
 ) -> Result<Json<FaultDone>, Problem> {
     if let Some(root) = gateway.client.cluster().root_token()
-        && bearer(&headers).map(|token| token.hash()) != Some(root)
+        && bearer(&headers).ok().map(|token| token.hash()) != Some(root)
     {
         return Err(Problem::new(Code::Unauthenticated, "a fault takes the root token"));
     }

@@ -19,7 +19,7 @@ use crate::{
         Batch, BatchResult, BatchResults, Code, Effect, IssueRequest, Outcome, Problem,
         RedemptionRequest, Text, TierName, TransferRequest,
     },
-    extract::{Body, Caller, Path, Query, Raw, decode, decode_object},
+    extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
     hint::Hinted,
 };
 
@@ -57,7 +57,7 @@ pub async fn transfer(
     responses((status = 200, description = "A result for each", body = BatchResults)))]
 pub async fn batch(
     State(gateway): State<Arc<Gateway>>,
-    Caller(client): Caller,
+    KnownCaller(client): KnownCaller,
     Raw(json): Raw,
 ) -> Result<Json<BatchResults>, Problem> {
     let items = split(&json)?;

@@ -13,7 +13,7 @@ use crate::{
         Closed, Code, Event, History, OpenRequest, Opened, Place, Positive, Problem, Range, Text,
         Wallet,
     },
-    extract::{Body, Caller, Path, Query},
+    extract::{Body, Caller, KnownCaller, Path, Query},
     hint::Hinted,
 };
 
@@ -31,7 +31,7 @@ const PAGE_MAX: u16 = 1_000;
     responses((status = 200, description = "They are open", body = Opened)))]
 pub async fn open(
     State(gateway): State<Arc<Gateway>>,
-    Caller(client): Caller,
+    KnownCaller(client): KnownCaller,
     Body(request): Body<OpenRequest>,
 ) -> Result<Json<Opened>, Problem> {
     let wallets = named(&request).map_err(Problem::without_effect)?;

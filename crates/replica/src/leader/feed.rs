@@ -30,6 +30,7 @@ struct Reader {
     caller: Caller,
     cursor: Cursor,
     wallet: Option<WalletId>,
+    items_max: usize,
     until: Instant,
 }
 
@@ -66,6 +67,7 @@ impl Feeds {
         term: Term,
         after: Option<Cursor>,
         wallet: Option<WalletId>,
+        limit: u16,
     ) -> Result<(), Refusal> {
         self.asked_at = cx.now;
         let Some(mut cursor) = after else {
@@ -79,7 +81,8 @@ impl Feeds {
         if cursor.notice.0 != term {
             cursor.notice = (term, 0);
         }
-        self.readers.push_back(Reader { caller, cursor, wallet, until: cx.now + LINGER });
+        let (items_max, until) = (limit.max(1).into(), cx.now + LINGER);
+        self.readers.push_back(Reader { caller, cursor, wallet, items_max, until });
         self.fresh = true;
         Ok(())
     }
@@ -151,7 +154,7 @@ impl Feeds {
         reader: &mut Reader,
         budget: &mut usize,
     ) -> Result<Vec<FeedItem>, Refusal> {
-        let Reader { cursor, wallet, .. } = reader;
+        let &mut Reader { ref mut cursor, wallet, items_max, .. } = reader;
         let end = cx.books.last_event();
         let newest = wallet.and_then(|id| cx.books.wallet(id)).map(|wallet| wallet.last_event);
         if newest.is_some_and(|newest| newest.max(first_event) <= cursor.event) {
@@ -162,33 +165,41 @@ impl Feeds {
             return Err(Refusal::Forgotten(forgotten));
         }
         let mut items = Vec::new();
-        let missing = end.saturating_sub(cursor.event).min(PAGE_EVENTS as u64) as usize;
+        let looks = if wallet.is_some() { PAGE_EVENTS } else { PAGE_EVENTS.min(items_max) };
+        let missing = end.saturating_sub(cursor.event).min(looks as u64) as usize;
         let events =
             if missing > 0 { cx.archive.read(cursor.event + 1, missing) } else { Vec::new() };
         *budget = budget.saturating_sub(events.len());
         for event in events {
-            self.take_notices(cursor, *wallet, &mut items);
+            self.take_notices(cursor, wallet, items_max, &mut items);
+            if items.len() == items_max {
+                break;
+            }
             cursor.event += 1;
             let general = matches!(event.fact, Fact::Term(_));
             if general || wallet.is_none_or(|wallet| event.earlier(wallet).is_some()) {
                 items.push(FeedItem::Event(cursor.event, event));
             }
         }
-        self.take_notices(cursor, *wallet, &mut items);
+        self.take_notices(cursor, wallet, items_max, &mut items);
         Ok(items)
     }
 
-    /// Moves `cursor` past the notices that came before its next event.
+    /// Moves `cursor` past the notices that came before its next event, while there is room.
     fn take_notices(
         &self,
         cursor: &mut Cursor,
         wallet: Option<WalletId>,
+        items_max: usize,
         items: &mut Vec<FeedItem>,
     ) {
         let dropped = self.last_notice - self.notices.len() as u64;
         cursor.notice.1 = cursor.notice.1.clamp(dropped, self.last_notice);
         let unseen = self.notices.range((cursor.notice.1 - dropped) as usize..);
         for (_, notice, transfer) in unseen.take_while(|(after, ..)| *after <= cursor.event) {
+            if items.len() == items_max {
+                break;
+            }
             cursor.notice.1 += 1;
             let about =
                 if *notice == Notice::Tentative { transfer.payer() } else { transfer.payee() };

@@ -184,14 +184,14 @@ impl Leader {
                 self.auditors.push((caller, number));
                 Ok(())
             }
-            Request::Feed { after, wallet } => {
+            Request::Feed { after, wallet, limit } => {
                 check_wallets(cx.books, wallet.as_slice())?;
                 let horizon = cx.books.horizon();
                 let oldest = horizon.forgotten()..horizon.forgotten_next();
                 if after.is_some_and(|cursor| oldest.contains(&cursor.event)) {
                     self.hold_horizon(cx.now);
                 }
-                self.feeds.open(cx, caller, self.term, after, wallet)?;
+                self.feeds.open(cx, caller, self.term, after, wallet, limit)?;
                 self.speculation.effects.notices.get_or_insert_default();
                 Ok(())
             }

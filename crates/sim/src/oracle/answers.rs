@@ -70,7 +70,7 @@ impl Oracle {
             (&Request::History { wallet, from: None, .. }, Ok(Reply::History { events, next })) => {
                 self.check_history((shard, asked), wallet, events, *next)
             }
-            (&Request::Feed { after: Some(after), wallet }, Ok(Reply::Feed(feed))) => {
+            (&Request::Feed { after: Some(after), wallet, .. }, Ok(Reply::Feed(feed))) => {
                 self.check_feed(shard, after, wallet, feed)
             }
             (&Request::Checkpoint(number), Ok(Reply::Cut(cut))) => {

@@ -118,7 +118,12 @@ impl Workload {
     }
 
     pub(super) fn read_feed(&mut self, world: &mut World, shard: ShardId, after: Option<Cursor>) {
-        self.ask(world, shard, Request::Feed { after, wallet: None }, Purpose::Feed(after));
+        self.ask(
+            world,
+            shard,
+            Request::Feed { after, wallet: None, limit: u16::MAX },
+            Purpose::Feed(after),
+        );
     }
 
     pub(super) fn audit(&mut self, world: &mut World) {

@@ -266,8 +266,11 @@ impl Workload {
                 self.ask(world, shard, request, Purpose::Errand);
             }
             Act::WalletFeed => {
-                let request =
-                    Request::Feed { after: Some(Default::default()), wallet: Some(actor) };
+                let request = Request::Feed {
+                    after: Some(Default::default()),
+                    wallet: Some(actor),
+                    limit: u16::MAX,
+                };
                 self.ask(world, shard, request, Purpose::Errand);
             }
             Act::Audit => self.audit(world),

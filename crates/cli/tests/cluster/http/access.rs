@@ -1,8 +1,11 @@
 //! Who gets in.
 
+use futures::future::join_all;
 use serde_json::json;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio_rustls::TlsConnector;
 use tollgate_ledger::{Grant, Scope};
-use tollgate_wire::Token;
+use tollgate_wire::{Token, tls};
 
 use super::Http;
 use crate::harness::{Dev, patiently, until};
@@ -31,6 +34,39 @@ async fn no_page_of_another_origin_can_drive_a_dev_cluster() {
     let own = http.with("origin", dev.url()).with("sec-fetch-site", "same-origin");
     own.post("/v1/issues", &issue).await.ok();
     assert_eq!(http.with("sec-fetch-site", "cross-site").get("/").await.status, 200);
+}
+
+#[tokio::test]
+async fn a_caller_without_a_genuine_token_cannot_spend_the_budget() {
+    let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
+    let nobody = Http::new(&dev);
+    let guesser = nobody.with("authorization", "Bearer guess");
+    let root =
+        nobody.with("authorization", format!("Bearer {}", dev.root_token().unwrap().expose()));
+    let large = " ".repeat(3 << 20) + r#"{"id": 1}"#;
+    root.post("/v1/wallets", &large).await.ok();
+
+    // Twice the budget, in bodies that never end.
+    let ca_pem = std::fs::read(dev.ca_path().unwrap()).unwrap();
+    let tls = TlsConnector::from(tls::client_config(&ca_pem).unwrap());
+    let hog = async |token| {
+        let socket = TcpStream::connect(("127.0.0.1", dev.port())).await.unwrap();
+        let mut hog = tls.connect("127.0.0.1".try_into().unwrap(), socket).await.unwrap();
+        let head = "POST /v1/issues HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4000000";
+        let request = format!("{head}\r\n{token}\r\n{}", " ".repeat(1 << 20));
+        // The gateway may have given up on it already.
+        _ = async { hog.write_all(request.as_bytes()).await.and(hog.flush().await) }.await;
+        hog
+    };
+    let _hogs =
+        join_all(["", "Authorization: Bearer guess\r\n"].repeat(64).into_iter().map(hog)).await;
+    for _ in 0..5 {
+        root.post("/v1/wallets", &large).await.ok();
+    }
+    // A short batch of junk would have a long answer, which is charged until it is read.
+    let junk = guesser.post("/v1/transfers/batch", json!(vec![1; 2_000])).await;
+    assert_eq!(junk.problem(401, "unauthenticated")["effect"], "none");
+    guesser.post("/v1/wallets", &large).await.problem(401, "unauthenticated");
 }
 
 #[tokio::test]

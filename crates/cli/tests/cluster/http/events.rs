@@ -1,10 +1,11 @@
 //! The event stream.
 
 use serde_json::{Value, json};
+use tollgate_ledger::Tier;
 use tollgate_local::Action;
 
 use super::{Events, Http, has};
-use crate::harness::{Dev, Load, patiently, until};
+use crate::harness::{Dev, Load, patiently, payment, until};
 
 fn types(messages: &[Value]) -> Vec<&str> {
     let types = messages.iter().map(|message| message["type"].as_str().unwrap());
@@ -159,4 +160,30 @@ async fn streams_are_bounded_and_one_that_closes_makes_room() {
     open.pop();
     let another = async || http.request("GET /v1/events").send().await.unwrap().status();
     until(another, |status| status.is_success()).await;
+}
+
+/// The more feeds a gateway follows, the smaller the pages that it asks for.
+#[tokio::test]
+async fn small_pages_have_the_same_events_and_notices_in_the_same_order() {
+    let dev = Dev::start(2, 1).await;
+    let (alice, bob, carol) =
+        (dev.wallet(0, 100).await, dev.wallet(1, 0).await, dev.wallet(0, 100).await);
+    let start = dev.client.feed(0, None, None).await.unwrap().cursor;
+    let pay = |payer| dev.client.submit(payment(payer, bob, 1), Tier::Instant, true);
+    for handle in [alice, carol, alice, alice, carol].map(pay) {
+        handle.settled().await.unwrap();
+    }
+    for wallet in [None, Some(alice)] {
+        let whole = dev.client.feed(0, Some(start), wallet).await.unwrap().items;
+        for limit in [1, 2] {
+            let (mut cursor, mut items) = (start, Vec::new());
+            while items.len() < whole.len() {
+                let page = dev.client.feed_up_to(0, Some(cursor), wallet, limit).await.unwrap();
+                assert!((1..=limit.into()).contains(&page.items.len()), "{page:?}");
+                cursor = page.cursor;
+                items.extend(page.items);
+            }
+            assert_eq!(items[..whole.len()], whole);
+        }
+    }
 }

@@ -37,7 +37,7 @@ fn native_requests(dev: &Dev, alice: WalletId, bob: WalletId) -> Vec<(Scope, Req
         (Scope::Read, Request::Balances(vec![alice])),
         (Scope::Read, Request::History { wallet: alice, from: None, limit: 1 }),
         (Scope::Read, Request::Lookup { id, ticket: None, wait: Tier::Instant }),
-        (Scope::Read, Request::Feed { after: None, wallet: None }),
+        (Scope::Read, Request::Feed { after: None, wallet: None, limit: u16::MAX }),
         (Scope::Read, Request::Lots),
         (Scope::Read, Request::Status),
         (Scope::Transfer, submit(Kind::Payment(bob), 1)),
