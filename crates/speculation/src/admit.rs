@@ -140,13 +140,14 @@ impl Speculation {
         let draws =
             purse.map_or_else(Draws::new, |purse| self.draws(purse, transfer.amount - firm));
         let leaned_on = purse.filter(|purse| purse.unpromised(balance(books, transfer)) < firm);
+        let credits = || leaned_on.into_iter().flat_map(|purse| self.purses.credits(purse));
         let depths = draws.iter().map(|(lot, _)| self.lots[lot].depth);
-        let beneath = depths.chain(leaned_on.map(Purse::credits_depth)).max().unwrap_or(0);
+        let beneath = depths.chain(credits().map(|credit| credit.depth)).max().unwrap_or(0);
         if beneath >= self.limits.caps.depth {
             return Verdict::Capped(Cap::Depth);
         }
         let depends_on = (draws.iter().map(|(lot, _)| &self.lots[lot].transfer.id))
-            .chain(leaned_on.into_iter().flat_map(Purse::credits))
+            .chain(credits().map(|credit| &credit.id))
             .take(DEPENDS_ON_MAX)
             .cloned()
             .collect();

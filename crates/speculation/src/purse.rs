@@ -1,11 +1,16 @@
 //! Wallets that have something under way. A wallet at rest has no purse.
+//!
+//! Nearly every transfer makes two purses and ends them a moment later, so that must be cheap. They
+//! are packed together, to stay in the processor's cache, and an ordinary one allocates nothing:
+//! the credits of all purses share one queue, since they commit in the order proposed.
 
 use std::{
-    collections::{BTreeSet, VecDeque, hash_map::Entry},
-    ops,
+    collections::{BTreeSet, VecDeque},
+    iter, ops,
 };
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, map::Entry};
 use tollgate_ledger::{Amount, Books, Transfer, TransferId, WalletId};
 
 use crate::{Speculation, lots::LotId};
@@ -47,8 +52,8 @@ pub(crate) struct Purse {
     pub held: u32,
     /// The sum of the debits proposed. The same money can pass through many times.
     debits: u128,
-    /// The credits proposed, in log order, with the depth of those that are tentative.
-    credits: VecDeque<(TransferId, u8)>,
+    /// The numbers of the first and the last of the credits proposed.
+    credits: Option<(u64, u64)>,
     /// The lots that are not all spent.
     pub lots: BTreeSet<LotId>,
     /// Their unspent parts.
@@ -61,7 +66,7 @@ impl Purse {
     }
 
     pub fn only_shows_lots(&self) -> bool {
-        self.held == 0 && self.debits == 0 && self.credits.is_empty()
+        self.held == 0 && self.debits == 0 && self.credits.is_none()
     }
 
     /// The part of the final `balance` that no uncommitted debit has been promised.
@@ -69,32 +74,46 @@ impl Purse {
         let promised = self.debits + u128::from(self.reserved.0);
         balance.beyond(Amount(u64::try_from(promised).unwrap_or(u64::MAX)))
     }
+}
 
-    pub fn credits(&self) -> impl Iterator<Item = &TransferId> {
-        self.credits.iter().map(|(id, _)| id)
-    }
-
-    /// The longest chain of tentative transfers that ends with one of the credits.
-    pub fn credits_depth(&self) -> u8 {
-        self.credits.iter().map(|&(_, depth)| depth).max().unwrap_or(0)
-    }
+/// A credit that has been proposed, and has not committed.
+#[derive(Debug)]
+pub(crate) struct Credit {
+    pub id: TransferId,
+    /// The longest chain of tentative transfers that ends with it.
+    pub depth: u8,
+    /// The number of the same wallet's next.
+    next: Option<u64>,
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Purses(HashMap<WalletId, Purse>);
+pub(crate) struct Purses {
+    by_wallet: IndexMap<WalletId, Purse, RandomState>,
+    /// In log order.
+    credits: VecDeque<Credit>,
+    /// How many credits have committed, which is the number of the first that has not.
+    credited: u64,
+}
 
 impl Purses {
     pub fn get(&self, id: WalletId) -> Option<&Purse> {
-        self.0.get(&id)
+        self.by_wallet.get(&id)
+    }
+
+    /// A purse's credits, in log order.
+    pub fn credits(&self, purse: &Purse) -> impl Iterator<Item = &Credit> {
+        let credit = |number: u64| &self.credits[(number - self.credited) as usize];
+        let first = purse.credits.map(|(first, _)| credit(first));
+        iter::successors(first, move |earlier| earlier.next.map(credit))
     }
 
     /// Changes a wallet's purse, which exists for just as long as it has something to say.
     pub fn change(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut Purse)) {
-        match self.0.entry(id) {
+        match self.by_wallet.entry(id) {
             Entry::Occupied(mut purse) => {
                 change(purse.get_mut());
                 if purse.get().only_shows_lots() && purse.get().lots.is_empty() {
-                    purse.remove();
+                    purse.swap_remove();
                 }
             }
             Entry::Vacant(place) => {
@@ -112,10 +131,16 @@ impl Purses {
     }
 
     pub fn credit(&mut self, books: &Books, id: WalletId, transfer: &Transfer, depth: u8) {
+        let (number, mut before) = (self.credited + self.credits.len() as u64, None);
         self.change(books, id, |purse| {
             purse.ahead += u128::from(transfer.amount.0);
-            purse.credits.push_back((transfer.id.clone(), depth));
+            before = purse.credits;
+            purse.credits = Some((before.map_or(number, |(first, _)| first), number));
         });
+        if let Some((_, last)) = before {
+            self.credits[(last - self.credited) as usize].next = Some(number);
+        }
+        self.credits.push_back(Credit { id: transfer.id.clone(), depth, next: None });
     }
 
     pub fn debited(&mut self, books: &Books, id: WalletId, amount: Amount) {
@@ -123,7 +148,13 @@ impl Purses {
     }
 
     pub fn credited(&mut self, books: &Books, id: WalletId) {
-        self.change(books, id, |purse| _ = purse.credits.pop_front().expect("it was proposed"));
+        let (number, credit) = (self.credited, self.credits.pop_front().expect("it was proposed"));
+        self.credited += 1;
+        self.change(books, id, |purse| {
+            let (first, last) = purse.credits.expect("it was proposed for this wallet");
+            assert_eq!(first, number, "credits commit in the order proposed");
+            purse.credits = credit.next.map(|next| (next, last));
+        });
     }
 }
 
@@ -144,12 +175,17 @@ impl Speculation {
         let Some(purse) = self.purses.get(id) else { return View::default() };
         let unpromised = purse.unpromised(balance);
         let proposed = purse.ahead() - purse.reserved - unpromised;
-        let credits = purse.credits().filter(|_| !proposed.is_zero());
+        let credits = self.purses.credits(purse).filter(|_| !proposed.is_zero());
         let lots = purse.lots.iter().map(|lot| &self.lots[lot].transfer.id);
         View {
             reserved: balance - unpromised,
             pending: Pending(Amount(proposed.0.saturating_add(purse.pending.0.0))),
-            depends_on: credits.chain(lots).take(DEPENDS_ON_MAX).cloned().collect(),
+            depends_on: credits
+                .map(|credit| &credit.id)
+                .chain(lots)
+                .take(DEPENDS_ON_MAX)
+                .cloned()
+                .collect(),
         }
     }
 }

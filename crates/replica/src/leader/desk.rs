@@ -7,7 +7,8 @@
 
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, map::Entry};
 use smallvec::SmallVec;
 use tollgate_ledger::{Kind, Op, Reason, Status, Tier, Transfer, TransferId};
 use tollgate_speculation::Cap;
@@ -23,7 +24,8 @@ const FOLLOW_UP: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Desk {
-    files: HashMap<TransferId, File>,
+    /// Packed together, so that they stay in the processor's cache.
+    files: IndexMap<TransferId, File, RandomState>,
     watchers: usize,
 }
 
@@ -129,7 +131,7 @@ impl Desk {
 
     /// Gives up the ID of a transfer that waited in vain. Those who joined it must ask again.
     pub fn abandon(&mut self, cx: &mut Context, id: &TransferId) {
-        for watcher in self.files.remove(id).into_iter().flat_map(|file| file.watchers) {
+        for watcher in self.files.swap_remove(id).into_iter().flat_map(|file| file.watchers) {
             self.watchers -= 1;
             cx.out.answer(watcher.caller, Err(Refusal::Undecided));
         }
@@ -137,14 +139,17 @@ impl Desk {
 
     /// Tells a committed status to those waiting. Says whether one still waits at the safe tier.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
-        let Some((id, mut file)) = self.files.remove_entry(&transfer.id) else { return false };
-        let news = Answer::from(status);
+        let Entry::Occupied(mut entry) = self.files.entry(transfer.id.clone()) else {
+            return false;
+        };
+        let (file, news) = (entry.get_mut(), Answer::from(status));
+        (file.tentative, file.debited) = (None, true);
         self.watchers -= file.watchers.len();
         file.watchers.retain(|watcher| watcher.tell(cx, transfer, &news));
         self.watchers += file.watchers.len();
         let awaited = file.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
-        if !file.watchers.is_empty() {
-            self.files.insert(id, File { tentative: None, debited: true, ..file });
+        if file.watchers.is_empty() {
+            entry.swap_remove();
         }
         awaited
     }
@@ -160,7 +165,7 @@ impl Desk {
             });
             !file.debited || !file.watchers.is_empty()
         });
-        // A burst must not make every later sweep slow.
+        // A burst must not leave a table that outgrows the cache.
         self.files.shrink_to(4 * self.files.len() + 1_024);
         self.watchers -= expired.len();
         expired.sort_unstable();
