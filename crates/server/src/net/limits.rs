@@ -40,9 +40,10 @@ pub const READ_BYTES: usize = 64 << 10;
 pub const PEER_READS_PER_TURN: usize = 16;
 
 /// The work that one client may bring in one turn, in transfers' worth. See [`work`].
-pub const CLIENT_WORK_PER_TURN: usize = 1024;
-/// The work that all of them may bring, so that no flood keeps the replica from its peers.
-pub const CLIENTS_WORK_PER_TURN: usize = 4096;
+pub const CLIENT_WORK_PER_TURN: usize = 256;
+/// The work that all of them may bring, so that no flood keeps the replica from its peers. Short
+/// turns are also cheaper for each transfer, since all that is under way then fits in the cache.
+pub const CLIENTS_WORK_PER_TURN: usize = 512;
 /// What a read costs even if it completes no frame.
 pub const READ_WORK: usize = 4;
 /// What a step of a TLS handshake costs.
