@@ -36,6 +36,13 @@ pub trait Archive {
     /// The number of the event with this [`Event::mark`].
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64>;
 
+    /// A hint that these IDs are about to be looked for.
+    fn anticipate<'a>(&self, _ids: impl Iterator<Item = &'a TransferId>)
+    where
+        Self: Sized,
+    {
+    }
+
     /// Up to `limit` events in order, starting with number `from`; none only if that one has been
     /// dropped, or is beyond the last.
     fn read(&self, from: u64, limit: usize) -> Vec<Event>;

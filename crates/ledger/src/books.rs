@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Reason,
+    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Places, Reason,
     Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId, Wallet,
-    WalletId, wallets::Wallets,
+    WalletId, fetch, wallets::Wallets,
 };
 
 /// An op that the books would not apply. A correct leader never proposes one.
@@ -72,6 +72,25 @@ impl Books {
     /// A wallet of this shard, open or closed.
     pub fn wallet(&self, id: WalletId) -> Option<&Wallet> {
         self.wallets.get(id)
+    }
+
+    /// [Fetches](fetch) what these transfers will need, and changes nothing.
+    pub fn anticipate<'a>(
+        &self,
+        transfers: impl Iterator<Item = &'a Transfer> + Clone,
+        archive: &impl Archive,
+    ) {
+        let is_here = |id: &WalletId| self.remote(*id).is_none();
+        archive.anticipate(transfers.clone().map(|it| &it.id).filter(|id| is_here(&id.wallet)));
+        let mut places = Places::new();
+        for transfer in transfers {
+            for wallet in [transfer.payer(), transfer.payee()] {
+                if let Some(id) = wallet.filter(is_here) {
+                    places.extend(self.wallets.likely_places(id));
+                }
+            }
+        }
+        fetch(&places, |id| *id);
     }
 
     /// How many wallets were ever opened here.
@@ -277,7 +296,7 @@ impl Books {
                     let sequence = channel.emit(transfer, attempt, None, at_ms);
                     return Ok(Step::Debited(sequence));
                 }
-                self.open_wallet(payee)?;
+                require(unpayable(self.wallet(payee)).is_none(), "no such open wallet")?;
                 self.debit(wallet, amount)?;
                 self.deposit(payee, amount).expect("the payee is open, and the supply is limited");
             }

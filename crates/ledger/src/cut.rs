@@ -69,7 +69,7 @@ impl Survey {
             if seen >= wallets {
                 return None;
             }
-            for (id, wallet) in self.books.wallets.bucket(self.buckets_done) {
+            for (id, wallet) in self.books.wallets.bucket(self.buckets_done).iter() {
                 let words = [id.get(), wallet.balance.0, wallet.last_event, wallet.closed.into()];
                 let hash = xxh3_64(words.map(u64::to_le_bytes).as_flattened());
                 self.digest = self.digest.wrapping_add(hash);

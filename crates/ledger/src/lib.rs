@@ -8,24 +8,29 @@
 //! does not grow with history.
 
 mod access;
+mod anticipate;
 mod archive;
 mod books;
 mod channel;
 mod cut;
+mod encode;
 mod event;
 mod horizon;
 mod money;
 mod names;
 mod op;
 mod pages;
+mod table;
 mod transfer;
 mod wallets;
 
 pub use access::{Grant, Scope, TokenHash};
+pub use anticipate::{ANTICIPATED_MAX, Places, fetch};
 pub use archive::{Archive, Mark, MemoryArchive};
 pub use books::{Books, Breach};
 pub use channel::{Channel, Escrowed, Head, Receipt, Refund, Report};
 pub use cut::{ChannelCut, Cut, Survey, Torn, Totals};
+pub use encode::encode;
 pub use event::{Event, Fact, Step};
 pub use horizon::Horizon;
 pub use money::Amount;

@@ -6,6 +6,8 @@ use crate::{
     Attempt, Grant, Reason, Receipt, Report, ShardId, Term, Transfer, TransferId, WalletId,
 };
 
+const OP_BYTES_USUAL: usize = 48;
+
 /// One log entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
@@ -18,7 +20,11 @@ pub struct Batch {
 impl Batch {
     /// The bytes that the log holds.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("ops can be encoded")
+        let mut bytes = Vec::with_capacity(self.ops.len() * OP_BYTES_USUAL);
+        crate::encode(self, &mut bytes);
+        // The log keeps them in memory, and counts only their length.
+        bytes.shrink_to_fit();
+        bytes
     }
 
     /// The batch in these bytes, if they are one.
@@ -59,4 +65,15 @@ pub enum Op {
     Grant(Box<Grant>),
     /// Raises the [`Horizon`](crate::Horizon) to this Unix time.
     Forget(u64),
+}
+
+impl Op {
+    /// The transfer whose money it moves.
+    pub fn moves(&self) -> Option<&Transfer> {
+        match self {
+            Self::Post(transfer, _) => Some(transfer),
+            Self::Credit { receipt, .. } => Some(&receipt.transfer),
+            _ => None,
+        }
+    }
 }

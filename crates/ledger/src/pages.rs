@@ -28,9 +28,7 @@ impl Books {
 
     /// Every wallet, in no order.
     pub fn wallets(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
-        (0..BUCKETS)
-            .flat_map(|bucket| self.wallets.bucket(bucket))
-            .map(|(&id, wallet)| (id, wallet))
+        (0..BUCKETS).flat_map(|bucket| self.wallets.bucket(bucket).iter())
     }
 }
 

@@ -23,6 +23,17 @@ impl<A: Archive> Replica<A> {
         }
     }
 
+    /// A hint that these calls are next, which makes them cheaper. See [`Books::anticipate`].
+    ///
+    /// [`Books::anticipate`]: tollgate_ledger::Books::anticipate
+    pub fn anticipate<'a>(&self, calls: impl Iterator<Item = &'a Call> + Clone) {
+        let transfers = calls.filter_map(|call| match call {
+            Call::Request(_, Request::Submit { transfer, .. }) => Some(transfer),
+            _ => None,
+        });
+        self.books().anticipate(transfers, self.archive());
+    }
+
     /// Forgets a client. What it has asked for goes on, and the answers are dropped.
     pub fn handle_session_closed(&mut self, session: Session) {
         self.access.set_token(session, None);

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
-use tollgate_ledger::{Archive, Batch, Books, Op, Term};
+use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Op, Term};
 use tollgate_wire::{Cluster, Counters, Leadership, Lot, Node, ReplicaStatus, Role, Settings};
 
 use crate::{
@@ -318,8 +318,9 @@ impl<A: Archive> Replica<A> {
         let Some(Batch { at_ms, ops }) = batch else {
             return tracing::error!(index = entry.position.index, "skipped an unreadable entry");
         };
-        for op in ops {
-            self.apply_op(&op, at_ms, wall_ms);
+        for ops in ops.chunks(ANTICIPATED_MAX) {
+            self.books().anticipate(ops.iter().filter_map(Op::moves), self.archive());
+            ops.iter().for_each(|op| self.apply_op(op, at_ms, wall_ms));
         }
     }
 

@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
+use tollgate_ledger::ANTICIPATED_MAX;
 use tollgate_replica::{Haste, Output, PeerMessage, Replica};
 use tollgate_storage::{DiskArchive, Folder};
 use tollgate_wire::Node;
@@ -96,11 +97,15 @@ impl Server {
             self.replica.handle_snapshot_saved(now, position);
         }
         let (is_cut_off, is_dev) = (self.cut_off(), self.network.cluster().dev);
-        let arrivals = self.network.receive(now);
+        let mut arrivals = self.network.receive(now);
         // The process may have been paused meanwhile, and a leader must not think that it was not.
         let now = Instant::now();
-        for incoming in arrivals {
-            match incoming {
+        for count in 0..arrivals.len() {
+            if count % ANTICIPATED_MAX == 0 {
+                let next = arrivals.as_slice().iter().take(ANTICIPATED_MAX);
+                self.replica.anticipate(next.filter_map(Incoming::call));
+            }
+            match arrivals.next().expect("they were counted") {
                 Incoming::Peer(node, _) | Incoming::PeerLost(node) | Incoming::PeerGone(node)
                     if is_cut_off(node) => {}
                 Incoming::Peer(node, message) => self.replica.handle_peer(now, node, message),

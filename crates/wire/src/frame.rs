@@ -52,7 +52,7 @@ pub enum BadFrame {
 pub fn encode(message: &impl Serialize, buffer: &mut Vec<u8>) {
     let start = buffer.len();
     buffer.extend([0; HEADER_BYTES]);
-    postcard::to_io(message, &mut *buffer).expect("messages can be encoded");
+    tollgate_ledger::encode(message, buffer);
     let length = u32::try_from(buffer.len() - start - HEADER_BYTES).expect("frames are bounded");
     buffer[start..][..HEADER_BYTES].copy_from_slice(&length.to_le_bytes());
 }

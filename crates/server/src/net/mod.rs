@@ -74,6 +74,12 @@ pub enum Incoming<M> {
     ClientGone(Id),
 }
 
+impl<M> Incoming<M> {
+    pub fn call(&self) -> Option<&Call> {
+        if let Self::Call(_, call) = self { Some(call) } else { None }
+    }
+}
+
 pub struct Network<M> {
     cluster: Cluster,
     node: Node,

@@ -1,10 +1,8 @@
-//! A run of consecutive events in memory, encoded, with their index. Its four allocations are
+//! A run of consecutive events in memory, encoded, with their index. Its few allocations are
 //! used again and again, so that appending meets no allocator and no fresh page.
 
-use std::{hash::BuildHasher, iter, ops::Range};
+use std::{hash::BuildHasher, hint::black_box, iter, ops::Range};
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
 use tollgate_ledger::Event;
 
 use super::{
@@ -17,6 +15,16 @@ use super::{
 const EVENTS_MAX: usize = 1 << 16;
 const BYTES_MAX: usize = 6 << 20;
 
+/// Every so many events, about as much memory is made ready as they will fill.
+const PRIMED_EVENTS: usize = 32;
+const PRIMED_BYTES: usize = 48 * PRIMED_EVENTS;
+
+const SLOTS: usize = 2 * EVENTS_MAX;
+/// The bits of a slot that hold an offset into `entries`. The others come from the key's hash.
+const OFFSET: u32 = (1 << 23) - 1;
+const FREE: u32 = u32::MAX;
+const _: () = assert!(BYTES_MAX + (1 << 20) < OFFSET as usize);
+
 pub(super) struct Batch {
     first: u64,
     events_max: usize,
@@ -25,9 +33,10 @@ pub(super) struct Batch {
     ends: Vec<u32>,
     /// For each marked event: its key's length (1 byte), the key, and its place in `ends` (4).
     entries: Vec<u8>,
-    /// Offsets into `entries`.
-    table: HashTable<u32>,
-    hasher: RandomState,
+    /// The hash of each key in `entries`.
+    hashes: Vec<u64>,
+    /// A hash table of `entries`, probed linearly, so that it is known beforehand what to fetch.
+    slots: Box<[u32]>,
     high: HighWater,
 }
 
@@ -41,8 +50,8 @@ impl Batch {
             encoded: Vec::with_capacity(BYTES_MAX),
             ends: Vec::with_capacity(EVENTS_MAX + BLOCK_EVENTS as usize),
             entries: Vec::with_capacity(BYTES_MAX),
-            table: HashTable::with_capacity(EVENTS_MAX),
-            hasher: RandomState::default(),
+            hashes: Vec::with_capacity(EVENTS_MAX + BLOCK_EVENTS as usize),
+            slots: vec![FREE; SLOTS].into(),
             high: HighWater::default(),
         }
     }
@@ -52,12 +61,17 @@ impl Batch {
         self.encoded.clear();
         self.ends.clear();
         self.entries.clear();
-        self.table.clear();
+        self.hashes.clear();
+        self.slots.fill(FREE);
         Self { first, events_max: events_max(first), high: HighWater::default(), ..self }
     }
 
     pub fn high_water(&self) -> &HighWater {
         &self.high
+    }
+
+    pub fn hashes(&self) -> &[u64] {
+        &self.hashes
     }
 
     pub fn numbers(&self) -> Range<u64> {
@@ -71,26 +85,37 @@ impl Batch {
     }
 
     pub fn push(&mut self, event: &Event) {
+        if self.ends.len().is_multiple_of(PRIMED_EVENTS) {
+            prime(&mut self.encoded);
+            prime(&mut self.entries);
+        }
         if let Some((mark, id)) = event.mark() {
             let (key, offset) = (IndexKey::new(mark, id), self.entries.len() as u32);
             self.entries.push(key.len() as u8);
             self.entries.extend_from_slice(&key);
             self.entries.extend_from_slice(&(self.ends.len() as u32).to_le_bytes());
-            let rehash = |&offset: &u32| self.hasher.hash_one(entry(&self.entries, offset).0);
-            self.table.insert_unique(self.hasher.hash_one(&*key), offset, rehash);
+            let free = probes(key.hash).find(|&place| self.slots[place] == FREE);
+            self.slots[free.expect("about half are free")] = tag(key.hash) | offset;
+            self.hashes.push(key.hash);
             self.high.raise(&key);
         }
-        postcard::to_io(event, &mut self.encoded).expect("an event can be encoded");
+        tollgate_ledger::encode(event, &mut self.encoded);
         self.ends.push(self.encoded.len() as u32);
     }
 
-    pub fn find(&self, key: &[u8]) -> Option<u64> {
+    pub fn find(&self, key: &IndexKey) -> Option<u64> {
         if !self.high.covers(key) {
             return None;
         }
-        let same = |&offset: &u32| entry(&self.entries, offset).0 == key;
-        let offset = self.table.find(self.hasher.hash_one(key), same)?;
-        Some(self.first + entry(&self.entries, *offset).1)
+        (probes(key.hash).map(|place| self.slots[place]).take_while(|&slot| slot != FREE))
+            .filter(|slot| slot & !OFFSET == tag(key.hash))
+            .map(|slot| entry(&self.entries, slot & OFFSET))
+            .find_map(|(found, place)| (found == &**key).then_some(self.first + place))
+    }
+
+    /// The slot at which the search for a key with this hash starts.
+    pub fn home(&self, hash: u64) -> &u32 {
+        &self.slots[probes(hash).next().expect("there are slots")]
     }
 
     /// The encoding of the event with this number.
@@ -114,6 +139,23 @@ impl Batch {
 
 fn events_max(first: u64) -> usize {
     EVENTS_MAX - std::hash::RandomState::new().hash_one(first) as usize % (EVENTS_MAX / 2)
+}
+
+/// Brings the room at the end of `bytes` into the cache in one sweep. Otherwise every other event
+/// would wait for a line of it, when the archive's lock is let go.
+fn prime(bytes: &mut Vec<u8>) {
+    let len = bytes.len();
+    bytes.resize((len + PRIMED_BYTES).min(bytes.capacity()), 0);
+    black_box(bytes).truncate(len);
+}
+
+fn probes(hash: u64) -> impl Iterator<Item = usize> {
+    let home = (hash >> 32) as usize % SLOTS;
+    (home..home + SLOTS).map(|place| place % SLOTS)
+}
+
+fn tag(hash: u64) -> u32 {
+    hash as u32 & !OFFSET
 }
 
 fn entry(entries: &[u8], offset: u32) -> (&[u8], u64) {

@@ -1,8 +1,9 @@
 //! The keys of the index: the client's key first and the wallet second, so that keys which grow
 //! with time arrive nearly sorted, and a new one is above all that the disk holds.
 
-use std::{cmp::Ordering, ops::Deref};
+use std::{cmp::Ordering, hash::BuildHasher, ops::Deref, sync::LazyLock};
 
+use foldhash::quality::RandomState;
 use tollgate_ledger::{Mark, TransferId};
 
 /// Keys are sorted by kind first, so that a random one does not spoil the order of the others.
@@ -17,11 +18,13 @@ const BYTES_MAX: usize = 1 + 65 + 10 + 1;
 pub(super) struct IndexKey {
     bytes: [u8; BYTES_MAX],
     len: usize,
+    pub hash: u64,
 }
 
 impl IndexKey {
+    #[inline(always)]
     pub fn new(mark: Mark, id: &TransferId) -> Self {
-        let mut key = Self { bytes: [0; BYTES_MAX], len: 0 };
+        let mut key = Self { bytes: [0; BYTES_MAX], len: 0, hash: hash(id) };
         if let Some(uuid) = id.key.as_uuid() {
             key.push(&[if uuid[6] >> 4 == 7 { UUID_V7 } else { OTHER_UUID }]);
             key.push(uuid);
@@ -30,8 +33,13 @@ impl IndexKey {
             key.push(id.key.as_text().expect("a key is a UUID or a text").as_bytes());
             key.push(&[0]);
         }
-        let wallet = postcard::to_slice(&id.wallet, &mut key.bytes[key.len..]);
-        key.len += wallet.expect("there is room for any wallet").len();
+        // Seven bits at a time, as postcard writes a number.
+        let mut wallet = id.wallet.get();
+        while wallet >= 0x80 {
+            key.push(&[wallet as u8 | 0x80]);
+            wallet >>= 7;
+        }
+        key.push(&[wallet as u8]);
         key.push(&[u8::from(mark == Mark::Refund)]);
         key
     }
@@ -48,6 +56,12 @@ impl Deref for IndexKey {
     fn deref(&self) -> &[u8] {
         &self.bytes[..self.len]
     }
+}
+
+/// Seeded anew by each process, so that clients cannot pick keys that collide.
+pub(super) fn hash(id: &TransferId) -> u64 {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+    HASHER.hash_one(id)
 }
 
 /// What sorts above the keys dated before `date_ms`, the undated among them, and below all others.
@@ -68,7 +82,7 @@ pub(super) fn compare(a: &[u8], b: &[u8]) -> Ordering {
 }
 
 /// The highest key of each kind in some set. No key above them can be in it.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct HighWater([Vec<u8>; KINDS]);
 
 impl HighWater {

@@ -9,6 +9,7 @@
 //! in the store second misses nothing.
 
 mod batch;
+mod filter;
 mod key;
 mod lsm;
 mod manifest;
@@ -118,6 +119,10 @@ impl Archive for DiskArchive {
             Lookup::Unknown => shared.or_die(shared.store.find(&key)).filter(|&it| it <= self.last),
         };
         number.filter(|&number| number > shared.recent().floor.dropped)
+    }
+
+    fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
+        self.handle.shared.recent().anticipate(ids);
     }
 
     fn read(&self, from: u64, limit: usize) -> Vec<Event> {

@@ -1,11 +1,21 @@
 //! The batches in memory: one that takes events, those that wait for the disk, and the one last
 //! written, since the newest events are the most read.
 
-use std::{collections::VecDeque, iter, mem, ops::Range, sync::Arc};
+use std::{
+    collections::VecDeque,
+    iter, mem,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
-use tollgate_ledger::Event;
+use tollgate_ledger::{Event, Places, TransferId, fetch};
 
-use super::{batch::Batch, key::HighWater, store::Floor};
+use super::{
+    batch::Batch,
+    filter::Filter,
+    key::{self, IndexKey},
+    store::Floor,
+};
 
 pub(super) struct Recent {
     open: Batch,
@@ -14,8 +24,8 @@ pub(super) struct Recent {
     written: Option<Arc<Batch>>,
     /// A retired batch, kept for its memory.
     spare: Option<Batch>,
-    /// Of the keys that are only on disk.
-    retired: HighWater,
+    /// Of the keys on disk.
+    pub filter: Filter,
     /// What is no longer needed, and as much of that as the disk says too.
     pub floor: Floor,
     pub durable_floor: Floor,
@@ -31,14 +41,14 @@ pub(super) enum Lookup {
 }
 
 impl Recent {
-    pub fn new(last: u64, floor: Floor, retired: HighWater) -> Self {
+    pub fn new(last: u64, floor: Floor, filter: Filter) -> Self {
         let open = Batch::new(last + 1);
         Self {
             open,
             unwritten: VecDeque::new(),
             written: None,
             spare: None,
-            retired,
+            filter,
             floor,
             durable_floor: floor,
             closing: false,
@@ -88,26 +98,39 @@ impl Recent {
         self.unwritten.iter().cloned().collect()
     }
 
-    /// Notes that the oldest `count` unwritten batches are on disk. Returns those that this makes
-    /// needless, so that the caller can free them outside the lock.
-    pub fn note_written(&mut self, count: usize) -> Vec<Batch> {
+    /// Notes that the oldest `count` unwritten batches are on disk, and in `filter`. Returns what
+    /// this makes needless, so that the caller can free it outside the lock.
+    pub fn note_written(&mut self, count: usize, filter: Filter) -> (Vec<Batch>, Filter) {
         let mut needless = Vec::new();
         for batch in self.unwritten.drain(..count) {
-            if let Some(retired) = self.written.replace(batch) {
-                self.retired.merge(retired.high_water());
-                needless.extend(Arc::into_inner(retired));
-            }
+            needless.extend(self.written.replace(batch).and_then(Arc::into_inner));
         }
         self.spare = self.spare.take().or_else(|| needless.pop());
-        needless
+        (needless, mem::replace(&mut self.filter, filter))
     }
 
-    pub fn find(&self, key: &[u8]) -> Lookup {
+    pub fn find(&self, key: &IndexKey) -> Lookup {
         match self.batches().find_map(|batch| batch.find(key)) {
             Some(number) => Lookup::Found(number),
-            None if self.retired.covers(key) => Lookup::Unknown,
+            None if self.filter.may_hold(key) => Lookup::Unknown,
             None => Lookup::Absent,
         }
+    }
+
+    pub fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
+        let (mut slots, mut words) = (Places::new(), Places::new());
+        for id in ids {
+            let hash = key::hash(id);
+            // A key with a date is nearly always above all that have left the open batch.
+            if id.key.date_ms() > 0 {
+                slots.push(self.open.home(hash));
+            } else {
+                slots.extend(self.batches().map(|batch| batch.home(hash)));
+                words.extend(self.filter.words(hash));
+            }
+        }
+        fetch(&slots, |slot| *slot);
+        fetch(&words, |word| word.load(Relaxed));
     }
 
     /// Adds the first of `wanted` to `events`, and perhaps more, unless it is only on disk.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use super::{
+    filter::Filter,
     recent::Recent,
     store::{Store, Writer},
 };
@@ -36,7 +37,8 @@ pub(super) struct Shared {
 
 impl Shared {
     pub fn new(store: Store, writer: &Writer, folder: Folder) -> Result<Self> {
-        let recent = Mutex::new(Recent::new(writer.last(), writer.floor(), store.high_water()?));
+        let filter = Filter::new(store.high_water()?);
+        let recent = Mutex::new(Recent::new(writer.last(), writer.floor(), filter));
         Ok(Self { store, recent, changed: Condvar::new(), folder })
     }
 
@@ -76,12 +78,14 @@ impl Shared {
             if recent.closing {
                 return Ok(());
             }
-            let (batches, floor) = (recent.to_write(), recent.floor);
+            let (batches, floor, mut filter) =
+                (recent.to_write(), recent.floor, recent.filter.clone());
             drop(recent);
+            batches.iter().for_each(|batch| filter.add(batch));
             let count = batches.len();
             writer.write(&self.store, batches, floor)?;
             self.recent().durable_floor = writer.floor();
-            let _needless = self.recent().note_written(count);
+            let _needless = self.recent().note_written(count, filter);
             self.notify();
         }
     }

@@ -1,0 +1,39 @@
+//! Encoding with postcard, for the paths that every transfer takes.
+
+use postcard::ser_flavors::Flavor;
+use serde::Serialize;
+
+/// Appends the postcard encoding of `value` to `buffer`.
+pub fn encode(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    postcard::serialize_with_flavor(value, Append(buffer)).expect("a vector takes anything");
+}
+
+/// postcard's own flavours call `memcpy` for each integer, which costs more than its few bytes.
+struct Append<'a>(&'a mut Vec<u8>);
+
+/// The longest that a `u64` gets.
+const VARINT_BYTES_MAX: usize = 10;
+
+impl Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if bytes.len() <= VARINT_BYTES_MAX {
+            bytes.iter().for_each(|&byte| self.0.push(byte));
+        } else {
+            self.0.extend_from_slice(bytes);
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
