@@ -46,6 +46,7 @@ pub struct ChannelCut {
 #[derive(Debug)]
 pub struct Survey {
     books: Books,
+    wallets: usize,
     buckets_done: usize,
     balances: u128,
     digest: u64,
@@ -54,12 +55,17 @@ pub struct Survey {
 impl Survey {
     /// Starts on books that have just been cut.
     pub fn new(books: Books) -> Self {
-        Self { books, buckets_done: 0, balances: 0, digest: 0 }
+        Self { wallets: books.wallets.len(), books, buckets_done: 0, balances: 0, digest: 0 }
     }
 
     /// The frozen books.
     pub fn books(&self) -> &Books {
         &self.books
+    }
+
+    /// How many wallets they have.
+    pub fn wallets(&self) -> usize {
+        self.wallets
     }
 
     /// Goes through about this many more wallets, and gives the cut once there are none left.
