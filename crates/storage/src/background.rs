@@ -1,12 +1,43 @@
 //! Keeping background threads out of the way of those that clients wait for.
+//!
+//! A disk that is handed megabytes at once holds up every log on it, and on a virtual machine the
+//! network too. So background work writes a gulp, syncs it, and rests for as long as it can afford.
+
+use std::time::{Duration, Instant};
 
 /// Enough that a waking event loop always goes first, and little enough that a saturated machine
 /// still gives the background about a tenth of a loop's share.
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
+/// A batch of the archive, a segment of the log and a usual snapshot are each 20 to 40 gulps.
+const RESTS_PER_PERIOD: u32 = 64;
+/// This is 10 MiB a second, which nothing notices.
+const REST_MAX: Duration = Duration::from_millis(25);
+
 /// Lowers the calling thread's claim on the CPU. Only Linux has that for a single thread.
 pub fn give_way() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(NICENESS);
+}
+
+/// How long a chore may rest between gulps. The default is not at all.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Pace {
+    rest: Duration,
+    /// A chore that is still at it by then is larger than usual, and must get on.
+    until: Option<Instant>,
+}
+
+impl Pace {
+    /// For a chore that last came up at `before`, and can be expected again after as long.
+    pub fn since(before: Instant) -> Self {
+        let period = before.elapsed();
+        let rest = (period / RESTS_PER_PERIOD).min(REST_MAX);
+        Self { rest, until: Instant::now().checked_add(period * 3 / 4) }
+    }
+
+    pub fn rest(&self) -> Duration {
+        self.until.filter(|&until| Instant::now() < until).map_or(Duration::ZERO, |_| self.rest)
+    }
 }

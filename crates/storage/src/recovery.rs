@@ -14,6 +14,7 @@ use tollgate_wire::{Cluster, Node};
 
 use crate::{
     Error, Folder, Log, Snapshots,
+    background::Pace,
     error::{Result, damaged},
     files::Files,
     identity::{IDENTITY, Identity},
@@ -81,7 +82,7 @@ pub(crate) fn found(
     }
     identity.write(files)?;
     fill_archive()?;
-    snapshot::write(files, position, books)?;
+    snapshot::write(files, position, books, Pace::default())?;
     Ok(Log::found(folder.0.clone(), position)?)
 }
 
@@ -175,7 +176,7 @@ fn read_snapshot(files: &dyn Files, empty: &Books) -> Result<(Position, Books)> 
         },
         None if has_dependents(files, Part::Snapshot)? => damaged("the snapshot is missing"),
         None => {
-            snapshot::write(files, Position::default(), empty)?;
+            snapshot::write(files, Position::default(), empty, Pace::default())?;
             Ok((Position::default(), empty.clone()))
         }
     }

@@ -1,12 +1,13 @@
 //! The books at one position of the log: the position, each page behind its length, a checksum.
 
-use std::{io, sync::Arc};
+use std::{io, mem, sync::Arc, time::Instant};
 
 use tollgate_consensus::Position;
 use tollgate_ledger::{Binder, Books, PAGES};
 
 use crate::{
     ArchiveHandle,
+    background::Pace,
     files::Files,
     log::Trimmer,
     whole::{Draft, verified},
@@ -18,28 +19,35 @@ pub(crate) const SNAPSHOT: &str = "snapshot";
 pub struct Snapshots {
     files: Arc<dyn Files>,
     trimmer: Trimmer,
+    begun_at: Instant,
     pub(crate) archive: Option<ArchiveHandle>,
 }
 
 impl Snapshots {
     pub(crate) fn new(files: Arc<dyn Files>, trimmer: Trimmer) -> Self {
-        Self { files, trimmer, archive: None }
+        Self { files, trimmer, begun_at: Instant::now(), archive: None }
     }
 
     /// Makes the archive durable through the last event of `books`, replaces the snapshot, and
     /// drops what it makes needless of the log and the archive. An error loses nothing.
     pub fn save(&mut self, position: Position, books: &Books) -> io::Result<()> {
+        let pace = Pace::since(mem::replace(&mut self.begun_at, Instant::now()));
         if let Some(archive) = &self.archive {
             archive.make_durable(books.last_event());
         }
-        write(&*self.files, position, books)?;
+        write(&*self.files, position, books, pace)?;
         self.archive.iter().for_each(|archive| archive.forget(books.horizon()));
         self.trimmer.trim(&*self.files, position)
     }
 }
 
-pub(crate) fn write(files: &dyn Files, position: Position, books: &Books) -> io::Result<()> {
-    let mut draft = Draft::new(files, SNAPSHOT)?;
+pub(crate) fn write(
+    files: &dyn Files,
+    position: Position,
+    books: &Books,
+    pace: Pace,
+) -> io::Result<()> {
+    let mut draft = Draft::new(files, SNAPSHOT)?.at(pace);
     draft.push(&postcard::to_stdvec(&position).expect("numbers can be encoded"))?;
     for page in (0..PAGES).map(|number| books.page(number)) {
         draft.push(&postcard::to_stdvec(&page.len()).expect("numbers can be encoded"))?;

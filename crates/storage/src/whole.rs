@@ -4,7 +4,10 @@ use std::io;
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use crate::files::{File, Files, GULP_BYTES};
+use crate::{
+    background::Pace,
+    files::{File, Files, GULP_BYTES},
+};
 
 /// A file being written under another name, a gulp at a time.
 pub(crate) struct Draft<'a> {
@@ -14,13 +17,19 @@ pub(crate) struct Draft<'a> {
     written: u64,
     gulp: Vec<u8>,
     hash: Xxh3Default,
+    pace: Pace,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(files: &'a dyn Files, name: &'a str) -> io::Result<Self> {
         files.remove(&draft_name(name))?;
         let file = files.open(&draft_name(name))?;
-        Ok(Self { files, name, file, written: 0, gulp: Vec::new(), hash: Xxh3Default::new() })
+        let (hash, pace) = (Xxh3Default::new(), Pace::default());
+        Ok(Self { files, name, file, written: 0, gulp: Vec::new(), hash, pace })
+    }
+
+    pub fn at(self, pace: Pace) -> Self {
+        Self { pace, ..self }
     }
 
     pub fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -28,7 +37,7 @@ impl<'a> Draft<'a> {
         self.gulp.extend_from_slice(bytes);
         if self.gulp.len() >= GULP_BYTES {
             self.flush()?;
-            self.files.rest();
+            self.files.rest(self.pace);
         }
         Ok(())
     }

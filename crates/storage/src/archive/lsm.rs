@@ -22,6 +22,7 @@ use lsm_tree::{
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
+    gulps::{Tables, Tempo},
     manifest,
     tree::{Sink, Tree, Usage},
 };
@@ -33,15 +34,17 @@ use crate::{
 const INDEX_CACHE_BYTES: u64 = 16 << 20;
 const EVENTS_CACHE_BYTES: u64 = 2 << 20;
 const OPEN_FILES_MAX: usize = 128;
-/// Compaction syncs this much at once.
 const TABLE_BYTES: u64 = 16 << 20;
 /// A lookup may have to ask every run.
 const RUNS_MAX: usize = 24;
+/// With this many, compaction is falling behind, and takes no more rests.
+const RUNS_HURRIED: usize = 16;
 /// Nothing is ever read as of an earlier time.
 const NOW: SeqNo = SeqNo::MAX;
 
 pub(super) struct Lsm {
     tree: AnyTree,
+    tables: Tables,
     strategy: Arc<Leveled>,
     /// Runs of tables that do not overlap, newest first.
     runs: RwLock<Vec<Vec<Table>>>,
@@ -50,7 +53,7 @@ pub(super) struct Lsm {
 }
 
 impl Lsm {
-    pub fn open(dir: &Path, usage: Usage) -> Result<Self> {
+    pub fn open(dir: &Path, usage: Usage, tempo: Tempo) -> Result<Self> {
         manifest::check(dir)?;
         let (cache_bytes, filter, merged_at_once) = match usage {
             Usage::Events => (EVENTS_CACHE_BYTES, FilterPolicyEntry::None, 2),
@@ -59,6 +62,7 @@ impl Lsm {
                 (INDEX_CACHE_BYTES, filter, 8)
             }
         };
+        let tables = Tables { dir: dir.join("tables"), next_id: Arc::default(), tempo };
         let clock = SequenceNumberCounter::default();
         // Whole filters and block indexes would either grow in memory or be read again for each key.
         let tree = Config::new(dir, clock.clone(), SequenceNumberCounter::default())
@@ -67,13 +71,16 @@ impl Lsm {
             .filter_policy(FilterPolicy::all(filter))
             .filter_block_partitioning_policy(PinningPolicy::all(true))
             .index_block_partitioning_policy(PinningPolicy::all(true))
+            .with_compaction_filter_factory(Some(Arc::new(tables.clone())))
             .open()?;
+        let AnyTree::Standard(standard) = &tree else { unreachable!("no values are kept apart") };
+        tables.next_id.get_or_init(|| standard.table_id_counter.clone());
         clock.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
         let strategy = Leveled::default()
             .with_l0_threshold(merged_at_once)
             .with_table_target_size(TABLE_BYTES);
         let (runs, publishing) = Default::default();
-        let lsm = Self { tree, strategy: Arc::new(strategy), runs, publishing };
+        let lsm = Self { tree, tables, strategy: Arc::new(strategy), runs, publishing };
         lsm.publish();
         Ok(lsm)
     }
@@ -115,9 +122,16 @@ impl Tree for Lsm {
 
     fn ingest(&self, fill: &mut dyn FnMut(Sink) -> Result<()>) -> Result<()> {
         let mut ingestion = self.tree.ingestion()?;
-        fill(&mut |key, value| Ok(ingestion.write(key, value)?))?;
+        let mut gulps = self.tables.gulps();
+        fill(&mut |key, value| {
+            gulps.take(key.len() + value.len())?;
+            Ok(ingestion.write(key, value)?)
+        })?;
         ingestion.finish()?;
         self.publish();
+        if self.runs().len() >= RUNS_HURRIED {
+            self.tables.tempo.hurry();
+        }
         Ok(())
     }
 

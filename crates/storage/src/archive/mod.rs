@@ -10,6 +10,7 @@
 
 mod batch;
 mod filter;
+mod gulps;
 mod key;
 mod lsm;
 mod manifest;
@@ -97,6 +98,7 @@ impl Archive for DiskArchive {
         self.last += 1;
         if recent.push(&event) {
             recent.seal();
+            shared.store.tempo.note_full(recent.unwritten());
             shared.notify();
             drop(shared.wait_while(recent, |recent| recent.unwritten() >= UNWRITTEN_MAX));
         }

@@ -15,6 +15,7 @@ use tollgate_ledger::Event;
 
 use super::{
     batch::Batch,
+    gulps::Tempo,
     key::{self, HighWater, IndexKey, KINDS},
     lsm::Lsm,
     tree::{Sink, Tree, Usage},
@@ -30,6 +31,7 @@ pub(super) const BLOCK_EVENTS: u64 = 64;
 pub(super) struct Store {
     events: Box<dyn Tree>,
     index: Box<dyn Tree>,
+    pub tempo: Tempo,
 }
 
 /// What the store need no longer hold.
@@ -53,10 +55,11 @@ pub(super) struct Writer {
 
 impl Store {
     pub fn open(dir: &Path) -> Result<(Self, Writer)> {
-        let events = Box::new(Lsm::open(&dir.join("events"), Usage::Events)?);
-        let index = Box::new(Lsm::open(&dir.join("index"), Usage::Index)?);
+        let tempo = Tempo::new();
+        let events = Box::new(Lsm::open(&dir.join("events"), Usage::Events, tempo.clone())?);
+        let index = Box::new(Lsm::open(&dir.join("index"), Usage::Index, tempo.clone())?);
         std::fs::File::open(dir)?.sync_all()?;
-        let store = Self { events, index };
+        let store = Self { events, index, tempo };
         let writer = store.resume()?;
         store.check_witness(&writer)?;
         Ok((store, writer))

@@ -10,6 +10,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
 use super::{ASIDE, File, Files, SECTOR_BYTES, Stamp};
+use crate::background::Pace;
 
 /// Tiny, so that short simulations cross many segments.
 const SEGMENT_BYTES: RangeInclusive<u64> = 2 << 10..=16 << 10;
@@ -225,7 +226,7 @@ impl Files for MemoryDisk {
         Ok(())
     }
 
-    fn rest(&self) {}
+    fn rest(&self, _: Pace) {}
 }
 
 struct MemoryFile {

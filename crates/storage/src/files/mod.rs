@@ -13,6 +13,8 @@ pub use memory::MemoryDisk;
 pub(crate) use real::RealFiles;
 use serde::{Deserialize, Serialize};
 
+use crate::background::Pace;
+
 pub(crate) const SECTOR_BYTES: usize = 512;
 
 /// The most that background work writes between two syncs. Every log on the same disk may have to
@@ -51,8 +53,8 @@ pub(crate) trait Files: Send + Sync {
     /// Runs a chore, without making the caller wait if that can be helped.
     fn spawn(&self, chore: Box<dyn FnOnce() + Send>) -> io::Result<()>;
 
-    /// Leaves the disk to others for a moment.
-    fn rest(&self);
+    /// Leaves the disk to others for a moment, or for as long as `pace` allows.
+    fn rest(&self, pace: Pace);
 }
 
 /// A file open for writing.

@@ -11,11 +11,11 @@ use std::{
 };
 
 use super::{ASIDE, File, Files, Stamp};
-use crate::{Error, error::Result};
+use crate::{Error, background::Pace, error::Result};
 
 /// Small at first, since hundreds of idle replicas may share one disk.
 const SEGMENT_BYTES: RangeInclusive<u64> = 128 << 10..=8 << 20;
-const REST: Duration = Duration::from_millis(2);
+const REST_MIN: Duration = Duration::from_millis(2);
 /// A write sets both of a file's times, but not on every system from one reading of the clock.
 const CLOCK_SLACK_NS: i128 = 20_000_000;
 
@@ -116,8 +116,8 @@ impl Files for RealFiles {
         thread::Builder::new().name("log-chore".into()).spawn(chore).map(drop)
     }
 
-    fn rest(&self) {
-        thread::sleep(REST);
+    fn rest(&self, pace: Pace) {
+        thread::sleep(pace.rest().max(REST_MIN));
     }
 }
 

@@ -17,6 +17,7 @@ use std::{
         Arc, Mutex, MutexGuard,
         mpsc::{self, Receiver, TryRecvError},
     },
+    time::Instant,
 };
 
 use read::{Active, Repair};
@@ -26,7 +27,7 @@ use segment::{Closed, Head, Segment, Summary, segment_name};
 use serde::Serialize;
 use tollgate_consensus::{Position, Record, Write};
 
-use crate::{files::Files, identity::IDENTITY};
+use crate::{background::Pace, files::Files, identity::IDENTITY};
 
 /// The most that the buffers keep between appends.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
@@ -35,6 +36,7 @@ const BUFFER_BYTES_KEPT: usize = 1 << 20;
 pub struct Log {
     files: Arc<dyn Files>,
     active: Segment,
+    active_since: Instant,
     /// Where the active segment's frames end.
     end: usize,
     /// What the next frame must open with.
@@ -68,7 +70,7 @@ impl Log {
     /// Writes the log of a folder that has never been opened.
     pub(crate) fn found(files: Arc<dyn Files>, snapshot: Position) -> io::Result<()> {
         let head = Head { founding: true, covered_by: snapshot.index, ..Head::default() };
-        let first = Segment::prepare(&*files, 1, *files.segment_bytes().start())?;
+        let first = Segment::prepare(&*files, 1, *files.segment_bytes().start(), Pace::default())?;
         Self::new(files, first, 0, head)?.write_frame([].iter())
     }
 
@@ -91,7 +93,8 @@ impl Log {
             Self::new(files, active, end, Head { founding: false, standing, ..head })?
         } else {
             let number = contents.unused.first().copied().unwrap_or(1);
-            let first = Segment::prepare(&*files, number, *files.segment_bytes().start())?;
+            let first =
+                Segment::prepare(&*files, number, *files.segment_bytes().start(), Pace::default())?;
             Self::new(files, first, 0, Head::default())?
         };
         log.summary = contents.summary;
@@ -108,6 +111,7 @@ impl Log {
             head: Some(stamped(head, &*files, &active)?),
             files,
             active,
+            active_since: Instant::now(),
             end,
             summary: Summary::default(),
             spare: None,
@@ -162,17 +166,18 @@ impl Log {
         let (covered_by, standing) = (self.summary.covered_by, self.summary.standing.clone());
         let head = Head { previous_end: self.end, covered_by, standing, ..Head::default() };
         self.head = Some(stamped(head, &*self.files, &next)?);
-        self.end = 0;
+        (self.end, self.active_since) = (0, Instant::now());
         Ok(Some(Closed { number: mem::replace(&mut self.active, next).number, covered_by }))
     }
 
     fn order_spare(&mut self) -> io::Result<()> {
         let (files, number) = (self.files.clone(), self.active.number + 1);
         let bytes = (2 * self.active.bytes).min(*files.segment_bytes().end());
+        let pace = Pace::since(self.active_since);
         let (sender, receiver) = mpsc::channel();
         self.spare = Some(receiver);
         self.files.spawn(Box::new(move || {
-            let segment = Segment::prepare(&*files, number, bytes);
+            let segment = Segment::prepare(&*files, number, bytes, pace);
             // Whoever has waited for this chore may expect the folder to be unlocked.
             drop(files);
             let _ = sender.send(segment);
@@ -208,7 +213,7 @@ impl Trimmer {
             files.remove(&segment_name(closed.number))?;
             files.sync_names()?;
             self.closed().pop_front();
-            files.rest();
+            files.rest(Pace::default());
         }
         Ok(())
     }

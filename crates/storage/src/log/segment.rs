@@ -5,7 +5,10 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Record, Standing};
 
-use crate::files::{File, Files, GULP_BYTES, Stamp};
+use crate::{
+    background::Pace,
+    files::{File, Files, GULP_BYTES, Stamp},
+};
 
 pub(super) fn segment_name(number: u64) -> String {
     format!("log-{number:08}")
@@ -74,22 +77,22 @@ impl Segment {
     ///
     /// It also creates the next one, empty. The last file of a log therefore never holds a frame,
     /// and a log that has lost its last files cannot pass for a shorter one.
-    pub fn prepare(files: &dyn Files, number: u64, bytes: u64) -> io::Result<Self> {
+    pub fn prepare(files: &dyn Files, number: u64, bytes: u64, pace: Pace) -> io::Result<Self> {
         let name = segment_name(number);
         let mut file = files.open(&name)?;
         files.sync_names()?;
-        write_zeros(files, &mut *file, bytes)?;
+        write_zeros(files, &mut *file, bytes, pace)?;
         files.open(&segment_name(number + 1))?;
         files.sync_names()?;
         Ok(Self { number, file, bytes, stamp: files.stamp(&name)? })
     }
 }
 
-fn write_zeros(files: &dyn Files, file: &mut dyn File, bytes: u64) -> io::Result<()> {
+fn write_zeros(files: &dyn Files, file: &mut dyn File, bytes: u64, pace: Pace) -> io::Result<()> {
     let zeros = vec![0; GULP_BYTES.min(bytes as usize)];
     for offset in (0..bytes).step_by(GULP_BYTES) {
         if offset > 0 {
-            files.rest();
+            files.rest(pace);
         }
         file.write_at(offset, &zeros[..zeros.len().min((bytes - offset) as usize)])?;
         file.sync()?;
