@@ -53,12 +53,14 @@ impl Config {
     }
 }
 
-/// Limits in bytes of entries. All but `tail_bytes` let one entry through, however large it is.
+/// Limits on entries. Those on sending and applying let one entry through, however large it is.
 /// Tests shrink them to reach the rare paths.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// Kept in memory from before the last snapshot, to spare a slow follower a snapshot.
+    /// Kept in memory even if a snapshot covers them, to spare a slow follower a snapshot.
     pub tail_bytes: usize,
+    /// Beyond this many, applied entries leave memory even if no snapshot covers them.
+    pub kept_entries: usize,
     /// In one message.
     pub append_bytes: usize,
     /// Sent to one follower and not yet acknowledged.
@@ -71,6 +73,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             tail_bytes: 16 << 20,
+            kept_entries: 60_000,
             append_bytes: 512 << 10,
             flight_bytes: 4 << 20,
             apply_bytes: 1 << 20,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::election::Election;
 use crate::leadership::Leadership;
-use crate::message::{Body, Recalls, Report};
+use crate::message::{Body, Canvass, Recalls, Report};
 use crate::node::Node;
 use crate::outbox::{After, Outbox};
 use crate::record::BySeat;
@@ -45,7 +45,7 @@ pub struct Output {
     pub committed: Vec<Entry>,
     /// Barriers that have passed, once `committed` is applied. Each implies all lower ones.
     pub barriers: Vec<u64>,
-    /// Fetch this seat's snapshot and [`Consensus::install`] it. Repeated with every heartbeat.
+    /// Fetch the state that this seat has applied, and [`Consensus::install`] it. Repeated with every heartbeat.
     pub need_snapshot: Option<Seat>,
 }
 
@@ -70,6 +70,8 @@ pub struct Consensus {
     recalled: (u64, Recalls),
     /// The last index handed out as committed, or covered by the caller's snapshot.
     applied: u64,
+    /// The index of the caller's last durable snapshot.
+    snapshot: u64,
     need_snapshot: Option<Seat>,
     retired: bool,
 }
@@ -101,6 +103,7 @@ impl Consensus {
             acked_at: now,
             recalled: (0, 0),
             applied: recovered.snapshot.index,
+            snapshot: recovered.snapshot.index,
             need_snapshot: None,
             retired: false,
             node: Node::new(&config, recovered),
@@ -170,14 +173,15 @@ impl Consensus {
 
     /// A snapshot of what was applied is durable, so the log before it may go, but for a tail.
     pub fn compact(&mut self, snapshot: Position) {
-        self.node.compact(snapshot.index.min(self.applied), self.limits.tail_bytes);
+        self.snapshot = snapshot.index;
+        self.node.trim(self.applied, self.snapshot, &self.limits);
     }
 
     /// The caller has made a peer's snapshot durable and replaced its state with it.
     pub fn install(&mut self, now: Instant, snapshot: Position) {
         assert!(snapshot.index >= self.applied, "a snapshot must not undo what was applied");
         self.now = now;
-        self.applied = snapshot.index;
+        (self.applied, self.snapshot) = (snapshot.index, snapshot.index);
         self.need_snapshot = None;
         self.node.install(snapshot);
         self.track_leadership();
@@ -281,12 +285,14 @@ impl Consensus {
     /// Runs the timers, and adds all the work there is to `out`.
     pub fn poll(&mut self, now: Instant, out: &mut Output) {
         self.now = now;
+        self.node.trim(self.applied, self.snapshot, &self.limits);
         if self.rejoin.is_under_way() {
             self.advance_rejoin();
         }
         if self.may_stand() && self.election.take_turn(now) {
             self.stand(None);
         }
+        self.repeat_canvass();
         self.note_progress();
         self.lead();
         self.send_reports();
@@ -300,7 +306,7 @@ impl Consensus {
             _ if self.applied < self.node.reached().index => Some(self.now),
             Some(leadership) => leadership.next_wake(&self.node),
             None if self.rejoin.is_under_way() => Some(self.greet_at),
-            None => self.may_stand().then(|| self.election.due()),
+            None => self.may_stand().then(|| self.election.next_wake()),
         };
         timer.unwrap_or(self.now + IDLE_WAKE)
     }
@@ -335,14 +341,25 @@ impl Consensus {
     }
 
     /// Follows up a step in our own candidacy, taken in `term`.
-    fn canvass(&mut self, term: u64, canvasses: Vec<(Seat, Body)>) {
+    fn canvass(&mut self, term: u64, canvasses: Vec<(Seat, Canvass)>) {
         if self.term() > term {
-            self.election.await_outcome(self.now);
+            self.election.await_outcome(self.now, self.term());
         }
-        for (to, body) in canvasses {
-            self.outbox.send(After::Everything, to, body);
+        for (to, canvass) in canvasses {
+            self.outbox.send(After::Everything, to, Body::Canvass(canvass));
+            self.election.sent(self.now, canvass);
         }
         self.track_leadership();
+    }
+
+    fn repeat_canvass(&mut self) {
+        let is_standing =
+            matches!(self.node.state(), StateRole::PreCandidate | StateRole::Candidate);
+        if let Some(canvass) = self.election.take_repeat(self.now, is_standing) {
+            for to in self.config.peers() {
+                self.outbox.send(After::Everything, to, Body::Canvass(canvass));
+            }
+        }
     }
 
     /// Begins or ends a leadership, to match what `raft` has decided.
@@ -355,7 +372,7 @@ impl Consensus {
                 Some(Leadership::new(self.now, &self.config, self.limits, &mut self.node));
             self.election.heard_leader(self.now, self.config.seat);
         } else if !leads && self.leadership.take().is_some() {
-            self.election.await_outcome(self.now);
+            self.election.await_outcome(self.now, self.term());
         }
     }
 

@@ -4,16 +4,23 @@
 //! collide. Here they take turns by seat, counted from the leader's, with a little jitter. Whoever
 //! backs another's trial ballot holds back, but only once, so that a candidate who cannot win does
 //! not keep out one who can.
+//!
+//! With a bare majority left, every vote is needed. So a candidate asks again soon, and of two who
+//! have split a ballot, the one with the better claim does not wait for it to time out.
 
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use crate::message::Canvass;
 use crate::{Config, Seat};
 
 /// Real ballots that come to nothing stretch the wait up to this many times, for slow disks.
 const MAX_BACKOFF: u32 = 4;
+/// How often a canvass is sent again, and how many times that could be in one timeout.
+const REPEATS: u32 = 6;
+const REPEATS_PER_TIMEOUT: u32 = 20;
 
 pub(crate) struct Election {
     seat: Seat,
@@ -23,7 +30,11 @@ pub(crate) struct Election {
     due: Instant,
     loyal_until: Instant,
     held_until: Instant,
+    /// Our latest canvass, when to send it again, and how many more times.
+    repeat: Option<(Canvass, Instant, u32)>,
+    /// How many real ballots there have been without a leader, and the term of the last.
     ballots: u32,
+    ballot_term: u64,
     yielded: bool,
     overslept: bool,
 }
@@ -38,7 +49,9 @@ impl Election {
             due: now,
             loyal_until: now,
             held_until: now,
+            repeat: None,
             ballots: 0,
+            ballot_term: 0,
             yielded: false,
             overslept: false,
         }
@@ -46,6 +59,10 @@ impl Election {
 
     pub fn due(&self) -> Instant {
         self.due.max(self.held_until)
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.repeat.map_or(self.due(), |(_, at, _)| at.min(self.due()))
     }
 
     /// For how long after hearing from a leader a follower backs nobody else. It is short of the
@@ -90,9 +107,29 @@ impl Election {
     }
 
     /// A real ballot is under way, ours or one that we voted in, or we have just stepped down.
-    pub fn await_outcome(&mut self, now: Instant) {
-        self.ballots = (self.ballots + 1).min(MAX_BACKOFF);
-        self.due = now + self.percent(100, 150) * self.ballots;
+    pub fn await_outcome(&mut self, now: Instant, term: u64) {
+        if std::mem::replace(&mut self.ballot_term, term) < term || self.ballots == 0 {
+            self.ballots = (self.ballots + 1).min(MAX_BACKOFF);
+            self.due = now + self.percent(100, 150) * self.ballots;
+        }
+    }
+
+    /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.
+    pub fn contest(&mut self, now: Instant) {
+        self.due = self.due.min(now + self.percent(15, 20) * self.ballots);
+    }
+
+    pub fn sent(&mut self, now: Instant, canvass: Canvass) {
+        self.repeat = Some((canvass, now + self.timeout / REPEATS_PER_TIMEOUT, REPEATS));
+    }
+
+    /// The canvass to send again, if one is due. It may have been lost, or have found a voter loyal.
+    pub fn take_repeat(&mut self, now: Instant, is_standing: bool) -> Option<Canvass> {
+        self.repeat.take_if(|_| !is_standing);
+        let (canvass, _, left) = self.repeat.take_if(|(_, at, _)| now >= *at)?;
+        let next = now + self.timeout / REPEATS_PER_TIMEOUT;
+        self.repeat = (left > 1).then_some((canvass, next, left - 1));
+        Some(canvass)
     }
 
     /// Lets another's trial ballot run its course. Returns false if we did so the last time.
@@ -125,7 +162,7 @@ impl Election {
 
     fn turn_after(&mut self, leader: Seat) -> Duration {
         let turn = u32::from((self.seat + self.seats - leader - 1) % self.seats);
-        self.percent(10 * turn + 1, 10 * turn + 4)
+        self.percent(5 * turn + 1, 5 * turn + 3)
     }
 
     /// A random share of the timeout.

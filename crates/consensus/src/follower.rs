@@ -22,6 +22,11 @@ const FIRST_FLIGHTS: usize = 8;
 /// No follower counts as late sooner than this, however steady it has been: timers are coarse.
 const MIN_PATIENCE: Duration = Duration::from_millis(2);
 
+/// How much of a backlog a follower is sent in one step, beyond twice what is new.
+const BACKLOG_STEP_BYTES: usize = 64 << 10;
+/// The longest between two such steps.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(1);
+
 pub(crate) struct Follower {
     pub seat: Seat,
     pub eager: bool,
@@ -31,6 +36,8 @@ pub(crate) struct Follower {
     pub gossiped_at: Option<Instant>,
     pub sent_at: Instant,
     pub sent_round: u64,
+    /// How much had been put in the log by then.
+    sent_mark: usize,
     pub heard_at: Option<Instant>,
     pub heard_round: u64,
     /// When we sent the latest message that it has answered. It followed us at some time after that.
@@ -43,7 +50,7 @@ pub(crate) struct Follower {
     heartbeat: Option<(u64, Instant)>,
     /// Smoothed time to sync an append and answer, and its mean deviation, as TCP keeps them.
     latency: Option<(Duration, Duration)>,
-    /// The window shut before all that was due had been sent.
+    /// The window shut, or the ration ran out, before all that was due had been sent.
     backlogged: bool,
 }
 
@@ -64,6 +71,7 @@ impl Follower {
             gossiped_at: None,
             sent_at: now,
             sent_round: 0,
+            sent_mark: node.log().bytes_put(),
             heard_at: None,
             heard_round: 0,
             followed_at: None,
@@ -120,23 +128,37 @@ impl Follower {
             && self.flight_bytes < limits.flight_bytes
     }
 
-    /// The next entries. Call it only if [`Self::can_send`].
+    /// How many bytes to send in one step. One that is in step gets all there is, and one that is
+    /// behind gains at any rate, without taking so much of the leader's time that clients wait.
+    pub fn ration(&self, node: &Node) -> usize {
+        BACKLOG_STEP_BYTES + 2 * node.log().bytes_put().wrapping_sub(self.sent_mark)
+    }
+
+    /// When to send the entries that [`Self::can_send`] finds.
+    pub fn send_at(&self, config: &Config) -> Instant {
+        self.sent_at + if self.backlogged { BACKLOG_PAUSE } else { config.lazy_feed }
+    }
+
+    /// The next entries, which come out of `ration`. Call it only if [`Self::can_send`].
     pub fn entries(
         &mut self,
         now: Instant,
         round: u64,
         node: &mut Node,
         limits: &Limits,
+        ration: &mut usize,
     ) -> Append {
         let mut append = self.empty_append(now, round, node);
         let last = node.log().last().index;
-        let entries = node.log().read(append.previous.index, last, limits.append_bytes);
+        let entries =
+            node.log().read(append.previous.index, last, limits.append_bytes.min(*ration));
         append.entries = entries.cloned().collect();
         let index = append.previous.index + append.entries.len() as u64;
         let bytes = append.entries.iter().map(Entry::weight).sum();
         self.flights.push_back(Flight { index, bytes, sent_at: now });
         self.flight_bytes += bytes;
         self.backlogged = index < last;
+        *ration = ration.saturating_sub(bytes);
         let progress = node.progress_mut(self.seat);
         match progress.state {
             ProgressState::Replicate => progress.optimistic_update(index),
@@ -151,7 +173,7 @@ impl Follower {
     }
 
     fn empty_append(&mut self, now: Instant, round: u64, node: &mut Node) -> Append {
-        (self.sent_at, self.sent_round) = (now, round);
+        (self.sent_at, self.sent_round, self.sent_mark) = (now, round, node.log().bytes_put());
         let base = node.log().base();
         if node.progress(self.seat).next_idx <= base.index {
             // What it needs is gone. Offer the oldest we have, until it has fetched a snapshot.

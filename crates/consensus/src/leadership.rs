@@ -228,8 +228,9 @@ impl Leadership {
                 }
                 outbox.send(After::Nothing, follower.seat, Body::Append(append));
             };
-            while due && follower.can_send(node, &limits) {
-                let append = follower.entries(now, round, node, &limits);
+            let mut ration = follower.ration(node);
+            while due && ration > 0 && follower.can_send(node, &limits) {
+                let append = follower.entries(now, round, node, &limits, &mut ration);
                 send(follower, append);
             }
             if beat && follower.sent_round < round {
@@ -276,9 +277,8 @@ impl Leadership {
         let has_spare = self.followers.iter().any(|follower| !follower.eager);
         let wake = |follower: &Follower| {
             let heartbeat = follower.sent_at + self.config.heartbeat;
-            let batch = follower
-                .can_send(node, &self.limits)
-                .then(|| follower.sent_at + self.config.lazy_feed);
+            let batch =
+                follower.can_send(node, &self.limits).then(|| follower.send_at(&self.config));
             let late = follower
                 .late_at(&self.config)
                 .filter(|_| follower.eager && in_a_hurry && has_spare);

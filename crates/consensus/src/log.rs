@@ -1,24 +1,37 @@
-//! The log in memory: everything since the last snapshot and a tail before it, synced or not.
+//! The end of the log, in memory, synced or not.
+//!
+//! An entry that has been applied is kept only to spare a slow follower a snapshot. Old ones go a
+//! few at a time, so memory is level, and no turn frees a whole snapshot's worth.
 
 use std::collections::VecDeque;
 
 use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::{Entry, Position};
+use crate::{Entry, Limits, Position};
+
+/// A log that outgrows the first is given the second at once, since doubling would come to copy
+/// megabytes. That holds [`Limits::kept_entries`], and all that is in flight.
+const SHORT_ENTRIES: usize = 1 << 11;
+const ROOM_ENTRIES: usize = 1 << 16;
+/// The most entries that are freed at once.
+const TRIM_STEP_ENTRIES: usize = 128;
 
 pub(crate) struct Log {
     seats: u8,
     /// The position just before `entries`.
     base: Position,
     entries: VecDeque<Entry>,
+    /// Their weight, and that of all that have ever been put.
+    bytes: usize,
+    bytes_put: usize,
 }
 
 impl Log {
     pub fn new(seats: u8, snapshot: Position, entries: VecDeque<Entry>) -> Self {
         // `raft` searches backwards for a lower term, and would run off the start of the log.
         let base = if snapshot.index == 0 { Position::default() } else { snapshot };
-        Self { seats, base, entries }
+        Self { seats, base, bytes: entries.iter().map(Entry::weight).sum(), bytes_put: 0, entries }
     }
 
     pub fn base(&self) -> Position {
@@ -27,6 +40,10 @@ impl Log {
 
     pub fn last(&self) -> Position {
         self.entries.back().map_or(self.base, |entry| entry.position)
+    }
+
+    pub fn bytes_put(&self) -> usize {
+        self.bytes_put
     }
 
     /// The position at `index`, if that is the base or an entry still held.
@@ -49,26 +66,30 @@ impl Log {
 
     /// Adds an entry, in place of any with the same or a higher index.
     pub fn put(&mut self, entry: Entry) {
-        self.entries.truncate(self.count_to(entry.position.index - 1));
+        let replaced = self.entries.drain(self.count_to(entry.position.index - 1)..);
+        self.bytes -= replaced.map(|entry| entry.weight()).sum::<usize>();
+        self.bytes += entry.weight();
+        self.bytes_put = self.bytes_put.wrapping_add(entry.weight());
+        if self.entries.len() == SHORT_ENTRIES {
+            self.entries.reserve(ROOM_ENTRIES - SHORT_ENTRIES);
+        }
         self.entries.push_back(entry);
     }
 
     pub fn reset(&mut self, snapshot: Position) {
         self.entries.clear();
-        self.base = snapshot;
+        (self.base, self.bytes) = (snapshot, 0);
     }
 
-    /// Forgets the entries up to `index`, but for the last `tail_bytes` of them.
-    pub fn compact(&mut self, index: u64, tail_bytes: usize) {
-        let covered = self.count_to(index.max(self.base.index));
-        let mut bytes = 0;
-        let newest_dropped = self.entries.range(..covered).rposition(|entry| {
-            bytes += entry.weight();
-            bytes > tail_bytes
-        });
-        if let Some(offset) = newest_dropped {
-            self.base = self.entries[offset].position;
-            self.entries.drain(..=offset);
+    /// Forgets some of the entries up to `applied` that `limits` leave no room for, given the index
+    /// of the last snapshot.
+    pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
+        for _ in 0..TRIM_STEP_ENTRIES {
+            let is_covered = self.base.index < snapshot && self.bytes > limits.tail_bytes;
+            let is_surplus = is_covered || self.entries.len() > limits.kept_entries;
+            let needless = |entry: &mut Entry| is_surplus && entry.position.index <= applied;
+            let Some(oldest) = self.entries.pop_front_if(needless) else { return };
+            (self.base, self.bytes) = (oldest.position, self.bytes - oldest.weight());
         }
     }
 

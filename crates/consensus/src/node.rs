@@ -9,9 +9,9 @@ use raft::eraftpb::{self, MessageType};
 use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, Progress, Raft, StateRole};
 
 use crate::log::{Log, to_raft};
-use crate::message::{Append, Ballot, Body, Canvass, Outcome, Recalls, Vote};
+use crate::message::{Append, Ballot, Canvass, Outcome, Recalls, Vote};
 use crate::writer::Writer;
-use crate::{Config, Entry, Position, Recovered, Seat};
+use crate::{Config, Entry, Limits, Position, Recovered, Seat};
 
 pub(crate) struct Node {
     raft: Raft<Log>,
@@ -133,7 +133,7 @@ impl Node {
     }
 
     /// The log must be synced: `raft` panics on winning with one that is not.
-    pub fn campaign(&mut self, handover: Option<Recalls>) -> Vec<(Seat, Body)> {
+    pub fn campaign(&mut self, handover: Option<Recalls>) -> Vec<(Seat, Canvass)> {
         self.raft.campaign(handover.map_or(CAMPAIGN_PRE_ELECTION, |_| CAMPAIGN_TRANSFER));
         self.take_ballots(handover.map_or(Ballot::Real, Ballot::Handover))
     }
@@ -159,7 +159,7 @@ impl Node {
         })
     }
 
-    pub fn handle_vote(&mut self, from: Seat, vote: Vote) -> Vec<(Seat, Body)> {
+    pub fn handle_vote(&mut self, from: Seat, vote: Vote) -> Vec<(Seat, Canvass)> {
         let kind = match vote.trial {
             true => MessageType::MsgRequestPreVoteResponse,
             false => MessageType::MsgRequestVoteResponse,
@@ -239,9 +239,9 @@ impl Node {
         self.log().last()
     }
 
-    pub fn compact(&mut self, index: u64, tail_bytes: usize) {
-        let index = index.min(self.reached().index);
-        self.raft.mut_store().compact(index, tail_bytes);
+    pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
+        let applied = applied.min(self.reached().index);
+        self.raft.mut_store().trim(applied, snapshot, limits);
     }
 
     /// Goes on from a committed snapshot that is already durable.
@@ -278,7 +278,7 @@ impl Node {
     }
 
     /// The requests for votes among what `raft` wants to send. Appends are sent by `follower`.
-    fn take_ballots(&mut self, real: Ballot) -> Vec<(Seat, Body)> {
+    fn take_ballots(&mut self, real: Ballot) -> Vec<(Seat, Canvass)> {
         self.take_entries();
         let canvass = |request: eraftpb::Message| {
             let kind = match request.msg_type {
@@ -287,7 +287,7 @@ impl Node {
                 _ => return None,
             };
             let last = Position { term: request.log_term, index: request.index };
-            Some((seat(request.to)?, Body::Canvass(Canvass { term: request.term, kind, last })))
+            Some((seat(request.to)?, Canvass { term: request.term, kind, last }))
         };
         self.raft.msgs.drain(..).filter_map(canvass).collect()
     }

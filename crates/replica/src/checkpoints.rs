@@ -14,13 +14,16 @@ use tollgate_wire::{Node, Refusal, Reply, Seat};
 
 use crate::{
     Output,
+    loans::{PIECE_BYTES, pages_from},
     message::Body,
-    snapshots::{PIECE_BYTES, pages_from},
 };
 
 /// How many cuts are kept, and how many may wait to be summed.
 const CUTS_MAX: usize = 4;
-const SURVEY_STEP_WALLETS: usize = 16_384;
+/// A step sums this many wallets, which takes a tenth of a millisecond. It takes more if there
+/// would otherwise be too many steps, or if later cuts are waiting.
+const SURVEY_STEP_WALLETS: usize = 2_048;
+const SURVEY_STEPS_MAX: usize = 512;
 const SURVEY_PAUSE: Duration = Duration::from_millis(1);
 /// How long a leader keeps a cut's whole books after they were last wanted, for a backup.
 const FROZEN_LIFE: Duration = Duration::from_secs(10);
@@ -101,9 +104,11 @@ impl Checkpoints {
 
     pub fn poll(&mut self, now: Instant, out: &mut Output) {
         self.frozen.retain(|each| now < each.of.1);
+        let haste = self.surveys.len().pow(2);
         if let Some(survey) = self.surveys.front_mut().filter(|_| now >= self.survey_due) {
             self.survey_due = now + SURVEY_PAUSE;
-            if let Some(cut) = survey.of.advance(SURVEY_STEP_WALLETS) {
+            let step = SURVEY_STEP_WALLETS.max(survey.of.wallets() / SURVEY_STEPS_MAX);
+            if let Some(cut) = survey.of.advance(step * haste) {
                 let digest = Body::Digest { checkpoint: cut.number, digest: cut.digest };
                 for seat in (0..self.seats).filter(|&seat| seat != self.node.seat) {
                     out.peers.push((Node { seat, ..self.node }, digest.clone().into()));

@@ -12,6 +12,7 @@ mod calls;
 mod checkpoints;
 mod gossip;
 mod leader;
+mod loans;
 mod message;
 mod replica;
 mod snapshots;

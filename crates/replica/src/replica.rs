@@ -12,6 +12,7 @@ use crate::{
     checkpoints::Checkpoints,
     gossip::Gossip,
     leader::{Leader, LinkMessage},
+    loans::{Loans, PIECE_BYTES},
     message::Body,
     snapshots::{CatchUp, Snapshots},
 };
@@ -34,6 +35,7 @@ pub struct Replica<A> {
     pub(crate) checkpoints: Checkpoints,
     pub(crate) gossip: Gossip,
     snapshots: Snapshots,
+    loans: Loans,
     pub(crate) state: State<A>,
     /// Kept only for its buffers.
     work: consensus::Output,
@@ -84,6 +86,7 @@ impl<A: Archive> Replica<A> {
             access: Access::new(cluster.root_token()),
             checkpoints: Checkpoints::new(node, seats, now),
             snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),
+            loans: Loans::new(PIECE_BYTES),
             gossip: Gossip::new(cluster, node),
             state: State { books, archive, counters: Counters::default(), out: Output::default() },
             work: consensus::Output::default(),
@@ -96,7 +99,7 @@ impl<A: Archive> Replica<A> {
     /// shrink them to reach the rare paths.
     #[must_use]
     pub fn with_limits(mut self, limits: consensus::Limits) -> Self {
-        self.snapshots.limit_pieces(limits.append_bytes);
+        self.loans = Loans::new(limits.append_bytes);
         Self { consensus: self.consensus.with_limits(limits), ..self }
     }
 
@@ -128,8 +131,8 @@ impl<A: Archive> Replica<A> {
             CatchUp::Ask(ask) => {
                 // A mute replica's books may be from a history that its shard has lost.
                 let books = self.consensus.mute().is_none().then_some((self.applied, &*books));
-                let answer = self.snapshots.lend(now, (from.seat, ask), books, archive);
-                out.peers.push((from, Body::CatchUp(answer).into()));
+                let refusal = self.loans.lend(now, (from.seat, ask), books, archive);
+                out.peers.extend(refusal.map(|refusal| (from, Body::CatchUp(refusal).into())));
             }
             CatchUp::Piece(seam, piece) => {
                 let taken = self.snapshots.take(now, (from.seat, seam, piece), books, archive);
@@ -231,6 +234,8 @@ impl<A: Archive> Replica<A> {
     /// Runs the timers, applies what has committed, and adds all the work there is to `out`.
     pub fn poll(&mut self, now: Instant, wall_ms: u64, out: &mut Output) {
         self.now = now;
+        // Before consensus sends anything, so that the term's first round trip carries it.
+        self.propose_beginning(wall_ms);
         self.advance(wall_ms);
         self.checkpoints.poll(now, &mut self.state.out);
         if self.lead(wall_ms) {
@@ -238,6 +243,9 @@ impl<A: Archive> Replica<A> {
         }
         let State { books, archive, out: work, .. } = &mut self.state;
         self.snapshots.poll(now, (self.applied, books), archive, work);
+        self.loans.poll(now, archive, |seat, piece| {
+            work.peers.push((Node { seat, ..self.node }, Body::CatchUp(piece).into()));
+        });
         let neighbours = || self.leader.as_ref().map_or_else(Vec::new, Leader::neighbours);
         self.gossip.poll(now, self.consensus.mute() == Some(Mute::Replaced), neighbours, work);
         out.append(work);
@@ -246,7 +254,12 @@ impl<A: Archive> Replica<A> {
     /// When to poll again if nothing else happens first.
     pub fn next_wake(&self) -> Instant {
         let leader = self.leader.as_ref().map(Leader::next_wake);
-        let others = [leader, self.checkpoints.next_wake(), self.snapshots.next_wake()];
+        let others = [
+            leader,
+            self.checkpoints.next_wake(),
+            self.snapshots.next_wake(),
+            self.loans.next_wake(),
+        ];
         others.into_iter().flatten().fold(self.consensus.next_wake(), Instant::min)
     }
 
@@ -278,24 +291,30 @@ impl<A: Archive> Replica<A> {
 
     /// Does a leader's work. Says whether consensus has been given any.
     fn lead(&mut self, wall_ms: u64) -> bool {
-        let term = self.consensus.term();
         if let Some(leader) = &mut self.leader {
             if self.draining {
                 leader.hand_over(self.now, None);
             }
             let cx = &mut self.state.at(self.now);
             leader.poll(cx, wall_ms, &mut self.consensus, &self.checkpoints)
-        } else if self.leads_in(term) && self.begun < term {
-            // Until this commits, a new leader cannot know which earlier debits have survived.
+        } else {
+            self.propose_beginning(wall_ms)
+        }
+    }
+
+    /// Until this commits, a new leader cannot know which earlier debits have survived. Says
+    /// whether it was due.
+    fn propose_beginning(&mut self, wall_ms: u64) -> bool {
+        let term = self.consensus.term();
+        let is_due = self.leads_in(term) && self.begun < term;
+        if is_due {
             let secret = if self.books().secret().is_none() { self.secret } else { [0; 32] };
             let begin = Batch { at_ms: wall_ms, ops: vec![Op::Begin(term, secret)] };
             if self.consensus.propose(begin.encode().into()).is_some() {
                 self.begun = term;
             }
-            true
-        } else {
-            false
         }
+        is_due
     }
 
     fn leads_in(&self, term: Term) -> bool {

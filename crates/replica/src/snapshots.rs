@@ -9,10 +9,7 @@
 //! would give right books and a wrong archive, which no digest shows and which pays resends twice.
 //! So each piece comes with a *seam*, the last event that both sides should have.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -22,16 +19,10 @@ use tollgate_wire::{Node, Seat};
 
 use crate::{Output, Snapshot, message::Body};
 
-/// The size of a piece, and the least that it can be shrunk to. An event is taken to be 32 bytes.
-pub(crate) const PIECE_BYTES: usize = 256 << 10;
-const PIECE_BYTES_MIN: usize = 256;
-const EVENT_BYTES: usize = 32;
 /// How long a donor may take over one piece before the next donor is tried.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to let the archive write before fetching more.
 const ARCHIVE_PAUSE: Duration = Duration::from_millis(10);
-/// How long a donor keeps books frozen for an asker that has gone quiet.
-const LOAN_LIFE: Duration = Duration::from_secs(5);
 /// What an entry is taken to cost beyond its data, so that empty ones count too.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
@@ -45,9 +36,9 @@ pub(crate) enum CatchUp {
 /// The next piece, please. `bound` is the snapshot being put together, and the next page of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ask {
-    applied: u64,
-    last_event: u64,
-    bound: Option<(Position, u32)>,
+    pub applied: u64,
+    pub last_event: u64,
+    pub bound: Option<(Position, u32)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +47,8 @@ pub(crate) enum Piece {
         first: u64,
         /// Whether all earlier ones are forgotten, so that the asker may go without them.
         oldest: bool,
-        events: Vec<Event>,
+        /// Each is some events, encoded.
+        slices: Vec<Bytes>,
     },
     Pages {
         position: Position,
@@ -80,7 +72,6 @@ pub(crate) struct Snapshots {
     seats: u8,
     bytes_between: u64,
     bytes_since: u64,
-    piece_bytes: usize,
     /// The index of the last snapshot handed out for saving, and whether it still is being saved.
     latest: u64,
     saving: bool,
@@ -88,8 +79,6 @@ pub(crate) struct Snapshots {
     /// How many were begun. Each goes to the next donor.
     fetches: usize,
     fetched: Option<Snapshot>,
-    /// By asker: frozen books, and when they are dropped.
-    loans: BTreeMap<Seat, (Snapshot, Instant)>,
 }
 
 impl Snapshots {
@@ -101,18 +90,12 @@ impl Snapshots {
             seats,
             bytes_between: bytes_between - bytes_between / 128 * stagger,
             bytes_since: 0,
-            piece_bytes: PIECE_BYTES,
             latest: latest.index,
             saving: false,
             fetch: None,
             fetches: 0,
             fetched: None,
-            loans: BTreeMap::new(),
         }
-    }
-
-    pub fn limit_pieces(&mut self, bytes: usize) {
-        self.piece_bytes = bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES);
     }
 
     pub fn count_entry(&mut self, bytes: usize) {
@@ -135,33 +118,6 @@ impl Snapshots {
             self.fetches += 1;
             self.fetch = Some(Fetch { donor, due: now, asked: false, binder: None });
         }
-    }
-
-    /// Answers an asker from `books`, or with nothing if they are not to be lent.
-    pub fn lend(
-        &mut self,
-        now: Instant,
-        (asker, ask): (Seat, Ask),
-        books: Option<(Position, &Books)>,
-        archive: &dyn Archive,
-    ) -> CatchUp {
-        let Ask { applied: theirs, last_event, bound } = ask;
-        let Some((applied, books)) = books.filter(|(applied, _)| applied.index > theirs) else {
-            return CatchUp::Piece(None, Piece::Nothing);
-        };
-        let fresh = || (Snapshot { position: applied, books: books.clone() }, now);
-        let loan = self.loans.entry(asker).or_insert_with(fresh);
-        // Books stay frozen only for the last stretch, so they are recent when they arrive.
-        let stretch = (self.piece_bytes / EVENT_BYTES) as u64;
-        let far = last_event.saturating_add(stretch) < loan.0.books.last_event();
-        let forgotten = last_event < books.horizon().forgotten();
-        if loan.0.position.index <= theirs || far || forgotten {
-            *loan = fresh();
-        }
-        loan.1 = now + LOAN_LIFE;
-        let shared = last_event.min(loan.0.books.last_event());
-        let seam = event(archive, shared).map(|event| (shared, event));
-        CatchUp::Piece(seam, piece(&loan.0, archive, (last_event, bound), self.piece_bytes))
     }
 
     /// Takes a donor's answer. Either side may be the wrong one, so a fork only ends this fetch.
@@ -200,7 +156,6 @@ impl Snapshots {
         archive: &dyn Archive,
         out: &mut Output,
     ) {
-        self.loans.retain(|_, (_, dropped_at)| now < *dropped_at);
         self.fetch.take_if(|fetch| fetch.asked && now >= fetch.due);
         if let Some(fetch) = self.fetch.as_mut().filter(|fetch| now >= fetch.due) {
             fetch.asked = !archive.is_behind();
@@ -246,9 +201,11 @@ impl Fetch {
         archive: &mut dyn Archive,
     ) -> Result<Option<Snapshot>, GiveUp> {
         match piece {
-            Piece::Events { first, oldest, events }
+            Piece::Events { first, oldest, slices }
                 if first == archive.last() + 1 || (oldest && first > archive.last()) =>
             {
+                let events = slices.iter().map(|slice| postcard::from_bytes::<Vec<Event>>(slice));
+                let events = events.collect::<Result<Vec<_>, _>>().map_err(|_| GiveUp)?.concat();
                 if first > archive.last() + 1 && !events.is_empty() {
                     archive.skip_to(first);
                 }
@@ -277,43 +234,6 @@ impl Fetch {
     }
 }
 
-fn event(archive: &dyn Archive, number: u64) -> Option<Event> {
+pub(crate) fn event(archive: &dyn Archive, number: u64) -> Option<Event> {
     (1..=archive.last()).contains(&number).then(|| archive.read(number, 1).pop()).flatten()
-}
-
-/// The next piece of `lent` for an asker that has events through `last_event`.
-fn piece(
-    lent: &Snapshot,
-    archive: &dyn Archive,
-    (last_event, bound): (u64, Option<(Position, u32)>),
-    bytes: usize,
-) -> Piece {
-    let forgotten = lent.books.horizon().forgotten();
-    let last_event = last_event.max(forgotten);
-    let missing = lent.books.last_event().saturating_sub(last_event);
-    if missing > 0 {
-        let events = archive.read(last_event + 1, (bytes / EVENT_BYTES).min(missing as usize));
-        if events.is_empty() {
-            return Piece::Nothing;
-        }
-        return Piece::Events { first: last_event + 1, oldest: last_event == forgotten, events };
-    }
-    let first =
-        bound.filter(|&(position, _)| position == lent.position).map_or(0, |(_, page)| page);
-    Piece::Pages {
-        position: lent.position,
-        first,
-        pages: pages_from(&lent.books, first as usize, bytes),
-    }
-}
-
-/// One piece's worth of pages.
-pub(crate) fn pages_from(books: &Books, first: usize, bytes_max: usize) -> Vec<Bytes> {
-    let mut bytes = 0;
-    let pages = (first..PAGES).map_while(|number| {
-        let page = (bytes < bytes_max).then(|| books.page(number))?;
-        bytes += page.len();
-        Some(page.into())
-    });
-    pages.collect()
 }

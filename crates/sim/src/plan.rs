@@ -68,13 +68,19 @@ fn shape(dice: &mut Dice, gentle: bool) -> Shape {
     let sync_time = dice.scale(50..5 * MS);
     let tiny = |dice: &mut Dice, usual| unusual(dice, usual, 1..2_048);
     let usual = Limits::default();
+    let shards = dice.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 6]);
+    let seats = dice.pick(&[1, 3, 3, 3, 3, 5, 5, 5]);
+    let clients = dice.pick(&[1, 2, 3]);
+    let settings = settings(dice, 4 * (latency + sync_time) / MS, gentle);
+    let tail_bytes = dice.pick(&[0, 256, 4_096, usual.tail_bytes]);
     Shape {
-        shards: dice.pick(&[1, 2, 2, 2, 3, 3, 3, 3, 4, 6]),
-        seats: dice.pick(&[1, 3, 3, 3, 3, 5, 5, 5]),
-        clients: dice.pick(&[1, 2, 3]),
-        settings: settings(dice, 4 * (latency + sync_time) / MS, gentle),
+        shards,
+        seats,
+        clients,
+        settings,
         limits: Limits {
-            tail_bytes: dice.pick(&[0, 256, 4_096, usual.tail_bytes]),
+            tail_bytes,
+            kept_entries: if tail_bytes == 4_096 { 64 } else { usual.kept_entries },
             append_bytes: tiny(dice, usual.append_bytes as u64) as usize,
             flight_bytes: unusual(dice, usual.flight_bytes as u64, 2_048..16_384) as usize,
             apply_bytes: tiny(dice, usual.apply_bytes as u64) as usize,

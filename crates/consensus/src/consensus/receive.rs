@@ -139,14 +139,17 @@ impl Consensus {
         let after = if vote.trial { After::Promises } else { After::Everything };
         self.outbox.send(after, from, Body::Vote(vote));
         let last = self.node.log().last();
+        let their_claim_is_better = (canvass.last, self.config.seat) > (last, from);
+        let is_rival = self.node.state() == StateRole::Candidate && canvass.term == self.term();
         match (canvass.kind, vote.granted) {
-            (Ballot::Trial, true) => {
-                self.back_trial(canvass.last > last || from < self.config.seat)
-            }
+            (Ballot::Trial, true) => self.back_trial(their_claim_is_better),
             (Ballot::Trial, false) if canvass.last < last && !loyal => {
                 self.election.outrank(self.now)
             }
-            (_, true) => self.election.await_outcome(self.now),
+            (_, true) => self.election.await_outcome(self.now, self.term()),
+            (Ballot::Real, false) if is_rival && !their_claim_is_better => {
+                self.election.contest(self.now)
+            }
             (_, false) => {}
         }
     }

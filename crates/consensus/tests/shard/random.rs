@@ -90,6 +90,7 @@ impl<'a> Storm<'a> {
             append_bytes: bytes(),
             flight_bytes: bytes().max(200),
             apply_bytes: bytes(),
+            ..Limits::default()
         };
         if rng.random_bool(0.2) {
             let backup = State { position: Position { term: 3 << 32, index: 1 }, hash: 7 };

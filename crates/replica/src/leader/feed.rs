@@ -16,13 +16,15 @@ use crate::{Caller, Context};
 
 const READERS_MAX: usize = 4_096;
 const NOTICES_MAX: usize = 32_768;
-/// The most events looked at for one answer, and in all in one step.
+/// The most events looked at for one answer. A step ends once it has looked at half as many.
 const PAGE_EVENTS: usize = 2_048;
-const STEP_EVENTS: usize = 4 * PAGE_EVENTS;
+const STEP_EVENTS: usize = PAGE_EVENTS / 2;
 /// How long a request waits for something to happen.
 const LINGER: Duration = Duration::from_secs(1);
 /// The least time between two rounds of answers, so that they come in batches.
 const SERVE_PAUSE: Duration = Duration::from_millis(5);
+/// The same after a step that could not do all there was.
+const STEP_PAUSE: Duration = Duration::from_micros(250);
 /// How long after the last request notices are still kept.
 const NOTICES_LIFE: Duration = Duration::from_secs(5);
 
@@ -42,7 +44,7 @@ pub(super) struct Feeds {
     last_notice: u64,
     last_event: u64,
     asked_at: Instant,
-    served_at: Instant,
+    serve_from: Instant,
     /// Whether some reader may have something to get.
     fresh: bool,
 }
@@ -55,7 +57,7 @@ impl Feeds {
             last_notice: 0,
             last_event: 0,
             asked_at: now,
-            served_at: now,
+            serve_from: now,
             fresh: false,
         }
     }
@@ -121,7 +123,7 @@ impl Feeds {
     }
 
     fn serve(&mut self, cx: &mut Context, first_event: u64) {
-        (self.served_at, self.fresh) = (cx.now, false);
+        self.fresh = false;
         let mut budget = STEP_EVENTS;
         let mut unserved = VecDeque::new();
         while budget > 0
@@ -142,6 +144,7 @@ impl Feeds {
                     .answer(reader.caller, Ok(Reply::Feed(Feed { items, cursor: reader.cursor })));
             }
         }
+        self.serve_from = cx.now + if budget == 0 { STEP_PAUSE } else { SERVE_PAUSE };
         self.fresh |= !self.readers.is_empty();
         self.readers.append(&mut unserved);
     }
@@ -211,7 +214,7 @@ impl Feeds {
 
     pub fn next_wake(&self) -> Option<Instant> {
         let oldest = self.readers.front()?;
-        let earliest = self.served_at + SERVE_PAUSE;
+        let earliest = self.serve_from;
         Some(if self.fresh { earliest } else { oldest.until.max(earliest) })
     }
 

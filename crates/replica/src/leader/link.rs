@@ -15,7 +15,7 @@ use tollgate_wire::{Leadership, Seat};
 
 use super::exchange::Item;
 
-/// The pause between knocks. It grows with each that goes unanswered.
+/// The pause between knocks. It grows each time that all the seats have been tried in vain.
 const KNOCK_PAUSE: Duration = Duration::from_millis(40);
 const KNOCK_PAUSE_STEPS_MAX: u32 = 8;
 
@@ -123,7 +123,8 @@ impl Link {
                 self.seat = (self.seat + 1) % self.seats;
             }
             *knocks += 1;
-            *knock_at = now + KNOCK_PAUSE * (*knocks).min(KNOCK_PAUSE_STEPS_MAX);
+            *knock_at =
+                now + KNOCK_PAUSE * knocks.div_ceil(self.seats.into()).min(KNOCK_PAUSE_STEPS_MAX);
             self.seat
         })
     }

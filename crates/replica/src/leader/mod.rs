@@ -9,6 +9,7 @@
 //! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
 //! | `exchange` | what travels on those streams: receipts, offers and reports |
 //! | `reads` | answers that must first prove that this is still the leader |
+//! | `history` | pages of a wallet's events, gathered a few in each step |
 //! | `feed` | events and notices for those who watch |
 //! | `retention` | moving the horizon, and turning away the IDs beyond it |
 //! | `handover` | leaving office without reverting anything |
@@ -17,6 +18,7 @@ mod desk;
 mod exchange;
 mod feed;
 mod handover;
+mod history;
 mod link;
 mod links;
 mod reads;
@@ -39,7 +41,7 @@ use tollgate_wire::{
 
 pub(crate) use self::link::LinkMessage;
 use self::{
-    desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, links::Links, reads::Reads,
+    desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, history::Histories, links::Links, reads::Reads,
     retention::Retention, roll::Roll, rounds::Rounds, waiting::Waiting,
 };
 use crate::{Caller, Context, Output, checkpoints::Checkpoints};
@@ -73,6 +75,7 @@ pub(crate) struct Leader {
     peers: Vec<Peer>,
     inlets: Inlets,
     reads: Reads,
+    histories: Histories,
     feeds: Feeds,
     handover: Handover,
     retention: Retention,
@@ -121,6 +124,7 @@ impl Leader {
             peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),
             inlets: Inlets::new(settings.caps.incoming, books.shards()),
             reads: Reads::default(),
+            histories: Histories::default(),
             feeds: Feeds::new(now),
             handover: Handover::new(now, seat, seats),
             retention,
@@ -292,6 +296,7 @@ impl Leader {
             let answer = checkpoints.cut(cx.books, number).filter(|_| passed);
             answer.map(|answer| cx.out.answer(caller, answer)).is_none()
         });
+        self.histories.poll(cx);
         self.feeds.poll(cx, self.first_event, &mut self.speculation.effects.notices);
         self.flush_links(cx);
 
@@ -321,6 +326,7 @@ impl Leader {
             self.waiting.next_wake(),
             self.rounds.next_wake(&self.speculation.effects.ops),
             self.links.next_wake(),
+            self.histories.is_busy().then_some(self.clock.0),
             self.feeds.next_wake(),
         ];
         timers.into_iter().flatten().fold(self.tick_at, Instant::min)
@@ -331,6 +337,7 @@ impl Leader {
         let callers = (self.desk.into_callers().into_iter())
             .chain(self.waiting.into_callers())
             .chain(self.reads.into_callers())
+            .chain(self.histories.into_callers())
             .chain(self.feeds.into_callers())
             .chain(self.errands.into_iter().map(|(caller, _)| caller))
             .chain(self.auditors.into_iter().map(|(caller, _)| caller));

@@ -15,7 +15,7 @@ use crate::{Caller, Context};
 /// The most reads that wait, each wallet of a bulk read counting as one.
 const READS_MAX: usize = 100_000;
 const BARRIERS_IN_FLIGHT_MAX: u64 = 2;
-/// The most events in a page of history. Each may be a read from disk, on the leader's time.
+/// The most events in a page of history.
 const HISTORY_PAGE_MAX: u16 = 256;
 
 pub(super) enum Read {
@@ -136,7 +136,9 @@ impl Leader {
             Request::Balances(wallets) => {
                 Reply::Balances(wallets.into_iter().map(|id| self.balance(cx, id)).collect())
             }
-            Request::History { wallet, from, limit } => history(cx, wallet, from, limit)?,
+            Request::History { wallet, from, limit } => {
+                return self.histories.begin(cx, (caller, wallet), from, limit).map(|()| None);
+            }
             Request::Lots => Reply::Lots(self.lots()),
             Request::Grants => Reply::Grants(cx.books.grants().values().cloned().collect()),
             Request::Close(id) => return self.close(cx, caller, id),
@@ -175,28 +177,4 @@ impl Leader {
         }
         Ok(None)
     }
-}
-
-/// Follows a wallet's events back from `from`, as far as they are kept.
-fn history(
-    cx: &Context,
-    wallet: WalletId,
-    from: Option<u64>,
-    limit: u16,
-) -> Result<Reply, Refusal> {
-    let newest = cx.books.wallet(wallet).ok_or(Refusal::NotFound)?.last_event;
-    let strange = || Refusal::Invalid("that cursor is not from this wallet's history".into());
-    let forgotten = cx.books.horizon().forgotten();
-    if from.is_some_and(|from| (1..=forgotten).contains(&from)) {
-        return Err(Refusal::Forgotten(forgotten));
-    }
-    let mut number = from.unwrap_or(newest);
-    let mut events = Vec::new();
-    while number > forgotten && events.len() < limit.into() {
-        let event = (number <= newest).then(|| cx.archive.read(number, 1).pop()).flatten();
-        let event = event.ok_or_else(strange)?;
-        let earlier = event.earlier(wallet).ok_or_else(strange)?;
-        events.push((std::mem::replace(&mut number, earlier), event));
-    }
-    Ok(Reply::History { events, next: (number > forgotten).then_some(number) })
 }
