@@ -48,6 +48,16 @@ fn a_silent_leader_is_replaced_within_400_ms() {
 }
 
 #[test]
+fn a_bare_majority_that_loses_messages_needs_no_second_term() {
+    let (stalls, splits) = failovers(ms(1), |shard| {
+        let neighbour = shard.rng.random_range(1..5);
+        shard.cut(&[0, neighbour], &Vec::from_iter((1..5).filter(|&id| id != neighbour)));
+        shard.weather.loss = 0.02;
+    });
+    assert!(stalls[999] < ms(450) && splits == 0);
+}
+
+#[test]
 fn across_zones_it_takes_three_round_trips_more() {
     let (stalls, splits) = failovers(ms(15), |shard| shard.crash(0));
     assert!(stalls[990] < ms(500) && splits <= 10);

@@ -118,3 +118,19 @@ fn reordering_does_not_turn_catching_up_into_a_flood() {
     let received = spent(&mut shard, |machine| machine.received, catch_up)[4];
     assert!(received < 5000, "{received}");
 }
+
+#[test]
+fn a_backlog_is_sent_a_little_in_each_step() {
+    let mut shard = five();
+    shard.cut(&[0], &[4]);
+    for _ in 0..100 {
+        (0..100).for_each(|_| _ = shard.propose(0));
+        shard.run(ms(2));
+    }
+    let last = shard.commit();
+    shard.cuts.clear();
+    shard.until("it has caught up", |shard| {
+        assert!(shard.bound_for(4).all(|(_, message)| message.entries().len() < 2_000));
+        shard.applied(4) >= last
+    });
+}

@@ -41,8 +41,8 @@ use tollgate_wire::{
 
 pub(crate) use self::link::LinkMessage;
 use self::{
-    desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, history::Histories, links::Links, reads::Reads,
-    retention::Retention, roll::Roll, rounds::Rounds, waiting::Waiting,
+    desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, history::Histories, links::Links,
+    reads::Reads, retention::Retention, roll::Roll, rounds::Rounds, waiting::Waiting,
 };
 use crate::{Caller, Context, Output, checkpoints::Checkpoints};
 
