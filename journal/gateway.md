@@ -78,9 +78,68 @@ it in the kernel and most of that waking threads. At 25,000 one gateway still ke
 
 **Slow readers.** 512 streams of four shards each, from the start of history and never read, held the
 gateway at 525 MB, where it stayed until the kernel dropped them after 30 s. That is the bound at work,
-a page of 2,048 events for each feed, and it is larger than one would like.
+a page of 2,048 events for each feed, and it was larger than one would like: see below.
 
 **The budget** first covered only request bodies, and all requests alike. But a 20 KB batch of junk has a
 megabyte of problems for an answer, which nobody need read; and eight stalled bodies could shut out
 every transfer. Now a batch is charged by its payments, a large answer until it is written, and a single
-transfer not at all, since connections bound those. A caller with no token can still keep batches out.
+transfer not at all, since connections bound those.
+
+## The second round trip
+
+On forty machines, each with its own gateway, HTTP was 7 to 9 ms worse at p99 than the native client, and 1 to 2 ms worse with
+a gateway beside each caller. So the cost was the hop from gateway to leader, and not HTTP.
+
+- *A 307 to the right gateway* needs no client of ours. But a caller that does not remember it pays the same two trips,
+  and one that follows it sends its token wherever an answer says. Not built.
+- *Callers that poll `/v1/status`* need the `read` scope, and a survey of every replica. Kept for load balancers only.
+- *A header on each answer* was chosen. It costs no request, and the first answer after a failover corrects it.
+
+The danger is that a hint gathers a whole shard's traffic on one gateway, which may hang. A plain timeout cannot tell that from a
+safe transfer whose payee's shard is down, and with the merchant's shard down it would condemn all forty. So `bench` leaves a gateway
+only when it has answered *nothing* for 200 ms. The Python client blocks on one request and cannot know, so it has the plain timeout.
+
+Four machines as four addresses on loopback, 4 shards of 3, 4,000/s for 6 s, one run each. Every history passed `tollgate check`, and
+no transfer failed. Loopback has no round trip to save: [performance.md](../docs/performance.md) is the place for that.
+
+| | instant on time | p99, ms | longest, ms |
+|---|---|---|---|
+| hints followed; ignored | 100%; 100% | 1.6; 1.8 | 2.8; 4.4 |
+| one gateway killed | 99.96% | 2.3 | 6.3 |
+| one gateway paused for 3 s | 98.2% | 202 | 205 |
+| a machine's processes killed; paused for 3 s | 99.7%; 96.4% | 2.3; 87 | 29; 328 |
+
+## What a request costs
+
+One gateway with TLS before 2 shards of 3, on a machine that others kept at a load of 17 to 47. Ranges are over two or three runs.
+
+| for each request | 1,250/s: CPU | wake-ups | 12,500/s: CPU | wake-ups |
+|---|---|---|---|---|
+| two threads | 171-195 µs | 2.2-2.5 | 89-90 µs | 0.5-0.8 |
+| one thread | 141-157 µs | 1.3 | 61 µs | 0.2 |
+
+A request passes from its connection's task to the shard's and back, and with two threads either pass may wake the other.
+So a machine of under eight cores now gets one. What is left is a flat profile, half of it in the kernel, with no function
+of ours above 1.3%, so joining those tasks was not tried.
+
+**Packets.** The guess was that head and body left apart. They did not: `ss` counts one data segment each way for a request, and 0.2 to 0.4 bare
+acknowledgments (1.1 at 80 requests a second). Python's `httpx` does write them apart, and we left it so.
+
+**Loss.** The gateway's sockets had none of [the remedy](../crates/wire/src/tcp.rs), and those of `bench` got it only after the handshake had fixed their
+first timeout. Both have it now, and the gateway's timeout fell from 204 ms to 12. There is a price. A caller's kernel may hold its
+acknowledgment for 40 ms, so an untuned caller that asked every 30 ms was sent 39 of 40 answers twice. At 2, 15 and 100 ms it was 0, 0 and 1.
+
+**`bench`** made its connections once the clock ran, and only when a request was already waiting for one. Now it opens six to each gateway first, and keeps
+two spare. Its own lookups of outcomes, paced at 20 ms, were hardly gathered at 50 transfers a second for each leader, and now leave every 100 ms.
+When p99 then looked worse (6-7 ms against 4) we blamed those bursts, and tried gathering at most eight. In turns that gave 3.6-3.7 ms
+both ways: it had been the machine's load, and the limit was dropped. Its pool stays, since nothing else needs one, but dials and asks through the client's code.
+
+## Strangers, and stalled readers
+
+**A caller with no token could fill the budget**, since the gateway cannot check one. Asking only that a token be present stops nobody, and a
+second budget for the unknown would let them keep out every caller's first batch. So before anything is charged a replica is asked about the
+token, and a yes is remembered for a minute. Single transfers are never charged, and never wait for this.
+
+**Stalled readers.** Cutting a page down in the gateway would waste the leader's work, and a page that arrives for a reader who is not being polled
+is held whole. So a request for the feed now has a limit, which covers notices too, and the open feeds share 131,072 items. The same 512 stalled
+streams held 484-485 MB before and 130-147 after, in three runs each. A lone reader caught up at 78-154 MB/s before and 92-172 after, which is the machine's noise.
