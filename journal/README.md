@@ -30,7 +30,7 @@ in the repository.
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
 | **Around the ledger** | |
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
-| [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP |
+| [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
 | [supervision](supervision.md) | No process outlives its supervisor, or loses its port while it is down |
 | **Checking** | |
