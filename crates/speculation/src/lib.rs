@@ -142,6 +142,8 @@ pub struct Speculation {
     held: HashMap<u64, Held>,
     /// Held debits that have lost a lot, and the transfer that was behind it.
     doomed: VecDeque<(u64, TransferId)>,
+    /// None of them is reverted before this.
+    revert_at: Option<Instant>,
 
     /// Work for the caller.
     pub effects: Effects,
@@ -169,6 +171,7 @@ impl Speculation {
             shown: VecDeque::new(),
             held: HashMap::default(),
             doomed: VecDeque::new(),
+            revert_at: None,
             effects: Effects::default(),
         }
     }

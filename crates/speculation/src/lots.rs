@@ -5,7 +5,10 @@
 //! It is never rescued with other funds. Final ones would let a revert lower a final balance, and
 //! later lots could end up backing each other in a ring.
 
-use std::{collections::BTreeSet, time::Instant};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use smallvec::SmallVec;
 use tollgate_ledger::{
@@ -14,8 +17,14 @@ use tollgate_ledger::{
 
 use crate::{News, Notice, Offer, Pending, Speculation, Standing};
 
-/// The most reverts and expiries in one step, so that other traffic keeps flowing in a cascade.
-const UNWIND_STEP_MAX: usize = 512;
+/// The most expiries in one step.
+const EXPIRY_STEP_MAX: usize = 512;
+/// Reverts are made in steps, with a pause between, so that a cascade leaves most of every thread,
+/// and of every machine, to other traffic. A step takes the larger of a number and a share of those
+/// that wait, so 400 take 25 ms, and 20,000 under half a second.
+const REVERT_PAUSE: Duration = Duration::from_millis(1);
+const REVERT_STEP_MIN: usize = 16;
+const REVERT_STEP_SHARE: usize = 128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct LotId {
@@ -107,7 +116,7 @@ impl Speculation {
         let mut expired = 0;
         while let Some(&(since, id)) = self.shown.front() {
             if self.lots.get(&id).is_some_and(|lot| lot.since == since) {
-                if now < since + self.limits.pending_timeout || expired == UNWIND_STEP_MAX {
+                if now < since + self.limits.pending_timeout || expired == EXPIRY_STEP_MAX {
                     break;
                 }
                 self.withdraw_lot(books, id);
@@ -115,19 +124,31 @@ impl Speculation {
             }
             self.shown.pop_front();
         }
-        for _ in 0..UNWIND_STEP_MAX {
+        if self.revert_at.is_none_or(|due| due <= now) && !self.doomed.is_empty() {
+            self.revert_at = Some(now + REVERT_PAUSE);
+            self.revert_some(books);
+        }
+        expired
+    }
+
+    fn revert_some(&mut self, books: &Books) {
+        for _ in 0..REVERT_STEP_MIN.max(self.doomed.len() / REVERT_STEP_SHARE) {
             let Some((number, cause)) = self.doomed.pop_front() else { break };
             if let Some(held) = self.held.remove(&number) {
                 self.revert(books, number, held, Reason::FundsWithdrawn, Some(cause));
             }
         }
-        expired
+    }
+
+    /// When the next debits that have lost a lot will be reverted, if there are any.
+    pub fn next_reverts(&self, now: Instant) -> Option<Instant> {
+        self.doomed.front().map(|_| self.revert_at.unwrap_or(now))
     }
 
     /// When [`unwind`](Self::unwind) next has work, given that it has just run at `now`.
     pub fn next_unwind(&self, now: Instant) -> Option<Instant> {
         let expiry = self.shown.front().map(|&(since, _)| since + self.limits.pending_timeout);
-        if self.doomed.is_empty() { expiry } else { Some(now) }
+        expiry.into_iter().chain(self.next_reverts(now)).min()
     }
 
     pub(crate) fn add_lot(&mut self, now: Instant, books: &Books, source: ShardId, offer: Offer) {

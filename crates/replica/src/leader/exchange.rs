@@ -231,6 +231,7 @@ impl Leader {
 
     pub(super) fn flush_links(&mut self, cx: &mut Context) {
         self.queue_news(cx.now);
+        self.speculation.next_reverts(cx.now).inspect(|&more| self.links.hold_volley(more));
         let (books, peers) = (cx.books, &mut self.peers);
         self.links.flush(cx, |peer, items| {
             let owed = std::mem::take(&mut peers[usize::from(peer)].report_owed);

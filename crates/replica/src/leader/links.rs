@@ -164,6 +164,11 @@ impl Links {
         self.queues[priority as usize].push_back(peer);
     }
 
+    /// More withdrawals will come at that time, and the next volley can wait for them.
+    pub fn hold_volley(&mut self, until: Instant) {
+        self.volley_at = self.volley_at.max(until);
+    }
+
     /// When the oldest frame owed at `priority` may leave.
     fn due(&self, priority: Priority) -> Option<Instant> {
         let &peer = self.queues[priority as usize].front()?;
