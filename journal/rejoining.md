@@ -31,8 +31,24 @@ These came from working through the proof, not from failing seeds.
 - **All peers may be present and the commit still gone**, if a majority of disks is bad. The shard then
   waits for the operator, unless they are merely copies, as when a whole cluster is moved.
 
-Left out: other shards know how far their channels to this one had got, which is evidence too. But
-comparing it takes books that are applied up to the commit index, which a mute replica does not know.
+## Other shards as witnesses
+
+A shard that was paid by a commit knows of it, even when every replica that holds it is away. At first we left that out.
+
+| option | verdict |
+|---|---|
+| Compare the channels' sequence numbers | That takes books applied up to the commit index, which a mute replica does not know, and of the best log present, which need not be its own |
+| Let a new leader compare them before it speaks | Too late: its first entry has already replaced the commit |
+| Leaders remember each other's log positions | Gone after a power cut, which is when disks are rolled back |
+| **Log the peer's committed position with whatever rests on its word** | Chosen. It compares directly with a floor, and costs an index in each frame and one small op for a frame that changes the books |
+
+A replica that hears a majority and still has no floor asks one seat of every other shard, eight times in a grace. An ordinary
+start has its floor before that, and opens no connection. If a witness names a position beyond all the logs present, no floor is
+taken from them. No disk is marked as old for it, since the witness cannot say whose is: three honest disks so marked would wait
+for an operator even with every replica back. A majority of copied folders now waits the grace too, so that old copies of a whole shard are noticed.
+
+Without the witnesses' word, two stories break P12. Seed 141 found a mistake before it landed: a credit raised the peer's
+term and kept the index, which after a restore named an entry that never existed, and an honest shard waited for ever.
 
 ## How it is tested
 
@@ -63,7 +79,7 @@ To see whether it can fail, 14 rules were removed from `8a5249b`, one at a time,
 | reports must agree on incarnations | **0**; a scenario now catches it |
 | the vote in the adopted term is spent | **0**; a unit test covers the mechanism |
 | a sync does not vouch for replaced entries | **0**; a unit test now catches it |
-| give up a candidacy when a generation rises | **0**; see [seats](seats.md) |
+| give up a candidacy when a generation rises | **0**; a scenario now catches it, see [seats](seats.md) |
 
 So that many random seeds would have passed the unsafe first design. The everyday run of 300 seeds
 may miss the rows in single figures too: after changing this crate, run some thousands.

@@ -41,9 +41,9 @@ that some peers can reach; peers are given the new file late or never. The total
 
 - Without the fence only 1 seed in 1,500 failed, because terms and log comparison stop an old process in most
   cases anyway. A scenario now tests the fence directly.
-- Without "gives up any candidacy" *no* test fails: a candidate that has not heard of the generation
+- Without "gives up any candidacy" no random seed fails: a candidate that has not heard of the generation
   also lacks the floor's entry, and is refused for that. The exceptions that we can think of need a
-  snapshot or an operator's override, so the rule stays, untested.
+  snapshot or an operator's override, so the rule stays. A scenario tests that such a vote elects nobody.
 - A wrong guess: a scenario expected the old process always to learn that it was replaced. It does
   not once everyone has the new address. It is then harmless, but runs until it is stopped.
 - Two processes with the same seat *and* generation are not told apart from a restart. The cluster file

@@ -26,7 +26,7 @@ No seed found money lost or made, or a commit forgotten. The bugs were at the ed
 | 1 | 2 of the first 5,000 seeds | After a seat moved, clients waited over 10 s. A new cluster file spread to one peer every 2 s, and a replaced replica kept its clients until it got one | A new file goes to all at once; a replaced replica keeps asking | story `news_of_a_move_spreads_at_once` |
 | 2 | reading the client, after the simulator's own audit made the same mistake | A checkpoint was numbered on a leader's word, without a barrier. A deposed one names a number that was cut long ago, so a backup could lack what was committed before it began | Read first | `no_checkpoint_is_taken_on_the_word_of_…` |
 | 3 | fuzzing, 3 of 5,000 | A refund of a receipt that was never sent made the leader panic, where the channel should halt. A wrongly trusted disk could cause that too | Check refunds before proposing them | `the_refund_of_a_receipt_that_was_never_sent_…` |
-| 4 | fuzzing, 12 in all | Panics on a receipt for less than its offer, on a checkpoint numbered 2^64 - 1, and on a fetched event that contradicts itself | Withdraw the lot; saturate; do not insist | `a_receipt_for_less_than_its_offer_…`; for the other two, only fuzzing |
+| 4 | fuzzing, 12 in all | Panics on a receipt for less than its offer, on a checkpoint numbered 2^64 - 1, and on a fetched event that contradicts itself | Withdraw the lot; saturate; do not insist | `a_receipt_for_less_than_its_offer_…`, `there_is_no_checkpoint_after_…`, `an_event_that_puts_a_local_…` |
 | 5 | 3 of 100,000 | A replica was cut off while its own seat *and all the peers that it knew* were replaced. Nobody was left to tell it, it answered pings for ever, and clients never looked for the seat's heir | A client drops its connection to a seat that has moved | `a_former_holder_of_the_leaders_seat_…` |
 | 6 | the checker, 1 of 100,000 | Pending value showed 1.7 s after its revert was told, with a timeout of 71 ms. A deposed leader offered it anew to each new leader of the payee's shard, and each started the timeout again | A link's opening names all live offers, but makes again only those under 500 ms old | story `a_new_leader_is_shown_a_fresh_offer_…` |
 
@@ -37,7 +37,7 @@ The replica of 5 still runs until somebody stops it. It is fenced, and harms not
 The check from outside found two breaches that tens of thousands of seeds had passed over, because the oracle had no
 rule for either. A chain within one shard ignored the cap on depth: with that rule added, 87 of 1,000
 seeds failed at once. And a deposed leader called a resend `tentative` that its successor had
-completed, which the oracle still allows, since a window for that remains by design. A simulator finds
+completed, which the oracle now allows only in runs that mislead a leader about its tenure. A simulator finds
 only what its author thought to forbid.
 
 ## Where the simulator was wrong

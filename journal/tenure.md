@@ -28,7 +28,8 @@ forty after. The aim is 500.
 
 - *A reset connection* ended a follower's loyalty, which is what makes the failover after a crash quick. But anything on
   the path can send a reset. A follower now dials again at once, and takes its leader for dead only if that is refused,
-  which costs one round trip. A leader for its part stops counting on a follower whose connection is reset.
+  which costs one round trip. Ten kills on a dev cluster at 2 ms stalled the shard for a median of 41 ms before and 39 after (at worst 54 and 82).
+  A leader for its part stops counting on a follower whose connection is reset.
 - *A handover that was given up* left its request on the way. A paused heir woke, stood, and was elected by followers who
   set loyalty aside for a handover, while the leader had gone back to speculating. Appends now carry the number of handovers
   given up, a ballot from an earlier one counts as ordinary, and the tenure resumes only once a majority has heard that number.

@@ -25,6 +25,8 @@ pub struct Config {
     pub strict: bool,
     /// How long a restarted replica that hears from a majority looks for such evidence.
     pub grace: Duration,
+    /// Whether there are other shards, which may have some.
+    pub witnessed: bool,
 }
 
 impl Config {
@@ -40,6 +42,7 @@ impl Config {
             lazy_feed: Duration::from_millis(20),
             strict: false,
             grace: Duration::from_secs(2),
+            witnessed: false,
         }
     }
 

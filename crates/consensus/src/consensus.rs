@@ -235,6 +235,17 @@ impl Consensus {
         self.rejoin.override_doubt();
     }
 
+    /// Whether this replica hears a majority and still has no floor, so that it is worth asking
+    /// other shards what they have seen committed here.
+    pub fn wants_witnesses(&self) -> bool {
+        self.rejoin.wants_witnesses()
+    }
+
+    /// Another shard knows that this position was committed.
+    pub fn handle_testimony(&mut self, committed: Position) {
+        self.rejoin.note_testimony(committed);
+    }
+
     /// The caller has found that its state is not from the leader's history. Falls silent for good.
     pub fn diverge(&mut self) {
         self.halt(Mute::Diverged);
@@ -312,7 +323,8 @@ impl Consensus {
     }
 
     fn advance_rejoin(&mut self) {
-        if let Some(term) = self.rejoin.seek_floor(self.now, &self.config, self.roster.met()) {
+        let (met, last) = (self.roster.met(), self.node.log().last());
+        if let Some(term) = self.rejoin.seek_floor(self.now, &self.config, met, last) {
             self.node.spend_vote(term);
             self.roster.count_boot();
         }

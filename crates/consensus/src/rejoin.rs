@@ -17,6 +17,9 @@
 //! 3. **The disk is trusted**, after a majority has been heard for the whole grace and nothing
 //!    speaks against it. Only this way can be wrong, and `strict` closes it.
 //!
+//! Other shards are witnesses. Every majority holds what was committed, so if they know of a commit
+//! beyond all the logs here, a disk has gone back, and neither of the last two ways is taken.
+//!
 //! A floor from reports may be one replica's uncommitted tail, out of reach for ever if that replica
 //! dies. So it is worked out again and again, and the lowest stands: each is enough by itself.
 
@@ -35,6 +38,8 @@ pub enum Mute {
     Greeting,
     /// Its disk is empty, copied or known to be old, so it waits for a leader or for every peer.
     Suspect,
+    /// Another shard knows of a commit that no replica within reach has. It waits for one that does.
+    Refuted,
     /// It knows what it must hold, and does not hold it yet.
     CatchingUp,
     /// Its seat has gone to a higher generation. Final.
@@ -64,16 +69,27 @@ pub(crate) struct Rejoin {
     reports: BySeat<Option<(Instant, Box<Report>)>>,
     majority_since: Option<Instant>,
     overridden: bool,
+    /// The latest commit that another shard has told of, and whether it has kept us from a floor.
+    witnessed: Position,
+    refuted: bool,
 }
 
 impl Rejoin {
     pub fn new(doubt: Doubt) -> Self {
-        let reports = BySeat::default();
-        Self { stage: Stage::Greeting, doubt, reports, majority_since: None, overridden: false }
+        Self {
+            stage: Stage::Greeting,
+            doubt,
+            reports: BySeat::default(),
+            majority_since: None,
+            overridden: false,
+            witnessed: Position::default(),
+            refuted: false,
+        }
     }
 
     pub fn mute(&self) -> Option<Mute> {
         match self.stage {
+            Stage::Greeting if self.refuted => Some(Mute::Refuted),
             Stage::Greeting if self.doubt == Doubt::None => Some(Mute::Greeting),
             Stage::Greeting => Some(Mute::Suspect),
             Stage::CatchingUp(_) => Some(Mute::CatchingUp),
@@ -120,6 +136,14 @@ impl Rejoin {
         }
     }
 
+    pub fn wants_witnesses(&self) -> bool {
+        self.needs_floor() && self.majority_since.is_some()
+    }
+
+    pub fn note_testimony(&mut self, committed: Position) {
+        self.witnessed = self.witnessed.max(committed);
+    }
+
     pub fn note_report(&mut self, now: Instant, from: Seat, report: Box<Report>) {
         if self.is_under_way() {
             self.reports[usize::from(from)] = Some((now, report));
@@ -131,19 +155,24 @@ impl Rejoin {
     }
 
     /// Looks for a floor, or a lower one. With the first, returns the term whose vote is spent.
+    /// Our own log ends at `last`.
     pub fn seek_floor(
         &mut self,
         now: Instant,
         config: &Config,
         met: &BySeat<Incarnation>,
+        last: Position,
     ) -> Option<u64> {
         let known = match self.stage {
             Stage::Greeting => None,
             Stage::CatchingUp(floor) if !floor.committed => Some(floor),
             _ => return None,
         };
-        let reported = [self.by_all_peers(config, met), self.by_trust(now, config)];
-        let reported = reported.into_iter().flatten();
+        let reported = [self.by_trust(now, config), self.by_all_peers(now, config, met)];
+        let witnessed = if self.overridden { Position::default() } else { self.witnessed };
+        let is_enough = |position: &Position| last.max(*position) >= witnessed;
+        self.refuted = !reported.iter().flatten().all(is_enough);
+        let reported = reported.into_iter().flatten().filter(is_enough);
         let lowest = (reported.map(|position| Floor { position, committed: false }))
             .chain(known)
             .min_by_key(|floor| floor.position);
@@ -169,15 +198,22 @@ impl Rejoin {
         Some(Floor { position, committed: true })
     }
 
-    fn by_all_peers(&self, config: &Config, met: &BySeat<Incarnation>) -> Option<Position> {
+    fn by_all_peers(
+        &self,
+        now: Instant,
+        config: &Config,
+        met: &BySeat<Incarnation>,
+    ) -> Option<Position> {
         let agreeing = self.reports().filter(|report| report.met == *met).count();
         let doubts = || self.reports().map(|report| report.doubt).chain([self.doubt]);
         // A majority of doubtful disks may have been the only holders of a commit. If they are
-        // merely copies, and all seats are here, the shard has been moved and nothing is amiss.
-        let beyond_repair = doubts().filter(|doubt| *doubt != Doubt::None).count()
-            >= config.majority()
-            && doubts().any(|doubt| doubt == Doubt::Forgot);
-        (agreeing == config.peers().count() && !beyond_repair)
+        // merely copies, and all seats are here, the shard has been moved and nothing is amiss,
+        // unless a witness says otherwise within the grace.
+        let doubtful = doubts().filter(|doubt| *doubt != Doubt::None).count() >= config.majority();
+        let beyond_repair = doubtful && doubts().any(|doubt| doubt == Doubt::Forgot);
+        let in_grace = self.majority_since.is_none_or(|since| now < since + config.grace);
+        let awaits_witnesses = doubtful && config.witnessed && in_grace;
+        (agreeing == config.peers().count() && !beyond_repair && !awaits_witnesses)
             .then(|| self.reports().map(|report| report.last).max().unwrap_or_default())
     }
 

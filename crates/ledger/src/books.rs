@@ -213,6 +213,10 @@ impl Books {
                 self.credit(*source, *term, receipt, at_ms, archive)?
             }
             Op::Settle(peer, report) => self.settle(*peer, report, archive)?,
+            Op::Witness(peer, term, index) => {
+                require(*peer < self.shards(), "no such channel")?;
+                self.front.channels[usize::from(*peer)].witness(*term, *index);
+            }
             Op::Open(ids) => {
                 require(ids.iter().all(|&id| self.remote(id).is_none()), "another shard's wallet")?;
                 ids.iter().for_each(|&id| self.wallets.add(id, Wallet::default()));
@@ -334,7 +338,7 @@ impl Books {
         }
         let channel = &mut self.front.channels[peer];
         channel.received = receipt.head;
-        channel.peer_term = channel.peer_term.max(term);
+        channel.witness(term, 0);
         Ok(())
     }
 

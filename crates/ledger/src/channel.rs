@@ -97,8 +97,10 @@ pub struct Channel {
     pub received: Head,
     /// The sequence number of the last refund written for the peer.
     pub last_refund: u64,
-    /// The highest term of the peer that has delivered a receipt.
+    /// The highest term of the peer that has delivered a receipt or a report.
     pub peer_term: u64,
+    /// An index that the peer's log had committed in that term: evidence against an old disk there.
+    pub peer_index: u64,
 }
 
 impl Channel {
@@ -126,6 +128,11 @@ impl Channel {
     /// The money in the outbox. Some of it may have been credited, and not yet reported.
     pub fn unsettled(&self) -> u128 {
         self.amounts().map(|amount| u128::from(amount.0)).sum()
+    }
+
+    /// An index never outlives its term, because a restored cluster numbers its log afresh.
+    pub(crate) fn witness(&mut self, term: u64, index: u64) {
+        (self.peer_term, self.peer_index) = (self.peer_term, self.peer_index).max((term, index));
     }
 
     pub(crate) fn amounts(&self) -> impl Iterator<Item = Amount> {

@@ -65,6 +65,8 @@ pub enum Op {
     Grant(Box<Grant>),
     /// Raises the [`Horizon`](crate::Horizon) to this Unix time.
     Forget(u64),
+    /// Notes that another shard's leader, in this term, had committed its log through this index.
+    Witness(ShardId, Term, u64),
 }
 
 impl Op {

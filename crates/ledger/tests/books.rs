@@ -1,8 +1,8 @@
 //! The books on their own, fed ops by hand: also the ops that no correct leader would propose.
 
 use tollgate_ledger::{
-    Amount, Archive, Binder, Books, Breach, Cut, Kind, MemoryArchive, Op, PAGES, Reason, Receipt,
-    Status, Survey, Torn, Totals, Transfer, TransferId, WalletId,
+    Amount, Archive, Binder, Books, Breach, Cut, Event, Fact, Kind, MemoryArchive, Op, PAGES,
+    Reason, Receipt, Status, Step, Survey, Torn, Totals, Transfer, TransferId, WalletId,
 };
 
 /// On shard 0 of two.
@@ -212,4 +212,27 @@ fn a_clock_that_was_once_far_ahead_does_not_hide_the_age_of_later_escrow() {
     let credit = Op::Credit { source: 0, term: 1, receipt: ours.last_receipt() };
     theirs.books.apply(&credit, 8, &mut theirs.archive).unwrap();
     assert_eq!([ours, theirs].map(|it| it.books.channel(it.peer()).outbox[0].since_ms), [7, 8]);
+}
+
+#[test]
+fn an_index_from_before_a_restore_is_not_taken_for_one_of_a_later_term() {
+    let (mut ours, mut theirs) = Shard::pair();
+    theirs.apply(Op::Witness(0, 0, 27)).unwrap();
+    ours.apply(post(transfer(ALICE, "a", Kind::Payment(wallet(CAROL)), 10))).unwrap();
+    theirs.credit(ours.last_receipt()).unwrap();
+    let channel = theirs.books.channel(0);
+    assert_eq!((channel.peer_term, channel.peer_index), (1, 0));
+}
+
+/// Events that were fetched from a peer have not been through the books' checks.
+#[test]
+fn an_event_that_puts_a_local_payment_in_escrow_can_be_looked_up() {
+    let (mut ours, _) = Shard::pair();
+    let (mut fetched, payment) =
+        (ours.archive.clone(), transfer(ALICE, "a", Kind::Payment(wallet(BOB)), 10));
+    ours.apply(post(payment.clone())).unwrap();
+    let (transfer, step) = (payment.clone(), Step::Debited(1));
+    let fact = Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0 };
+    fetched.append(Event { at_ms: 0, fact });
+    assert_eq!(ours.books.outcome(&payment.id, &fetched).unwrap().1, Status::Debited);
 }

@@ -16,6 +16,7 @@ mod loans;
 mod message;
 mod replica;
 mod snapshots;
+mod witnesses;
 
 use std::time::Instant;
 

@@ -1,6 +1,7 @@
 //! What replicas say to each other.
 
 use serde::{Deserialize, Serialize};
+use tollgate_consensus::Position;
 use tollgate_wire::Cluster;
 
 use crate::{leader::LinkMessage, snapshots::CatchUp};
@@ -19,6 +20,10 @@ pub(crate) enum Body {
     Digest { checkpoint: u64, digest: u64 },
     /// Between the leaders of two shards.
     Link(LinkMessage),
+    /// From a replica that is rejoining, to another shard: how far had mine got?
+    Summons,
+    /// The answer: it had committed this.
+    Testimony(Position),
     /// The revision of the sender's cluster file.
     Revision(u64),
     /// A later cluster file than the receiver's.

@@ -15,6 +15,7 @@ use crate::{
     loans::{Loans, PIECE_BYTES},
     message::Body,
     snapshots::{CatchUp, Snapshots},
+    witnesses::{self, Witnesses},
 };
 
 /// One replica of one shard. Poll it after each batch of other calls, and at its next wake.
@@ -36,6 +37,7 @@ pub struct Replica<A> {
     pub(crate) gossip: Gossip,
     snapshots: Snapshots,
     loans: Loans,
+    witnesses: Witnesses,
     pub(crate) state: State<A>,
     /// Kept only for its buffers.
     work: consensus::Output,
@@ -71,6 +73,7 @@ impl<A: Archive> Replica<A> {
             lazy_feed: Duration::from_millis(settings.lazy_feed_ms),
             strict: settings.strict,
             grace: Duration::from_millis(settings.rejoin_grace_ms),
+            witnessed: cluster.shard_count() > 1,
             ..consensus::Config::new(node.seat, seats)
         };
         let incarnation = blake3::derive_key("tollgate incarnation", &entropy);
@@ -87,6 +90,7 @@ impl<A: Archive> Replica<A> {
             checkpoints: Checkpoints::new(node, seats, now),
             snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),
             loans: Loans::new(PIECE_BYTES),
+            witnesses: Witnesses::default(),
             gossip: Gossip::new(cluster, node),
             state: State { books, archive, counters: Counters::default(), out: Output::default() },
             work: consensus::Output::default(),
@@ -117,6 +121,11 @@ impl<A: Archive> Replica<A> {
                 self.checkpoints.handle_digest(from.seat, checkpoint, digest);
             }
             (Body::Link(message), false) => self.handle_link(now, from, message),
+            (Body::Summons, false) => {
+                let testimony = witnesses::testimony(self.books(), from.shard);
+                self.state.out.peers.push((from, Body::Testimony(testimony).into()));
+            }
+            (Body::Testimony(committed), false) => self.consensus.handle_testimony(committed),
             (Body::Revision(theirs), _) => {
                 self.gossip.handle_revision(from, theirs, &mut self.state.out)
             }
@@ -248,6 +257,7 @@ impl<A: Archive> Replica<A> {
         });
         let neighbours = || self.leader.as_ref().map_or_else(Vec::new, Leader::neighbours);
         self.gossip.poll(now, self.consensus.mute() == Some(Mute::Replaced), neighbours, work);
+        self.witnesses.poll(now, (&self.gossip.cluster, self.node.shard), &self.consensus, work);
         out.append(work);
     }
 

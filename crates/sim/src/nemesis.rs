@@ -206,6 +206,8 @@ impl Nemesis {
         world.cut(Ends::of([leader]), Ends::of(world.seated(shard)), lasting);
         if self.dice.chance(0.6) {
             world.hold_elections(leader, lasting);
+        } else {
+            world.reset_followers(leader);
         }
     }
 

@@ -67,6 +67,7 @@ pub fn run(seed: u64, mode: Mode) -> Report {
     };
     run.world.tracing = mode.trace;
     (run.world.oracle.gentle, run.world.oracle.lenient) = (plan.gentle, mode.fuzz);
+    run.world.oracle.misled = plan.shape.drift > 0;
     trace!(run.world, "{plan:#?}");
 
     let mut checker = None;

@@ -1,6 +1,6 @@
 //! Replicas that come back with old, copied or empty disks.
 
-use tollgate_consensus::{Config, Disk, Limits, Mute, Role};
+use tollgate_consensus::{Config, Disk, Limits, Mute, Position, Role};
 
 use crate::disk::Drive;
 use crate::ms;
@@ -90,6 +90,51 @@ fn a_perfect_rollback_is_caught_by_followers_who_heard_how_far_it_had_got() {
     shard.run(ms(100));
     assert_eq!(mute(&shard, C), Some(Mute::Suspect));
     waits_for_a_and_b(shard);
+}
+
+/// Tells every replica that is running that the first term had committed `index`.
+fn testify(shard: &mut Shard, index: u64) {
+    for id in A..=E {
+        shard.act(id, |process, _| process.consensus.handle_testimony(Position { term: 1, index }));
+    }
+}
+
+#[test]
+fn and_by_another_shard_that_saw_the_commit() {
+    let mut shard = spring_the_trap(five(), Drive::clone);
+    let lost = shard.process(D).consensus.last_index() + 1;
+    testify(&mut shard, lost);
+    shard.run(ms(3000));
+    assert_eq!(mute(&shard, C), Some(Mute::Refuted));
+    waits_for_a_and_b(shard);
+}
+
+#[test]
+fn a_commit_that_only_its_own_disk_has_is_no_evidence_against_it() {
+    let mut shard = Shard::found(1, five());
+    shard.cut(&[A, B, C], &[D, E]);
+    let index = shard.commit();
+    [A, B, C].into_iter().for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    shard.start(A);
+    testify(&mut shard, index);
+    shard.commit();
+}
+
+#[test]
+fn old_copies_of_a_whole_shard_wait_for_the_operator_if_another_shard_knows_better() {
+    let mut shard = Shard::found(1, Config { witnessed: true, ..five() });
+    let copies: Vec<_> = shard.machines.iter().map(|machine| machine.drive.copied()).collect();
+    let index = shard.commit();
+    copies.into_iter().enumerate().for_each(|(id, copy)| shard.restart_with(id, copy));
+    shard.run(ms(1000));
+    assert!(shard.process(A).consensus.wants_witnesses());
+    testify(&mut shard, index);
+    assert_eq!(shard.try_commit(ms(30_000)), None);
+
+    shard.oracle = Default::default();
+    (A..=E).for_each(|id| _ = shard.act(id, |process, _| process.consensus.trust_disk()));
+    shard.commit();
 }
 
 #[test]

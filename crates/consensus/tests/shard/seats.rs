@@ -83,3 +83,36 @@ fn the_old_folder_cannot_pass_for_its_heir() {
         shard.crash(2);
     }
 }
+
+#[test]
+fn a_vote_from_a_process_that_has_since_been_replaced_elects_nobody() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    [0, 3].into_iter().for_each(|id| shard.crash(id));
+    shard.machines[2].slowness = ms(100);
+    shard.until("seat 4 is asked for its vote", |shard| shard.process(4).consensus.term() == 2);
+    shard.run(ms(10));
+    assert_eq!(shard.role(1), Some(Role::Candidate), "it waits only for the vote of seat 2");
+
+    let heir = shard.replace(4);
+    shard.crash(heir);
+    shard.inform(1);
+    shard.run(ms(2000));
+    assert_eq!(shard.oracle.leaders.len(), 1);
+}
+
+#[test]
+fn a_late_answer_from_a_dead_process_does_not_win_its_seat_back() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    let answer = |shard: &Shard| shard.bound_for(0).find(|it| it.0 == 3).map(|it| it.1.clone());
+    shard.until("seat 3 answers", |shard| answer(shard).is_some());
+    let late = answer(&shard).unwrap();
+    shard.crash(3);
+    shard.start(3);
+    shard.run(ms(500));
+
+    [1, 2].into_iter().for_each(|id| shard.crash(id));
+    shard.run(ms(500));
+    shard.act(0, |process, now| process.consensus.handle_message(now, 3, late));
+    // One round trip, where meeting the living process again would take another.
+    assert!(shard.try_commit(ms(4)).is_some());
+}

@@ -133,7 +133,13 @@ impl Leader {
             self.links.send(cx.now, peer, Priority::Awaited, [Item::Probe]);
         }
         if let Some(frame) = reaction.frame {
+            let witness = Op::Witness(peer, frame.term, frame.committed);
+            let proposed = self.speculation.effects.ops.len();
             self.take_frame(cx, peer, frame);
+            // Our books will rest on the peer's word, so they keep what it must never forget.
+            if self.speculation.effects.ops.len() > proposed {
+                self.propose(witness);
+            }
         }
         if !self.is_live(peer) {
             self.speculation.outlet_mut(peer).allow(Amount::ZERO);

@@ -43,6 +43,8 @@ pub(crate) struct Frame {
     pub(super) link: u64,
     pub(super) to_term: Term,
     pub(super) sequence: u64,
+    /// An index that the sender has committed.
+    pub(super) committed: u64,
     /// The last checkpoint that the sender has cut.
     pub(super) checkpoint: u64,
     pub(super) items: Vec<Item>,
@@ -130,10 +132,16 @@ impl Link {
     }
 
     /// Wraps items as the next frame of our link.
-    pub fn frame(&mut self, term: Term, checkpoint: u64, items: Vec<Item>) -> Frame {
+    pub fn frame(
+        &mut self,
+        (term, committed): (Term, u64),
+        checkpoint: u64,
+        items: Vec<Item>,
+    ) -> Frame {
         let State::Open { next_frame } = &mut self.state else { unreachable!("no link is open") };
         let sequence = std::mem::replace(next_frame, *next_frame + 1);
-        Frame { term, link: self.number, to_term: self.peer_term, sequence, checkpoint, items }
+        let (link, to_term) = (self.number, self.peer_term);
+        Frame { term, link, to_term, sequence, committed, checkpoint, items }
     }
 
     /// Takes a message from one of the peer's seats. `term` is our own.

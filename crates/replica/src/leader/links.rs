@@ -82,6 +82,8 @@ struct Lane {
 pub(super) struct Links {
     term: Term,
     own: ShardId,
+    /// The index of the last round that has committed in this term.
+    pub committed: u64,
     /// By shard. Our own is never used.
     lanes: Vec<Lane>,
     /// By priority: the peers that are owed a frame, oldest first.
@@ -105,6 +107,7 @@ impl Links {
         Self {
             term,
             own: books.shard(),
+            committed: 0,
             lanes: (0..books.shards()).map(lane).collect(),
             queues: Default::default(),
             visible: Budget::new(now, settings.offer_frames_per_s),
@@ -201,7 +204,8 @@ impl Links {
                 last_word(peer, &mut items);
                 cx.counters.link_frames += 1;
                 cx.counters.withdrawal_frames += u64::from(items.iter().any(Item::may_withdraw));
-                let frame = lane.link.frame(self.term, cx.books.checkpoint(), items);
+                let frame =
+                    lane.link.frame((self.term, self.committed), cx.books.checkpoint(), items);
                 let to = Node { shard: peer, seat: lane.link.seat };
                 cx.out.peers.push((to, Body::Link(LinkMessage::Frame(frame)).into()));
             }

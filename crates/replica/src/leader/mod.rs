@@ -25,6 +25,8 @@ mod reads;
 mod retention;
 mod roll;
 mod rounds;
+#[cfg(test)]
+mod tests;
 mod waiting;
 
 use std::{
@@ -244,6 +246,7 @@ impl Leader {
 
     /// The entry with this index, which has committed. Keeping it spares decoding it.
     pub fn take_round(&mut self, now: Instant, index: u64) -> Batch {
+        self.links.committed = index;
         self.rounds.take(now, index)
     }
 
@@ -271,7 +274,7 @@ impl Leader {
                     self.feeds.dismiss(cx);
                 }
             }
-            Op::Settle(..) | Op::Cut(_) | Op::Begin(..) | Op::Forget(_) => {}
+            Op::Settle(..) | Op::Cut(_) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) => {}
         }
     }
 

@@ -18,7 +18,7 @@ use super::{Leader, desk::Watcher};
 use crate::{Caller, Context};
 
 /// The most transfers that wait. Beyond that they are refused.
-const WAITING_MAX: usize = 2_048;
+pub(super) const WAITING_MAX: usize = 2_048;
 /// The pause after trying them all, for each one tried, which keeps that to a small share of time.
 const RETRY_PAUSE_EACH: Duration = Duration::from_micros(4);
 /// How long a shortfall is given to cure itself before the roll is called. Most offers take less.

@@ -149,6 +149,7 @@ impl Oracle {
                 ensure!(debited, "P5", "{host} said that {transfer:?} was debited; it is {real:?}");
                 let told = fate.and_then(|fate| fate.told).is_some_and(|told| told < asked);
                 ensure!(!told, "linearizable", "{host} said less of {transfer:?} than was known");
+                self.funding.debited(&transfer.id, self.tick);
             }
             Status::Reverted { reason: Reason::Superseded, .. } => {
                 let taken = fate.is_none() && self.truth.fate(&transfer.id).is_some();

@@ -9,6 +9,7 @@
 //! It keeps the first violation and looks no further, since the rest would follow from that one.
 
 mod answers;
+mod funding;
 mod log;
 mod replicas;
 mod restore;
@@ -25,7 +26,10 @@ use tollgate_replica::{Output, Session};
 use tollgate_storage::Opened;
 use tollgate_wire::{Cluster, Node, Request, Settings};
 
-use self::{answers::Question, log::Log, replicas::Observed, speculation::Attempts, truth::Truth};
+use self::{
+    answers::Question, funding::Funding, log::Log, replicas::Observed, speculation::Attempts,
+    truth::Truth,
+};
 use crate::{
     agenda::Micros,
     paths::Paths,
@@ -68,6 +72,8 @@ pub struct Oracle {
     pub paths: Paths,
     /// Whether this run has nothing in it that would excuse a revert.
     pub gentle: bool,
+    /// Whether a clock, a false refusal or an operator may have misled a leader about its tenure.
+    pub misled: bool,
     /// Whether it heeds only the replicas' own assertions, because their peers lie to them.
     pub lenient: bool,
     settings: Settings,
@@ -76,6 +82,7 @@ pub struct Oracle {
     logs: Vec<Log>,
     truth: Truth,
     attempts: Attempts,
+    funding: Funding,
     hosts: BTreeMap<HostId, Observed>,
     questions: HashMap<(Session, u64), Question>,
 }
@@ -88,12 +95,14 @@ impl Oracle {
             violation: None,
             paths: Paths::default(),
             gentle: false,
+            misled: false,
             lenient: false,
             settings: cluster.settings.clone(),
             tick: 0,
             logs: (0..shards).map(|_| Log::new(cluster.seat_count())).collect(),
             truth: Truth::new(shards),
             attempts: Attempts::default(),
+            funding: Funding::default(),
             hosts: BTreeMap::new(),
             questions: HashMap::default(),
         }
@@ -135,6 +144,9 @@ impl Oracle {
     /// A replica is about to be given a request.
     pub fn asked(&mut self, caller: (Session, u64), request: &Request) {
         self.tick += 1;
+        if let Request::Submit { transfer, .. } = request {
+            self.funding.sent(&transfer.id, self.tick);
+        }
         if !matches!(request, Request::Ping) {
             self.questions.insert(caller, Question::new(self.tick, request));
         }

@@ -35,7 +35,7 @@ impl Oracle {
             paths.hit(Path::RestoredAfterForgetting);
         }
         let violation = self.violation.or(heir.violation);
-        Self { now: self.now, paths, violation, ..heir }
+        Self { now: self.now, misled: self.misled, paths, violation, ..heir }
     }
 
     /// What a shard's replicas are founded on.

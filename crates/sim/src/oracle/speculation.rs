@@ -67,6 +67,7 @@ impl Oracle {
             self.paths.hit(Path::SpentOnward);
         }
         if term < self.logs[usize::from(host.node.shard)].last().term {
+            ensure!(self.misled, "tenure", "{host} has a successor, and took {transfer:?}");
             self.paths.hit(Path::AcknowledgedByDeposedLeader);
         }
         self.check_caps(host, now, transfer, answer)

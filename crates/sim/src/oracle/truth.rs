@@ -258,6 +258,9 @@ impl Oracle {
     pub(super) fn take_op(&mut self, shard: ShardId, at: Position, op: &Op, at_ms: u64) -> Check {
         if let Op::Reject(transfer, reason) = op {
             self.truth.check_rejection(shard, transfer, *reason)?;
+            if *reason == Reason::InsufficientFunds {
+                self.check_shortfall(shard, transfer)?;
+            }
         }
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         self.apply(shard, at.index, op, at_ms)?;

@@ -27,6 +27,9 @@
 //! | `separate leader of alice from bob` | cuts only that replica from the other shard |
 //! | `stall alice towards bob for 200ms` | holds up what one shard sends the other |
 //! | `stop shard of alice`, `stop leader of alice` | takes its power |
+//! | `cut off seat 2 of alice`, `stop seat 2 of alice`, `reconnect` | cuts one replica from all; takes its power; ends every cut |
+//! | `save seat 1 of alice`, `roll back seat 1 of alice` | keeps its disk as it is; restarts it on that, without a trace |
+//! | `restart shard of bob` | a power cut that is over at once |
 //! | `restart the client` | it forgets all but its tickets |
 //! | `heal`, `wait 300ms` | ends all trouble; lets time pass |
 //!
@@ -41,7 +44,7 @@ use tollgate_wire::{Request, Settings};
 use self::stage::Stage;
 use crate::{
     agenda::{FOREVER, MS, Micros},
-    world::{Ends, Stop},
+    world::{Damage, Ends, HostId, Stop, World},
 };
 
 /// Plays a story.
@@ -151,10 +154,16 @@ fn make_trouble(stage: &mut Stage, words: &[&str]) {
                 stage.world.stop(host, Stop::PowerCut, FOREVER);
             }
         }
-        ["move", "seat", seat, "of", name] => {
-            let holder = stage.hosts(name)[number(seat) as usize];
-            stage.world.move_seat(stage.world.hosts[holder].node);
+        ["restart", "shard", "of", name] => {
+            for host in stage.hosts(name) {
+                stage.world.stop(host, Stop::PowerCut, MS);
+            }
         }
+        [ref verb @ .., "seat", seat, "of", name] => {
+            let host = stage.hosts(name)[number(seat) as usize];
+            trouble_seat(&mut stage.world, host, verb);
+        }
+        ["reconnect"] => stage.world.reconnect(),
         ["heal"] => {
             // An isolated leader hears from its followers before it may step down again.
             stage.world.reconnect();
@@ -162,6 +171,17 @@ fn make_trouble(stage: &mut Stage, words: &[&str]) {
             stage.world.heal();
         }
         _ => panic!("there is no such step as `{}`", words.join(" ")),
+    }
+}
+
+fn trouble_seat(world: &mut World, host: HostId, verb: &[&str]) {
+    match verb {
+        ["move"] => world.move_seat(world.hosts[host].node),
+        ["cut", "off"] => world.cut(Ends::of([host]), !Ends::of([host]), FOREVER),
+        ["stop"] => world.stop(host, Stop::PowerCut, FOREVER),
+        ["save"] => world.back_up(host),
+        ["roll", "back"] => world.damage(host, Damage::RollBack, MS),
+        _ => panic!("`{}` cannot be done to a seat", verb.join(" ")),
     }
 }
 

@@ -58,7 +58,16 @@ impl World {
 
     /// Tells a host that `peer` has refused its dial, though nothing is wrong.
     pub fn false_alarm(&mut self, id: HostId, peer: Node) {
+        self.oracle.misled = true;
         self.deliver(id, Input::PeerGone(peer));
+    }
+
+    /// Resets the connections of a leader's followers with it. It is not told, and still runs.
+    pub fn reset_followers(&mut self, leader: HostId) {
+        let node = self.hosts[leader].node;
+        for id in self.seated(node.shard).into_iter().filter(|&id| id != leader) {
+            self.deliver(id, Input::PeerLost(node));
+        }
     }
 
     /// Stops a host's process, perhaps in the middle of a write, and starts it again later.
@@ -98,6 +107,7 @@ impl World {
 
     /// Keeps a replica from standing for election, and a leader from stepping down.
     pub fn hold_elections(&mut self, id: HostId, lasting: Micros) {
+        self.oracle.misled |= lasting > 0;
         self.operate(id, Request::Fault(Fault::HoldElections(lasting / MS)));
     }
 
@@ -108,6 +118,7 @@ impl World {
 
     /// Makes a host's monotonic clock leap ahead, and its wall clock go either way.
     pub fn jump_clock(&mut self, id: HostId, ahead: Micros, wall_ms: i64) {
+        self.oracle.misled |= ahead > 0;
         let clock = &mut self.hosts[id].clock;
         clock.leapt += ahead;
         clock.wall_leapt_ms += wall_ms;
