@@ -34,6 +34,9 @@ forty after. The aim is 500.
   set loyalty aside for a handover, while the leader had gone back to speculating. Appends now carry the number of handovers
   given up, a ballot from an earlier one counts as ordinary, and the tenure resumes only once a majority has heard that number.
 
+The simulator's oracle now has a rule for it. Seed 14,849 broke that: the tenure included its last instant, and ending a dev cluster's
+hold on elections moves that instant to the present.
+
 **What remains.** It rests on clocks, and on a refused dial meaning that the process has ended. A firewall that refuses the
 followers' dials, and drops the leader's packets in silence, breaks that. Reads do not depend on it; they always pass a barrier.
 

@@ -194,7 +194,7 @@ impl Speculation {
 
     /// Whether this leader can be sure that it has no successor.
     pub fn has_tenure(&self, now: Instant) -> bool {
-        self.tenure.is_none_or(|end| now <= end)
+        self.tenure.is_none_or(|end| now < end)
     }
 
     /// What is under way towards `peer`.

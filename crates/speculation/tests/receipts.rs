@@ -83,3 +83,11 @@ fn a_deposed_leader_survives_being_paid_the_money_that_it_thinks_it_has() {
         speculation.view("2".parse().unwrap(), Amount(most));
     }
 }
+
+/// Ending a hold on elections sets the tenure's end to the present, however long ago it really was.
+#[test]
+fn a_tenure_is_over_at_its_end() {
+    let ((_, mut speculation), now) = (shard(), Instant::now());
+    speculation.set_tenure(Some(now));
+    assert!(!speculation.has_tenure(now));
+}
