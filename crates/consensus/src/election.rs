@@ -6,7 +6,8 @@
 //! not keep out one who can.
 //!
 //! With a bare majority left, every vote is needed. So a candidate asks again soon, and of two who
-//! have split a ballot, the one with the better claim does not wait for it to time out.
+//! have split a ballot, the one with the better claim does not wait for it to time out. Whoever has
+//! just voted backs no trial until the count could be in: it would depose the winner, and then lose.
 
 use std::time::{Duration, Instant};
 
@@ -35,6 +36,7 @@ pub(crate) struct Election {
     /// How many real ballots there have been without a leader, and the term of the last.
     ballots: u32,
     ballot_term: u64,
+    counting_until: Instant,
     yielded: bool,
     overslept: bool,
 }
@@ -52,6 +54,7 @@ impl Election {
             repeat: None,
             ballots: 0,
             ballot_term: 0,
+            counting_until: now,
             yielded: false,
             overslept: false,
         }
@@ -111,7 +114,12 @@ impl Election {
         if std::mem::replace(&mut self.ballot_term, term) < term || self.ballots == 0 {
             self.ballots = (self.ballots + 1).min(MAX_BACKOFF);
             self.due = now + self.percent(100, 150) * self.ballots;
+            self.counting_until = now + self.timeout * 3 / 20 * self.ballots;
         }
+    }
+
+    pub fn is_counting(&self, now: Instant) -> bool {
+        self.ballots > 0 && now < self.counting_until
     }
 
     /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.

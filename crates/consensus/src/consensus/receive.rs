@@ -128,7 +128,8 @@ impl Consensus {
     }
 
     fn handle_canvass(&mut self, from: Seat, mut canvass: Canvass) {
-        if !self.rejoin.may_vote_for(canvass.last) {
+        let is_early = canvass.kind == Ballot::Trial && self.election.is_counting(self.now);
+        if is_early || !self.rejoin.may_vote_for(canvass.last) {
             return;
         }
         if matches!(canvass.kind, Ballot::Handover(it) if (canvass.term - 1, it) < self.recalled) {

@@ -58,6 +58,19 @@ fn a_bare_majority_that_loses_messages_needs_no_second_term() {
 }
 
 #[test]
+fn one_with_a_longer_log_does_not_depose_the_winner_of_a_slow_ballot() {
+    let (stalls, _) = failovers(ms(1), |shard| {
+        shard.weather.delay = ms(1)..ms(13);
+        for _ in 0..10 {
+            shard.propose(0);
+            shard.run(ms(2));
+        }
+        shard.crash(0);
+    });
+    assert!(stalls[999] < ms(450));
+}
+
+#[test]
 fn across_zones_it_takes_three_round_trips_more() {
     let (stalls, splits) = failovers(ms(15), |shard| shard.crash(0));
     assert!(stalls[990] < ms(500) && splits <= 10);
