@@ -82,6 +82,10 @@ impl Job {
         self.told.is_some()
     }
 
+    pub fn is_debited(&self) -> bool {
+        self.told.is_some_and(|told| told.debited)
+    }
+
     pub fn is_for_leader(&self) -> bool {
         !matches!(self.order.route, Route::Seat(_))
     }

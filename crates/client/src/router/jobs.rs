@@ -58,6 +58,10 @@ impl Jobs {
         alike < limit.min(OUTSTANDING_MAX)
     }
 
+    pub fn any_transfers(&self) -> bool {
+        self.transfers > 0
+    }
+
     pub fn any_for_leader(&self) -> bool {
         self.for_leader() > 0
     }

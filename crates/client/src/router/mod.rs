@@ -222,9 +222,9 @@ impl Router {
     }
 
     fn handle_reply(&mut self, now: Instant, slot: Slot, reply: Reply) {
+        let shows_majority = shows_majority(&self.jobs[slot], &reply, self.jobs.any_transfers());
         let job = &mut self.jobs[slot];
         let (tag, from_leader) = (job.tag, job.is_for_leader());
-        let shows_majority = shows_majority(&reply);
         match reply {
             Reply::Answer(answer) if job.is_transfer() => {
                 let progress = job.progress(answer);
@@ -375,9 +375,13 @@ impl Router {
 }
 
 /// Whether a leader that is cut off from its followers would be unlikely to give this reply.
-fn shows_majority(reply: &Reply) -> bool {
+///
+/// It can still tell what was decided earlier, and pass on another shard's report. So a lookup
+/// counts only if there are no transfers to go by, and a transfer only until its debit is told.
+fn shows_majority(job: &Job, reply: &Reply, any_transfers: bool) -> bool {
     match reply {
-        Reply::Answer(answer) => answer.status != Status::Tentative,
+        Reply::Answer(_) if !job.is_transfer() => !any_transfers,
+        Reply::Answer(answer) => answer.status != Status::Tentative && !job.is_debited(),
         Reply::Done | Reply::Opened { .. } | Reply::Balances(_) => true,
         _ => false,
     }

@@ -217,6 +217,25 @@ fn a_leader_that_acknowledges_and_commits_nothing_is_left_and_its_tickets_shown(
 }
 
 #[test]
+fn news_that_takes_no_majority_does_not_keep_a_client_with_its_leader() {
+    let mut stage = Stage::new(100);
+    stage.pay(1, Tier::Fast);
+    let debited = stage.only_sent();
+    stage.answer(&debited, Status::Debited);
+    stage.pay(2, Tier::Fast);
+    stage.elect(1, 2);
+    stage.wait(90);
+    stage.answer(&debited, Status::Completed);
+    stage.sent.clear();
+    let lookup = Request::Lookup { id: transfer(1).id, ticket: None, wait: Tier::Safe };
+    stage.give(order(lookup, Route::Leader));
+    let lookup = stage.only_sent();
+    stage.answer(&lookup, Status::Completed);
+    stage.wait(10);
+    assert_eq!(stage.only_sent().seat, 1);
+}
+
+#[test]
 fn a_higher_term_without_a_leader_does_not_fence_out_the_real_one() {
     let mut stage = Stage::new(10);
     stage.opinions[4] = Some(Leadership { term: 9, leader: None });

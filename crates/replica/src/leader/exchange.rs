@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Books, Channel, Op, Receipt, Report, ShardId, Status, Transfer,
+    Amount, Attempt, Books, Channel, Op, Receipt, Report, ShardId, Status, Term, Transfer,
 };
 use tollgate_speculation::{News, Offer};
 use tollgate_wire::Node;
@@ -72,6 +72,8 @@ pub(super) struct Peer {
     /// Whether a withdrawal has been sent since the last probe. Nothing else would show its loss.
     withdrew: bool,
     asked_at: Instant,
+    /// The term of its latest knock.
+    knocked_in: Term,
     halted: bool,
 }
 
@@ -88,6 +90,7 @@ impl Peer {
             probed_at: None,
             withdrew: false,
             asked_at: now,
+            knocked_in: 0,
             halted: false,
         }
     }
@@ -116,7 +119,7 @@ impl Leader {
 
     pub fn handle_link(&mut self, cx: &mut Context, from: Node, message: LinkMessage) {
         let peer = from.shard;
-        if self.peer(peer).halted {
+        if self.peer(peer).halted || self.lets_pass(cx.now, peer, &message) {
             return;
         }
         // Queued news belongs to the link that there is now, and must not follow a new opening.
@@ -147,6 +150,14 @@ impl Leader {
         if !self.links.link(peer).is_open() {
             self.roll.miss(cx.now, peer);
         }
+    }
+
+    /// A leader that may have been replaced ignores a new leader's first knock, which then tries the
+    /// other seats. Were it answered, the two successors would not meet until this one stepped down.
+    fn lets_pass(&mut self, now: Instant, peer: ShardId, message: &LinkMessage) -> bool {
+        let &LinkMessage::Knock(term) = message else { return false };
+        std::mem::replace(&mut self.peer(peer).knocked_in, term) < term
+            && !self.speculation.has_tenure(now)
     }
 
     pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
