@@ -26,7 +26,8 @@ pub enum ErrorKind {
     /// Nobody who could answer was reached.
     #[error("{0}")]
     Unreachable(String),
-    /// This client already has as many requests under way for the shard as it may.
+    /// This client already has as many requests under way for the shard as it may, or the shard is
+    /// overloaded and a transfer would only join a queue that is already too long.
     #[error("too many requests are waiting for this shard; try again shortly")]
     Backlog,
     /// The other end is of another version or another cluster.

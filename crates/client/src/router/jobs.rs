@@ -13,7 +13,8 @@ use slab::Slab;
 use tollgate_wire::Seat;
 
 use super::{
-    job::{Flight, Job},
+    congestion::Congestion,
+    job::{Flight, Job, Route},
     scout::Awaited,
 };
 
@@ -36,6 +37,7 @@ pub(super) struct Jobs {
     all: Slab<Job>,
     transfers: usize,
     sendings: u64,
+    congestion: Congestion,
     /// How many are in flight to a leader, and how many of those are urgent.
     flying: usize,
     urgent: usize,
@@ -53,9 +55,11 @@ impl Jobs {
         self.all.len()
     }
 
-    pub fn has_room_for(&self, job: &Job, limit: usize) -> bool {
+    pub fn admits(&mut self, now: Instant, job: &Job, limit: usize) -> bool {
         let alike = if job.is_transfer() { self.transfers } else { self.len() - self.transfers };
-        alike < limit.min(OUTSTANDING_MAX)
+        let may_be_shed = job.is_transfer() && job.order.route == Route::Leader;
+        let last = self.sendings + self.ready.len() as u64;
+        alike < limit.min(OUTSTANDING_MAX) && (!may_be_shed || self.congestion.admits(now, last))
     }
 
     pub fn any_transfers(&self) -> bool {
@@ -121,11 +125,15 @@ impl Jobs {
         number
     }
 
-    /// The job that awaits this response.
-    pub fn awaiting(&self, seat: Seat, number: u64) -> Option<Slot> {
+    /// Takes note of a response, and gives the job that awaits it.
+    pub fn answered(&mut self, seat: Seat, number: u64) -> Option<Slot> {
         let slot = (number % (1 << SLOT_BITS)) as Slot;
-        let flight = self.all.get(slot)?.flight?;
-        (flight.seat == seat && flight.number == number).then_some(slot)
+        let job = self.all.get(slot)?;
+        job.flight.filter(|flight| flight.seat == seat && flight.number == number)?;
+        if job.is_for_leader() {
+            self.congestion.note_answer(number >> SLOT_BITS);
+        }
+        Some(slot)
     }
 
     /// Queues a job to be sent again as soon as there is a leader.

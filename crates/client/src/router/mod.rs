@@ -16,6 +16,7 @@
 //!   have sent the same ID before.
 //! - Only a status further along than the last is reported.
 
+mod congestion;
 mod job;
 mod jobs;
 mod scout;
@@ -121,7 +122,7 @@ impl Router {
     pub fn handle_order(&mut self, now: Instant, tag: Tag, order: Order) {
         self.arrivals += 1;
         let job = Job::new(tag, self.arrivals, order, now);
-        if !self.jobs.has_room_for(&job, self.outstanding_max) {
+        if !self.jobs.admits(now, &job, self.outstanding_max) {
             return self.fail(&job, Error::unknown(ErrorKind::Backlog));
         }
         match job.order.route {
@@ -142,7 +143,7 @@ impl Router {
         let line = &mut self.lines[usize::from(seat)];
         line.loss = None;
         line.silent_since = line.silent_since.filter(|_| response.request != PING).map(|_| now);
-        match (self.jobs.awaiting(seat, response.request), response.result) {
+        match (self.jobs.answered(seat, response.request), response.result) {
             (Some(slot), Ok(reply)) => match disclaimer(seat, &reply) {
                 Some(opinion) if self.jobs[slot].is_for_leader() => {
                     self.handle_refusal(now, seat, slot, Refusal::NotLeader(opinion));
