@@ -181,6 +181,11 @@ impl Speculation {
         self.exposure
     }
 
+    /// Gives back the room that a burst has left, since sparse tables do not stay in the cache.
+    pub fn trim(&mut self) {
+        self.purses.trim();
+    }
+
     /// Stops or resumes taking instant transfers.
     pub fn set_willing(&mut self, willing: bool) {
         self.willing = willing;

@@ -17,6 +17,8 @@ use crate::{Speculation, lots::LotId};
 
 /// The most transfers named in one `depends_on`.
 pub(crate) const DEPENDS_ON_MAX: usize = 64;
+/// Room for this many purses and credits is never given back.
+const ROOM_KEPT: usize = 256;
 
 /// Value that may still be withdrawn. It does not add to an [`Amount`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,6 +100,11 @@ pub(crate) struct Purses {
 impl Purses {
     pub fn get(&self, id: WalletId) -> Option<&Purse> {
         self.by_wallet.get(&id)
+    }
+
+    pub fn trim(&mut self) {
+        self.by_wallet.shrink_to(2 * self.by_wallet.len() + ROOM_KEPT);
+        self.credits.shrink_to(4 * self.credits.len() + ROOM_KEPT);
     }
 
     /// A purse's credits, in log order.

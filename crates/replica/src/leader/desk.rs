@@ -166,7 +166,7 @@ impl Desk {
             !file.debited || !file.watchers.is_empty()
         });
         // A burst must not leave a table that outgrows the cache.
-        self.files.shrink_to(4 * self.files.len() + 1_024);
+        self.files.shrink_to(2 * self.files.len() + 256);
         self.watchers -= expired.len();
         expired.sort_unstable();
         expired.into_iter().for_each(|caller| cx.out.answer(caller, Err(Refusal::Undecided)));

@@ -311,6 +311,7 @@ impl Leader {
     fn tick(&mut self, cx: &mut Context, consensus: &Consensus) {
         self.tick_at = cx.now + TICK;
         self.desk.expire(cx);
+        self.speculation.trim();
         self.reads.expire(cx);
         self.tend_peers(cx);
         self.tend_horizon(cx);
