@@ -15,6 +15,7 @@ use crate::{
     dial::Dialer,
     driver::{Driver, Waiter},
     http,
+    payees::PAYEES,
     router::{Order, Route},
 };
 
@@ -28,7 +29,7 @@ pub struct Options {
     /// How long a request may take to be answered, or a transfer to be acknowledged.
     pub deadline: Duration,
     /// The least time between two writes on one connection. More than zero trades latency for
-    /// fewer packets. Timers are only exact to a millisecond.
+    /// fewer packets, as a crowded connection does by itself. Timers are only exact to a millisecond.
     pub write_gap: Duration,
     /// The most transfers under way for one shard, acknowledged or not, and likewise the most other
     /// requests. Any more fail with [`ErrorKind::Backlog`].
@@ -182,9 +183,24 @@ impl Client {
     }
 
     fn send_transfer(&self, transfer: Transfer, tier: Tier, downgrade: bool, waiter: Waiter) {
-        let driver = &self.drivers[usize::from(self.shard_of(transfer.id.wallet))];
+        let shard = self.shard_of(transfer.id.wallet);
+        if self.drivers.len() > 1 {
+            self.hurry_funds(shard, &transfer);
+        }
         let request = Request::Submit { transfer, tier, downgrade };
-        driver.send(self.order(Route::Leader, request), waiter);
+        self.drivers[usize::from(shard)].send(self.order(Route::Leader, request), waiter);
+    }
+
+    /// If the payer, on `shard`, has only just been paid, asks that the money not linger.
+    fn hurry_funds(&self, shard: ShardId, transfer: &Transfer) {
+        let now = Instant::now();
+        let source = PAYEES.take(now, transfer.id.wallet);
+        if let Some(driver) = source.and_then(|source| self.drivers.get(usize::from(source))) {
+            driver.hurry(shard);
+        }
+        if let Some(payee) = transfer.payee().filter(|&payee| self.shard_of(payee) != shard) {
+            PAYEES.note(now, payee, shard);
+        }
     }
 
     async fn exchange(

@@ -1,26 +1,26 @@
-//! One connection to one replica: its two buffers, and the greeting.
+//! One connection to one replica: calls out and responses in, with a
+//! [spare](tollgate_wire::spare) beside it once it has been busy.
 
 use std::{
-    io,
-    pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
 
-use futures::{FutureExt, future::BoxFuture};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tollgate_wire::{
-    Call, Response,
-    frame::{self, FRAME_BYTES_MAX, Hello, Welcome},
+    Buffer, Call, Node, Response,
+    frame::{BadFrame, FRAME_BYTES_MAX, Welcome},
+    spare::{PATCH_BYTES_MAX, Patch, Purpose, Turn, Turns},
 };
+use uuid::Uuid;
 
-use crate::{dial::Stream, router::Loss};
+use crate::{dial::Dialer, pace::Pace, router::Loss, strand::Strand};
 
 /// The most that may wait to be written. A replica that far behind is hung up on.
 const UNSENT_BYTES_MAX: usize = 64 << 20;
 
-/// The size of the read buffer, except while it holds a larger frame.
-const READ_BYTES: usize = 32 << 10;
+/// The least time between two tries for a spare, which a crowded replica refuses.
+const SPARE_RETRY_GAP: Duration = Duration::from_secs(10);
 
 /// What a replica has sent.
 pub(crate) enum Incoming {
@@ -29,40 +29,43 @@ pub(crate) enum Incoming {
     Response(Response),
 }
 
-enum Socket {
-    Dialing(BoxFuture<'static, Result<Stream, Loss>>),
-    Open(Stream),
+pub(crate) struct Connection {
+    dialer: Arc<Dialer>,
+    node: Node,
+    /// What its spare calls it.
+    name: u128,
+    main: Strand,
+    welcomed: bool,
+    pace: Pace,
+    turns: Turns,
+    spare: Option<Spare>,
+    spare_tried_at: Option<Instant>,
 }
 
-pub(crate) struct Connection {
-    socket: Socket,
+struct Spare {
+    strand: Strand,
     welcomed: bool,
-    /// Its first `received` bytes are the start of a frame.
-    inbound: Vec<u8>,
-    received: usize,
-    /// Its first `written` bytes are with the socket.
-    outbound: Vec<u8>,
-    written: usize,
-    next_write: Option<Instant>,
 }
 
 impl Connection {
-    pub fn new(hello: &Hello, dialing: BoxFuture<'static, Result<Stream, Loss>>) -> Self {
-        let mut outbound = Vec::new();
-        frame::encode(hello, &mut outbound);
+    /// It takes calls at once, and opens as it is polled.
+    pub fn new(dialer: &Arc<Dialer>, node: Node, write_gap: Duration) -> Self {
+        let name = Uuid::new_v4().as_u128();
         Self {
-            socket: Socket::Dialing(dialing),
+            dialer: dialer.clone(),
+            node,
+            name,
+            main: dialer.dial(node, Purpose::Main(name)),
             welcomed: false,
-            inbound: Vec::new(),
-            received: 0,
-            outbound,
-            written: 0,
-            next_write: None,
+            pace: Pace::new(write_gap),
+            turns: Turns::default(),
+            spare: None,
+            spare_tried_at: None,
         }
     }
 
     pub fn is_open(&self) -> bool {
-        matches!(self.socket, Socket::Open(_))
+        self.main.is_open()
     }
 
     pub fn is_welcomed(&self) -> bool {
@@ -70,102 +73,102 @@ impl Connection {
     }
 
     pub fn queue(&mut self, call: &Call) {
-        frame::encode(call, &mut self.outbound);
+        match call {
+            Call::Request(number, _) => self.pace.note_queued(*number),
+            Call::Hurry(_) => self.pace.hurry(),
+            Call::Token(_) => {}
+        }
+        self.main.output.push_frame(call);
     }
 
-    /// When what is being held back may be written.
+    /// When something that has been held back is to be written.
     pub fn next_wake(&self, now: Instant) -> Option<Instant> {
-        self.next_write.filter(|&due| now < due && !self.outbound.is_empty())
+        self.pace.held_until(now).or(self.turns.next_wake())
     }
 
-    /// Reads once, and passes on each whole frame.
+    /// Reads each socket once, and passes on each whole frame.
     pub fn poll_read(
         &mut self,
         cx: &mut Context<'_>,
         mut take: impl FnMut(Incoming),
     ) -> Poll<Result<(), Loss>> {
-        let stream = ready!(self.socket.poll_open(cx))?;
-        if self.received == self.inbound.len() {
-            self.inbound.resize((self.received * 2).max(READ_BYTES), 0);
+        let patched = self.spare.as_mut().map(|spare| spare.poll_read(cx, &mut self.main.input));
+        let read = self.main.poll_read(cx)?;
+        match patched {
+            None | Some(Poll::Pending) => ready!(read),
+            Some(Poll::Ready(Ok(()))) => {}
+            Some(Poll::Ready(Err(_))) => self.spare = None,
         }
-        let mut space = ReadBuf::new(&mut self.inbound[self.received..]);
-        ready!(stream.poll_read(cx, &mut space))?;
-        match space.filled().len() {
-            0 => return Poll::Ready(Err(Loss::Broken("it closed the connection".into()))),
-            count => self.received += count,
-        }
-
-        let mut rest = &self.inbound[..self.received];
-        while let Some(incoming) = decode(&mut rest, self.welcomed)? {
+        if !self.welcomed {
+            let Some(revision) = pop_welcome(&mut self.main.input)? else {
+                return Poll::Ready(Ok(()));
+            };
             self.welcomed = true;
-            take(incoming);
+            take(Incoming::Welcome(revision));
         }
-        let used = self.received - rest.len();
-        if used > 0 {
-            self.inbound.copy_within(used..self.received, 0);
-            self.received -= used;
-            self.inbound.truncate(self.received.max(READ_BYTES));
-            self.inbound.shrink_to(READ_BYTES);
+        while let Some(response) = self.main.input.pop_frame::<Response>(FRAME_BYTES_MAX)? {
+            self.pace.note_answered(response.request);
+            take(Incoming::Response(response));
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Writes all that is queued, unless the last write was less than `gap` ago.
-    pub fn poll_write(
-        &mut self,
-        cx: &mut Context<'_>,
-        now: Instant,
-        gap: Duration,
-    ) -> Poll<Result<(), Loss>> {
-        if self.outbound.len() > UNSENT_BYTES_MAX {
+    /// Writes all that is queued, unless it is too soon.
+    pub fn poll_write(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<(), Loss>> {
+        if self.main.output.len() > UNSENT_BYTES_MAX {
             return Poll::Ready(Err(Loss::Broken("it does not read what it is sent".into())));
         }
-        if self.outbound.is_empty() || self.next_wake(now).is_some() {
+        if self.pace.held_until(now).is_some() {
             return Poll::Ready(Ok(()));
         }
-        let mut stream = ready!(self.socket.poll_open(cx))?;
-        if self.written > self.outbound.len() / 2 && self.written < self.outbound.len() {
-            self.outbound.drain(..std::mem::take(&mut self.written));
+        if self.pace.note_written(now) {
+            self.try_for_spare(cx, now);
         }
-        while self.written < self.outbound.len() {
-            match ready!(stream.as_mut().poll_write(cx, &self.outbound[self.written..]))? {
-                0 => Err(io::Error::from(io::ErrorKind::WriteZero))?,
-                count => self.written += count,
-            }
+        let ready = self.spare.as_mut().filter(|it| it.welcomed && it.strand.is_written());
+        let turn = self.turns.take(now, &self.main.output, ready.is_some());
+        if let Turn::Spare(patch) = &turn {
+            ready.expect("it was ready").strand.output.push_frame(patch);
         }
-        ready!(stream.poll_flush(cx))?;
-        self.outbound.clear();
-        self.written = 0;
-        self.next_write = Some(now + gap);
+        self.spare.take_if(|spare| matches!(spare.strand.poll_write(cx), Poll::Ready(Err(_))));
+        if turn == Turn::Main { self.main.poll_write(cx) } else { Poll::Ready(Ok(())) }
+    }
+
+    fn try_for_spare(&mut self, cx: &Context<'_>, now: Instant) {
+        let is_due = self.spare_tried_at.is_none_or(|at| at + SPARE_RETRY_GAP <= now);
+        if self.welcomed && self.spare.is_none() && is_due {
+            let strand = self.dialer.dial(self.node, Purpose::Spare(self.name));
+            (self.spare, self.spare_tried_at) =
+                (Some(Spare { strand, welcomed: false }), Some(now));
+            cx.waker().wake_by_ref();
+        }
+    }
+}
+
+impl Spare {
+    /// Reads once, and merges each whole patch into `main`.
+    fn poll_read(&mut self, cx: &mut Context<'_>, main: &mut Buffer) -> Poll<Result<(), Loss>> {
+        ready!(self.strand.poll_read(cx))?;
+        let input = &mut self.strand.input;
+        self.welcomed = self.welcomed || pop_welcome(input)?.is_some();
+        while self.welcomed
+            && let Some(Patch { offset, bytes }) = input.pop_frame(PATCH_BYTES_MAX)?
+        {
+            main.merge(offset, &bytes);
+        }
         Poll::Ready(Ok(()))
     }
 }
 
-impl Socket {
-    fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<Pin<&mut Stream>, Loss>> {
-        match self {
-            Self::Open(stream) => Poll::Ready(Ok(Pin::new(stream))),
-            Self::Dialing(dialing) => {
-                *self = Self::Open(ready!(dialing.poll_unpin(cx))?);
-                self.poll_open(cx)
-            }
-        }
-    }
-}
-
-fn decode(bytes: &mut &[u8], welcomed: bool) -> Result<Option<Incoming>, Loss> {
-    if welcomed {
-        let response = frame::decode(bytes, FRAME_BYTES_MAX);
-        return Ok(response.map_err(|bad| Loss::Broken(bad.to_string()))?.map(Incoming::Response));
-    }
-    let welcome = frame::decode::<Welcome>(bytes, FRAME_BYTES_MAX).map_err(|_| {
+/// The revision of the replica's cluster file, once its welcome is all there.
+fn pop_welcome(input: &mut Buffer) -> Result<Option<u64>, Loss> {
+    let welcome = input.pop_frame::<Welcome>(FRAME_BYTES_MAX).map_err(|_| {
         Loss::Mismatch("it is no replica, or it has TLS and the cluster file does not".into())
     })?;
-    welcome.map(|welcome| welcome.map(Incoming::Welcome).map_err(Loss::Mismatch)).transpose()
+    welcome.transpose().map_err(Loss::Mismatch)
 }
 
-impl From<io::Error> for Loss {
-    fn from(error: io::Error) -> Self {
-        Self::Broken(error.to_string())
+impl From<BadFrame> for Loss {
+    fn from(bad: BadFrame) -> Self {
+        Self::Broken(bad.to_string())
     }
 }

@@ -15,10 +15,11 @@ use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
 use tollgate_wire::{
     Cluster, Node,
     frame::{Hello, VERSION},
+    spare::Purpose,
     tcp, tls,
 };
 
-use crate::{Error, connection::Connection, router::Loss};
+use crate::{Error, router::Loss, strand::Strand};
 
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -61,8 +62,7 @@ impl Dialer {
         }
     }
 
-    /// A connection to a replica, which takes calls at once and opens as it is polled.
-    pub fn dial(&self, node: Node) -> Connection {
+    pub fn dial(&self, node: Node, purpose: Purpose) -> Strand {
         let (cluster, tls) = (self.cluster(), self.tls.clone());
         let hello = Hello {
             version: VERSION,
@@ -70,13 +70,14 @@ impl Dialer {
             to: Some(node),
             from: None,
             revision: cluster.revision,
+            purpose: Some(purpose),
         };
         let dialing = async move {
             let (host, port) = cluster.address(node).expect("the cluster file was checked");
             let name = tls::replica_name(cluster.placement(node).map(|it| it.machine.as_str()));
             open(host, port, tls.map(|tls| (tls, name))).await
         };
-        Connection::new(&hello, dialing.boxed())
+        Strand::new(&hello, dialing.boxed())
     }
 }
 

@@ -57,6 +57,8 @@ impl Waiter {
 #[derive(Default)]
 struct Inbox {
     orders: Vec<(Order, Waiter)>,
+    /// The shards that the leader should hurry its offers to. Each is there at most once.
+    hurries: Vec<ShardId>,
     waker: Option<Waker>,
     /// The one thing that goes the other way: whom the task takes for the leader.
     leader: Option<Seat>,
@@ -110,6 +112,14 @@ impl Driver {
         inbox.orders.push((order, waiter));
         wake(inbox);
     }
+
+    pub fn hurry(&self, to: ShardId) {
+        let mut inbox = lock(&self.inbox);
+        if !inbox.hurries.contains(&to) {
+            inbox.hurries.push(to);
+        }
+        wake(inbox);
+    }
 }
 
 impl Drop for Driver {
@@ -158,7 +168,7 @@ impl Future for Task {
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         let now = Instant::now();
         let seats = 0..self.connections.len() as Seat;
-        let closed = self.take_orders(cx, now);
+        let (hurries, closed) = self.take_orders(cx, now);
         seats.clone().for_each(|seat| self.read(cx, now, seat));
         self.leave_former_holders(now);
         // A seat can move without any connection breaking.
@@ -167,6 +177,7 @@ impl Future for Task {
         }
         self.router.poll(now);
         lock(&self.inbox).leader = self.router.leader();
+        hurries.into_iter().for_each(|to| self.router.hurry(to));
         while let Some(action) = self.router.poll_action() {
             self.act(action);
         }
@@ -180,17 +191,17 @@ impl Future for Task {
 }
 
 impl Task {
-    /// Gives whether these were the last.
-    fn take_orders(&mut self, cx: &Context<'_>, now: Instant) -> bool {
+    /// Gives the hurries, which go behind the orders, and whether these were the last.
+    fn take_orders(&mut self, cx: &Context<'_>, now: Instant) -> (Vec<ShardId>, bool) {
         let mut inbox = lock(&self.inbox);
         std::mem::swap(&mut inbox.orders, &mut self.orders);
         inbox.waker.get_or_insert_with(|| cx.waker().clone());
-        let closed = inbox.closed;
+        let rest = (std::mem::take(&mut inbox.hurries), inbox.closed);
         drop(inbox);
         for (order, waiter) in self.orders.drain(..) {
             self.router.handle_order(now, self.waiters.insert(waiter) as Tag, order);
         }
-        closed
+        rest
     }
 
     fn read(&mut self, cx: &mut Context<'_>, now: Instant, seat: Seat) {
@@ -216,7 +227,7 @@ impl Task {
     fn write(&mut self, cx: &mut Context<'_>, now: Instant, seat: Seat) {
         let Some(connection) = &mut self.connections[usize::from(seat)] else { return };
         let was_open = connection.is_open();
-        if let Poll::Ready(Err(loss)) = connection.poll_write(cx, now, self.write_gap) {
+        if let Poll::Ready(Err(loss)) = connection.poll_write(cx, now) {
             self.lose(now, seat, loss);
         } else if was_open == connection.is_open() {
             return;
@@ -230,7 +241,8 @@ impl Task {
             Action::Send(seat, call) => {
                 let node = Node { shard: self.shard, seat };
                 let connection = &mut self.connections[usize::from(seat)];
-                connection.get_or_insert_with(|| self.dialer.dial(node)).queue(&call);
+                let dial = || Connection::new(&self.dialer, node, self.write_gap);
+                connection.get_or_insert_with(dial).queue(&call);
             }
             Action::HangUp(seat) => self.forget(Instant::now(), seat),
             Action::Progress(tag, progress) if progress.is_last() => {

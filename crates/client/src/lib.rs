@@ -45,7 +45,10 @@ mod error;
 mod handle;
 mod http;
 mod outcome;
+mod pace;
+mod payees;
 pub mod router;
+mod strand;
 mod wallets;
 
 pub use audit::Audit;

@@ -14,6 +14,7 @@ impl<A: Archive> Replica<A> {
     pub fn handle_call(&mut self, now: Instant, session: Session, call: Call) {
         match call {
             Call::Token(token) => self.access.set_token(session, token.as_ref()),
+            Call::Hurry(to) => self.leader.iter_mut().for_each(|leader| leader.hurry(now, to)),
             Call::Request(request, body) => {
                 let caller = Caller { session, request };
                 if let Some(result) = self.serve(now, caller, body).transpose() {

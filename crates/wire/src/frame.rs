@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::Node;
+use crate::{Node, spare::Purpose};
 
 /// Changes whenever any message does.
 pub const VERSION: u32 = 3;
@@ -32,6 +32,8 @@ pub struct Hello {
     pub from: Option<(Node, u32)>,
     /// The revision of its cluster file, or 0.
     pub revision: u64,
+    /// Only for a client that may open a spare connection.
+    pub purpose: Option<Purpose>,
 }
 
 /// The answer to a [`Hello`]: the revision of the replica's cluster file, or why it will hang up.

@@ -2,18 +2,21 @@
 //!
 //! What replicas say among themselves is defined where it is understood, in the replica crate.
 
+mod buffer;
 mod cluster;
 pub mod frame;
 mod hint;
 mod reply;
 mod request;
 mod settings;
+pub mod spare;
 mod status;
 pub mod tcp;
 mod ticket;
 pub mod tls;
 mod token;
 
+pub use buffer::Buffer;
 pub use cluster::{BadCluster, Cluster, Machine, Node, Placement, Seat, Shard};
 pub use hint::Hint;
 pub use reply::{Answer, Balance, Feed, FeedItem, Leadership, Lot, Refusal, Reply, Response};

@@ -1,7 +1,7 @@
 //! What a client may ask of a replica.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Grant, Kind, Scope, Term, Tier, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Grant, Kind, Scope, ShardId, Term, Tier, Transfer, TransferId, WalletId};
 
 use crate::{Cluster, Seat, Ticket, Token};
 
@@ -15,6 +15,8 @@ pub enum Call {
     Request(u64, Request),
     /// The token for the requests that follow on this connection.
     Token(Option<Token>),
+    /// A hint that money just sent to this shard is being spent, so its offer should not linger.
+    Hurry(ShardId),
 }
 
 /// A request. Each is safe to send again, and only a shard's leader answers unless it says otherwise.

@@ -203,6 +203,11 @@ impl Router {
         self.scout.leader()
     }
 
+    /// Tells the leader, if there is one, that money sent to shard `to` is being spent.
+    pub fn hurry(&mut self, to: ShardId) {
+        self.actions.extend(self.scout.leader().map(|seat| Action::Send(seat, Call::Hurry(to))));
+    }
+
     /// For how long it has been without a leader that it trusts, while orders wait for one.
     pub(crate) fn doubted_for(&self, now: Instant) -> Duration {
         self.scout.trouble(now)

@@ -172,6 +172,14 @@ impl Links {
         self.volley_at = self.volley_at.max(until);
     }
 
+    /// Lets whatever a payee on `peer` would see leave at once.
+    pub fn hurry(&mut self, now: Instant, peer: ShardId) {
+        let owed = self.lanes.get(usize::from(peer)).and_then(|lane| lane.owed);
+        if matches!(owed, Some((Priority::Visible, _))) {
+            self.send(now, peer, Priority::Awaited, []);
+        }
+    }
+
     /// When the oldest frame owed at `priority` may leave.
     fn due(&self, priority: Priority) -> Option<Instant> {
         let &peer = self.queues[priority as usize].front()?;

@@ -35,7 +35,7 @@ use std::{
 };
 
 use tollgate_consensus::Consensus;
-use tollgate_ledger::{Amount, Batch, Books, Op, Term, WalletId};
+use tollgate_ledger::{Amount, Batch, Books, Op, ShardId, Term, WalletId};
 use tollgate_speculation::{Inlets, Limits, Speculation};
 use tollgate_wire::{
     BATCH_MAX, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings,
@@ -142,6 +142,11 @@ impl Leader {
 
     pub fn term(&self) -> Term {
         self.term
+    }
+
+    /// A client says that money which it has sent to `peer` is being spent.
+    pub fn hurry(&mut self, now: Instant, peer: ShardId) {
+        self.links.hurry(now, peer);
     }
 
     pub fn set_tenure(&mut self, tenure: Option<Instant>) {

@@ -9,7 +9,7 @@ use std::{
     time::Instant,
 };
 
-use super::{Id, connection::Connection, limits::CLIENT_PAUSE_BYTES};
+use super::{Id, connection::Connection};
 
 /// The queues may name connections that have closed since; `wakes` never does.
 #[derive(Default)]
@@ -52,7 +52,7 @@ impl Agenda {
         let (old, unsent) = (connection.filed, connection.unsent_bytes());
         let is_peer = connection.party.is_replica();
         let has_input = connection.has_frames || connection.stream.is_readable();
-        let to_read = old.to_read || (has_input && (is_peer || unsent < CLIENT_PAUSE_BYTES));
+        let to_read = old.to_read || (has_input && !connection.is_paused());
         if to_read && !old.to_read {
             let queue = if is_peer { &mut self.peers_to_read } else { &mut self.clients_to_read };
             queue.push_back(id);

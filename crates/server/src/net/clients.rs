@@ -36,7 +36,12 @@ impl<M: Message> Network<M> {
     }
 
     /// Finds room for one more. Those who have shown no valid token cannot keep others out.
-    pub(super) fn add_client(&mut self, now: Instant) -> Result<Party, String> {
+    pub(super) fn add_client(
+        &mut self,
+        now: Instant,
+        id: Id,
+        name: Option<u128>,
+    ) -> Result<Party, String> {
         let party = Party::Client { known: false };
         if self.clients >= self.clients_max {
             let unknown = self.connections.iter().filter(|(_, each)| each.party == party);
@@ -45,20 +50,28 @@ impl<M: Message> Network<M> {
             })?;
             self.close(now, oldest, Hangup::Displaced);
         }
+        self.connection(id).name = name;
         self.clients += 1;
         Ok(party)
     }
 
-    /// One turn of a client or a stranger. Returns the work that it brought.
+    /// One turn of a client, a spare or a stranger. Returns the work that it brought.
     pub(super) fn read_client(&mut self, now: Instant, id: Id) -> Result<usize, Hangup> {
         let connection = self.connections.get_mut(&id).expect("it is open");
         if !connection.has_frames {
             connection.stream.read(&mut self.scratch, &mut connection.input)?;
         }
-        if connection.party == Party::Stranger {
-            return self.read_hello(now, id).map(|()| HANDSHAKE_WORK);
+        match connection.party {
+            Party::Stranger => self.read_hello(now, id).map(|()| HANDSHAKE_WORK),
+            Party::Spare(main) => Ok(READ_WORK + self.read_spare(now, id, main)?),
+            _ => Ok(READ_WORK + self.take_calls(id)?),
         }
-        let mut work = READ_WORK;
+    }
+
+    /// Takes a turn's worth of the calls that a client has sent. Returns their work.
+    pub(super) fn take_calls(&mut self, id: Id) -> Result<usize, Hangup> {
+        let connection = self.connections.get_mut(&id).expect("it is open");
+        let mut work = 0;
         while work < CLIENT_WORK_PER_TURN {
             let before = connection.input.len();
             let call: Option<Call> = connection.input.pop_frame(CALL_BYTES_MAX)?;

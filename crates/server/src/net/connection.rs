@@ -7,9 +7,9 @@ use std::{
 };
 
 use serde::Serialize;
-use tollgate_wire::Node;
+use tollgate_wire::{Buffer, Node, spare::Turns};
 
-use super::{Hangup, agenda::Filed, buffer::Buffer, stream::Stream};
+use super::{Hangup, Id, agenda::Filed, limits::CLIENT_PAUSE_BYTES, stream::Stream};
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub enum Party {
     Client {
         known: bool,
     },
+    /// A second connection of this client's.
+    Spare(Id),
 }
 
 impl Party {
@@ -48,6 +50,10 @@ pub struct Connection {
     /// On a dev cluster, frames that are crossing an imagined network, and when each arrives.
     in_transit: VecDeque<(Instant, Buffer)>,
     in_transit_bytes: usize,
+    /// A client's: what its spare will call it, the spare, and whose turn it is.
+    pub name: Option<u128>,
+    pub spare: Option<Id>,
+    pub turns: Turns,
     pub filed: Filed,
 }
 
@@ -64,6 +70,9 @@ impl Connection {
             write_by: None,
             in_transit: VecDeque::new(),
             in_transit_bytes: 0,
+            name: None,
+            spare: None,
+            turns: Turns::default(),
             filed: Filed::default(),
         }
     }
@@ -76,9 +85,14 @@ impl Connection {
         self.unsent_bytes() == 0 && !self.stream.has_unsent()
     }
 
+    /// A client that does not read its responses is not read from.
+    pub fn is_paused(&self) -> bool {
+        !self.party.is_replica() && self.unsent_bytes() >= CLIENT_PAUSE_BYTES
+    }
+
     pub fn next_wake(&self) -> Option<Instant> {
         let arrival = self.in_transit.front().map(|(arrival, _)| *arrival);
-        [self.deadline, self.write_by, arrival].into_iter().flatten().min()
+        [self.deadline, self.write_by, arrival, self.turns.next_wake()].into_iter().flatten().min()
     }
 
     /// Queues a frame for the next write. With a `delay`, it is held back that long instead.
@@ -97,12 +111,16 @@ impl Connection {
         self.write_by = Some(self.write_by.map_or(time, |planned| planned.min(time)));
     }
 
-    pub fn write(&mut self, now: Instant) -> Result<(), Hangup> {
+    /// Gathers in `output` all that may be written by `now`.
+    pub fn gather(&mut self, now: Instant) {
         while let Some((_, frame)) = self.in_transit.pop_front_if(|(arrival, _)| *arrival <= now) {
             self.in_transit_bytes -= frame.len();
             self.output.extend(frame.bytes());
         }
         self.write_by = None;
+    }
+
+    pub fn write(&mut self) -> Result<(), Hangup> {
         self.stream.write(&mut self.output)
     }
 }

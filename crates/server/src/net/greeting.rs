@@ -7,6 +7,7 @@ use rustls::ServerConnection;
 use tollgate_wire::{
     Node,
     frame::{self, BadFrame, Hello, VERSION, Welcome},
+    spare::Purpose,
 };
 
 use super::{
@@ -60,17 +61,19 @@ impl<M: Message> Network<M> {
                     "this replica speaks version {VERSION} of the protocol, not {version}; \
                      use the same release of Tollgate at both ends"
                 );
-                return Err(self.turn_away(now, id, why, false));
+                return Err(self.turn_away(id, why, false));
             }
             (other, _) => return Err(other.err().unwrap_or(BadFrame::Malformed).into()),
         };
         let checked = self.check(&hello, &self.connections[&id].stream);
-        let party = checked.and_then(|()| match hello.from {
-            Some((node, _)) => Ok(self.add_peer(now, id, node)),
-            None => self.add_client(now),
+        let party = checked.and_then(|()| match (hello.from, hello.purpose) {
+            (Some((node, _)), _) => Ok(self.add_peer(now, id, node)),
+            (None, Some(Purpose::Spare(name))) => self.add_spare(id, name),
+            (None, Some(Purpose::Main(name))) => self.add_client(now, id, Some(name)),
+            (None, None) => self.add_client(now, id, None),
         });
         let is_behind = hello.from.is_some() && hello.revision < self.cluster.revision;
-        let party = party.map_err(|why| self.turn_away(now, id, why, is_behind))?;
+        let party = party.map_err(|why| self.turn_away(id, why, is_behind))?;
         let welcome: Welcome = Ok(self.cluster.revision);
         let connection = self.connection(id);
         (connection.party, connection.deadline, connection.has_frames) = (party, None, true);
@@ -118,13 +121,13 @@ impl<M: Message> Network<M> {
 
     /// Says why, as far as the socket takes it at once. The cluster file is no secret, and lets a
     /// replica that was replaced while it was away find that out.
-    fn turn_away(&mut self, now: Instant, id: Id, why: String, with_cluster: bool) -> Hangup {
+    fn turn_away(&mut self, id: Id, why: String, with_cluster: bool) -> Hangup {
         let connection = self.connections.get_mut(&id).expect("it is open");
         connection.output.push_frame(&Welcome::Err(why.clone()));
         if with_cluster {
             connection.output.push_frame(&self.cluster);
         }
-        connection.write(now).ok();
+        connection.write().ok();
         Hangup::TurnedAway(why)
     }
 }

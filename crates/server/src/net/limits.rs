@@ -24,6 +24,8 @@ const FILES_RESERVED: usize = 512;
 pub const CLIENT_PAUSE_BYTES: usize = 1 << 20;
 /// With this much unsent, it is dropped.
 pub const CLIENT_BYTES_MAX: usize = 16 << 20;
+/// With this much unread, what its spare brings is ignored.
+pub const PATCHED_BYTES_MAX: usize = 64 << 10;
 /// All that clients and strangers have in buffers. Beyond it, whoever has most is dropped.
 pub const CLIENTS_BYTES_MAX: usize = 64 << 20;
 

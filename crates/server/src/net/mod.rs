@@ -7,7 +7,6 @@
 //! and no turn looks at the others.
 
 mod agenda;
-mod buffer;
 mod clients;
 mod connection;
 mod greeting;
@@ -16,6 +15,7 @@ mod limits;
 mod listener;
 mod peers;
 mod resolver;
+mod spares;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -225,7 +225,8 @@ impl<M: Message> Network<M> {
     pub fn flush(&mut self, now: Instant) {
         let due = self.agenda.wakes.range(..=(now, Id::MAX)).map(|&(_, id)| id);
         for id in due.collect::<Vec<_>>() {
-            if self.connection(id).deadline.is_some_and(|deadline| deadline <= now) {
+            let Some(connection) = self.connections.get(&id) else { continue };
+            if connection.deadline.is_some_and(|deadline| deadline <= now) {
                 self.close(now, id, Hangup::TimedOut);
             } else {
                 self.plan_write(id);
@@ -234,7 +235,9 @@ impl<M: Message> Network<M> {
         while let Some(id) = self.agenda.to_write.pop_front() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             connection.filed.to_write = false;
-            match connection.write(now) {
+            connection.gather(now);
+            let is_its_turn = connection.name.is_none() || self.take_turn(now, id);
+            match if is_its_turn { self.connection(id).write() } else { Ok(()) } {
                 Ok(()) => self.refile(id),
                 Err(hangup) => self.close(now, id, hangup),
             }
@@ -278,7 +281,7 @@ impl<M: Message> Network<M> {
     }
 
     fn close(&mut self, now: Instant, id: Id, hangup: Hangup) {
-        let Connection { party, address, filed, .. } =
+        let Connection { party, address, filed, spare, .. } =
             self.connections.remove(&id).expect("it is open");
         self.agenda.forget(id, filed);
         match party {
@@ -286,6 +289,11 @@ impl<M: Message> Network<M> {
             Party::Client { .. } => {
                 self.clients -= 1;
                 self.incoming.push(Incoming::ClientGone(id));
+                spare.into_iter().for_each(|spare| self.close(now, spare, Hangup::Closed));
+            }
+            Party::Spare(main) => {
+                self.clients -= 1;
+                self.connections.entry(main).and_modify(|main| main.spare = None);
             }
             Party::Dialled(node) | Party::Unwelcoming(node) | Party::Peer(node) => {
                 self.remove_peer(now, id, node, &hangup);

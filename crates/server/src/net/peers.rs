@@ -147,6 +147,7 @@ impl<M: Message> Network<M> {
             to: Some(to),
             from: Some((self.node, placement(self.node).generation)),
             revision: self.cluster.revision,
+            purpose: None,
         };
         let tls = self.tls.as_ref().map(|tls| {
             ClientConnection::new(tls.dial.clone(), tls::replica_name(Some(&placement(to).machine)))
@@ -224,7 +225,9 @@ impl<M: Message> Network<M> {
                 let is_ours = |cluster: &Cluster| cluster.id == self.cluster.id;
                 cluster.filter(|each| is_ours(each) && each.check().is_ok()).map(Incoming::Cluster)
             }
-            Party::Stranger | Party::Client { .. } => unreachable!("it is a peer"),
+            Party::Stranger | Party::Client { .. } | Party::Spare(_) => {
+                unreachable!("it is a peer")
+            }
         };
         Ok(incoming.map(|incoming| self.incoming.push(incoming)).is_some())
     }

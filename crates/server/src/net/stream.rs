@@ -6,9 +6,9 @@
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use mio::{event::Event, net::TcpStream};
-use tollgate_wire::tls;
+use tollgate_wire::{Buffer, tls};
 
-use super::{Hangup, buffer::Buffer};
+use super::Hangup;
 
 pub struct Stream {
     socket: TcpStream,
@@ -17,12 +17,15 @@ pub struct Stream {
     writable: bool,
     /// The end of the stream has arrived, and no further event will announce it.
     ending: bool,
+    /// How much has been said. A spare may have brought some of it first.
+    read_bytes: u64,
 }
 
 impl Stream {
     /// It waits for its first event, which also says that a dial has got through.
     pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Self {
-        Self { socket, tls: tls.map(Box::new), readable: false, writable: false, ending: false }
+        let tls = tls.map(Box::new);
+        Self { socket, tls, readable: false, writable: false, ending: false, read_bytes: 0 }
     }
 
     /// Returns whether it has only now become writable.
@@ -56,8 +59,12 @@ impl Stream {
         };
         self.readable = count == scratch.len() || (self.ending && count > 0);
         let mut received = &scratch[..count];
+        let mut hear = |bytes: &[u8]| {
+            input.merge(self.read_bytes, bytes);
+            self.read_bytes += bytes.len() as u64;
+        };
         let Some(tls) = &mut self.tls else {
-            input.extend(received);
+            hear(received);
             return Ok(());
         };
         // It takes nothing more once the other end has said goodbye.
@@ -70,7 +77,7 @@ impl Stream {
             let mut reader = tls.reader();
             while let Ok(plain @ [_, ..]) = reader.fill_buf() {
                 let count = plain.len();
-                input.extend(plain);
+                hear(plain);
                 reader.consume(count);
             }
         }

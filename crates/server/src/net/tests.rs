@@ -9,6 +9,7 @@ use tempfile::TempDir;
 use tollgate_wire::{
     Machine, Placement, Refusal, Reply, Request, Response, Shard,
     frame::{self, Hello, VERSION, Welcome},
+    spare::{Patch, Purpose},
     tls::{Secrets, SecretsDir},
 };
 
@@ -138,6 +139,7 @@ fn hello() -> Hello {
         to: Some(node(0)),
         from: None,
         revision: 0,
+        purpose: None,
     }
 }
 
@@ -378,4 +380,35 @@ fn a_taken_port_names_the_remedy() {
     cluster.shards[0].seats[0].port = taken.local_addr().unwrap().port();
     let error = Network::<String>::bind(cluster, node(0), None).err().unwrap();
     assert!(error.to_string().contains("is taken; stop what is using it"));
+}
+
+#[test]
+fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
+    let mut all = Shardlet::open();
+    let greeting = |purpose| framed(&Hello { purpose: Some(purpose), ..hello() });
+    let call = |number| Call::Request(number, Request::Ping);
+    let start = [greeting(Purpose::Main(7)), framed(&call(1))].concat();
+    let mut main = all.connect(&start);
+    all.run_until(|all| !all.received[0].is_empty());
+    let Incoming::Call(id, _) = all.received[0][0] else { panic!("it is a call") };
+
+    // Neither a client that has shown no token, nor a wrong name, gets a spare.
+    let is_refused = |all: &mut Shardlet, name| {
+        let words = all.last_words(all.connect(&greeting(Purpose::Spare(name))));
+        matches!(frame::decode::<Welcome>(&mut &words[..], usize::MAX), Ok(Some(Err(_))))
+    };
+    assert!(is_refused(&mut all, 7));
+    all.respond(id, Ok(Reply::Done), Duration::ZERO);
+    assert!(is_refused(&mut all, 8));
+
+    let patch = Patch { offset: start.len() as u64, bytes: framed(&call(2)).into() };
+    let spare = all.connect(&[greeting(Purpose::Spare(7)), framed(&patch)].concat());
+    all.run_until(|all| all.received[0].len() == 2);
+    main.write_all(&[framed(&call(2)), framed(&call(3))].concat()).unwrap();
+    all.run_until(|all| all.received[0].contains(&Incoming::Call(id, call(3))));
+    assert_eq!(all.received[0], [1, 2, 3].map(|number| Incoming::Call(id, call(number))));
+
+    drop(main);
+    all.last_words(spare);
+    assert_eq!((all.networks[0].connections.len(), all.networks[0].clients), (0, 0));
 }

@@ -1,40 +1,60 @@
 //! Bytes on their way into or out of one connection.
 
 use serde::{Serialize, de::DeserializeOwned};
-use tollgate_wire::frame::{self, BadFrame};
+
+use crate::frame::{self, BadFrame};
 
 /// The room that a buffer keeps when it has little in it.
 const KEPT_BYTES: usize = 16 << 10;
 
-/// A queue of bytes. It gives memory back as it empties, so limits on its length bound its size.
+/// A stretch of a stream. It gives memory back as it empties, so limits on its length bound its size.
 #[derive(Default)]
 pub struct Buffer {
     bytes: Vec<u8>,
     consumed: usize,
+    offset: u64,
 }
 
 impl Buffer {
+    /// What has not been consumed.
     pub fn bytes(&self) -> &[u8] {
         &self.bytes[self.consumed..]
     }
 
+    /// Where in the stream that begins.
+    pub fn offset(&self) -> u64 {
+        self.offset
+    }
+
+    /// How much of it there is.
     pub fn len(&self) -> usize {
         self.bytes().len()
     }
 
+    /// Whether there is none.
     pub fn is_empty(&self) -> bool {
         self.bytes().is_empty()
     }
 
+    /// Appends `bytes`.
     pub fn extend(&mut self, bytes: &[u8]) {
         self.bytes.extend_from_slice(bytes);
     }
 
+    /// Appends whatever is new of `bytes`, which are the stream's from `offset` on. If they would
+    /// leave a gap, none is taken.
+    pub fn merge(&mut self, offset: u64, bytes: &[u8]) {
+        let known = (self.offset + self.len() as u64).checked_sub(offset);
+        let new = known.and_then(|known| bytes.get(usize::try_from(known).ok()?..));
+        self.extend(new.unwrap_or_default());
+    }
+
+    /// Appends `message` as one frame.
     pub fn push_frame(&mut self, message: &impl Serialize) {
         frame::encode(message, &mut self.bytes);
     }
 
-    /// The first frame, if it is all there.
+    /// Consumes the first frame, if it is all there.
     pub fn pop_frame<T: DeserializeOwned>(&mut self, limit: usize) -> Result<Option<T>, BadFrame> {
         let mut rest = self.bytes();
         let message = frame::decode(&mut rest, limit)?;
@@ -42,8 +62,10 @@ impl Buffer {
         Ok(message)
     }
 
+    /// Drops the first `count` bytes.
     pub fn consume(&mut self, count: usize) {
         self.consumed += count;
+        self.offset += count as u64;
         // Moving the rest only when it is the smaller part keeps the cost linear.
         if self.consumed > self.len() {
             self.bytes.drain(..self.consumed);

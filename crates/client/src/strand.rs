@@ -1,0 +1,98 @@
+//! One socket to a replica, and its two buffers.
+
+use std::{
+    io,
+    mem::MaybeUninit,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tollgate_wire::{Buffer, frame::Hello};
+
+use crate::{dial::Stream, router::Loss};
+
+/// The most that one read takes.
+const READ_BYTES: usize = 32 << 10;
+
+enum Socket {
+    Dialing(BoxFuture<'static, Result<Stream, Loss>>),
+    Open(Stream),
+}
+
+/// It takes output at once, and opens as it is polled.
+pub(crate) struct Strand {
+    socket: Socket,
+    pub input: Buffer,
+    pub output: Buffer,
+    /// How much the socket has brought. `input` may have had some of it from elsewhere first.
+    read_bytes: u64,
+    /// Whether TLS may hold bytes that the socket has not taken.
+    unflushed: bool,
+}
+
+impl Strand {
+    pub fn new(hello: &Hello, dialing: BoxFuture<'static, Result<Stream, Loss>>) -> Self {
+        let (socket, mut output) = (Socket::Dialing(dialing), Buffer::default());
+        output.push_frame(hello);
+        Self { socket, input: Buffer::default(), output, read_bytes: 0, unflushed: false }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.socket, Socket::Open(_))
+    }
+
+    pub fn is_written(&self) -> bool {
+        self.output.is_empty() && !self.unflushed
+    }
+
+    /// Reads once.
+    pub fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Loss>> {
+        let mut space = [MaybeUninit::uninit(); READ_BYTES];
+        let mut space = ReadBuf::uninit(&mut space);
+        ready!(ready!(self.socket.poll_open(cx))?.poll_read(cx, &mut space))?;
+        if space.filled().is_empty() {
+            return Poll::Ready(Err(Loss::Broken("it closed the connection".into())));
+        }
+        self.input.merge(self.read_bytes, space.filled());
+        self.read_bytes += space.filled().len() as u64;
+        Poll::Ready(Ok(()))
+    }
+
+    /// Writes all the output.
+    pub fn poll_write(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Loss>> {
+        if self.is_written() {
+            return Poll::Ready(Ok(()));
+        }
+        let mut stream = ready!(self.socket.poll_open(cx))?;
+        self.unflushed = true;
+        while !self.output.is_empty() {
+            match ready!(stream.as_mut().poll_write(cx, self.output.bytes()))? {
+                0 => Err(io::Error::from(io::ErrorKind::WriteZero))?,
+                count => self.output.consume(count),
+            }
+        }
+        ready!(stream.poll_flush(cx))?;
+        self.unflushed = false;
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Socket {
+    fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<Pin<&mut Stream>, Loss>> {
+        match self {
+            Self::Open(stream) => Poll::Ready(Ok(Pin::new(stream))),
+            Self::Dialing(dialing) => {
+                *self = Self::Open(ready!(dialing.poll_unpin(cx))?);
+                self.poll_open(cx)
+            }
+        }
+    }
+}
+
+impl From<io::Error> for Loss {
+    fn from(error: io::Error) -> Self {
+        Self::Broken(error.to_string())
+    }
+}
