@@ -216,6 +216,11 @@ impl Consensus {
         self.leadership.as_ref().is_some_and(|lead| lead.is_caught_up(self.now, &self.node, seat))
     }
 
+    /// If `seat` [is caught up](Self::is_caught_up), how much the time of its answers varies.
+    pub fn jitter(&self, seat: Seat) -> Option<Duration> {
+        self.leadership.as_ref().filter(|_| self.is_caught_up(seat))?.jitter(seat)
+    }
+
     /// Never stands for election again, but still votes and appends. A leader goes on leading.
     pub fn retire(&mut self) {
         self.retired = true;

@@ -89,6 +89,10 @@ impl Follower {
         self.latency.map_or(config.heartbeat, |(mean, _)| mean)
     }
 
+    pub fn jitter(&self) -> Duration {
+        self.latency.map_or(Duration::ZERO, |(_, spread)| spread)
+    }
+
     /// When the follower will be late, unless it answers first.
     pub fn late_at(&self, config: &Config) -> Option<Instant> {
         let patience = self.latency.map_or(config.heartbeat, |(mean, spread)| {

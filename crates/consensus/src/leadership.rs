@@ -8,7 +8,7 @@
 //! under load a barrier costs no packet of its own, and under loss the heartbeats retry it.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -167,6 +167,10 @@ impl Leadership {
         self.followers
             .iter()
             .any(|follower| follower.seat == seat && follower.is_caught_up(now, &self.config, node))
+    }
+
+    pub fn jitter(&self, seat: Seat) -> Option<Duration> {
+        self.followers.iter().find(|follower| follower.seat == seat).map(Follower::jitter)
     }
 
     pub fn is_handing_over(&self) -> bool {

@@ -8,6 +8,7 @@
 //! is in `leader`, whose state lasts one term and is then dropped whole.
 
 mod access;
+mod balance;
 mod calls;
 mod checkpoints;
 mod gossip;

@@ -9,6 +9,7 @@ use tollgate_wire::{Cluster, Counters, Leadership, Lot, Node, ReplicaStatus, Rol
 use crate::{
     Boot, Context, Output, PeerMessage,
     access::Access,
+    balance::{Balance, Move, View},
     checkpoints::Checkpoints,
     gossip::Gossip,
     leader::{Leader, LinkMessage},
@@ -32,6 +33,7 @@ pub struct Replica<A> {
     /// Set from the commit of a term's first entry until that term is over.
     pub(crate) leader: Option<Leader>,
     draining: bool,
+    balance: Balance,
     pub(crate) access: Access,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) gossip: Gossip,
@@ -86,6 +88,7 @@ impl<A: Archive> Replica<A> {
             begun: 0,
             leader: None,
             draining: false,
+            balance: Balance::new(now, node, seats),
             access: Access::new(cluster.root_token()),
             checkpoints: Checkpoints::new(node, seats, now),
             snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),
@@ -120,6 +123,7 @@ impl<A: Archive> Replica<A> {
             (Body::Digest { checkpoint, digest }, true) => {
                 self.checkpoints.handle_digest(from.seat, checkpoint, digest);
             }
+            (Body::Flight(count), true) => self.balance.note_flight(now, count),
             (Body::Link(message), false) => self.handle_link(now, from, message),
             (Body::Summons, false) => {
                 let testimony = witnesses::testimony(self.books(), from.shard);
@@ -301,6 +305,7 @@ impl<A: Archive> Replica<A> {
 
     /// Does a leader's work. Says whether consensus has been given any.
     fn lead(&mut self, wall_ms: u64) -> bool {
+        self.keep_balance();
         if let Some(leader) = &mut self.leader {
             if self.draining {
                 leader.hand_over(self.now, None);
@@ -309,6 +314,31 @@ impl<A: Archive> Replica<A> {
             leader.poll(cx, wall_ms, &mut self.consensus, &self.checkpoints)
         } else {
             self.propose_beginning(wall_ms)
+        }
+    }
+
+    /// Hands over if another seat should lead.
+    fn keep_balance(&mut self) {
+        let now = self.now;
+        let Some(leader) = self.leader.as_mut().filter(|_| self.balance.is_due(now)) else {
+            return;
+        };
+        let (cluster, strain) = (&self.gossip.cluster, leader.strain());
+        let others = leader.neighbours().into_iter().map(|it| (it, leader.strain_of(it))).collect();
+        let seats = 0..cluster.seat_count();
+        let followers = seats.clone().filter_map(|it| Some((it, self.consensus.jitter(it)?)));
+        let view = View { cluster, strain, others, followers: followers.collect() };
+        match self.balance.review(now, &view) {
+            None => {}
+            Some(Move::Return(to)) => leader.hand_over(now, Some(to)),
+            Some(Move::Flee(to, count)) => {
+                tracing::warn!(?strain, to, "this machine is slower than the others; handing over");
+                self.state.counters.flights += 1;
+                let nodes =
+                    seats.map(|seat| Node { seat, ..self.node }).filter(|&it| it != self.node);
+                self.state.out.peers.extend(nodes.map(|node| (node, Body::Flight(count).into())));
+                leader.hand_over(now, Some(to));
+            }
         }
     }
 
@@ -376,6 +406,7 @@ impl<A: Archive> Replica<A> {
 
     fn begin_term(&mut self, term: Term, wall_ms: u64) {
         tracing::info!(term, "leading");
+        self.balance.begin(self.now);
         self.state.counters.elections_won += 1;
         self.state.counters.leading_since_ms = wall_ms;
         let seats = self.cluster().seat_count();

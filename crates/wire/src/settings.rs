@@ -46,6 +46,8 @@ pub struct Settings {
     pub lazy_frames_per_s: u32,
     /// How long news that nobody is waiting for may wait for other traffic to ride with.
     pub ride_along_ms: u64,
+    /// A leader moves to another machine if its strain is this much of the typical. With 0, never.
+    pub strain_limit_percent: u16,
     /// On a dev cluster: the round trip to imitate.
     pub simulated_rtt_us: u64,
     /// The limits on instant transfers.
@@ -73,6 +75,7 @@ impl Default for Settings {
             offer_frames_per_s: 2_500,
             lazy_frames_per_s: 300,
             ride_along_ms: 25,
+            strain_limit_percent: 160,
             simulated_rtt_us: 0,
             caps: Caps::default(),
         }
@@ -126,6 +129,10 @@ impl Settings {
             (self.rounds_in_flight > 0, "rounds_in_flight must be at least 1"),
             (self.offer_frames_per_s > 0, "offer_frames_per_s must be at least 1"),
             (self.lazy_frames_per_s > 0, "lazy_frames_per_s must be at least 1"),
+            (
+                matches!(self.strain_limit_percent, 0 | 110..),
+                "strain_limit_percent must be at least 110, or 0",
+            ),
             (self.caps.count <= 200_000, "caps.count must be at most 200000"),
             (
                 self.caps.total.0.max(self.caps.incoming.0) < 1 << 60,

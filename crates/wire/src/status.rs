@@ -67,6 +67,8 @@ pub struct LeaderStatus {
     pub escrow_count_max: u64,
     /// The age of the oldest.
     pub escrow_age_ms: u64,
+    /// How much longer its rounds take than the quickest, or 0 if there are too few to tell.
+    pub strain_us: u64,
     /// The peers without a live link.
     pub links_down: Vec<ShardId>,
     /// The peers whose channel has halted because its ends disagree.
@@ -112,6 +114,8 @@ pub struct Counters {
     pub rounds: u64,
     /// Terms in which it led.
     pub elections_won: u64,
+    /// Times that it handed over because its machine was slow.
+    pub flights: u64,
     /// When the first commit of its latest term as leader was applied, in Unix time.
     pub leading_since_ms: u64,
     /// When it last committed a revert, in Unix time.

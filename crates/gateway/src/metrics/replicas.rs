@@ -36,6 +36,7 @@ const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
     ("escrow_receipts", "The number of such receipts", |of| of.escrow_count as f64),
     ("escrow_fullest_channel", "Receipts for the peer with most", |of| of.escrow_count_max as f64),
     ("escrow_age_seconds", "The age of the oldest receipt", |of| of.escrow_age_ms as f64 / 1e3),
+    ("strain_seconds", "How long its rounds wait", |of| of.strain_us as f64 / 1e6),
     ("links_down", "Peers without a live link", |of| of.links_down.len() as f64),
     ("channels_halted", "Channels whose ends disagree", |of| of.halted.len() as f64),
 ];
@@ -49,6 +50,7 @@ const COUNTERS: Table<Counters, u64> = &[
     ("reverted_dependents", "Transfers reverted in a cascade", |of| of.reverted_dependents),
     ("reverted_value", "The value of all transfers reverted", |of| of.reverted_value),
     ("lots_withdrawn", "Lots withdrawn", |of| of.lots_withdrawn),
+    ("flights", "Handovers because its machine was slow", |of| of.flights),
     ("elections_won", "Terms in which it led", |of| of.elections_won),
     ("rounds", "Log entries proposed", |of| of.rounds),
     ("snapshots_fetched", "Snapshots fetched from a peer", |of| of.snapshots_fetched),

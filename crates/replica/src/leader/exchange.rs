@@ -14,7 +14,7 @@ use tollgate_ledger::{
     Amount, Attempt, Books, Channel, Op, Receipt, Report, ShardId, Status, Term, Transfer,
 };
 use tollgate_speculation::{News, Offer};
-use tollgate_wire::Node;
+use tollgate_wire::{Node, Seat};
 
 use super::{Leader, LinkMessage, link::Frame, links::Priority, reads::Read, roll::Call};
 use crate::{Context, message::Body};
@@ -46,6 +46,8 @@ pub(super) enum Item {
     /// The roll call, and its answer: all that I had acknowledged when I heard it has gone before.
     Call(Call),
     Present(Call),
+    /// The sender's strain. It only ever rides along.
+    Strain(Option<Duration>),
 }
 
 impl Item {
@@ -62,6 +64,9 @@ pub(super) struct Peer {
     /// The last of the peer's receipts that a client is waiting for.
     awaited: u64,
     report_owed: bool,
+    strain_owed: bool,
+    /// The strain that it last told of, and the seat that told it.
+    strain: Option<(Duration, Seat)>,
     /// The peer's reports that cover a refund which has not committed here.
     reports: VecDeque<Report>,
     /// The number of our latest link that the peer has answered.
@@ -84,6 +89,8 @@ impl Peer {
             queued: channel.sent.sequence,
             awaited: 0,
             report_owed: false,
+            strain_owed: false,
+            strain: None,
             reports: VecDeque::new(),
             answered: 0,
             heard_at: now,
@@ -93,6 +100,10 @@ impl Peer {
             knocked_in: 0,
             halted: false,
         }
+    }
+
+    pub fn owe_strain(&mut self) {
+        self.strain_owed = true;
     }
 
     pub fn is_halted(&self) -> bool {
@@ -115,6 +126,12 @@ impl Leader {
     pub fn neighbours(&self) -> Vec<Node> {
         let live = self.links.peers().filter(|&shard| self.is_live(shard));
         live.map(|shard| Node { shard, seat: self.links.link(shard).seat }).collect()
+    }
+
+    /// The strain that a neighbour has told of.
+    pub fn strain_of(&self, node: Node) -> Option<Duration> {
+        let (strain, seat) = self.peers[usize::from(node.shard)].strain?;
+        (seat == node.seat).then_some(strain)
     }
 
     pub fn handle_link(&mut self, cx: &mut Context, from: Node, message: LinkMessage) {
@@ -249,9 +266,11 @@ impl Leader {
     pub(super) fn flush_links(&mut self, cx: &mut Context) {
         self.queue_news(cx.now);
         self.speculation.next_reverts(cx.now).inspect(|&more| self.links.hold_volley(more));
-        let (books, peers) = (cx.books, &mut self.peers);
+        let (books, strain, peers) = (cx.books, self.strain(), &mut self.peers);
         self.links.flush(cx, |peer, items| {
-            let owed = std::mem::take(&mut peers[usize::from(peer)].report_owed);
+            let state = &mut peers[usize::from(peer)];
+            items.extend(std::mem::take(&mut state.strain_owed).then_some(Item::Strain(strain)));
+            let owed = std::mem::take(&mut state.report_owed);
             items.extend(owed.then(|| Item::Report(books.channel(peer).report())));
         });
     }
@@ -298,6 +317,9 @@ impl Leader {
                 }
                 Item::Call(_) => {}
                 Item::Present(call) => self.roll.take_answer(now, peer, call),
+                Item::Strain(strain) => {
+                    self.peer(peer).strain = strain.zip(Some(self.links.link(peer).seat));
+                }
             }
         }
         let incoming = self.speculation.exposure().incoming;

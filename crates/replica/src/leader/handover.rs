@@ -4,17 +4,12 @@
 //! instant has committed, and only then lets consensus move. Whatever is uncommitted at that moment
 //! has not been acknowledged, and its clients send it again to the successor.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tollgate_consensus::Consensus;
 use tollgate_wire::Seat;
 
 use super::Leader;
-
-/// The seat that the cluster file places evenly over the machines.
-const PREFERRED_SEAT: Seat = 0;
-/// How long that seat must have kept up before leadership goes back to it.
-const PROBATION: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -28,12 +23,11 @@ pub(super) struct Handover {
     seat: Seat,
     seats: u8,
     stage: Stage,
-    probation_from: Instant,
 }
 
 impl Handover {
-    pub fn new(now: Instant, seat: Seat, seats: u8) -> Self {
-        Self { seat, seats, stage: Stage::Staying, probation_from: now }
+    pub fn new(seat: Seat, seats: u8) -> Self {
+        Self { seat, seats, stage: Stage::Staying }
     }
 }
 
@@ -65,20 +59,11 @@ impl Leader {
             }
             // Nobody took over.
             Stage::Leaving if !consensus.is_handing_over() => {
-                (self.handover.stage, self.handover.probation_from) = (Stage::Staying, now);
+                self.handover.stage = Stage::Staying;
                 self.speculation.set_willing(true);
                 false
             }
             _ => false,
-        }
-    }
-
-    /// Keeps leaders spread out, by giving way to the preferred seat once it is healthy.
-    pub(super) fn return_leadership(&mut self, now: Instant, consensus: &Consensus) {
-        if self.handover.seat == PREFERRED_SEAT || !consensus.is_caught_up(PREFERRED_SEAT) {
-            self.handover.probation_from = now;
-        } else if now >= self.handover.probation_from + PROBATION {
-            self.hand_over(now, Some(PREFERRED_SEAT));
         }
     }
 }

@@ -25,6 +25,7 @@ mod reads;
 mod retention;
 mod roll;
 mod rounds;
+mod strain;
 #[cfg(test)]
 mod tests;
 mod waiting;
@@ -128,7 +129,7 @@ impl Leader {
             reads: Reads::default(),
             histories: Histories::default(),
             feeds: Feeds::new(now),
-            handover: Handover::new(now, seat, seats),
+            handover: Handover::new(seat, seats),
             retention,
             errands: VecDeque::new(),
             checkpoint: books.checkpoint(),
@@ -147,6 +148,10 @@ impl Leader {
     /// A client says that money which it has sent to `peer` is being spent.
     pub fn hurry(&mut self, now: Instant, peer: ShardId) {
         self.links.hurry(now, peer);
+    }
+
+    pub fn strain(&self) -> Option<Duration> {
+        self.rounds.strain.get()
     }
 
     pub fn set_tenure(&mut self, tenure: Option<Instant>) {
@@ -297,7 +302,7 @@ impl Leader {
         cx.counters.lots_withdrawn += expired;
         self.retry_waiting(cx);
         if cx.now >= self.tick_at {
-            self.tick(cx, consensus);
+            self.tick(cx);
         }
         self.auditors.retain(|&(caller, number)| {
             let passed = number <= cx.books.checkpoint();
@@ -313,14 +318,16 @@ impl Leader {
         proposed | self.reads.poll(consensus) | self.poll_handover(cx.now, consensus)
     }
 
-    fn tick(&mut self, cx: &mut Context, consensus: &Consensus) {
+    fn tick(&mut self, cx: &mut Context) {
         self.tick_at = cx.now + TICK;
         self.desk.expire(cx);
         self.speculation.trim();
         self.reads.expire(cx);
         self.tend_peers(cx);
         self.tend_horizon(cx);
-        self.return_leadership(cx.now, consensus);
+        if self.rounds.strain.poll(cx.now) {
+            self.peers.iter_mut().for_each(Peer::owe_strain);
+        }
         // The other shards follow as they hear of it.
         let interval = Duration::from_millis(self.settings.checkpoint_interval_ms);
         if cx.books.shard() == 0 && cx.now >= self.checkpoint_at + interval {
@@ -371,6 +378,7 @@ impl Leader {
             held: self.speculation.held_count() as u32,
             incoming: exposure.incoming,
             pending: pending.sum::<Amount>(),
+            strain_us: self.strain().map_or(0, |strain| strain.as_micros() as u64),
             ..LeaderStatus::default()
         };
         let wall_ms = self.clock.1 + (now - self.clock.0).as_millis() as u64;

@@ -13,6 +13,7 @@ use tollgate_consensus::Consensus;
 use tollgate_ledger::{Batch, Op};
 use tollgate_wire::Settings;
 
+use super::strain::Strain;
 use crate::Context;
 
 /// The most ops in one entry, which is applied in one step.
@@ -27,6 +28,7 @@ pub(super) struct Rounds {
     gap_min: Duration,
     /// How long a round has lately taken to commit.
     latency: Duration,
+    pub strain: Strain,
     lazy_pause: Duration,
     /// With their indexes, and when they began.
     in_flight: VecDeque<(u64, Instant, Batch)>,
@@ -42,6 +44,7 @@ impl Rounds {
         Self {
             in_flight_max: settings.rounds_in_flight.into(),
             latency: Duration::ZERO,
+            strain: Strain::new(now),
             gap_min: Duration::from_micros(settings.round_gap_us),
             lazy_pause: Duration::from_micros(settings.lazy_round_us),
             in_flight: VecDeque::new(),
@@ -79,6 +82,7 @@ impl Rounds {
             self.in_flight.pop_front().expect("this term's entries are ours");
         assert_eq!(proposed, index, "entries commit in the order proposed");
         self.latency = (self.latency * 7 + (now - since).min(LATENCY_MAX)) / 8;
+        self.strain.note_round(now - since);
         self.backlog -= batch.ops.len();
         batch
     }

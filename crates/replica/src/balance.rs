@@ -1,0 +1,278 @@
+//! Which seat should lead.
+//!
+//! The cluster file spreads the first seats evenly over the machines, so leadership goes back to
+//! that seat once it has kept up for a while. But a machine can be slow without failing: its host is
+//! crowded, or it has two hot shards. A slow follower is passed over, and a slow leader makes every
+//! one of its clients late. So a leader under far more strain than is typical *flees* to a follower.
+//!
+//! Strain is only ever compared, so a cluster that is overloaded everywhere stays as it is. Each
+//! flight makes the shard wait longer before the next, and before going back, so a shard that takes
+//! its trouble along soon settles. None of this bears on safety: every move is a planned handover.
+
+use std::time::{Duration, Instant};
+
+use tollgate_wire::{Cluster, Node, Seat};
+
+const PREFERRED_SEAT: Seat = 0;
+/// How often it all is looked at.
+const REVIEW_GAP: Duration = Duration::from_millis(250);
+/// How long the preferred seat must have kept up. After a flight it is longer, and doubles.
+const PROBATION: Duration = Duration::from_secs(5);
+const PROBATION_AFTER_FLIGHT: Duration = Duration::from_secs(120);
+/// How long strain is borne before a first flight. Each flight makes it four times that.
+const ENDURANCE: Duration = Duration::from_secs(1);
+const TURNS: u16 = 11;
+/// The most flights that count, and how long it takes for one to be forgotten.
+const FLIGHTS_MAX: u32 = 5;
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
+/// Nothing is typical of fewer other leaders than this.
+const OTHERS_MIN: usize = 3;
+/// Smaller differences are not worth a handover.
+const NEGLIGIBLE: Duration = Duration::from_micros(300);
+
+/// What a leader can see.
+pub(crate) struct View<'a> {
+    pub cluster: &'a Cluster,
+    pub strain: Option<Duration>,
+    /// The other shards' leaders, with the strain that they have lately told of.
+    pub others: Vec<(Node, Option<Duration>)>,
+    /// The followers that are caught up, with how much the time of their answers varies.
+    pub followers: Vec<(Seat, Duration)>,
+}
+
+/// A handover to make.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Move {
+    Return(Seat),
+    /// With the shard's count of flights, which the other seats must be told.
+    Flee(Seat, u32),
+}
+
+pub(crate) struct Balance {
+    node: Node,
+    review_at: Instant,
+    /// The shard's recent flights, and when the last was.
+    flights: (u32, Instant),
+    /// By seat: its jitter over the last few seconds.
+    jitters: Vec<Option<Duration>>,
+    strained_from: Instant,
+    probation_from: Instant,
+}
+
+impl Balance {
+    pub fn new(now: Instant, node: Node, seats: u8) -> Self {
+        Self {
+            node,
+            review_at: now,
+            flights: (0, now),
+            jitters: vec![None; seats.into()],
+            strained_from: now,
+            probation_from: now,
+        }
+    }
+
+    /// This replica has begun to lead.
+    pub fn begin(&mut self, now: Instant) {
+        *self =
+            Self { flights: self.flights, ..Self::new(now, self.node, self.jitters.len() as u8) };
+    }
+
+    /// The shard's leader is making its flight with this number.
+    pub fn note_flight(&mut self, now: Instant, count: u32) {
+        self.flights = (count.min(FLIGHTS_MAX), now);
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        now >= self.review_at
+    }
+
+    pub fn review(&mut self, now: Instant, view: &View) -> Option<Move> {
+        self.review_at = now + REVIEW_GAP;
+        for (seat, smoothed) in (0..).zip(&mut self.jitters) {
+            let jitter = view.followers.iter().find(|(of, _)| *of == seat).map(|it| it.1);
+            *smoothed = jitter.map(|new| smoothed.map_or(new, |old| (old * 7 + new) / 8));
+        }
+        let (count, fled_at) = self.flights;
+        let flights =
+            count.saturating_sub((now - fled_at).div_duration_f32(FORGOTTEN_AFTER) as u32);
+        let chosen =
+            self.flight(now, view, flights).or_else(|| self.homecoming(now, view, flights))?;
+        (self.strained_from, self.probation_from) = (now, now);
+        if let Move::Flee(_, count) = chosen {
+            self.note_flight(now, count);
+        }
+        Some(chosen)
+    }
+
+    fn flight(&mut self, now: Instant, view: &View, flights: u32) -> Option<Move> {
+        let Some(limit) = view.strain_limit().filter(|&limit| view.strain > Some(limit)) else {
+            self.strained_from = now;
+            return None;
+        };
+        // Shards take turns, so that each sees where the last has gone.
+        let turn = REVIEW_GAP * u32::from(self.node.shard % TURNS);
+        if now < self.strained_from + ENDURANCE * 4u32.pow(flights) + turn {
+            return None;
+        }
+        let fair_share = view.cluster.shards.len().div_ceil(view.cluster.machines.len());
+        // One more than its share strains a machine too, so that takes a stronger reason.
+        let room = fair_share + usize::from(view.strain > Some(limit * 3 / 2));
+        let refuges = self.steady_seats().filter_map(|(seat, jitter)| {
+            let node = Node { seat, ..self.node };
+            let leaders = view.strains_beside(node).count();
+            let is_refuge = view.machine(node) != view.machine(self.node)
+                && leaders < room
+                && view.strains_beside(node).all(|strain| strain <= Some(limit));
+            is_refuge.then_some((leaders, jitter, seat))
+        });
+        refuges.min().map(|(.., seat)| Move::Flee(seat, flights + 1))
+    }
+
+    fn homecoming(&mut self, now: Instant, view: &View, flights: u32) -> Option<Move> {
+        let home = Node { seat: PREFERRED_SEAT, ..self.node };
+        let (is_fit, probation) = match flights {
+            0 => (self.jitters[usize::from(PREFERRED_SEAT)].is_some(), PROBATION),
+            _ => (
+                self.steady_seats().any(|(seat, _)| seat == PREFERRED_SEAT)
+                    && view.strains_beside(home).count() < view.strains_beside(self.node).count(),
+                PROBATION_AFTER_FLIGHT * 2u32.pow(flights - 1),
+            ),
+        };
+        if !is_fit {
+            self.probation_from = now;
+        }
+        (now >= self.probation_from + probation).then_some(Move::Return(PREFERRED_SEAT))
+    }
+
+    /// The followers that are nearly as steady as the steadiest.
+    fn steady_seats(&self) -> impl Iterator<Item = (Seat, Duration)> {
+        let least = self.jitters.iter().flatten().min().copied().unwrap_or_default();
+        let known = (0..).zip(&self.jitters).filter_map(|(seat, it)| Some((seat, (*it)?)));
+        known.filter(move |&(_, jitter)| jitter <= least + NEGLIGIBLE.max(least / 4))
+    }
+}
+
+impl View<'_> {
+    /// The strain beyond which a leader is an outlier.
+    fn strain_limit(&self) -> Option<Duration> {
+        let percent = self.cluster.settings.strain_limit_percent;
+        let mut strains: Vec<_> = self.others.iter().filter_map(|(_, strain)| *strain).collect();
+        if percent == 0 || strains.len() < OTHERS_MIN {
+            return None;
+        }
+        strains.sort_unstable();
+        let typical = strains[strains.len() / 2];
+        Some((typical * percent.into() / 100).max(typical + NEGLIGIBLE))
+    }
+
+    fn machine(&self, node: Node) -> Option<&str> {
+        self.cluster.placement(node).map(|placement| placement.machine.as_str())
+    }
+
+    /// One for each other shard's leader on the machine of `node`.
+    fn strains_beside(&self, node: Node) -> impl Iterator<Item = Option<Duration>> {
+        let is_beside = move |other: Node| self.machine(other) == self.machine(node);
+        self.others.iter().filter(move |(other, _)| is_beside(*other)).map(|(_, strain)| *strain)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_wire::{Machine, Placement, Shard};
+
+    use super::*;
+
+    /// Six shards of three on six machines. Shard `n` has its seats on machines `n`, `n + 1`, `n + 2`.
+    /// We are shard 0, and times are in ms.
+    struct Scene {
+        cluster: Cluster,
+        now: Instant,
+        balance: Balance,
+        strain: u64,
+        /// By shard, from 1: the seat that leads, and its strain.
+        others: [(Seat, u64); 5],
+        /// By seat.
+        jitters: [u64; 3],
+    }
+
+    impl Scene {
+        fn new(seat: Seat) -> Self {
+            let name = |number: usize| format!("m{}", number % 6);
+            let machine =
+                |n| Machine { name: name(n), host: name(n), zone: name(n), gateway_port: 1 };
+            let placement = |n| Placement { machine: name(n), port: 2, generation: 0 };
+            let cluster = Cluster {
+                id: "ours".into(),
+                revision: 1,
+                dev: false,
+                root_token_hash: None,
+                restored_from: None,
+                settings: Default::default(),
+                machines: (0..6).map(machine).collect(),
+                shards: (0..6)
+                    .map(|n| Shard { seats: (n..n + 3).map(placement).collect() })
+                    .collect(),
+            };
+            let now = Instant::now();
+            let balance = Balance::new(now, Node { shard: 0, seat }, 3);
+            Self { cluster, now, balance, strain: 1, others: [(0, 1); 5], jitters: [1; 3] }
+        }
+
+        /// The first move within ten minutes, and after how many seconds it is made.
+        fn next_move(&mut self) -> Option<(Move, u64)> {
+            let (start, ms, own) = (self.now, Duration::from_millis, self.balance.node.seat);
+            let other = |(shard, (seat, strain))| (Node { shard, seat }, Some(ms(strain)));
+            let view = View {
+                cluster: &self.cluster,
+                strain: Some(ms(self.strain)),
+                others: (1..).zip(self.others).map(other).collect(),
+                followers: (0..).zip(self.jitters.map(ms)).filter(|it| it.0 != own).collect(),
+            };
+            (1..2_400).find_map(|_| {
+                self.now += REVIEW_GAP;
+                Some((self.balance.review(self.now, &view)?, (self.now - start).as_secs()))
+            })
+        }
+    }
+
+    #[test]
+    fn only_an_outlier_flees() {
+        assert_eq!(Scene::new(0).next_move(), None);
+        assert_eq!(Scene { strain: 5, others: [(0, 5); 5], ..Scene::new(0) }.next_move(), None);
+        assert_eq!(Scene { strain: 5, ..Scene::new(0) }.next_move(), Some((Move::Flee(1, 1), 1)));
+
+        let mut forbidden = Scene { strain: 5, ..Scene::new(0) };
+        forbidden.cluster.settings.strain_limit_percent = 0;
+        assert_eq!(forbidden.next_move(), None);
+    }
+
+    #[test]
+    fn a_refuge_is_steady_and_neither_strained_nor_crowded() {
+        let refuge = |change: fn(&mut Scene)| {
+            let mut scene = Scene { strain: 5, ..Scene::new(0) };
+            change(&mut scene);
+            scene.next_move().map(|(chosen, _)| chosen)
+        };
+        assert_eq!(refuge(|scene| scene.jitters[1] = 3), Some(Move::Flee(2, 1)));
+        assert_eq!(refuge(|scene| scene.others[0] = (0, 5)), Some(Move::Flee(2, 1)));
+        assert_eq!(refuge(|scene| scene.others[4] = (2, 1)), Some(Move::Flee(2, 1)));
+        assert_eq!(refuge(|scene| scene.others[..2].fill((0, 5))), None);
+    }
+
+    #[test]
+    fn a_shard_that_takes_its_strain_along_moves_ever_less() {
+        let mut scene = Scene { strain: 5, ..Scene::new(0) };
+        let waits = std::iter::from_fn(|| scene.next_move()).map(|(_, seconds)| seconds);
+        assert_eq!(Vec::from_iter(waits), [1, 4, 16, 64, 256]);
+    }
+
+    #[test]
+    fn after_a_flight_it_goes_back_late_and_only_to_a_steady_seat() {
+        assert_eq!(Scene::new(1).next_move(), Some((Move::Return(0), 5)));
+        for (jitter, expected) in [(1, Some((Move::Return(0), 120))), (3, None)] {
+            let mut scene = Scene { jitters: [jitter, 1, 1], ..Scene::new(1) };
+            scene.balance.note_flight(scene.now, 1);
+            assert_eq!(scene.next_move(), expected);
+        }
+    }
+}
