@@ -26,6 +26,8 @@ const FUNDING_MAX: Duration = Duration::from_secs(120);
 const REPLICAS_PER_CORE: usize = 8;
 /// However few the cores, this many replicas get the default timeouts.
 const REPLICAS_FEW: usize = 40;
+/// There is no network to spare, so offers need hardly gather.
+const OFFER_FRAMES_PER_S: u32 = 2_500;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -104,7 +106,7 @@ fn configure(args: &Args) -> Result<Config> {
 /// wait their turn for a core may otherwise depose leaders that are doing the same.
 pub fn paced(replicas: usize) -> Settings {
     let slowdown = replicas.div_ceil(REPLICAS_FEW.max(cores() * REPLICAS_PER_CORE)).max(1) as u64;
-    let mut settings = Settings::default();
+    let mut settings = Settings { offer_frames_per_s: OFFER_FRAMES_PER_S, ..Settings::default() };
     settings.heartbeat_ms *= slowdown;
     settings.election_timeout_ms *= slowdown;
     settings
@@ -117,7 +119,7 @@ fn cores() -> usize {
 fn explain_pace(Config { shards, replicas, settings, .. }: &Config) {
     let replicas = usize::from(*shards) * usize::from(*replicas);
     let Settings { heartbeat_ms, election_timeout_ms, .. } = *settings;
-    if paced(replicas) != Settings::default() {
+    if paced(replicas) != paced(1) {
         let cores = counted(cores() as u64, "core");
         println!(
             "That is {replicas} processes on {cores}: heartbeat_ms is {heartbeat_ms} and \
