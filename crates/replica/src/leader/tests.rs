@@ -1,6 +1,5 @@
 //! What a leader does in corners that no story reaches.
 
-use tollgate_consensus::{Config, Disk, Position, Recovered};
 use tollgate_ledger::{Kind, MemoryArchive, Tier, Transfer};
 use tollgate_wire::Counters;
 
@@ -20,10 +19,8 @@ fn lead(op: &Op, test: impl FnOnce(&mut Leader, &mut Context)) {
 #[test]
 fn there_is_no_checkpoint_after_the_last_number() {
     lead(&Op::Cut(u64::MAX), |leader, cx| {
-        let recovered = Recovered::new(Disk::Founding, Position::default());
-        let consensus = Consensus::new(Config::new(0, 1), recovered, 1, cx.now);
         cx.now += Duration::from_millis(leader.settings.checkpoint_interval_ms);
-        leader.tick(cx, &consensus);
+        leader.tick(cx);
         assert_eq!(leader.speculation.effects.ops, []);
     });
 }
