@@ -70,6 +70,41 @@ mod cascade {
             status alice:1             => reverted, leader_lost
             balance dave               => final 0
         "
+        what_dies_with_its_funder_on_one_shard_names_it: "
+            fund alice 100
+            open erin beside alice
+            fund bob 1
+            isolate leader of alice
+            pay alice erin 80 instant  => tentative
+            pay erin bob 70 instant    => tentative, depends on alice:1
+            elect another leader of alice
+            status erin:1              => reverted, because of alice:1
+            status alice:1             => reverted, leader_lost
+        "
+        a_funder_that_was_never_tentative_is_not_named: "
+            fund alice 100
+            open erin beside alice
+            fund bob 1
+            isolate leader of alice
+            send alice erin 80 fast
+            pay erin bob 70 instant    => tentative, depends on alice:1
+            restart the client
+            elect another leader of alice
+            ticket erin:1              => reverted, leader_lost
+        "
+        nor_is_one_that_has_committed_after_all: "
+            fund alice 100
+            open erin beside alice
+            fund bob 1
+            isolate leader of alice
+            pay alice erin 80 instant  => tentative
+            pay erin bob 70 instant    => tentative, depends on alice:1
+            restart the client
+            elect another leader of alice
+            lookup alice:1             => refused, NotFound
+            pay alice erin 80 safe as 1 => completed
+            ticket erin:1              => reverted, leader_lost
+        "
         a_transfer_is_reverted_whole_and_its_other_funds_are_freed: "
             fund alice 100
             fund bob 20

@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Term, Transfer};
+use tollgate_ledger::{Term, Transfer, TransferId};
 
 /// Proof that a leader acknowledged a transfer as tentative.
 ///
@@ -19,27 +19,38 @@ pub struct Ticket {
 }
 
 /// The part of a ticket that the client does not already know.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Seal {
     /// The term of the leader that acknowledged.
     pub term: Term,
+    /// A tentative payment within the shard that it spent. If the leader takes both with it,
+    /// nothing else remembers that.
+    pub funder: Option<Box<TransferId>>,
     tag: [u8; 16],
 }
 
 impl Seal {
     /// Seals `transfer` in `term`.
-    pub fn new(secret: &[u8; 32], term: Term, transfer: &Transfer) -> Self {
-        let mut buffer = [0; 128];
-        let bytes = postcard::to_slice(&(term, transfer), &mut buffer).expect("keys are short");
+    pub fn new(
+        secret: &[u8; 32],
+        term: Term,
+        transfer: &Transfer,
+        funder: Option<&TransferId>,
+    ) -> Self {
+        let mut buffer = [0; 256];
+        let bytes =
+            postcard::to_slice(&(term, transfer, funder), &mut buffer).expect("keys are short");
         let hash = blake3::keyed_hash(secret, bytes);
-        Self { term, tag: *hash.as_bytes().first_chunk().expect("a hash is 32 bytes") }
+        let tag = *hash.as_bytes().first_chunk().expect("a hash is 32 bytes");
+        Self { term, funder: funder.cloned().map(Box::new), tag }
     }
 }
 
 impl Ticket {
     /// Whether the shard with this secret made the ticket.
     pub fn is_genuine(&self, secret: &[u8; 32]) -> bool {
-        let expected = Seal::new(secret, self.seal.term, &self.transfer);
+        let expected =
+            Seal::new(secret, self.seal.term, &self.transfer, self.seal.funder.as_deref());
         // As one word, so that the time taken does not tell how many bytes were right.
         u128::from_le_bytes(expected.tag) ^ u128::from_le_bytes(self.seal.tag) == 0
     }

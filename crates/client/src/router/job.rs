@@ -60,7 +60,7 @@ pub(super) struct Flight {
 }
 
 /// What the caller has been told of a transfer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Told {
     tier: Tier,
     downgraded: Option<Cap>,
@@ -83,7 +83,7 @@ impl Job {
     }
 
     pub fn is_debited(&self) -> bool {
-        self.told.is_some_and(|told| told.debited)
+        self.told.as_ref().is_some_and(|told| told.debited)
     }
 
     pub fn is_for_leader(&self) -> bool {
@@ -96,17 +96,17 @@ impl Job {
     }
 
     pub fn has_ticket(&self) -> bool {
-        self.told.is_some_and(|told| told.seal.is_some())
+        self.told.as_ref().is_some_and(|told| told.seal.is_some())
     }
 
     /// What to send now.
     pub fn request(&self) -> Request {
-        let (Request::Submit { transfer, .. }, Some(told)) = (&self.order.request, self.told)
+        let (Request::Submit { transfer, .. }, Some(told)) = (&self.order.request, &self.told)
         else {
             return self.order.request.clone();
         };
         let transfer = transfer.clone();
-        match told.seal {
+        match told.seal.clone() {
             // Sending it again could start a second attempt, and hide the first one's revert.
             Some(seal) => Request::Lookup {
                 id: transfer.id.clone(),
@@ -128,7 +128,7 @@ impl Job {
                 Kind::Payment(_) if answer.downgraded.is_some() => Tier::Fast,
                 Kind::Payment(_) => *tier,
             };
-            let seal = answer.seal.filter(|_| !debited);
+            let seal = answer.seal.clone().filter(|_| !debited);
             if !debited && seal.is_none() {
                 return Some(Progress::Failed(Error::wrong_reply()));
             }

@@ -40,7 +40,7 @@ fn transfer(key: u64) -> Transfer {
 }
 
 fn tentative(key: u64) -> Answer {
-    Answer { seal: Some(Seal::new(&[0; 32], 1, &transfer(key))), ..Status::Tentative.into() }
+    Answer { seal: Some(Seal::new(&[0; 32], 1, &transfer(key), None)), ..Status::Tentative.into() }
 }
 
 fn order(request: Request, route: Route) -> Order {

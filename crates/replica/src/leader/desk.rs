@@ -283,7 +283,8 @@ impl Leader {
         match &watcher.claim {
             // The attempt died with an earlier leader. That is committed before it is told.
             Claim::Ticket(ticket) => {
-                self.propose(Op::Revert(ticket.transfer.clone(), Reason::LeaderLost, None));
+                let cause = ticket.seal.funder.clone().filter(|funder| is_lost(cx, funder));
+                self.propose(Op::Revert(ticket.transfer.clone(), Reason::LeaderLost, cause));
                 self.desk.open(id, Some(watcher));
                 self.rounds.hurry();
             }
@@ -298,7 +299,11 @@ impl Leader {
     }
 
     fn tentative(&self, transfer: &Transfer, depends_on: Vec<TransferId>) -> Answer {
-        let seal = Some(Seal::new(&self.secret, self.term, transfer));
+        // A leader's death takes the end of its log, so the last is the likeliest to be lost.
+        // One that was never acknowledged is not reverted, but sent again, and so is no cause.
+        let is_tentative = |id| self.desk.files.get(id).is_some_and(|it| it.tentative.is_some());
+        let funder = depends_on.iter().rfind(|&id| is_tentative(id));
+        let seal = Some(Seal::new(&self.secret, self.term, transfer, funder));
         Answer { seal, depends_on, ..Status::Tentative.into() }
     }
 
@@ -350,5 +355,13 @@ impl Leader {
             }
             _ => unreachable!("{op:?} undoes nothing"),
         }
+    }
+}
+
+/// Whether a transfer that an earlier leader accepted is known to have moved no money.
+fn is_lost(cx: &Context, id: &TransferId) -> bool {
+    match cx.books.outcome(id, cx.archive) {
+        Some((_, status, _)) => matches!(status, Status::Reverted { .. } | Status::Rejected(_)),
+        None => !cx.books.horizon().bars(id),
     }
 }

@@ -53,7 +53,7 @@ impl Oracle {
         transfer: &Transfer,
         answer: &Answer,
     ) -> Check {
-        let term = answer.seal.map_or(0, |seal| seal.term);
+        let term = answer.seal.as_ref().map_or(0, |seal| seal.term);
         ensure!(term > 0, "P6", "{transfer:?} is tentative, and has no ticket");
         if self.attempts.find(transfer, term).is_some() {
             return Ok(());

@@ -181,8 +181,8 @@ async fn a_forged_ticket_neither_reverts_nor_blocks_a_transfer() {
     // Only a later leader reverts, and Alice has not sent her payment yet.
     dev.fault(Action::KillLeader, 0).await.unwrap();
     let (victim, own) = (payment(alice, bob, 1), seals[0].clone());
-    let guessed = Seal::new(&[0; 32], own.seal.term, &victim);
-    let seals = seals.iter().map(|ticket| ticket.seal).chain([guessed]);
+    let guessed = Seal::new(&[0; 32], own.seal.term, &victim, None);
+    let seals = seals.iter().map(|ticket| ticket.seal.clone()).chain([guessed]);
     let forgeries = seals.map(|seal| Ticket { transfer: victim.clone(), seal });
 
     let client = dev.client.with_token(Some(token.clone()));
