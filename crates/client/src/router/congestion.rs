@@ -16,8 +16,9 @@ const PERIOD: Duration = Duration::from_millis(100);
 const WAIT_MAX: Duration = Duration::from_millis(200);
 /// One of this length never is, so a slow path or a slow disk alone turns nothing away.
 const QUEUE_ALWAYS_ALLOWED: u64 = 4_096;
-/// After this many periods in a row it is no burst, nor the backlog of a failover.
-const PERIODS_TOLERATED: u32 = 2;
+/// After this many periods in a row it is no burst, nor one stall, which can spoil the period in
+/// which it begins and that in which it ends.
+const PERIODS_TOLERATED: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Congestion {
@@ -96,6 +97,16 @@ mod tests {
         assert!(trial.queue() <= 20_000, "{}", trial.queue());
         assert_eq!(trial.run(400, 50, 100).0, 0);
         assert_eq!(trial.queue(), 0);
+    }
+
+    #[test]
+    fn a_stall_that_straddles_two_periods_is_not_taken_for_overload() {
+        for before_ms in 100..200 {
+            let mut trial = Trial::new();
+            for (ms, handled) in [(before_ms, 400), (190, 0), (500, 400)] {
+                assert_eq!(trial.run(ms, 100, handled).0, 0, "after {before_ms} ms");
+            }
+        }
     }
 
     #[test]
