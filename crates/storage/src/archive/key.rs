@@ -100,3 +100,18 @@ impl HighWater {
         other.0.iter().filter(|key| !key.is_empty()).for_each(|key| self.raise(key));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Keys are on disk, and one that was spelled differently would be forgotten.
+    #[test]
+    fn a_wallet_is_spelled_as_postcard_spells_it() {
+        for wallet in (0..64).flat_map(|bits| [1 << bits, u64::MAX >> bits]) {
+            let key = IndexKey::new(Mark::Refund, &format!("{wallet}:k").parse().unwrap());
+            let wallet = postcard::to_stdvec(&wallet).unwrap();
+            assert_eq!(*key, [&[TEXT, b'k', 0], &wallet[..], &[1]].concat());
+        }
+    }
+}
