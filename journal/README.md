@@ -26,7 +26,7 @@ in the repository.
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced and offers never wait: what was tried on five machines and on forty |
-| [one-shard](one-shard.md) | One thread bounds a shard, and prefetching and a quicker encoder did not move that |
+| [one-shard](one-shard.md) | A leader mostly waited for memory, so it now waits for many places at once; beyond its limit, clients shed |
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
 | **Around the ledger** | |
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |

@@ -70,7 +70,8 @@ the comparison fair, and the table is from after that.
 
 - **Keys that do not grow with time cost about fifteen times more** on the replica's thread, at this
   size, since each miss asks every run's filter. That is nothing at 1,000 transfers a second, and it
-  caps one shard near 150,000, or lower on the leader, which asks twice. Use UUIDv7.
+  caps one shard near 150,000, or lower on the leader, which asks twice. Use UUIDv7. Since then
+  [a filter in memory](one-shard.md#kept) spares a shard that cost for its first three to four million keys.
 - Over 100 million transfers at 500,000/s, resident memory stayed between 46 and 55 MiB, with one peak
   of 65, and reopening took 0.37 s, of which 0.3 s is its budget for checksums. A writer that is
   saturated for long took up to 123 MiB.
