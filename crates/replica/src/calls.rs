@@ -97,6 +97,9 @@ impl<A: Archive> Replica<A> {
                 pages.ok_or(Refusal::CheckpointGone(self.books().checkpoint()))?
             }
             request => {
+                if let Request::Checkpoint(number) = request {
+                    self.checkpoints.note_asked(number.min(self.books().checkpoint() + 1));
+                }
                 let leader = self.leader.as_mut().expect("followers were turned away");
                 return leader.serve(&mut self.state.at(now), caller, request).map(|()| None);
             }

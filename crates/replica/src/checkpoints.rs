@@ -27,6 +27,8 @@ const SURVEY_STEPS_MAX: usize = 512;
 const SURVEY_PAUSE: Duration = Duration::from_millis(1);
 /// How long a leader keeps a cut's whole books after they were last wanted, for a backup.
 const FROZEN_LIFE: Duration = Duration::from_secs(10);
+/// The same for a cut that no client asks for. The longer they are kept, the more is copied.
+const UNASKED_LIFE: Duration = Duration::from_secs(2);
 
 /// Something about a cut. The cut stands for every number above `after` and up to its own, since a
 /// shard that hears of a later checkpoint skips those between.
@@ -41,8 +43,10 @@ pub(crate) struct Checkpoints {
     surveys: VecDeque<Since<Survey>>,
     survey_due: Instant,
     cuts: VecDeque<Since<Cut>>,
-    /// With the time at which each is dropped.
+    /// With the time at which each was last wanted.
     frozen: VecDeque<Since<(Books, Instant)>>,
+    /// The highest checkpoint that a client has asked for.
+    asked: u64,
     /// By seat: the last checkpoint that it told of, and its digest.
     digests: [Option<(u64, u64)>; MAX_SEATS],
 }
@@ -56,6 +60,7 @@ impl Checkpoints {
             survey_due: now,
             cuts: VecDeque::new(),
             frozen: VecDeque::new(),
+            asked: 0,
             digests: Default::default(),
         }
     }
@@ -64,8 +69,12 @@ impl Checkpoints {
     pub fn begin(&mut self, now: Instant, after: u64, books: &Books, leading: bool) {
         push_bounded(&mut self.surveys, Since { after, of: Survey::new(books.clone()) });
         if leading {
-            push_bounded(&mut self.frozen, Since { after, of: (books.clone(), now + FROZEN_LIFE) });
+            push_bounded(&mut self.frozen, Since { after, of: (books.clone(), now) });
         }
+    }
+
+    pub fn note_asked(&mut self, number: u64) {
+        self.asked = self.asked.max(number);
     }
 
     /// The answer for a checkpoint that `books` have passed, unless it is still being summed.
@@ -82,8 +91,8 @@ impl Checkpoints {
     /// Some pages of the books as they were at a checkpoint.
     pub fn pages(&mut self, now: Instant, number: u64, from: u32) -> Option<Reply> {
         let frozen = self.frozen.iter_mut().find(|each| number <= each.of.0.checkpoint());
-        let (books, dropped_at) = &mut frozen.filter(|each| each.after < number)?.of;
-        *dropped_at = now + FROZEN_LIFE;
+        let (books, wanted_at) = &mut frozen.filter(|each| each.after < number)?.of;
+        (*wanted_at, self.asked) = (now, self.asked.max(number));
         Some(Reply::Pages(pages_from(books, from as usize, PIECE_BYTES)))
     }
 
@@ -103,7 +112,8 @@ impl Checkpoints {
     }
 
     pub fn poll(&mut self, now: Instant, out: &mut Output) {
-        self.frozen.retain(|each| now < each.of.1);
+        let life = |after| if self.asked > after { FROZEN_LIFE } else { UNASKED_LIFE };
+        self.frozen.retain(|each| now < each.of.1 + life(each.after));
         let haste = self.surveys.len().pow(2);
         if let Some(survey) = self.surveys.front_mut().filter(|_| now >= self.survey_due) {
             self.survey_due = now + SURVEY_PAUSE;
