@@ -12,13 +12,18 @@ const NICENESS: i32 = 10;
 
 /// A batch of the archive, a segment of the log and a usual snapshot are each 20 to 40 gulps.
 const RESTS_PER_PERIOD: u32 = 64;
-/// This is 10 MiB a second, which nothing notices.
-const REST_MAX: Duration = Duration::from_millis(25);
+/// This is 5 MiB a second, which nothing notices.
+const REST_MAX: Duration = Duration::from_millis(50);
 
 /// Lowers the calling thread's claim on the CPU. Only Linux has that for a single thread.
 pub fn give_way() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(NICENESS);
+}
+
+/// The rest between the gulps of a chore that comes up once in a `period`.
+pub(crate) fn rest_for(period: Duration) -> Duration {
+    (period / RESTS_PER_PERIOD).min(REST_MAX)
 }
 
 /// How long a chore may rest between gulps. The default is not at all.
@@ -33,8 +38,7 @@ impl Pace {
     /// For a chore that last came up at `before`, and can be expected again after as long.
     pub fn since(before: Instant) -> Self {
         let period = before.elapsed();
-        let rest = (period / RESTS_PER_PERIOD).min(REST_MAX);
-        Self { rest, until: Instant::now().checked_add(period * 3 / 4) }
+        Self { rest: rest_for(period), until: Instant::now().checked_add(period * 3 / 4) }
     }
 
     pub fn rest(&self) -> Duration {

@@ -2,16 +2,20 @@
 //!
 //! The engine syncs a table once, when all of it is written. But every entry passes through our
 //! hands on its way, in an ingestion and, as a filter that drops nothing, in a compaction. After
-//! each gulp of entries we sync whichever new tables have grown, by their paths, and rest.
+//! each gulp of entries we sync whichever new tables have grown, by their paths. The rest that goes
+//! with a gulp is taken in short naps, so that a waking event loop never finds its core long taken.
 
 use std::{
     collections::BTreeMap,
     fs,
     io::{self, ErrorKind},
     path::PathBuf,
-    sync::{Arc, Mutex, MutexGuard, OnceLock},
+    sync::{
+        Arc, Mutex, MutexGuard, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use lsm_tree::{
@@ -19,35 +23,48 @@ use lsm_tree::{
     compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context},
 };
 
-use crate::{background::Pace, files::GULP_BYTES};
+use crate::{background::rest_for, files::GULP_BYTES};
+
+/// A few hundred entries of the index, which take about 200 µs.
+const SIP_BYTES: usize = GULP_BYTES / 32;
+/// A shorter rest is saved up.
+const NAP_MIN: Duration = Duration::from_micros(500);
+/// How many times longer a compaction rests, at first: it comes only once in so many batches. That
+/// halves with each batch that fills meanwhile.
+const COMPACTION_LEISURE: u32 = 8;
 
 /// The pace of all the archive's writing, which follows how quickly batches fill.
 #[derive(Clone)]
-pub(super) struct Tempo(Arc<Mutex<(Instant, Pace)>>);
+pub(super) struct Tempo(Arc<Mutex<Beat>>);
+
+#[derive(Clone, Copy)]
+struct Beat {
+    /// How many batches have filled, and when the last did.
+    batches: u32,
+    filled_at: Instant,
+    /// For each gulp.
+    rest: Duration,
+}
 
 impl Tempo {
     pub fn new() -> Self {
-        Self(Arc::new(Mutex::new((Instant::now(), Pace::default()))))
+        let beat = Beat { batches: 0, filled_at: Instant::now(), rest: Duration::ZERO };
+        Self(Arc::new(Mutex::new(beat)))
     }
 
     /// A batch has filled, and now this many wait for the disk.
     pub fn note_full(&self, unwritten: usize) {
-        let (filled_at, pace) = &mut *self.lock();
-        *pace = if unwritten > 1 { Pace::default() } else { Pace::since(*filled_at) };
-        *filled_at = Instant::now();
+        let mut beat = self.lock();
+        let rest = if unwritten > 1 { Duration::ZERO } else { rest_for(beat.filled_at.elapsed()) };
+        *beat = Beat { batches: beat.batches.wrapping_add(1), filled_at: Instant::now(), rest };
     }
 
     /// There are no rests until the next batch fills.
     pub fn hurry(&self) {
-        self.lock().1 = Pace::default();
+        self.lock().rest = Duration::ZERO;
     }
 
-    fn rest(&self) {
-        let pace = self.lock().1;
-        thread::sleep(pace.rest());
-    }
-
-    fn lock(&self) -> MutexGuard<'_, (Instant, Pace)> {
+    fn lock(&self) -> MutexGuard<'_, Beat> {
         self.0.lock().expect("no holder panics")
     }
 }
@@ -59,13 +76,23 @@ pub(super) struct Tables {
     /// The number of the next. The tree has one only once it is open.
     pub next_id: Arc<OnceLock<SequenceNumberCounter>>,
     pub tempo: Tempo,
+    /// Whether compaction is falling behind, and must take no rests.
+    pub is_pressed: Arc<AtomicBool>,
 }
 
 impl Tables {
-    /// For an ingestion or a compaction, which may have just made its first table.
-    pub fn gulps(&self) -> Gulps {
-        let first_id = self.next_id().saturating_sub(1);
-        Gulps { tables: self.clone(), first_id, synced: BTreeMap::new(), bytes: 0 }
+    /// For an ingestion or a compaction, which may have just made its first table. Its rests are
+    /// `leisure` times the usual.
+    pub fn gulps(&self, leisure: u32) -> Gulps {
+        Gulps {
+            tables: self.clone(),
+            first_id: self.next_id().saturating_sub(1),
+            synced: BTreeMap::new(),
+            bytes: 0,
+            leisure,
+            first_batch: self.tempo.lock().batches,
+            rest_owed: Duration::ZERO,
+        }
     }
 
     fn next_id(&self) -> TableId {
@@ -78,19 +105,35 @@ pub(super) struct Gulps {
     first_id: TableId,
     /// The length of each table when it was last synced.
     synced: BTreeMap<TableId, u64>,
+    /// Since the last sync.
     bytes: usize,
+    leisure: u32,
+    first_batch: u32,
+    rest_owed: Duration,
 }
 
 impl Gulps {
     /// An entry of so many bytes is being written.
     pub fn take(&mut self, bytes: usize) -> io::Result<()> {
+        let sips = (self.bytes + bytes) / SIP_BYTES - self.bytes / SIP_BYTES;
         self.bytes += bytes;
         if self.bytes >= GULP_BYTES {
             self.bytes = 0;
             (self.first_id..self.tables.next_id()).try_for_each(|id| self.sync(id))?;
-            self.tables.tempo.rest();
         }
+        (0..sips).for_each(|_| self.nap());
         Ok(())
+    }
+
+    fn nap(&mut self) {
+        let Beat { batches, rest, .. } = *self.tables.tempo.lock();
+        let leisure = self.leisure.unbounded_shr(batches.wrapping_sub(self.first_batch));
+        if !self.tables.is_pressed.load(Relaxed) {
+            self.rest_owed += rest * leisure / (GULP_BYTES / SIP_BYTES) as u32;
+        }
+        if self.rest_owed >= NAP_MIN {
+            thread::sleep(std::mem::take(&mut self.rest_owed));
+        }
     }
 
     fn sync(&mut self, id: TableId) -> io::Result<()> {
@@ -109,7 +152,7 @@ impl Factory for Tables {
     }
 
     fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.gulps())
+        Box::new(self.gulps(COMPACTION_LEISURE))
     }
 }
 

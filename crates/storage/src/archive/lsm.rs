@@ -6,10 +6,11 @@
 
 use std::{
     fs,
+    hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Read},
     mem,
     path::Path,
-    sync::{Arc, Mutex, RwLock, RwLockReadGuard},
+    sync::{Arc, Mutex, RwLock, RwLockReadGuard, atomic::Ordering::Relaxed},
 };
 
 use lsm_tree::{
@@ -34,7 +35,8 @@ use crate::{
 const INDEX_CACHE_BYTES: u64 = 16 << 20;
 const EVENTS_CACHE_BYTES: u64 = 2 << 20;
 const OPEN_FILES_MAX: usize = 128;
-const TABLE_BYTES: u64 = 16 << 20;
+/// Small, since a merge of keys that rise with time also rewrites the table before them.
+const TABLE_BYTES: u64 = 4 << 20;
 /// A lookup may have to ask every run.
 const RUNS_MAX: usize = 24;
 /// With this many, compaction is falling behind, and takes no more rests.
@@ -59,10 +61,12 @@ impl Lsm {
             Usage::Events => (EVENTS_CACHE_BYTES, FilterPolicyEntry::None, 2),
             Usage::Index => {
                 let filter = FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(10.0));
-                (INDEX_CACHE_BYTES, filter, 8)
+                // Replicas that share a machine must not all compact in the same seconds.
+                (INDEX_CACHE_BYTES, filter, 6 + (RandomState::new().hash_one(dir) % 5) as u8)
             }
         };
-        let tables = Tables { dir: dir.join("tables"), next_id: Arc::default(), tempo };
+        let (next_id, is_pressed) = Default::default();
+        let tables = Tables { dir: dir.join("tables"), next_id, tempo, is_pressed };
         let clock = SequenceNumberCounter::default();
         // Whole filters and block indexes would either grow in memory or be read again for each key.
         let tree = Config::new(dir, clock.clone(), SequenceNumberCounter::default())
@@ -93,7 +97,8 @@ impl Lsm {
         let _turn = self.publishing.lock().expect("no holder panics");
         let version = self.tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
-        let runs = runs.collect();
+        let runs: Vec<_> = runs.collect();
+        self.tables.is_pressed.store(runs.len() >= RUNS_HURRIED, Relaxed);
         let old = mem::replace(&mut *self.runs.write().expect("no holder panics"), runs);
         // Dropping a table may delete its file, which readers should not wait for.
         drop(old);
@@ -122,16 +127,13 @@ impl Tree for Lsm {
 
     fn ingest(&self, fill: &mut dyn FnMut(Sink) -> Result<()>) -> Result<()> {
         let mut ingestion = self.tree.ingestion()?;
-        let mut gulps = self.tables.gulps();
+        let mut gulps = self.tables.gulps(1);
         fill(&mut |key, value| {
             gulps.take(key.len() + value.len())?;
             Ok(ingestion.write(key, value)?)
         })?;
         ingestion.finish()?;
         self.publish();
-        if self.runs().len() >= RUNS_HURRIED {
-            self.tables.tempo.hurry();
-        }
         Ok(())
     }
 

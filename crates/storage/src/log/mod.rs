@@ -134,7 +134,7 @@ impl Log {
         if let Some(closed) = closed {
             self.trimmer.closed().push_back(closed);
         }
-        if self.spare.is_none() && self.end as u64 > self.active.bytes / 4 {
+        if self.spare.is_none() && self.end as u64 > self.active.order_next_at() {
             self.order_spare()?;
         }
         Ok(())
