@@ -27,8 +27,9 @@ const FLIGHTS_MAX: u32 = 5;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
 /// Nothing is typical of fewer other leaders than this.
 const OTHERS_MIN: usize = 3;
-/// Smaller differences are not worth a handover.
-const NEGLIGIBLE: Duration = Duration::from_micros(300);
+/// Smaller differences in strain are not worth a handover, and those in jitter are noise.
+const STRAIN_SLACK: Duration = Duration::from_millis(1);
+const JITTER_SLACK: Duration = Duration::from_micros(300);
 
 /// What a leader can see.
 pub(crate) struct View<'a> {
@@ -148,7 +149,7 @@ impl Balance {
     fn steady_seats(&self) -> impl Iterator<Item = (Seat, Duration)> {
         let least = self.jitters.iter().flatten().min().copied().unwrap_or_default();
         let known = (0..).zip(&self.jitters).filter_map(|(seat, it)| Some((seat, (*it)?)));
-        known.filter(move |&(_, jitter)| jitter <= least + NEGLIGIBLE.max(least / 4))
+        known.filter(move |&(_, jitter)| jitter <= least + JITTER_SLACK.max(least / 4))
     }
 }
 
@@ -162,7 +163,7 @@ impl View<'_> {
         }
         strains.sort_unstable();
         let typical = strains[strains.len() / 2];
-        Some((typical * percent.into() / 100).max(typical + NEGLIGIBLE))
+        Some((typical * percent.into() / 100).max(typical + STRAIN_SLACK))
     }
 
     fn machine(&self, node: Node) -> Option<&str> {

@@ -67,7 +67,7 @@ pub struct LeaderStatus {
     pub escrow_count_max: u64,
     /// The age of the oldest.
     pub escrow_age_ms: u64,
-    /// How much longer its rounds take than the quickest, or 0 if there are too few to tell.
+    /// How much longer a slow round takes than a quick one, or 0 if there are too few to tell.
     pub strain_us: u64,
     /// The peers without a live link.
     pub links_down: Vec<ShardId>,

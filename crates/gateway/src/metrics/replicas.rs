@@ -36,7 +36,7 @@ const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
     ("escrow_receipts", "The number of such receipts", |of| of.escrow_count as f64),
     ("escrow_fullest_channel", "Receipts for the peer with most", |of| of.escrow_count_max as f64),
     ("escrow_age_seconds", "The age of the oldest receipt", |of| of.escrow_age_ms as f64 / 1e3),
-    ("strain_seconds", "How long its rounds wait", |of| of.strain_us as f64 / 1e6),
+    ("strain_seconds", "Its slow rounds less its quick", |of| of.strain_us as f64 / 1e6),
     ("links_down", "Peers without a live link", |of| of.links_down.len() as f64),
     ("channels_halted", "Channels whose ends disagree", |of| of.halted.len() as f64),
 ];

@@ -1,4 +1,4 @@
-//! A leader's strain: how much longer its rounds take than the quickest of them.
+//! A leader's strain: how much longer a slow round takes than a quick one.
 //!
 //! Distance is in every round alike, and a slow follower is passed over. What is left is waiting:
 //! for a core, for the hypervisor, for the network card. Clients wait for the same things.
@@ -7,37 +7,36 @@ use std::time::{Duration, Instant};
 
 /// Rounds are taken together over this long, if there are at least this many.
 const SPAN: Duration = Duration::from_secs(1);
-const ROUNDS_MIN: u32 = 20;
-/// The most that one round counts for, so that a single stall does not look like a slow machine.
-const EXCESS_MAX: Duration = Duration::from_millis(10);
+const ROUNDS_MIN: usize = 30;
+/// Any more in one span are not counted.
+const ROUNDS_MAX: usize = 2_048;
 
 pub(super) struct Strain {
     since: Instant,
-    /// The rounds of this span: how many, their sum and the quickest.
-    count: u32,
-    sum: Duration,
-    least: Duration,
+    /// How long each round of this span took.
+    rounds: Vec<Duration>,
     /// The strains of the last spans, oldest first.
     spans: [Option<Duration>; 3],
 }
 
 impl Strain {
     pub fn new(now: Instant) -> Self {
-        Self { since: now, count: 0, sum: Duration::ZERO, least: Duration::MAX, spans: [None; 3] }
+        Self { since: now, rounds: Vec::new(), spans: [None; 3] }
     }
 
     pub fn note_round(&mut self, took: Duration) {
-        self.least = self.least.min(took);
-        self.count += 1;
-        self.sum += took.min(self.least + EXCESS_MAX);
+        self.rounds.extend((self.rounds.len() < ROUNDS_MAX).then_some(took));
     }
 
     /// Says whether a span has ended.
     pub fn poll(&mut self, now: Instant) -> bool {
         let has_ended = now >= self.since + SPAN;
         if has_ended {
-            let span = (self.count >= ROUNDS_MIN).then(|| self.sum / self.count - self.least);
-            *self = Self { spans: [self.spans[1], self.spans[2], span], ..Self::new(now) };
+            let count = self.rounds.len();
+            let mut tenth = |which: usize| *self.rounds.select_nth_unstable(count * which / 10).1;
+            let span = (count >= ROUNDS_MIN).then(|| tenth(9) - tenth(1));
+            (self.since, self.spans) = (now, [self.spans[1], self.spans[2], span]);
+            self.rounds.clear();
         }
         has_ended
     }
@@ -68,7 +67,7 @@ mod tests {
 
     #[test]
     fn neither_distance_nor_one_bad_second_is_strain() {
-        assert_eq!(strain_ms(&[[2, 6]; 3]), Some(2));
+        assert_eq!(strain_ms(&[[2, 6]; 3]), Some(4));
         assert_eq!(strain_ms(&[[2, 6]; 2]), None);
         assert_eq!(strain_ms(&[[30, 30]; 3]), Some(0));
         assert_eq!(strain_ms(&[[2, 2], [2, 500], [2, 2]]), Some(0));
