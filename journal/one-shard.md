@@ -66,6 +66,9 @@ gives the length of the queue and the pace at which it moves. Once the queue has
 transfers that would lengthen it fail with `Backlog`. A leader that answers nothing is failing over, and nothing is shed for that. The first version
 waited two tenths, and so could take a single stall for overload; the figures above are of that version.
 
+From 100,000/s to 900,000/s for 3 s and back, twice on a busy machine: p99 was 0.7 s at first, and
+then 0.2 to 0.3 s. Transfers were on time again after about 0.3 s in one run, and after a second in the other, which we did not trace.
+
 ## Many shards, little for each
 
 Eight shards at 62,500/s in the usual mix, five million wallets, on the quiet machine. Milliseconds of CPU a second on one replica's
