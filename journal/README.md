@@ -19,6 +19,7 @@ in the repository.
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
 | [tenure](tenure.md) | A leader stops speculating before it can have a successor |
+| [failover](failover.md) | Candidates ask again, voters wait for the count, and a client leaves a leader that commits nothing |
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
 | [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB |
@@ -28,6 +29,7 @@ in the repository.
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced and offers never wait: what was tried on five machines and on forty |
 | [one-shard](one-shard.md) | A leader mostly waited for memory, so it now waits for many places at once; beyond its limit, clients shed |
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
+| [background](background.md) | Snapshots, compaction, catching up and cascades go in slices, and the log in memory is level |
 | **Around the ledger** | |
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |

@@ -1,0 +1,50 @@
+# The tail of a failover
+
+**The problem.** Three of 26 failovers on real machines stalled their shard for over 500 ms, and one for a second. Two of them
+came when a zone was cut off, which leaves a bare majority. The timeout stays at 300 ms: [the tenure](tenure.md) rests on it.
+
+## The election
+
+In the simulated shard, 1,000 failovers each, from the failure to the successor's first commit. Each cell is the median, the p99
+and the worst in ms, then how many took over 500. A message takes 1 to 3 ms, or 1 to 13 with jitter. A lost one is lost for good,
+as it is while a connection is being made.
+
+| | before | asking again | and closer turns | **and no trial during a count** |
+|---|---|---|---|---|
+| leader silent | 324, 333, 728; 1 | 324, 333, 375; 0 | 320, 328, 372; 0 | 323, 331, 336; 0 |
+| with jitter | 369, 705, 917; 11 | 369, 751, 987; 10 | 365, 718, 943; 10 | 367, 399, 908; 1 |
+| two of five gone | 328, 367, 374; 0 | 328, 367, 372; 0 | 324, 346, 354; 0 | 327, 349, 357; 0 |
+| two gone, 1% lost | 330, 735, 1,510; 44 | 330, 388, 428; 0 | 325, 383, 403; 0 | 328, 386, 406; 0 |
+| two gone, 5% lost | 359, 1,545, 5,259; 211 | 339, 441, 483; 0 | 332, 440, 510; 1 | 335, 443, 513; 1 |
+| two gone, 1% lost, 30 ms round trip | 458, 858, 973; 117 | 457, 559, 612; 83 | 452, 544, 608; 39 | 455, 547, 611; 42 |
+
+- **Asking again.** With a bare majority one lost canvass or vote cost a whole timeout, and the next cost two. A candidate now
+  repeats its canvass every 15 ms, six times. Of two who split a ballot, the better claim tries again after about 50 ms.
+- **Closer turns.** Seats stand 15 ms apart, not 30. In the last column the first also waits 3 ms more.
+- **No trial during a count.** We took the tail under jitter for split votes, and were wrong. A follower with a longer log refused
+  the winner, stood at once, and was backed by voters who had not yet heard the result. It deposed the winner, and then lost, for
+  the voters had become loyal. A voter now backs no trial for 45 ms. That only withholds votes, so the tenure is as it was.
+
+A term's first op now also leaves with its first append, which saves a round trip.
+
+## Real processes
+
+Eight shards on one machine with a 2 ms round trip, each failing 20 times under 500 transfers a second, all at about the same
+moment. This was before the last column above, and the changes below. There was no needless election.
+
+| leader | stall: median, p99, worst | then, until its backlog was answered: within the shard, across shards |
+|---|---|---|
+| killed | 41, 65, 70 ms | at most 8 and 42 ms |
+| paused | 330, 345, 353 ms | at most 8 and 77 ms |
+| cut from its followers | 402, 434, 469 ms | at most 8 and 321 ms |
+
+A leader that is cut off can still be reached, and that made it the slowest case. It passed on other shards' reports, and
+the client took each `completed` for a sign of its majority, and waited another 100 ms. It also answered the knock of another
+shard's new leader, which then looked no further. The client now goes only by new commits, and a leader past its tenure lets a
+first knock pass. The same 160 then stalled for 329, 344 and 436 ms, and the backlog across shards took at most 83.
+
+## What remains
+
+Across zones a failover takes 420 to 500 ms, of which 120 are round trips, so loss takes it over the limit. About one in a thousand
+still needs a second timeout under heavy jitter. A new leader dials every other shard at once, and what those handshakes cost
+on forty machines was not measured.
