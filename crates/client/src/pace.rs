@@ -11,7 +11,7 @@ const CROWD: usize = 3;
 const CROWDED_GAP: Duration = Duration::from_micros(500);
 
 /// This many writes within this span make a connection busy.
-const BUSY_WRITES: u32 = 32;
+const BUSY_WRITES: u32 = 64;
 const BUSY_SPAN: Duration = Duration::from_millis(250);
 
 /// Requests are known by their numbers, which rise.

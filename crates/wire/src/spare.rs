@@ -24,10 +24,10 @@ const COPIED_BYTES_MAX: usize = 4 << 10;
 pub const PATCH_BYTES_MAX: usize = 2 * COPIED_BYTES_MAX + 32;
 
 /// Writes that are further apart than this do not take turns.
-const BUSY_GAP: Duration = Duration::from_millis(10);
+const BUSY_GAP: Duration = Duration::from_millis(5);
 
 /// How long the main connection waits for a next write, to carry what has gone by the spare.
-const CATCH_UP_AFTER: Duration = Duration::from_millis(25);
+const CATCH_UP_AFTER: Duration = Duration::from_millis(10);
 
 /// What a client's connection is for. The number pairs the two, and since a spare speaks with the
 /// main one's token, it must be as hard to guess.
@@ -156,7 +156,7 @@ mod tests {
 
     #[test]
     fn a_busy_stream_takes_turns_and_each_write_repeats_the_one_before() {
-        let sender = write_at(&[(0, "a"), (1, "b"), (2, "c"), (3, "d"), (4, ""), (28, "")]);
+        let sender = write_at(&[(0, "a"), (1, "b"), (2, "c"), (3, "d"), (4, ""), (13, "")]);
         assert_eq!(texts(&sender.main), ["a", "bc", "d"]);
         assert_eq!(texts(&sender.spare), ["ab", "cd"]);
     }
@@ -164,14 +164,14 @@ mod tests {
     #[test]
     fn a_thin_stream_and_bulk_keep_to_the_main_connection() {
         let bulk = "x".repeat(COPIED_BYTES_MAX + 1);
-        let sender = write_at(&[(0, "a"), (10, "b"), (20, "c"), (21, &bulk), (22, "d")]);
+        let sender = write_at(&[(0, "a"), (5, "b"), (10, "c"), (11, &bulk), (12, "d")]);
         assert_eq!((sender.main.len(), sender.spare.len()), (5, 0));
     }
 
     proptest! {
         #[test]
         fn the_stream_arrives_whole_whatever_becomes_of_the_patches(
-            writes in prop::collection::vec((0..30u64, 0..9usize, any::<bool>(), 0..40usize), 0..60),
+            writes in prop::collection::vec((0..8u64, 0..9usize, any::<bool>(), 0..40usize), 0..60),
             picks in prop::collection::vec(any::<prop::sample::Index>(), 200),
         ) {
             let (mut now, mut sender) = (Instant::now(), Sender::default());
