@@ -16,6 +16,9 @@ are in the documents. Two of the findings came from real machines, and could not
 | A snapshot freed all the log before it at once | At most 128 entries a turn |
 | A page of history was 256 reads in one turn, and feeds took 8,192 events | 32 reads a turn; one full page of a feed. These were changed on reading the code, and not measured |
 
+With history sliced, a test of floods failed once: bulk reads filled the queue of reads, and a bystander's single one was refused.
+Answers that come later probably push back on a flood later. Single reads now have room of their own.
+
 ## What held the machine up
 
 On real machines, 15 MB/s in synced pieces of 4 MiB stalled the *network*: 1.2 to 2.4% of a bare probe's round trips took over

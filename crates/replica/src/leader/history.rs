@@ -12,7 +12,7 @@ use tollgate_wire::{Refusal, Reply};
 use crate::{Caller, Context};
 
 /// The most pages that are being gathered.
-const WALKS_MAX: usize = 4_096;
+const WALKS_MAX: usize = 1_024;
 /// The most events that are read in one step, for all of them.
 const STEP_EVENTS: usize = 32;
 

@@ -14,6 +14,8 @@ use crate::{Caller, Context};
 
 /// The most reads that wait, each wallet of a bulk read counting as one.
 const READS_MAX: usize = 100_000;
+/// Further room that only single reads may take, so that a flood of bulk ones cannot keep them out.
+const SINGLE_READS_RESERVED: usize = READS_MAX / 4;
 const BARRIERS_IN_FLIGHT_MAX: u64 = 2;
 /// The most events in a page of history.
 const HISTORY_PAGE_MAX: u16 = 256;
@@ -55,7 +57,8 @@ pub(super) struct Reads {
 
 impl Reads {
     pub fn defer(&mut self, now: Instant, read: Read) -> Result<(), Refusal> {
-        if self.weight >= READS_MAX && read.caller().is_some() {
+        let limit = READS_MAX + if read.weight() == 1 { SINGLE_READS_RESERVED } else { 0 };
+        if self.weight >= limit && read.caller().is_some() {
             return Err(Refusal::Overloaded);
         }
         self.weight += read.weight();
@@ -176,5 +179,23 @@ impl Leader {
             return Err(Refusal::NotEmpty);
         }
         Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_wire::BATCH_MAX;
+
+    use super::*;
+
+    #[test]
+    fn bulk_reads_leave_room_for_a_single_one() {
+        let (mut reads, caller) = (Reads::default(), Caller { session: 1, request: 1 });
+        let mut read = |count| {
+            let wallets = vec![WalletId::new(1).unwrap(); count];
+            reads.defer(Instant::now(), Read::Request(caller, Request::Balances(wallets)))
+        };
+        while read(BATCH_MAX).is_ok() {}
+        assert_eq!(read(1), Ok(()));
     }
 }
