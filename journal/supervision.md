@@ -16,6 +16,14 @@ The signal follows the parent *thread*, not the process. So children are started
 that exists for nothing else. Each child asks for the signal itself, which needs no `unsafe`, and
 then checks that its parent is still the supervisor. Other systems poll for that; they are untested.
 
+## Hangups
+
+When a shell ends and leaves a stopped process in its group, the kernel sends SIGHUP and SIGCONT. Twice that
+killed a replica which the check from outside had paused, and the run was repeated with no fix. A supervisor's
+children were safe from it, each in a group of its own, but `up` itself died with its terminal, and took them along
+undrained. `up`, `replica` and `gateway` now let the signal pass. Taking it as a request to drain was the other
+choice, but a dropped login is no such request. `dev` still ends with its terminal, or it would keep its port unseen.
+
 ## Ports
 
 Asking the kernel for any free port gives one from the range that outgoing connections use too, so

@@ -1,6 +1,6 @@
-//! The request to stop.
+//! The request to stop, and a signal that is none.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -14,4 +14,10 @@ pub fn stop() -> io::Result<impl Future<Output = ()> + Send + 'static> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Lets SIGHUP pass from now on. It comes when a terminal closes, or when a shell ends and leaves a
+/// paused process behind, and neither is a reason to take a part of the ledger down undrained.
+pub fn outlive_hangups() -> io::Result<()> {
+    signal_hook::flag::register(signal_hook::consts::SIGHUP, Arc::default()).map(drop)
 }

@@ -88,6 +88,10 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<Exit> {
+        // `dev` is a person's own command, and ends with their terminal as any other does.
+        if matches!(self, Self::Up(_) | Self::Replica(_) | Self::Gateway(_)) {
+            crate::signals::outlive_hangups()?;
+        }
         match self {
             Self::Dev(args) => light(dev::run(args)),
             Self::Init(args) => init::run(args),

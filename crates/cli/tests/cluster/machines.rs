@@ -249,6 +249,21 @@ async fn every_gateway_names_the_one_beside_the_leader_and_bench_outlives_one_th
 }
 
 #[tokio::test]
+async fn a_hangup_stops_no_process_of_a_machine() {
+    let (mut site, load) = Site::found().await;
+    site.hints_lead_to(|_| true).await;
+    let processes = processes_in(site.scratch.path());
+    site.machines.values().for_each(|up| up.signal(Signal::HUP));
+    for (pid, _) in &processes {
+        kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), Signal::HUP).unwrap();
+    }
+    site.hints_lead_to(|_| true).await;
+    assert_eq!(processes_in(site.scratch.path()), processes);
+    load.finish().await;
+    assert_eq!(site.stop("a", Signal::TERM).await, Some(0));
+}
+
+#[tokio::test]
 async fn a_machines_seats_are_shared_among_the_others() {
     let (mut site, load) = Site::found().await;
     site.run("replace c").await.says(0, "Done").says(0, "a shard stops if machine");

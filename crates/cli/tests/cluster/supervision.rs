@@ -1,10 +1,17 @@
 //! `tollgate dev` as a process: it restarts what crashes, resumes, and leaves nothing behind.
 
-use std::path::Path;
+use std::{fs, path::Path, process::Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
+use tollgate_wire::Node;
 
-use crate::harness::{Daemon, Ran, SETTINGS, Scratch, is_alive, processes_in, tollgate, until};
+use crate::harness::{
+    Daemon, Dev, Ran, SETTINGS, Scratch, is_alive, processes_in, tollgate, until,
+};
 
 async fn dev(dir: &Path, flags: &str) -> (Daemon, String) {
     let mut daemon = Daemon::start(tollgate(dir, &format!("dev --port 0 {SETTINGS} {flags}")));
@@ -69,4 +76,38 @@ async fn it_resumes_on_other_ports_if_its_own_are_taken() {
     let (_daemon, url) = dev(dir, "").await;
     run(dir, &url, "status --check").await.says(0, "6 of 6 replicas up");
     assert_eq!(run(dir, &url, "audit --json").await.json()["issued"], 40_000);
+}
+
+/// A shell's process group, which is killed when this is dropped.
+struct Job(Pid);
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        _ = kill_process_group(self.0, Signal::KILL);
+    }
+}
+
+/// When a shell ends and leaves a paused process in its group, the kernel sends that SIGHUP.
+#[tokio::test]
+async fn a_paused_replica_outlives_the_shell_that_started_it() {
+    let (dev, node) = (Dev::start(1, 1).await, Node { shard: 0, seat: 0 });
+    let line = fs::read_to_string(format!("/proc/{}/cmdline", dev.pid_of(node).unwrap())).unwrap();
+    dev.kill(node).await;
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#""$@" 2>/dev/null & echo $!; read _"#, "sh"]);
+    shell.args(line.split_terminator('\0')).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut shell = shell.process_group(0).spawn().unwrap();
+    let job = Job(Pid::from_raw(shell.id().unwrap().cast_signed()).unwrap());
+    let mut lines = BufReader::new(shell.stdout.take().unwrap()).lines();
+    let pid: u32 = lines.next_line().await.unwrap().unwrap().parse().unwrap();
+    dev.wallet(0, 1).await;
+
+    kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), Signal::STOP).unwrap();
+    let stat = async || fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    until(stat, |stat| stat.contains(") T ")).await;
+    // This closes its input, which ends it.
+    shell.wait().await.unwrap();
+    _ = kill_process_group(job.0, Signal::CONT);
+    until(async || dev.status(node).await.is_some(), |&answers| answers || !is_alive(pid)).await;
+    assert!(is_alive(pid));
 }

@@ -82,10 +82,14 @@ impl Daemon {
         rest(&log).unwrap_or_else(|| panic!("it ended without printing {text:?}:\n{log}"))
     }
 
-    /// Sends it a signal, and gives its exit code.
-    pub async fn stop(mut self, signal: Signal) -> Option<i32> {
+    pub fn signal(&self, signal: Signal) {
         let pid = Pid::from_raw(self.child.id().unwrap().cast_signed()).unwrap();
         kill_process(pid, signal).unwrap();
+    }
+
+    /// Sends it a signal, and gives its exit code.
+    pub async fn stop(mut self, signal: Signal) -> Option<i32> {
+        self.signal(signal);
         self.ended().await
     }
 
