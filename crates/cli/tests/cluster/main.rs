@@ -19,6 +19,7 @@ mod machines;
 mod readme;
 mod rollback;
 mod security;
+mod spare;
 mod supervision;
 mod tiers;
 mod versions;

@@ -35,7 +35,8 @@ impl<M: Message> Network<M> {
         }
     }
 
-    /// Finds room for one more. Those who have shown no valid token cannot keep others out.
+    /// Finds room for one more. Neither those who have shown no valid token, nor spares, can keep
+    /// others out.
     pub(super) fn add_client(
         &mut self,
         now: Instant,
@@ -45,10 +46,11 @@ impl<M: Message> Network<M> {
         let party = Party::Client { known: false };
         if self.clients >= self.clients_max {
             let unknown = self.connections.iter().filter(|(_, each)| each.party == party);
-            let oldest = unknown.map(|(id, _)| *id).min().ok_or_else(|| {
+            let spare = || self.connections.values().find_map(|each| each.spare);
+            let weakest = unknown.map(|(id, _)| *id).min().or_else(spare).ok_or_else(|| {
                 format!("this replica has {} clients already; share connections", self.clients)
             })?;
-            self.close(now, oldest, Hangup::Displaced);
+            self.close(now, weakest, Hangup::Displaced);
         }
         self.connection(id).name = name;
         self.clients += 1;

@@ -29,7 +29,7 @@ pub enum Hangup {
     TimedOut,
     #[error("too much was waiting in its buffers")]
     Slow,
-    #[error("it had proved nothing, and its place was needed")]
+    #[error("it was a spare or had proved nothing, and its place was needed")]
     Displaced,
     #[error("the seat has a newer connection, or a new holder")]
     Superseded,

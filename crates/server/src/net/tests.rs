@@ -412,3 +412,19 @@ fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
     all.last_words(spare);
     assert_eq!((all.networks[0].connections.len(), all.networks[0].clients), (0, 0));
 }
+
+#[test]
+fn a_spare_gives_its_place_to_a_client() {
+    let mut all = Shardlet::open();
+    let greeting = |purpose| framed(&Hello { purpose: Some(purpose), ..hello() });
+    let _main = all.connect(&[greeting(Purpose::Main(7)), framed(&ping())].concat());
+    all.run_until(|all| !all.received[0].is_empty());
+    let Incoming::Call(id, _) = all.received[0][0] else { panic!("it is a call") };
+    all.respond(id, Ok(Reply::Done), Duration::ZERO);
+    let _spare = all.connect(&greeting(Purpose::Spare(7)));
+    all.run_until(|all| all.networks[0].clients == 2);
+
+    all.networks[0].clients_max = 2;
+    let _newcomer = all.client();
+    assert_eq!((all.networks[0].connections[&id].spare, all.networks[0].clients), (None, 2));
+}
