@@ -30,6 +30,8 @@ const OTHERS_MIN: usize = 3;
 /// Smaller differences in strain are not worth a handover, and those in jitter are noise.
 const STRAIN_SLACK: Duration = Duration::from_millis(1);
 const JITTER_SLACK: Duration = Duration::from_micros(300);
+/// Far more strain than any leader measures. What others tell of could otherwise overflow.
+const BELIEVED_MAX: Duration = Duration::from_secs(3_600);
 
 /// What a leader can see.
 pub(crate) struct View<'a> {
@@ -162,7 +164,7 @@ impl View<'_> {
             return None;
         }
         strains.sort_unstable();
-        let typical = strains[strains.len() / 2];
+        let typical = strains[strains.len() / 2].min(BELIEVED_MAX);
         Some((typical * percent.into() / 100).max(typical + STRAIN_SLACK))
     }
 
@@ -245,6 +247,14 @@ mod tests {
         let mut forbidden = Scene { strain: 5, ..Scene::new(0) };
         forbidden.cluster.settings.strain_limit_percent = 0;
         assert_eq!(forbidden.next_move(), None);
+    }
+
+    #[test]
+    fn no_strain_that_others_tell_of_is_too_large() {
+        let mut scene = Scene::new(0);
+        let others = (1..6).map(|shard| (Node { shard, seat: 0 }, Some(Duration::MAX))).collect();
+        let view = View { cluster: &scene.cluster, strain: None, others, followers: Vec::new() };
+        assert_eq!(scene.balance.review(scene.now, &view), None);
     }
 
     #[test]
