@@ -136,6 +136,9 @@ impl Draft {
             Piece::Pages { pages, .. } => {
                 let more = pages_from(books, self.next as usize, bytes);
                 self.next += more.len() as u64;
+                // A page cannot be split, so a large one takes the room of several slices.
+                self.slices +=
+                    (more.iter().map(Bytes::len).sum::<usize>() / bytes).saturating_sub(1);
                 pages.extend(more);
                 self.next < PAGES as u64
             }
@@ -154,4 +157,30 @@ pub(crate) fn pages_from(books: &Books, first: usize, bytes_max: usize) -> Vec<B
         Some(page.into())
     });
     pages.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{MemoryArchive, Op, WalletId};
+
+    use super::*;
+
+    /// Sixteen pages of a very large shard would not fit in a frame.
+    #[test]
+    fn a_page_that_is_larger_than_a_piece_travels_alone() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        let wallets = (1..100_000).filter_map(WalletId::new).collect();
+        books.apply(&Op::Open(wallets), 0, &mut archive).unwrap();
+        assert!(books.page(1).len() > PIECE_BYTES_MIN);
+
+        let (now, position) = (Instant::now(), Position { term: 1, index: 1 });
+        let (mut loans, mut sent) = (Loans::new(PIECE_BYTES_MIN), Vec::new());
+        let ask = Ask { applied: 0, last_event: books.last_event(), bound: Some((position, 1)) };
+        loans.lend(now, (1, ask), Some((position, &books)), &archive);
+        while sent.is_empty() {
+            loans.poll(now, &archive, |_, piece| sent.push(piece));
+        }
+        let CatchUp::Piece(_, Piece::Pages { pages, .. }) = &sent[0] else { panic!("{sent:?}") };
+        assert_eq!(pages.len(), 1);
+    }
 }
