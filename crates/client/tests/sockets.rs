@@ -1,11 +1,15 @@
 //! The client over real sockets, against replicas that say what the test tells them to. That lets
 //! the audit meet books that no real cluster would keep.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpListener, TcpStream},
+    sync::watch,
 };
 use tollgate_client::{Audit, Client, ErrorKind, Options};
 use tollgate_ledger::{Amount, Attempt, ChannelCut, Cut, Kind, Status, Tier, Transfer, WalletId};
@@ -16,6 +20,9 @@ use tollgate_wire::{
 };
 
 type Script = Arc<dyn Fn(Request) -> Result<Reply, Refusal> + Send + Sync>;
+
+/// The last shard that any replica here was told to hurry towards.
+static HURRIED: LazyLock<watch::Sender<Option<u16>>> = LazyLock::new(Default::default);
 
 /// Starts a replica that believes `leader` leads, and gives its port.
 async fn replica(
@@ -47,8 +54,12 @@ async fn serve(mut socket: TcpStream, welcome: Welcome, script: Script) -> std::
             frame::encode(&welcome, &mut outbound);
         }
         while let Some(call) = frame::decode(&mut rest, CALL_BYTES_MAX).unwrap() {
-            if let Call::Request(request, asked) = call {
-                frame::encode(&Response { request, result: script(asked) }, &mut outbound);
+            match call {
+                Call::Request(request, asked) => {
+                    frame::encode(&Response { request, result: script(asked) }, &mut outbound);
+                }
+                Call::Hurry(to) => _ = HURRIED.send_replace(Some(to)),
+                Call::Token(_) => {}
             }
         }
         inbound.drain(..inbound.len() - rest.len());
@@ -276,4 +287,23 @@ async fn the_audit_names_a_shard_that_it_cannot_reach() {
     let client = client(&[&[Books::sound().port().await], &[DEAD]]);
     let audit = client.with_deadline(Duration::from_secs(1)).audit().await;
     assert!(!audit.balanced && audit.unreachable.iter().any(|(shard, _)| *shard == 1));
+}
+
+#[tokio::test]
+async fn spending_what_has_just_been_paid_tells_the_leader_that_it_came_from_to_hurry() {
+    let client = client(&[&[replica(Ok(1), 0, completes).await], &[DEAD]]);
+    let pay = |id: &str, payee: &str| {
+        let (id, kind) = (id.parse().unwrap(), Kind::Payment(payee.parse().unwrap()));
+        client.submit(Transfer { id, kind, amount: Amount(5) }, Tier::Instant, false)
+    };
+    // A payment is remembered only briefly, so a busy machine may need several tries.
+    for _ in 0..1_000 {
+        let funding = pay("70:a", "71");
+        pay("71:a", "73");
+        funding.settled().await.unwrap();
+        if *HURRIED.borrow() == Some(1) {
+            return;
+        }
+    }
+    panic!("it was never told");
 }

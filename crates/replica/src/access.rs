@@ -26,6 +26,11 @@ impl Access {
         };
     }
 
+    /// Whether the session's token has any rights at all.
+    pub fn is_known(&self, books: &Books, session: Session) -> bool {
+        self.check(books, session, Some(Scope::Transfer)) != Err(Refusal::Unauthenticated)
+    }
+
     pub fn check(
         &self,
         books: &Books,

@@ -1,9 +1,12 @@
 //! What a leader does in corners that no story reaches.
 
-use tollgate_ledger::{Kind, MemoryArchive, Tier, Transfer};
-use tollgate_wire::Counters;
+use tollgate_consensus::{Disk, Position, Recovered};
+use tollgate_ledger::{Attempt, Kind, MemoryArchive, Tier, Transfer};
+use tollgate_speculation::{News, Offer};
+use tollgate_wire::{Call, Cluster, Counters, Node, Placement, Shard, Token};
 
 use super::*;
+use crate::{Boot, Replica};
 
 /// Runs `test` on a new leader of shard 0 of two, whose books have applied `op`.
 fn lead(op: &Op, test: impl FnOnce(&mut Leader, &mut Context)) {
@@ -37,4 +40,56 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
         assert_eq!(answers, [&Err(Refusal::Overloaded)]);
         assert_eq!(leader.speculation.effects.ops, []);
     });
+}
+
+/// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
+fn linked_replica(now: Instant, root: &Token) -> Replica<MemoryArchive> {
+    let shard = Shard { seats: vec![Placement { machine: "m".into(), port: 1, generation: 0 }] };
+    let cluster = Cluster {
+        id: "ours".into(),
+        revision: 1,
+        dev: false,
+        root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
+        restored_from: None,
+        settings: Settings::default(),
+        machines: Vec::new(),
+        shards: vec![shard; 2],
+    };
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    books.apply(&Op::Begin(1, [0; 32]), 0, &mut archive).unwrap();
+    let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
+    let recovered = Recovered::new(Disk::Founding, snapshot);
+    let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+    let mut replica = Replica::new(boot, archive, now);
+    let cx = &mut replica.state.at(now);
+    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Knock(1));
+    replica.leader = Some(leader);
+    replica
+}
+
+#[test]
+fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
+    let (now, root) = (Instant::now(), Token::from("root"));
+    let mut replica = linked_replica(now, &root);
+    let has_sent = |replica: &mut Replica<_>| {
+        replica.leader.as_mut().unwrap().flush_links(&mut replica.state.at(now));
+        !std::mem::take(&mut replica.state.out.peers).is_empty()
+    };
+    // No time passes, so the budget runs out.
+    while has_sent(&mut replica) {
+        let (id, payee) = ("2:a".parse().unwrap(), "1".parse().unwrap());
+        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let offer = Offer { attempt: Attempt { term: 1, number: 1 }, transfer, depth: 0 };
+        replica.leader.as_mut().unwrap().speculation.effects.news.push((1, News::Offer(offer)));
+    }
+    let mut hurry = |token, to| {
+        replica.handle_call(now, 7, Call::Token(token));
+        replica.handle_call(now, 7, Call::Hurry(to));
+        has_sent(&mut replica)
+    };
+    assert!(!hurry(None, 1) && !hurry(Some("guess".into()), 1));
+    assert!(!hurry(Some(root.clone()), 0) && !hurry(Some(root.clone()), ShardId::MAX));
+    assert!(hurry(Some(root.clone()), 1));
+    assert!(!hurry(Some(root), 1), "nothing is left to hurry");
 }
