@@ -100,7 +100,8 @@ impl<A: Archive> Replica<A> {
             }
             request => {
                 if let Request::Checkpoint(number) = request {
-                    self.checkpoints.note_asked(number.min(self.books().checkpoint() + 1));
+                    let next = self.books().checkpoint().saturating_add(1);
+                    self.checkpoints.note_asked(number.min(next));
                 }
                 let leader = self.leader.as_mut().expect("followers were turned away");
                 return leader.serve(&mut self.state.at(now), caller, request).map(|()| None);

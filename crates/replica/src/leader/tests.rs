@@ -43,7 +43,7 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
 }
 
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
-fn linked_replica(now: Instant, root: &Token) -> Replica<MemoryArchive> {
+fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
     let shard = Shard { seats: vec![Placement { machine: "m".into(), port: 1, generation: 0 }] };
     let cluster = Cluster {
         id: "ours".into(),
@@ -56,7 +56,9 @@ fn linked_replica(now: Instant, root: &Token) -> Replica<MemoryArchive> {
         shards: vec![shard; 2],
     };
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    books.apply(&Op::Begin(1, [0; 32]), 0, &mut archive).unwrap();
+    for op in [Op::Begin(1, [0; 32]), Op::Cut(checkpoint)] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let recovered = Recovered::new(Disk::Founding, snapshot);
     let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
@@ -71,7 +73,7 @@ fn linked_replica(now: Instant, root: &Token) -> Replica<MemoryArchive> {
 #[test]
 fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
     let (now, root) = (Instant::now(), Token::from("root"));
-    let mut replica = linked_replica(now, &root);
+    let mut replica = linked_replica(now, &root, 1);
     let has_sent = |replica: &mut Replica<_>| {
         replica.leader.as_mut().unwrap().flush_links(&mut replica.state.at(now));
         !std::mem::take(&mut replica.state.out.peers).is_empty()
@@ -92,4 +94,13 @@ fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
     assert!(!hurry(Some(root.clone()), 0) && !hurry(Some(root.clone()), ShardId::MAX));
     assert!(hurry(Some(root.clone()), 1));
     assert!(!hurry(Some(root), 1), "nothing is left to hurry");
+}
+
+#[test]
+fn the_checkpoint_with_the_last_number_can_be_asked_for() {
+    let (now, root) = (Instant::now(), Token::from("root"));
+    let mut replica = linked_replica(now, &root, u64::MAX);
+    replica.handle_call(now, 7, Call::Token(Some(root)));
+    replica.handle_call(now, 7, Call::Request(1, Request::Checkpoint(u64::MAX)));
+    assert_eq!(replica.leader.unwrap().auditors.len(), 1);
 }
