@@ -1,5 +1,7 @@
-//! The state machine that a replica drives: its controls, and the poll that returns its work.
+//! The state machine that a replica drives: what it holds, and its controls.
 
+mod candidacy;
+mod poll;
 mod receive;
 
 use std::time::{Duration, Instant};
@@ -10,16 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::election::Election;
 use crate::leadership::Leadership;
-use crate::message::{Body, Canvass, Recalls, Report};
+use crate::message::Recalls;
 use crate::node::Node;
-use crate::outbox::{After, Outbox};
+use crate::outbox::Outbox;
 use crate::record::BySeat;
 use crate::rejoin::Rejoin;
 use crate::roster::Roster;
-use crate::{Config, Entry, Limits, Message, Mute, Position, Recovered, Seat, Standing, Write};
-
-/// How long to sleep when no timer is running.
-const IDLE_WAKE: Duration = Duration::from_secs(1);
+use crate::{Config, Entry, Limits, Message, Mute, Position, Recovered, Seat, Write};
 
 /// What a replica is to its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,178 +295,6 @@ impl Consensus {
         if seat != self.config.seat && self.node.leader() == Some(seat) {
             self.election.lost_leader(now, seat);
         }
-    }
-
-    /// Runs the timers, and adds all the work there is to `out`.
-    pub fn poll(&mut self, now: Instant, out: &mut Output) {
-        self.now = now;
-        self.node.trim(self.applied, self.snapshot, &self.limits);
-        if self.rejoin.is_under_way() {
-            self.advance_rejoin();
-        }
-        if self.may_stand() && self.election.take_turn(now) {
-            self.stand(None);
-        }
-        self.repeat_canvass();
-        self.note_progress();
-        self.lead();
-        self.send_reports();
-        self.flush(out);
-        self.hand_out(out);
-    }
-
-    /// When to poll again if nothing else happens first.
-    pub fn next_wake(&self) -> Instant {
-        let timer = match &self.leadership {
-            _ if self.applied < self.node.reached().index => Some(self.now),
-            Some(leadership) => leadership.next_wake(&self.node),
-            None if self.rejoin.is_under_way() => Some(self.greet_at),
-            None => self.may_stand().then(|| self.election.next_wake()),
-        };
-        timer.unwrap_or(self.now + IDLE_WAKE)
-    }
-
-    fn advance_rejoin(&mut self) {
-        let (met, last) = (self.roster.met(), self.node.log().last());
-        if let Some(term) = self.rejoin.seek_floor(self.now, &self.config, met, last) {
-            self.node.spend_vote(term);
-            self.roster.count_boot();
-        }
-        if self.rejoin.try_join(self.node.synced()) {
-            self.election.joined(self.now);
-            self.config.peers().for_each(|seat| self.owe_report(seat, Ask::No));
-        } else if self.now >= self.greet_at {
-            self.greet_at = self.now + self.config.heartbeat;
-            self.config.peers().for_each(|seat| self.owe_report(seat, Ask::Yes));
-        }
-    }
-
-    fn is_willing(&self) -> bool {
-        self.mute().is_none() && !self.retired
-    }
-
-    /// One whose disk is behind would only win to hold the shard up.
-    fn may_stand(&self) -> bool {
-        self.is_willing() && self.leadership.is_none() && self.node.writer.is_idle()
-    }
-
-    fn stand(&mut self, handover: Option<Recalls>) {
-        let term = self.term();
-        let canvasses = self.node.campaign(handover);
-        self.canvass(term, canvasses);
-    }
-
-    /// Follows up a step in our own candidacy, taken in `term`.
-    fn canvass(&mut self, term: u64, canvasses: Vec<(Seat, Canvass)>) {
-        if self.term() > term {
-            self.election.await_outcome(self.now, self.term());
-        }
-        for (to, canvass) in canvasses {
-            self.outbox.send(After::Everything, to, Body::Canvass(canvass));
-            self.election.sent(self.now, canvass);
-        }
-        self.track_leadership();
-    }
-
-    fn repeat_canvass(&mut self) {
-        let is_standing =
-            matches!(self.node.state(), StateRole::PreCandidate | StateRole::Candidate);
-        if let Some(canvass) = self.election.take_repeat(self.now, is_standing) {
-            for to in self.config.peers() {
-                self.outbox.send(After::Everything, to, Body::Canvass(canvass));
-            }
-        }
-    }
-
-    /// Begins or ends a leadership, to match what `raft` has decided.
-    fn track_leadership(&mut self) {
-        // A single seat wins before its vote is on disk, and after a crash would lead the term again.
-        let durable = self.config.seats > 1 || self.node.synced().term == self.term();
-        let leads = self.node.state() == StateRole::Leader && durable;
-        if leads && self.leadership.is_none() {
-            self.leadership =
-                Some(Leadership::new(self.now, &self.config, self.limits, &mut self.node));
-            self.election.heard_leader(self.now, self.config.seat);
-        } else if !leads && self.leadership.take().is_some() {
-            self.election.await_outcome(self.now, self.term());
-        }
-    }
-
-    fn lead(&mut self) {
-        let Some(leadership) = &mut self.leadership else { return };
-        if leadership.is_failing(self.now, &self.node) && !self.election.is_held(self.now) {
-            self.node.step_down();
-            return self.track_leadership();
-        }
-        leadership.feed(self.now, &mut self.node, &self.roster, &mut self.outbox);
-        while let Some(seat) = self.leadership.as_mut().and_then(|l| l.take_admitted(&self.node)) {
-            self.owe_report(seat, Ask::No);
-        }
-    }
-
-    /// Gathers the evidence by which an old disk will later be known.
-    fn note_progress(&mut self) {
-        self.roster.note_reached(self.config.seat, self.node.reached());
-        for seat in self.config.peers().filter(|_| self.leadership.is_some()) {
-            let index = self.node.progress(seat).matched.min(self.node.commit());
-            if let Some(position) = self.node.log().position(index) {
-                self.roster.note_reached(seat, position);
-            }
-        }
-    }
-
-    fn owe_report(&mut self, seat: Seat, ask: Ask) {
-        let due = &mut self.reports_due[usize::from(seat)];
-        *due = Some(ask).max(*due);
-    }
-
-    fn send_reports(&mut self) {
-        for seat in self.config.peers() {
-            let Some(ask) = self.reports_due[usize::from(seat)].take() else { continue };
-            let report = Report {
-                asking: ask == Ask::Yes,
-                needs_floor: self.rejoin.needs_floor(),
-                floor: self.leadership.as_ref().and_then(|lead| lead.floor(&self.node, seat)),
-                term: self.term(),
-                last: self.node.log().last(),
-                doubt: self.rejoin.doubt(),
-                met: *self.roster.met(),
-                known: *self.roster.known(),
-            };
-            self.outbox.send(After::Everything, seat, Body::Report(Box::new(report)));
-        }
-    }
-
-    fn flush(&mut self, out: &mut Output) {
-        let standing = Standing {
-            term: self.term(),
-            vote: self.node.vote(),
-            generation: self.roster.generation(),
-            doubt: self.rejoin.doubt(),
-            seats: *self.roster.known(),
-        };
-        let (last, commit) = (self.last_index(), self.commit_index());
-        out.writes.extend(self.node.writer.flush(self.now, standing, last, commit));
-        self.outbox.release(&self.node.writer, |to, body| {
-            if matches!(body, Body::Ack(_)) {
-                self.acked_at = self.now;
-            }
-            out.messages.push((to, self.roster.address(to, body)));
-        });
-    }
-
-    fn hand_out(&mut self, out: &mut Output) {
-        let through = self.node.reached().index;
-        if self.applied < through {
-            for entry in self.node.log().read(self.applied, through, self.limits.apply_bytes) {
-                self.applied = entry.position.index;
-                out.committed.push(entry.clone());
-            }
-        }
-        if let Some(leadership) = &mut self.leadership {
-            out.barriers.extend(std::iter::from_fn(|| leadership.take_passed(self.applied)));
-        }
-        out.need_snapshot = self.need_snapshot.take().or(out.need_snapshot);
     }
 
     /// Another process holds `seat` now.

@@ -1,22 +1,25 @@
 //! The replica: what it holds, and the step that moves it on.
 
+mod receive;
+mod term;
+
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
 use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Op, Term};
-use tollgate_wire::{Cluster, Counters, Leadership, Lot, Node, ReplicaStatus, Role, Settings};
+use tollgate_wire::{Cluster, Counters, Lot, Node, ReplicaStatus, Role, Settings};
 
 use crate::{
-    Boot, Context, Output, PeerMessage,
+    Boot, Context, Output,
     access::Access,
-    balance::{Balance, Move, View},
+    balance::Balance,
     checkpoints::Checkpoints,
     gossip::Gossip,
-    leader::{Leader, LinkMessage},
+    leader::Leader,
     loans::{Loans, PIECE_BYTES},
     message::Body,
-    snapshots::{CatchUp, Snapshots},
-    witnesses::{self, Witnesses},
+    snapshots::Snapshots,
+    witnesses::Witnesses,
 };
 
 /// One replica of one shard. Poll it after each batch of other calls, and at its next wake.
@@ -108,86 +111,6 @@ impl<A: Archive> Replica<A> {
     pub fn with_limits(mut self, limits: consensus::Limits) -> Self {
         self.loans = Loans::new(limits.append_bytes);
         Self { consensus: self.consensus.with_limits(limits), ..self }
-    }
-
-    /// Takes a message from another replica.
-    pub fn handle_peer(&mut self, now: Instant, from: Node, message: PeerMessage) {
-        if from == self.node || self.cluster().placement(from).is_none() {
-            return;
-        }
-        match (message.0, from.shard == self.node.shard) {
-            (Body::Consensus(message), true) => {
-                self.consensus.handle_message(now, from.seat, message)
-            }
-            (Body::CatchUp(message), true) => self.handle_catch_up(now, from, message),
-            (Body::Digest { checkpoint, digest }, true) => {
-                self.checkpoints.handle_digest(from.seat, checkpoint, digest);
-            }
-            (Body::Flight(count), true) => self.balance.note_flight(now, count),
-            (Body::Link(message), false) => self.handle_link(now, from, message),
-            (Body::Summons, false) => {
-                let testimony = witnesses::testimony(self.books(), from.shard);
-                self.state.out.peers.push((from, Body::Testimony(testimony).into()));
-            }
-            (Body::Testimony(committed), false) => self.consensus.handle_testimony(committed),
-            (Body::Revision(theirs), _) => {
-                self.gossip.handle_revision(from, theirs, &mut self.state.out)
-            }
-            (Body::Cluster(cluster), _) => self.handle_cluster(now, *cluster),
-            _ => {}
-        }
-    }
-
-    fn handle_catch_up(&mut self, now: Instant, from: Node, message: CatchUp) {
-        let State { books, archive, out, .. } = &mut self.state;
-        match message {
-            CatchUp::Ask(ask) => {
-                // A mute replica's books may be from a history that its shard has lost.
-                let books = self.consensus.mute().is_none().then_some((self.applied, &*books));
-                let refusal = self.loans.lend(now, (from.seat, ask), books, archive);
-                out.peers.extend(refusal.map(|refusal| (from, Body::CatchUp(refusal).into())));
-            }
-            CatchUp::Piece(seam, piece) => {
-                let taken = self.snapshots.take(now, (from.seat, seam, piece), books, archive);
-                if taken.is_err() && self.consensus.leader() == Some(from.seat) {
-                    tracing::error!("this replica holds events that its shard has lost");
-                    self.consensus.diverge();
-                }
-            }
-        }
-    }
-
-    fn handle_link(&mut self, now: Instant, from: Node, message: LinkMessage) {
-        if let Some(leader) = &mut self.leader {
-            leader.handle_link(&mut self.state.at(now), from, message);
-        } else if message.seeks_leader() {
-            let redirect = Body::Link(LinkMessage::Redirect(self.leadership()));
-            self.state.out.peers.push((from, redirect.into()));
-        }
-    }
-
-    /// A hint that the connection to `node` was reset.
-    pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
-        if node.shard == self.node.shard {
-            self.consensus.handle_peer_lost(now, node.seat);
-            self.pass_on_tenure();
-        } else if let Some(leader) = &mut self.leader {
-            leader.handle_peer_lost(now, node);
-        }
-    }
-
-    /// Nothing listens at the address of `node`.
-    pub fn handle_peer_gone(&mut self, now: Instant, node: Node) {
-        self.handle_peer_lost(now, node);
-        if node.shard == self.node.shard {
-            self.consensus.handle_peer_gone(now, node.seat);
-        }
-    }
-
-    fn pass_on_tenure(&mut self) {
-        if let Some(leader) = &mut self.leader {
-            leader.set_tenure(self.consensus.tenure());
-        }
     }
 
     /// Every write up to `number` is on disk.
@@ -303,64 +226,6 @@ impl<A: Archive> Replica<A> {
         self.work = work;
     }
 
-    /// Does a leader's work. Says whether consensus has been given any.
-    fn lead(&mut self, wall_ms: u64) -> bool {
-        self.keep_balance();
-        if let Some(leader) = &mut self.leader {
-            if self.draining {
-                leader.hand_over(self.now, None);
-            }
-            let cx = &mut self.state.at(self.now);
-            leader.poll(cx, wall_ms, &mut self.consensus, &self.checkpoints)
-        } else {
-            self.propose_beginning(wall_ms)
-        }
-    }
-
-    /// Hands over if another seat should lead.
-    fn keep_balance(&mut self) {
-        let now = self.now;
-        let Some(leader) = self.leader.as_mut().filter(|_| self.balance.is_due(now)) else {
-            return;
-        };
-        let (cluster, strain) = (&self.gossip.cluster, leader.strain());
-        let others = leader.neighbours().into_iter().map(|it| (it, leader.strain_of(it))).collect();
-        let seats = 0..cluster.seat_count();
-        let followers = seats.clone().filter_map(|it| Some((it, self.consensus.jitter(it)?)));
-        let view = View { cluster, strain, others, followers: followers.collect() };
-        match self.balance.review(now, &view) {
-            None => {}
-            Some(Move::Return(to)) => leader.hand_over(now, Some(to)),
-            Some(Move::Flee(to, count)) => {
-                tracing::warn!(?strain, to, "this machine is slower than the others; handing over");
-                self.state.counters.flights += 1;
-                let nodes =
-                    seats.map(|seat| Node { seat, ..self.node }).filter(|&it| it != self.node);
-                self.state.out.peers.extend(nodes.map(|node| (node, Body::Flight(count).into())));
-                leader.hand_over(now, Some(to));
-            }
-        }
-    }
-
-    /// Until this commits, a new leader cannot know which earlier debits have survived. Says
-    /// whether it was due.
-    fn propose_beginning(&mut self, wall_ms: u64) -> bool {
-        let term = self.consensus.term();
-        let is_due = self.leads_in(term) && self.begun < term;
-        if is_due {
-            let secret = if self.books().secret().is_none() { self.secret } else { [0; 32] };
-            let begin = Batch { at_ms: wall_ms, ops: vec![Op::Begin(term, secret)] };
-            if self.consensus.propose(begin.encode().into()).is_some() {
-                self.begun = term;
-            }
-        }
-        is_due
-    }
-
-    fn leads_in(&self, term: Term) -> bool {
-        self.consensus.role() == consensus::Role::Leader && self.consensus.term() == term
-    }
-
     fn apply(&mut self, entry: &Entry, wall_ms: u64) {
         self.applied = entry.position;
         self.snapshots.count_entry(entry.data.len());
@@ -402,31 +267,6 @@ impl<A: Archive> Replica<A> {
         if let Some(leader) = &mut self.leader {
             leader.applied(&mut self.state.at(self.now), op);
         }
-    }
-
-    fn begin_term(&mut self, term: Term, wall_ms: u64) {
-        tracing::info!(term, "leading");
-        self.balance.begin(self.now);
-        self.state.counters.elections_won += 1;
-        self.state.counters.leading_since_ms = wall_ms;
-        let seats = self.cluster().seat_count();
-        let cx = self.state.at(self.now);
-        self.leader =
-            Some(Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &self.settings));
-    }
-
-    fn end_term(&mut self) {
-        if let Some(leader) = self.leader.take() {
-            let mute = self.consensus.mute().map(tracing::field::debug);
-            tracing::info!(term = leader.term(), mute, "no longer leading");
-            leader.depose(self.leadership(), &mut self.state.out);
-        }
-    }
-
-    pub(crate) fn leadership(&self) -> Leadership {
-        // Clients send their whole backlog to a seat that names itself, so it waits until it speaks.
-        let is_ready = |&seat: &_| seat != self.node.seat || self.is_leader();
-        Leadership { term: self.consensus.term(), leader: self.consensus.leader().filter(is_ready) }
     }
 
     /// Whether it answers clients. It may have been deposed without knowing it.

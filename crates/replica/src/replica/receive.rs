@@ -1,0 +1,85 @@
+//! What a replica does with each message from another, and with news of their connections.
+
+use std::time::Instant;
+
+use tollgate_ledger::Archive;
+use tollgate_wire::Node;
+
+use super::{Replica, State};
+use crate::{PeerMessage, leader::LinkMessage, message::Body, snapshots::CatchUp, witnesses};
+
+impl<A: Archive> Replica<A> {
+    /// Takes a message from another replica.
+    pub fn handle_peer(&mut self, now: Instant, from: Node, message: PeerMessage) {
+        if from == self.node || self.cluster().placement(from).is_none() {
+            return;
+        }
+        match (message.0, from.shard == self.node.shard) {
+            (Body::Consensus(message), true) => {
+                self.consensus.handle_message(now, from.seat, message)
+            }
+            (Body::CatchUp(message), true) => self.handle_catch_up(now, from, message),
+            (Body::Digest { checkpoint, digest }, true) => {
+                self.checkpoints.handle_digest(from.seat, checkpoint, digest);
+            }
+            (Body::Flight(count), true) => self.balance.note_flight(now, count),
+            (Body::Link(message), false) => self.handle_link(now, from, message),
+            (Body::Summons, false) => {
+                let testimony = witnesses::testimony(self.books(), from.shard);
+                self.state.out.peers.push((from, Body::Testimony(testimony).into()));
+            }
+            (Body::Testimony(committed), false) => self.consensus.handle_testimony(committed),
+            (Body::Revision(theirs), _) => {
+                self.gossip.handle_revision(from, theirs, &mut self.state.out)
+            }
+            (Body::Cluster(cluster), _) => self.handle_cluster(now, *cluster),
+            _ => {}
+        }
+    }
+
+    fn handle_catch_up(&mut self, now: Instant, from: Node, message: CatchUp) {
+        let State { books, archive, out, .. } = &mut self.state;
+        match message {
+            CatchUp::Ask(ask) => {
+                // A mute replica's books may be from a history that its shard has lost.
+                let books = self.consensus.mute().is_none().then_some((self.applied, &*books));
+                let refusal = self.loans.lend(now, (from.seat, ask), books, archive);
+                out.peers.extend(refusal.map(|refusal| (from, Body::CatchUp(refusal).into())));
+            }
+            CatchUp::Piece(seam, piece) => {
+                let taken = self.snapshots.take(now, (from.seat, seam, piece), books, archive);
+                if taken.is_err() && self.consensus.leader() == Some(from.seat) {
+                    tracing::error!("this replica holds events that its shard has lost");
+                    self.consensus.diverge();
+                }
+            }
+        }
+    }
+
+    fn handle_link(&mut self, now: Instant, from: Node, message: LinkMessage) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_link(&mut self.state.at(now), from, message);
+        } else if message.seeks_leader() {
+            let redirect = Body::Link(LinkMessage::Redirect(self.leadership()));
+            self.state.out.peers.push((from, redirect.into()));
+        }
+    }
+
+    /// A hint that the connection to `node` was reset.
+    pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
+        if node.shard == self.node.shard {
+            self.consensus.handle_peer_lost(now, node.seat);
+            self.pass_on_tenure();
+        } else if let Some(leader) = &mut self.leader {
+            leader.handle_peer_lost(now, node);
+        }
+    }
+
+    /// Nothing listens at the address of `node`.
+    pub fn handle_peer_gone(&mut self, now: Instant, node: Node) {
+        self.handle_peer_lost(now, node);
+        if node.shard == self.node.shard {
+            self.consensus.handle_peer_gone(now, node.seat);
+        }
+    }
+}

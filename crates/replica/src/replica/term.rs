@@ -1,0 +1,106 @@
+//! A term in office: how it begins, when it is handed over, and how it ends.
+//!
+//! Winning an election is not enough. There is a [`Leader`] only from the commit of the term's first
+//! entry, so whatever speaks for the shard knows which earlier debits have survived.
+
+use tollgate_consensus as consensus;
+use tollgate_ledger::{Archive, Batch, Op, Term};
+use tollgate_wire::{Leadership, Node};
+
+use super::Replica;
+use crate::{
+    balance::{Move, View},
+    leader::Leader,
+    message::Body,
+};
+
+impl<A: Archive> Replica<A> {
+    /// Until this commits, a new leader cannot know which earlier debits have survived. Says
+    /// whether it was due.
+    pub(super) fn propose_beginning(&mut self, wall_ms: u64) -> bool {
+        let term = self.consensus.term();
+        let is_due = self.leads_in(term) && self.begun < term;
+        if is_due {
+            let secret = if self.books().secret().is_none() { self.secret } else { [0; 32] };
+            let begin = Batch { at_ms: wall_ms, ops: vec![Op::Begin(term, secret)] };
+            if self.consensus.propose(begin.encode().into()).is_some() {
+                self.begun = term;
+            }
+        }
+        is_due
+    }
+
+    pub(super) fn begin_term(&mut self, term: Term, wall_ms: u64) {
+        tracing::info!(term, "leading");
+        self.balance.begin(self.now);
+        self.state.counters.elections_won += 1;
+        self.state.counters.leading_since_ms = wall_ms;
+        let seats = self.cluster().seat_count();
+        let cx = self.state.at(self.now);
+        self.leader =
+            Some(Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &self.settings));
+    }
+
+    /// Does a leader's work. Says whether consensus has been given any.
+    pub(super) fn lead(&mut self, wall_ms: u64) -> bool {
+        self.keep_balance();
+        if let Some(leader) = &mut self.leader {
+            if self.draining {
+                leader.hand_over(self.now, None);
+            }
+            let cx = &mut self.state.at(self.now);
+            leader.poll(cx, wall_ms, &mut self.consensus, &self.checkpoints)
+        } else {
+            self.propose_beginning(wall_ms)
+        }
+    }
+
+    /// Hands over if another seat should lead.
+    fn keep_balance(&mut self) {
+        let now = self.now;
+        let Some(leader) = self.leader.as_mut().filter(|_| self.balance.is_due(now)) else {
+            return;
+        };
+        let (cluster, strain) = (&self.gossip.cluster, leader.strain());
+        let others = leader.neighbours().into_iter().map(|it| (it, leader.strain_of(it))).collect();
+        let seats = 0..cluster.seat_count();
+        let followers = seats.clone().filter_map(|it| Some((it, self.consensus.jitter(it)?)));
+        let view = View { cluster, strain, others, followers: followers.collect() };
+        match self.balance.review(now, &view) {
+            None => {}
+            Some(Move::Return(to)) => leader.hand_over(now, Some(to)),
+            Some(Move::Flee(to, count)) => {
+                tracing::warn!(?strain, to, "this machine is slower than the others; handing over");
+                self.state.counters.flights += 1;
+                let nodes =
+                    seats.map(|seat| Node { seat, ..self.node }).filter(|&it| it != self.node);
+                self.state.out.peers.extend(nodes.map(|node| (node, Body::Flight(count).into())));
+                leader.hand_over(now, Some(to));
+            }
+        }
+    }
+
+    pub(super) fn pass_on_tenure(&mut self) {
+        if let Some(leader) = &mut self.leader {
+            leader.set_tenure(self.consensus.tenure());
+        }
+    }
+
+    pub(super) fn end_term(&mut self) {
+        if let Some(leader) = self.leader.take() {
+            let mute = self.consensus.mute().map(tracing::field::debug);
+            tracing::info!(term = leader.term(), mute, "no longer leading");
+            leader.depose(self.leadership(), &mut self.state.out);
+        }
+    }
+
+    pub(super) fn leads_in(&self, term: Term) -> bool {
+        self.consensus.role() == consensus::Role::Leader && self.consensus.term() == term
+    }
+
+    pub(crate) fn leadership(&self) -> Leadership {
+        // Clients send their whole backlog to a seat that names itself, so it waits until it speaks.
+        let is_ready = |&seat: &_| seat != self.node.seat || self.is_leader();
+        Leadership { term: self.consensus.term(), leader: self.consensus.leader().filter(is_ready) }
+    }
+}
