@@ -32,7 +32,7 @@ compaction fell from 229 to 153 ms. We expected smaller tables to cut the total,
 run they did not: 1,354 ms against 1,420.
 
 Not merging time-ordered keys at all would be better. The engine takes no strategy of ours, and tables that overlap at their
-edges each become a run. A third tree for the stragglers would do it, and needs a second witness in the format. It was not built.
+edges each become a run. A third tree for the stragglers would do it, and needs a second anchor in the format. It was not built.
 
 ## Memory
 

@@ -96,7 +96,7 @@ Reading the engine's source turned up four things to guard against, none of them
   does not name. It also allocates by a count in each table before verifying it. We check both first.
 - If its `current` file is missing it starts an empty tree. An empty index would pay twice.
 - It holds the lock that readers need across the syncs of each change. Readers use their own list.
-- Two trees cannot change at once. The index goes first, and the events name a witness that it must know.
+- Two trees cannot change at once. The index goes first, and the events name an anchor that it must know.
 
 That ties us to one version of the engine, which is pinned.
 

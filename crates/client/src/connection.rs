@@ -14,7 +14,7 @@ use tollgate_wire::{
 };
 use uuid::Uuid;
 
-use crate::{dial::Dialer, pace::Pace, router::Loss, strand::Strand};
+use crate::{dial::Dialer, router::Loss, spacing::Spacing, strand::Strand};
 
 /// The most that may wait to be written. A replica that far behind is hung up on.
 const UNSENT_BYTES_MAX: usize = 64 << 20;
@@ -36,7 +36,7 @@ pub(crate) struct Connection {
     name: u128,
     main: Strand,
     welcomed: bool,
-    pace: Pace,
+    spacing: Spacing,
     turns: Turns,
     spare: Option<Spare>,
     spare_tried_at: Option<Instant>,
@@ -57,7 +57,7 @@ impl Connection {
             name,
             main: dialer.dial(node, Purpose::Main(name)),
             welcomed: false,
-            pace: Pace::new(write_gap),
+            spacing: Spacing::new(write_gap),
             turns: Turns::default(),
             spare: None,
             spare_tried_at: None,
@@ -74,8 +74,8 @@ impl Connection {
 
     pub fn queue(&mut self, call: &Call) {
         match call {
-            Call::Request(number, _) => self.pace.note_queued(*number),
-            Call::Hurry(_) => self.pace.hurry(),
+            Call::Request(number, _) => self.spacing.note_queued(*number),
+            Call::Hurry(_) => self.spacing.hurry(),
             Call::Token(_) => {}
         }
         self.main.output.push_frame(call);
@@ -83,7 +83,7 @@ impl Connection {
 
     /// When something that has been held back is to be written.
     pub fn next_wake(&self, now: Instant) -> Option<Instant> {
-        self.pace.held_until(now).or(self.turns.next_wake())
+        self.spacing.held_until(now).or(self.turns.next_wake())
     }
 
     /// Reads each socket once, and passes on each whole frame.
@@ -107,7 +107,7 @@ impl Connection {
             take(Incoming::Welcome(revision));
         }
         while let Some(response) = self.main.input.pop_frame::<Response>(FRAME_BYTES_MAX)? {
-            self.pace.note_answered(response.request);
+            self.spacing.note_answered(response.request);
             take(Incoming::Response(response));
         }
         Poll::Ready(Ok(()))
@@ -118,10 +118,10 @@ impl Connection {
         if self.main.output.len() > UNSENT_BYTES_MAX {
             return Poll::Ready(Err(Loss::Broken("it does not read what it is sent".into())));
         }
-        if self.pace.held_until(now).is_some() {
+        if self.spacing.held_until(now).is_some() {
             return Poll::Ready(Ok(()));
         }
-        if self.pace.note_written(now) {
+        if self.spacing.note_written(now) {
             self.try_for_spare(cx, now);
         }
         let ready = self.spare.as_mut().filter(|it| it.welcomed && it.strand.is_written());

@@ -45,9 +45,9 @@ mod error;
 mod handle;
 mod http;
 mod outcome;
-mod pace;
 mod payees;
 pub mod router;
+mod spacing;
 mod strand;
 mod wallets;
 

@@ -26,7 +26,7 @@ pub struct Config {
     /// How long a restarted replica that hears from a majority looks for such evidence.
     pub grace: Duration,
     /// Whether there are other shards, which may have some.
-    pub witnessed: bool,
+    pub has_witnesses: bool,
 }
 
 impl Config {
@@ -42,7 +42,7 @@ impl Config {
             lazy_feed: Duration::from_millis(20),
             strict: false,
             grace: Duration::from_secs(2),
-            witnessed: false,
+            has_witnesses: false,
         }
     }
 

@@ -278,14 +278,13 @@ impl Leadership {
 
     pub fn next_wake(&self, node: &Node) -> Option<Instant> {
         let in_a_hurry = node.commit() < node.log().last().index || self.wanted_round().is_some();
-        let has_spare = self.followers.iter().any(|follower| !follower.eager);
+        let has_lazy = self.followers.iter().any(|follower| !follower.eager);
         let wake = |follower: &Follower| {
             let heartbeat = follower.sent_at + self.config.heartbeat;
             let batch =
                 follower.can_send(node, &self.limits).then(|| follower.send_at(&self.config));
-            let late = follower
-                .late_at(&self.config)
-                .filter(|_| follower.eager && in_a_hurry && has_spare);
+            let late =
+                follower.late_at(&self.config).filter(|_| follower.eager && in_a_hurry && has_lazy);
             [batch, late].into_iter().flatten().fold(heartbeat, Instant::min)
         };
         self.followers

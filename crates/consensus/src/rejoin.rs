@@ -212,7 +212,7 @@ impl Rejoin {
         let doubtful = doubts().filter(|doubt| *doubt != Doubt::None).count() >= config.majority();
         let beyond_repair = doubtful && doubts().any(|doubt| doubt == Doubt::Forgot);
         let in_grace = self.majority_since.is_none_or(|since| now < since + config.grace);
-        let awaits_witnesses = doubtful && config.witnessed && in_grace;
+        let awaits_witnesses = doubtful && config.has_witnesses && in_grace;
         (agreeing == config.peers().count() && !beyond_repair && !awaits_witnesses)
             .then(|| self.reports().map(|report| report.last).max().unwrap_or_default())
     }

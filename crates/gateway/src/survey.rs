@@ -29,7 +29,7 @@ const FRESH: Duration = Duration::from_millis(400);
 /// A replica that takes longer counts as down.
 const REPLICA_WAIT: Duration = Duration::from_secs(1);
 /// How many replicas are asked to check a token when a leader will not.
-const WITNESSES: usize = 8;
+const TOKEN_CHECKERS: usize = 8;
 
 /// What some replicas said.
 pub struct Survey {
@@ -105,9 +105,11 @@ impl Surveyor {
             .iter()
             .cycle()
             .skip_while(|&&node| node != first)
-            .step_by(nodes.len() / WITNESSES + 1);
-        let mut replies: FuturesUnordered<_> =
-            spread.take(WITNESSES).map(|&node| caller.ask_node(node, Request::Status)).collect();
+            .step_by(nodes.len() / TOKEN_CHECKERS + 1);
+        let mut replies: FuturesUnordered<_> = spread
+            .take(TOKEN_CHECKERS)
+            .map(|&node| caller.ask_node(node, Request::Status))
+            .collect();
         while let Some(reply) = replies.next().await {
             if let Some(verdict) = verdict(reply) {
                 return verdict;

@@ -8,7 +8,6 @@
 //! is in `leader`, whose state lasts one term and is then dropped whole.
 
 mod access;
-mod balance;
 mod calls;
 mod checkpoints;
 mod gossip;
@@ -16,6 +15,7 @@ mod leader;
 mod loans;
 mod message;
 mod replica;
+mod seating;
 mod snapshots;
 mod witnesses;
 

@@ -18,8 +18,8 @@ pub(crate) enum Body {
     CatchUp(CatchUp),
     /// Within a shard: what the sender's books hashed to at a checkpoint.
     Digest { checkpoint: u64, digest: u64 },
-    /// Within a shard: the leader is fleeing a slow machine, for this many times running.
-    Flight(u32),
+    /// Within a shard: the leader is fleeing a slow machine. With the count of recent flights.
+    Fleeing(u32),
     /// Between the leaders of two shards.
     Link(LinkMessage),
     /// From a replica that is rejoining, to another shard: how far had mine got?

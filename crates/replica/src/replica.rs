@@ -12,12 +12,12 @@ use tollgate_wire::{Cluster, Counters, Lot, Node, ReplicaStatus, Role, Settings}
 use crate::{
     Boot, Context, Output,
     access::Access,
-    balance::Balance,
     checkpoints::Checkpoints,
     gossip::Gossip,
     leader::Leader,
     loans::{Loans, PIECE_BYTES},
     message::Body,
+    seating::Seating,
     snapshots::Snapshots,
     witnesses::Witnesses,
 };
@@ -36,7 +36,7 @@ pub struct Replica<A> {
     /// Set from the commit of a term's first entry until that term is over.
     pub(crate) leader: Option<Leader>,
     draining: bool,
-    balance: Balance,
+    seating: Seating,
     pub(crate) access: Access,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) gossip: Gossip,
@@ -78,7 +78,7 @@ impl<A: Archive> Replica<A> {
             lazy_feed: Duration::from_millis(settings.lazy_feed_ms),
             strict: settings.strict,
             grace: Duration::from_millis(settings.rejoin_grace_ms),
-            witnessed: cluster.shard_count() > 1,
+            has_witnesses: cluster.shard_count() > 1,
             ..consensus::Config::new(node.seat, seats)
         };
         let incarnation = blake3::derive_key("tollgate incarnation", &entropy);
@@ -91,7 +91,7 @@ impl<A: Archive> Replica<A> {
             begun: 0,
             leader: None,
             draining: false,
-            balance: Balance::new(now, node, seats),
+            seating: Seating::new(now, node, seats),
             access: Access::new(cluster.root_token()),
             checkpoints: Checkpoints::new(node, seats, now),
             snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),

@@ -123,7 +123,7 @@ fn a_commit_that_only_its_own_disk_has_is_no_evidence_against_it() {
 
 #[test]
 fn old_copies_of_a_whole_shard_wait_for_the_operator_if_another_shard_knows_better() {
-    let mut shard = Shard::found(1, Config { witnessed: true, ..five() });
+    let mut shard = Shard::found(1, Config { has_witnesses: true, ..five() });
     let copies: Vec<_> = shard.machines.iter().map(|machine| machine.drive.copied()).collect();
     let index = shard.commit();
     copies.into_iter().enumerate().for_each(|(id, copy)| shard.restart_with(id, copy));

@@ -1,4 +1,4 @@
-//! What travels between leaders: receipts, offers and reports.
+//! What travels between leaders: receipts, offers and reports, and beside them roll calls and strain.
 //!
 //! A link opens with every unreported receipt, then the list of live offers, then a report. That
 //! order is the whole recovery protocol: the receipts promote the lots whose debits committed, the
@@ -16,7 +16,7 @@ use tollgate_ledger::{
 use tollgate_speculation::{News, Offer};
 use tollgate_wire::{Node, Seat};
 
-use super::{Leader, LinkMessage, link::Frame, links::Priority, reads::Read, roll::Call};
+use super::{Leader, LinkMessage, link::Frame, links::Priority, reads::Read, roll::RollCall};
 use crate::{Context, message::Body};
 
 /// How long a link may owe us an answer before it is probed, and a probe before it is given up.
@@ -44,8 +44,8 @@ pub(super) enum Item {
     /// Please answer.
     Probe,
     /// The roll call, and its answer: all that I had acknowledged when I heard it has gone before.
-    Call(Call),
-    Present(Call),
+    RollCall(RollCall),
+    Present(RollCall),
     /// The sender's strain. It only ever rides along.
     Strain(Option<Duration>),
 }
@@ -201,13 +201,13 @@ impl Leader {
         self.links.send(cx.now, peer, Priority::Awaited, [Item::Offers(live)]);
         self.links.send(cx.now, peer, Priority::Awaited, fresh);
         self.answer_probe(cx.now, peer);
-        self.call(cx.now, peer);
+        self.call_roll(cx.now, peer);
     }
 
     /// Asks `peer` to show that we have all that it has acknowledged.
-    pub(super) fn call(&mut self, now: Instant, peer: ShardId) {
+    pub(super) fn call_roll(&mut self, now: Instant, peer: ShardId) {
         let call = self.roll.call(now, peer);
-        self.links.send(now, peer, Priority::Awaited, [Item::Call(call)]);
+        self.links.send(now, peer, Priority::Awaited, [Item::RollCall(call)]);
     }
 
     /// Tells `peer` how far we have got, and its allowance.
@@ -312,10 +312,10 @@ impl Leader {
                     self.answer_probe(now, peer);
                 }
                 Item::Probe => self.answer_probe(now, peer),
-                Item::Call(call) if self.speculation.has_tenure(now) => {
+                Item::RollCall(call) if self.speculation.has_tenure(now) => {
                     self.links.send(now, peer, Priority::Awaited, [Item::Present(call)]);
                 }
-                Item::Call(_) => {}
+                Item::RollCall(_) => {}
                 Item::Present(call) => self.roll.take_answer(now, peer, call),
                 Item::Strain(strain) => {
                     self.peer(peer).strain = strain.zip(Some(self.links.link(peer).seat));
@@ -410,7 +410,7 @@ impl Leader {
                 _ => {}
             }
             if open && self.roll.is_owed(cx.now, peer) && !self.peer(peer).halted {
-                self.call(cx.now, peer);
+                self.call_roll(cx.now, peer);
             }
             if let Some(less) = self.speculation.outlet_mut(peer).give_back(self.inlets.floor()) {
                 self.links.send(cx.now, peer, Priority::Bookkeeping, [Item::Ask(less)]);

@@ -3,9 +3,10 @@
 //! A pair of shards sees only a few events a second, so nearly every one would be a packet of its
 //! own, and packets are what a machine runs out of. What a client is waiting for leaves at once.
 //! The rest has a budget of frames a second: on a quiet shard it too leaves at once, and on a busy
-//! one it gathers. A payee's news has a large budget, because the payee may be about to spend it.
-//! Bookkeeping has a small one, and mostly rides along. Withdrawals leave in volleys, the first at
-//! once, so that a cascade's messages follow the pairs of shards and not the transfers.
+//! one it gathers. A payee's news has a large budget, because the payee may be about to spend it,
+//! and a client that is spending it can [hurry](Links::hurry) it. Bookkeeping has a small one, and
+//! mostly rides along. Withdrawals leave in volleys, the first at once, so that a cascade's messages
+//! follow the pairs of shards and not the transfers.
 
 use std::{
     collections::VecDeque,

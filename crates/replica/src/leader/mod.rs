@@ -6,6 +6,7 @@
 //! | `waiting` | transfers that cannot be decided yet |
 //! | `roll` | evidence that no money is on its way to one that lacks it |
 //! | `rounds` | when proposed ops become a log entry |
+//! | `strain` | how unevenly those rounds go, which shows a slow machine |
 //! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
 //! | `exchange` | what travels on those streams: receipts, offers and reports |
 //! | `reads` | answers that must first prove that this is still the leader |

@@ -22,7 +22,7 @@ const REPEAT_AFTER: Duration = Duration::from_millis(50);
 
 /// When a call was made, in nanoseconds of the caller's term. The answer echoes it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(super) struct Call(u64);
+pub(super) struct RollCall(u64);
 
 pub(super) struct Roll {
     began: Instant,
@@ -100,10 +100,10 @@ impl Roll {
     }
 
     /// A call for `peer`, which owes an answer from now on.
-    pub fn call(&mut self, now: Instant, peer: ShardId) -> Call {
+    pub fn call(&mut self, now: Instant, peer: ShardId) -> RollCall {
         self.miss(now, peer);
         self.member(peer).called = now;
-        Call((now - self.began).as_nanos() as u64)
+        RollCall((now - self.began).as_nanos() as u64)
     }
 
     /// There is no link to `peer`.
@@ -117,7 +117,7 @@ impl Roll {
         member.silent_since.is_some() && now >= member.called + REPEAT_AFTER
     }
 
-    pub fn take_answer(&mut self, now: Instant, peer: ShardId, Call(nanos): Call) {
+    pub fn take_answer(&mut self, now: Instant, peer: ShardId, RollCall(nanos): RollCall) {
         let made = self.began + Duration::from_nanos(nanos).min(now - self.began);
         let member = self.member(peer);
         member.answered = member.answered.max(made);

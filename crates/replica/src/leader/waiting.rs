@@ -154,7 +154,7 @@ impl Leader {
         }
         let links = &self.links;
         for peer in self.roll.poll(cx.now, |peer| links.link(peer).is_open()) {
-            self.call(cx.now, peer);
+            self.call_roll(cx.now, peer);
         }
     }
 }

@@ -22,7 +22,7 @@ impl<A: Archive> Replica<A> {
             (Body::Digest { checkpoint, digest }, true) => {
                 self.checkpoints.handle_digest(from.seat, checkpoint, digest);
             }
-            (Body::Flight(count), true) => self.balance.note_flight(now, count),
+            (Body::Fleeing(count), true) => self.seating.note_flight(now, count),
             (Body::Link(message), false) => self.handle_link(now, from, message),
             (Body::Summons, false) => {
                 let testimony = witnesses::testimony(self.books(), from.shard);

@@ -9,9 +9,9 @@ use tollgate_wire::{Leadership, Node};
 
 use super::Replica;
 use crate::{
-    balance::{Move, View},
     leader::Leader,
     message::Body,
+    seating::{Move, View},
 };
 
 impl<A: Archive> Replica<A> {
@@ -32,7 +32,7 @@ impl<A: Archive> Replica<A> {
 
     pub(super) fn begin_term(&mut self, term: Term, wall_ms: u64) {
         tracing::info!(term, "leading");
-        self.balance.begin(self.now);
+        self.seating.begin(self.now);
         self.state.counters.elections_won += 1;
         self.state.counters.leading_since_ms = wall_ms;
         let seats = self.cluster().seat_count();
@@ -43,7 +43,7 @@ impl<A: Archive> Replica<A> {
 
     /// Does a leader's work. Says whether consensus has been given any.
     pub(super) fn lead(&mut self, wall_ms: u64) -> bool {
-        self.keep_balance();
+        self.review_seating();
         if let Some(leader) = &mut self.leader {
             if self.draining {
                 leader.hand_over(self.now, None);
@@ -56,9 +56,9 @@ impl<A: Archive> Replica<A> {
     }
 
     /// Hands over if another seat should lead.
-    fn keep_balance(&mut self) {
+    fn review_seating(&mut self) {
         let now = self.now;
-        let Some(leader) = self.leader.as_mut().filter(|_| self.balance.is_due(now)) else {
+        let Some(leader) = self.leader.as_mut().filter(|_| self.seating.is_due(now)) else {
             return;
         };
         let (cluster, strain) = (&self.gossip.cluster, leader.strain());
@@ -66,7 +66,7 @@ impl<A: Archive> Replica<A> {
         let seats = 0..cluster.seat_count();
         let followers = seats.clone().filter_map(|it| Some((it, self.consensus.jitter(it)?)));
         let view = View { cluster, strain, others, followers: followers.collect() };
-        match self.balance.review(now, &view) {
+        match self.seating.review(now, &view) {
             None => {}
             Some(Move::Return(to)) => leader.hand_over(now, Some(to)),
             Some(Move::Flee(to, count)) => {
@@ -74,7 +74,7 @@ impl<A: Archive> Replica<A> {
                 self.state.counters.flights += 1;
                 let nodes =
                     seats.map(|seat| Node { seat, ..self.node }).filter(|&it| it != self.node);
-                self.state.out.peers.extend(nodes.map(|node| (node, Body::Flight(count).into())));
+                self.state.out.peers.extend(nodes.map(|node| (node, Body::Fleeing(count).into())));
                 leader.hand_over(now, Some(to));
             }
         }

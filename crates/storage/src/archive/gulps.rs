@@ -60,7 +60,7 @@ impl Tempo {
     }
 
     /// There are no rests until the next batch fills.
-    pub fn hurry(&self) {
+    pub fn stop_resting(&self) {
         self.lock().rest = Duration::ZERO;
     }
 

@@ -40,7 +40,7 @@ const TABLE_BYTES: u64 = 4 << 20;
 /// A lookup may have to ask every run.
 const RUNS_MAX: usize = 24;
 /// With this many, compaction is falling behind, and takes no more rests.
-const RUNS_HURRIED: usize = 16;
+const RUNS_PRESSED: usize = 16;
 /// Nothing is ever read as of an earlier time.
 const NOW: SeqNo = SeqNo::MAX;
 
@@ -98,7 +98,7 @@ impl Lsm {
         let version = self.tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
         let runs: Vec<_> = runs.collect();
-        self.tables.is_pressed.store(runs.len() >= RUNS_HURRIED, Relaxed);
+        self.tables.is_pressed.store(runs.len() >= RUNS_PRESSED, Relaxed);
         let old = mem::replace(&mut *self.runs.write().expect("no holder panics"), runs);
         // Dropping a table may delete its file, which readers should not wait for.
         drop(old);

@@ -22,8 +22,8 @@ pub(super) struct Recent {
     /// Oldest first.
     unwritten: VecDeque<Arc<Batch>>,
     written: Option<Arc<Batch>>,
-    /// A retired batch, kept for its memory.
-    spare: Option<Batch>,
+    /// Kept only for its memory.
+    retired: Option<Batch>,
     /// Of the keys on disk.
     pub filter: Filter,
     /// What is no longer needed, and as much of that as the disk says too.
@@ -47,7 +47,7 @@ impl Recent {
             open,
             unwritten: VecDeque::new(),
             written: None,
-            spare: None,
+            retired: None,
             filter,
             floor,
             durable_floor: floor,
@@ -81,7 +81,7 @@ impl Recent {
     /// Queues the open batch for the disk.
     pub fn seal(&mut self) {
         let first = self.last() + 1;
-        let next = self.spare.take().map_or_else(|| Batch::new(first), |it| it.recycle(first));
+        let next = self.retired.take().map_or_else(|| Batch::new(first), |it| it.recycle(first));
         self.unwritten.push_back(Arc::new(mem::replace(&mut self.open, next)));
     }
 
@@ -105,7 +105,7 @@ impl Recent {
         for batch in self.unwritten.drain(..count) {
             needless.extend(self.written.replace(batch).and_then(Arc::into_inner));
         }
-        self.spare = self.spare.take().or_else(|| needless.pop());
+        self.retired = self.retired.take().or_else(|| needless.pop());
         (needless, mem::replace(&mut self.filter, filter))
     }
 

@@ -3,8 +3,8 @@
 //! A batch goes into the index first and into the events second, so after a crash the index may be
 //! ahead, and is never behind. Being ahead is harmless: the events were committed, and will be
 //! appended again under the same numbers. Being behind would forget IDs, and a backup taken while
-//! running can cause it. So each block names a *witness*, the last indexed event of its batch, and
-//! an index that does not know the last block's witness is damaged.
+//! running can cause it. So each block names an *anchor*, the last indexed event of its batch, and
+//! an index that does not know the last block's anchor is damaged.
 //!
 //! Each block also carries the [`Floor`], and no file is deleted before the last block says that it
 //! may be. So what was dropped is never mistaken for what was lost.
@@ -47,7 +47,7 @@ pub(super) struct Floor {
 #[derive(Default)]
 pub(super) struct Writer {
     last: u64,
-    witness: u64,
+    anchor: u64,
     floor: Floor,
     /// The events of the last block, if that is not full. The next batch writes it again.
     partial: Vec<u8>,
@@ -61,7 +61,7 @@ impl Store {
         std::fs::File::open(dir)?.sync_all()?;
         let store = Self { events, index, tempo };
         let writer = store.resume()?;
-        store.check_witness(&writer)?;
+        store.check_anchor(&writer)?;
         Ok((store, writer))
     }
 
@@ -107,22 +107,22 @@ impl Store {
         let Some(key) = self.events.last_key(&[])? else { return Ok(Writer::default()) };
         let number = u64::from_be_bytes(key.try_into().map_err(unreadable)?);
         let block = self.block(number)?;
-        let ([witness, dropped, keys_before_ms], events) = split(&block)?;
+        let ([anchor, dropped, keys_before_ms], events) = split(&block)?;
         let floor = Floor { dropped, keys_before_ms };
         let count = events.clone().count() as u64;
         let partial = if count < BLOCK_EVENTS { events.0.to_vec() } else { Vec::new() };
-        Ok(Writer { last: number * BLOCK_EVENTS + count, witness, floor, partial })
+        Ok(Writer { last: number * BLOCK_EVENTS + count, anchor, floor, partial })
     }
 
-    fn check_witness(&self, &Writer { witness, floor, .. }: &Writer) -> Result<()> {
-        if witness <= floor.dropped {
+    fn check_anchor(&self, &Writer { anchor, floor, .. }: &Writer) -> Result<()> {
+        if anchor <= floor.dropped {
             return Ok(());
         }
         let mut events = Vec::new();
-        self.read(witness..witness + 1, &mut events)?;
+        self.read(anchor..anchor + 1, &mut events)?;
         match events[0].mark() {
             Some((_, id)) if id.key.date_ms() < floor.keys_before_ms => Ok(()),
-            Some((mark, id)) if self.find(&IndexKey::new(mark, id))? == Some(witness) => Ok(()),
+            Some((mark, id)) if self.find(&IndexKey::new(mark, id))? == Some(anchor) => Ok(()),
             _ => damaged("the archive's index is behind its events"),
         }
     }
@@ -148,8 +148,8 @@ impl Writer {
 
     fn write_index(&mut self, store: &Store, batches: &[Arc<Batch>]) -> Result<()> {
         let mut entries: Vec<_> = batches.iter().flat_map(|batch| batch.index()).collect();
-        let Some(&(_, witness)) = entries.last() else { return Ok(()) };
-        self.witness = witness;
+        let Some(&(_, anchor)) = entries.last() else { return Ok(()) };
+        self.anchor = anchor;
         entries.sort_unstable_by(|(a, _), (b, _)| key::compare(a, b));
         store.index.ingest(&mut |sink| {
             let mut value = [0; 10];
@@ -190,7 +190,7 @@ impl Writer {
     }
 
     fn write_block(&self, sink: Sink) -> Result<()> {
-        let header: Header = [self.witness, self.floor.dropped, self.floor.keys_before_ms];
+        let header: Header = [self.anchor, self.floor.dropped, self.floor.keys_before_ms];
         let block = [header.map(u64::to_le_bytes).as_flattened(), &self.partial].concat();
         sink(&place(self.last).0.to_be_bytes(), &block)
     }
@@ -201,7 +201,7 @@ fn place(number: u64) -> (u64, usize) {
     ((number - 1) / BLOCK_EVENTS, ((number - 1) % BLOCK_EVENTS) as usize)
 }
 
-/// The witness and the floor.
+/// The anchor and the floor.
 type Header = [u64; 3];
 
 /// A block is its header, then each event behind its length (2 bytes).

@@ -183,7 +183,7 @@ impl Drop for Workers {
         // The lock is poisoned if this is the unwinding of one of the archive's own assertions.
         self.shared.recent.clear_poison();
         self.shared.recent().closing = true;
-        self.shared.store.tempo.hurry();
+        self.shared.store.tempo.stop_resting();
         self.shared.notify();
         self.threads.drain(..).for_each(|thread| drop(thread.join()));
     }

@@ -42,8 +42,8 @@ pub struct Log {
     /// What the next frame must open with.
     head: Option<Head>,
     summary: Summary,
-    /// Yields the next segment.
-    spare: Option<Receiver<io::Result<Segment>>>,
+    /// Yields it once it has been prepared.
+    next_segment: Option<Receiver<io::Result<Segment>>>,
     trimmer: Trimmer,
     failed: bool,
     payload: Vec<u8>,
@@ -114,7 +114,7 @@ impl Log {
             active_since: Instant::now(),
             end,
             summary: Summary::default(),
-            spare: None,
+            next_segment: None,
             trimmer: Trimmer::default(),
             failed: false,
             payload: Vec::new(),
@@ -134,8 +134,8 @@ impl Log {
         if let Some(closed) = closed {
             self.trimmer.closed().push_back(closed);
         }
-        if self.spare.is_none() && self.end as u64 > self.active.order_next_at() {
-            self.order_spare()?;
+        if self.next_segment.is_none() && self.end as u64 > self.active.order_next_at() {
+            self.order_next()?;
         }
         Ok(())
     }
@@ -158,11 +158,11 @@ impl Log {
 
     /// Moves on to the next segment, if that is ready.
     fn rotate(&mut self) -> io::Result<Option<Closed>> {
-        let next = match self.spare.as_ref().map(Receiver::try_recv) {
+        let next = match self.next_segment.as_ref().map(Receiver::try_recv) {
             None | Some(Err(TryRecvError::Empty)) => return Ok(None),
             Some(result) => result.map_err(io::Error::other)??,
         };
-        self.spare = None;
+        self.next_segment = None;
         let (covered_by, standing) = (self.summary.covered_by, self.summary.standing.clone());
         let head = Head { previous_end: self.end, covered_by, standing, ..Head::default() };
         self.head = Some(stamped(head, &*self.files, &next)?);
@@ -170,12 +170,12 @@ impl Log {
         Ok(Some(Closed { number: mem::replace(&mut self.active, next).number, covered_by }))
     }
 
-    fn order_spare(&mut self) -> io::Result<()> {
+    fn order_next(&mut self) -> io::Result<()> {
         let (files, number) = (self.files.clone(), self.active.number + 1);
         let bytes = (2 * self.active.bytes).min(*files.segment_bytes().end());
         let pace = Pace::since(self.active_since);
         let (sender, receiver) = mpsc::channel();
-        self.spare = Some(receiver);
+        self.next_segment = Some(receiver);
         self.files.spawn(Box::new(move || {
             let segment = Segment::prepare(&*files, number, bytes, pace);
             // Whoever has waited for this chore may expect the folder to be unlocked.
@@ -187,8 +187,8 @@ impl Log {
 
 impl Drop for Log {
     fn drop(&mut self) {
-        if let Some(spare) = &self.spare {
-            let _ = spare.recv();
+        if let Some(next_segment) = &self.next_segment {
+            let _ = next_segment.recv();
         }
     }
 }

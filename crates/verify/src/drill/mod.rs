@@ -11,10 +11,10 @@ mod cascade;
 mod exposure;
 mod hot_merchant;
 mod mischief;
+mod onlooker;
 mod random;
 mod report;
 mod trial;
-mod witness;
 
 use std::{path::PathBuf, time::Duration};
 

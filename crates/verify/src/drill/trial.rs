@@ -7,7 +7,7 @@ use tollgate_client::{Options, new_key};
 use tollgate_ledger::{Amount, Kind, ShardId, Transfer, TransferId, WalletId};
 use tollgate_local::{Action, FaultRequest};
 
-use super::{Arena, witness::Witness};
+use super::{Arena, onlooker::Onlooker};
 use crate::{
     check::{Rule, Verdict},
     history::{Header, Record, Recorder, Recording},
@@ -38,7 +38,7 @@ pub struct Trial<'a> {
     pub rig: Rig,
     recording: Recording,
     accounts: Vec<Arc<Accounts>>,
-    witness: Option<Witness>,
+    onlooker: Option<Onlooker>,
     next_number: u64,
     next_seed: Cell<u64>,
 }
@@ -55,7 +55,7 @@ impl<'a> Trial<'a> {
             rig: Rig::new(arena.cluster.client(), Options::default(), recorder),
             recording,
             accounts: Vec::new(),
-            witness: None,
+            onlooker: None,
             next_number: round * 100 * NUMBERS_PER_CROWD,
             next_seed: Cell::new(arena.seed.wrapping_add(round << 32)),
         })
@@ -91,7 +91,7 @@ impl<'a> Trial<'a> {
     }
 
     async fn admit(&mut self, accounts: Arc<Accounts>) -> Result<Arc<Accounts>> {
-        assert!(self.witness.is_none(), "the feeds would tell of funding that nobody recorded");
+        assert!(self.onlooker.is_none(), "the feeds would tell of funding that nobody recorded");
         accounts.prepare(&self.rig, true).await?;
         accounts.touch_all(&self.rig.recorder);
         self.accounts.push(accounts.clone());
@@ -101,7 +101,7 @@ impl<'a> Trial<'a> {
     /// Ends the set-up. From now on the feeds are read, and what they name is looked into.
     pub async fn begin(&mut self, audits: bool) -> Result<()> {
         self.rig.audit().await;
-        self.witness = Some(Witness::start(&self.rig, audits).await?);
+        self.onlooker = Some(Onlooker::start(&self.rig, audits).await?);
         Ok(())
     }
 
@@ -148,12 +148,12 @@ impl<'a> Trial<'a> {
 
     /// With every load ended and every shard healed: reads all wallets, audits, and checks.
     pub async fn judge(self, verdict: &mut Verdict) -> Result<()> {
-        let Self { arena, rig, recording, accounts, witness, .. } = self;
+        let Self { arena, rig, recording, accounts, onlooker, .. } = self;
         for shard in 0..arena.shards() {
             arena.whole(shard).await?;
         }
-        if let Some(witness) = witness {
-            witness.finish().await?;
+        if let Some(onlooker) = onlooker {
+            onlooker.finish().await?;
         }
         for accounts in accounts {
             // The checker goes through the same reads, so they are not counted here.

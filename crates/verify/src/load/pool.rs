@@ -17,9 +17,9 @@ use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer, Options};
 const CONNECTIONS_MAX: usize = 2_048;
 
 /// A handshake takes two round trips, so a request that waits for one is late. This many are
-/// opened before the load starts, and more whenever fewer than `SPARES` are idle.
+/// opened before the load starts, and more whenever fewer than `IDLE_MIN` are idle.
 const CONNECTIONS_AT_START: usize = 6;
-const SPARES: usize = 2;
+const IDLE_MIN: usize = 2;
 
 /// The most connections being made at once.
 const DIALS_MAX: usize = 4;
@@ -82,7 +82,7 @@ impl Pool {
             let mut connection = self.connection().await?;
             why = Unanswered::Lost;
             let answer = connection.0.ask(&self.url, path, Some(json)).await.ok()?;
-            self.offer(Some(connection));
+            self.put(Some(connection));
             Some(answer)
         };
         timeout(self.deadline, exchange).await.ok().flatten().ok_or(why)
@@ -92,7 +92,7 @@ impl Pool {
     /// slow moment would start a storm of handshakes that makes the next moment slower.
     async fn connection(self: &Arc<Self>) -> Option<Connection> {
         loop {
-            if self.free.available_permits() <= SPARES
+            if self.free.available_permits() <= IDLE_MIN
                 && let Ok(dial) = self.dials.clone().try_acquire_owned()
                 && let Ok(place) = self.room.clone().try_acquire_owned()
             {
@@ -112,11 +112,11 @@ impl Pool {
 
     async fn dial(&self, place: OwnedSemaphorePermit) {
         let dialled = timeout(self.deadline, self.url.connect()).await;
-        self.offer(dialled.ok().and_then(Result::ok).map(|connection| (connection, place)));
+        self.put(dialled.ok().and_then(Result::ok).map(|connection| (connection, place)));
     }
 
-    /// A dial that failed is offered too, if there is nothing better, and fails one request.
-    fn offer(&self, connection: Option<Connection>) {
+    /// A dial that failed is put among the idle too, if there is nothing better, and fails one request.
+    fn put(&self, connection: Option<Connection>) {
         if connection.is_some() || self.free.available_permits() == 0 {
             self.idle.lock().expect("nothing panics with it").push(connection);
             self.free.add_permits(1);

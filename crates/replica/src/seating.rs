@@ -51,7 +51,7 @@ pub(crate) enum Move {
     Flee(Seat, u32),
 }
 
-pub(crate) struct Balance {
+pub(crate) struct Seating {
     node: Node,
     review_at: Instant,
     /// The shard's recent flights, and when the last was.
@@ -62,7 +62,7 @@ pub(crate) struct Balance {
     probation_from: Instant,
 }
 
-impl Balance {
+impl Seating {
     pub fn new(now: Instant, node: Node, seats: u8) -> Self {
         Self {
             node,
@@ -190,7 +190,7 @@ mod tests {
     struct Scene {
         cluster: Cluster,
         now: Instant,
-        balance: Balance,
+        seating: Seating,
         strain: u64,
         /// By shard, from 1: the seat that leads, and its strain.
         others: [(Seat, u64); 5],
@@ -217,13 +217,13 @@ mod tests {
                     .collect(),
             };
             let now = Instant::now();
-            let balance = Balance::new(now, Node { shard: 0, seat }, 3);
-            Self { cluster, now, balance, strain: 1, others: [(0, 1); 5], jitters: [1; 3] }
+            let seating = Seating::new(now, Node { shard: 0, seat }, 3);
+            Self { cluster, now, seating, strain: 1, others: [(0, 1); 5], jitters: [1; 3] }
         }
 
         /// The first move within ten minutes, and after how many seconds it is made.
         fn next_move(&mut self) -> Option<(Move, u64)> {
-            let (start, ms, own) = (self.now, Duration::from_millis, self.balance.node.seat);
+            let (start, ms, own) = (self.now, Duration::from_millis, self.seating.node.seat);
             let other = |(shard, (seat, strain))| (Node { shard, seat }, Some(ms(strain)));
             let view = View {
                 cluster: &self.cluster,
@@ -233,7 +233,7 @@ mod tests {
             };
             (1..2_400).find_map(|_| {
                 self.now += REVIEW_GAP;
-                Some((self.balance.review(self.now, &view)?, (self.now - start).as_secs()))
+                Some((self.seating.review(self.now, &view)?, (self.now - start).as_secs()))
             })
         }
     }
@@ -254,7 +254,7 @@ mod tests {
         let mut scene = Scene::new(0);
         let others = (1..6).map(|shard| (Node { shard, seat: 0 }, Some(Duration::MAX))).collect();
         let view = View { cluster: &scene.cluster, strain: None, others, followers: Vec::new() };
-        assert_eq!(scene.balance.review(scene.now, &view), None);
+        assert_eq!(scene.seating.review(scene.now, &view), None);
     }
 
     #[test]
@@ -282,7 +282,7 @@ mod tests {
         assert_eq!(Scene::new(1).next_move(), Some((Move::Return(0), 5)));
         for (jitter, expected) in [(1, Some((Move::Return(0), 120))), (3, None)] {
             let mut scene = Scene { jitters: [jitter, 1, 1], ..Scene::new(1) };
-            scene.balance.note_flight(scene.now, 1);
+            scene.seating.note_flight(scene.now, 1);
             assert_eq!(scene.next_move(), expected);
         }
     }

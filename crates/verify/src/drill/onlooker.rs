@@ -25,18 +25,18 @@ const PAGE_GAP_MAX: Duration = Duration::from_millis(100);
 
 const AUDIT_GAP: Duration = Duration::from_millis(700);
 
-/// A shard that is away holds a witness up for this long at a time.
+/// A shard that is away holds an onlooker up for this long at a time.
 const ASK_MAX: Duration = Duration::from_secs(2);
 
 /// How long a feed may fail once all is healed.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub struct Witness {
+pub struct Onlooker {
     stop: oneshot::Sender<()>,
     task: Task<()>,
 }
 
-impl Witness {
+impl Onlooker {
     pub async fn start(rig: &Rig, audits: bool) -> Result<Self> {
         let cursors = try_join_all((0..rig.shards()).map(async |shard| {
             let cursor = rig.client.feed(shard, None, None).await?.cursor;
@@ -45,7 +45,7 @@ impl Witness {
             anyhow::Ok(cursor)
         }));
         let (cursors, (stop, stopped)) = (cursors.await?, oneshot::channel());
-        let task = rig.spawn("witness", async move |rig: Rig| {
+        let task = rig.spawn("onlooker", async move |rig: Rig| {
             let rig = &Rig { client: rig.client.with_deadline(ASK_MAX), ..rig };
             let ended = &Cell::new(None);
             let feeds = (0..).zip(cursors).map(|(shard, cursor)| follow(rig, shard, cursor, ended));

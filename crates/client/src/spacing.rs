@@ -15,7 +15,7 @@ const BUSY_WRITES: u32 = 64;
 const BUSY_SPAN: Duration = Duration::from_millis(250);
 
 /// Requests are known by their numbers, which rise.
-pub(crate) struct Pace {
+pub(crate) struct Spacing {
     gap_min: Duration,
     /// The first request that waits to be written, and the last that has been answered.
     queued: Option<u64>,
@@ -27,7 +27,7 @@ pub(crate) struct Pace {
     count: Option<(Instant, u32)>,
 }
 
-impl Pace {
+impl Spacing {
     pub fn new(gap_min: Duration) -> Self {
         let written = [0; CROWD];
         Self { gap_min, queued: None, answered: 0, written, written_at: None, count: None }
@@ -71,26 +71,26 @@ mod tests {
 
     #[test]
     fn writes_are_spaced_only_while_three_are_unanswered() {
-        let (now, mut pace) = (Instant::now(), Pace::new(Duration::ZERO));
+        let (now, mut spacing) = (Instant::now(), Spacing::new(Duration::ZERO));
         for request in 1..=3 {
-            pace.note_queued(request);
-            assert_eq!(pace.held_until(now), None);
-            pace.note_written(now);
+            spacing.note_queued(request);
+            assert_eq!(spacing.held_until(now), None);
+            spacing.note_written(now);
         }
-        pace.note_queued(4);
-        assert_eq!(pace.held_until(now), Some(now + CROWDED_GAP));
-        assert_eq!(pace.held_until(now + CROWDED_GAP), None);
-        pace.note_answered(1);
-        assert_eq!(pace.held_until(now), None);
+        spacing.note_queued(4);
+        assert_eq!(spacing.held_until(now), Some(now + CROWDED_GAP));
+        assert_eq!(spacing.held_until(now + CROWDED_GAP), None);
+        spacing.note_answered(1);
+        assert_eq!(spacing.held_until(now), None);
     }
 
     #[test]
     fn only_many_writes_close_together_make_a_connection_busy() {
         let is_ever_busy = |gap_ms: u64| {
-            let (start, mut pace) = (Instant::now(), Pace::new(Duration::ZERO));
+            let (start, mut spacing) = (Instant::now(), Spacing::new(Duration::ZERO));
             (1..1_000).any(|request| {
-                pace.note_queued(request);
-                pace.note_written(start + Duration::from_millis(request * gap_ms))
+                spacing.note_queued(request);
+                spacing.note_written(start + Duration::from_millis(request * gap_ms))
             })
         };
         assert_eq!([1, 10].map(is_ever_busy), [true, false]);
