@@ -1,0 +1,81 @@
+//! The limits on what may be tentative.
+
+stories! {
+    amount: "
+        set caps.amount 50
+        fund alice 1000
+        pay alice bob 50 instant        => tentative
+        pay alice bob 51 instant        => debited, downgraded by amount
+        pay alice bob 51 instant only   => refused by amount
+    "
+    total: "
+        set caps.total 100
+        fund alice 1000
+        isolate leader of alice
+        pay alice bob 60 instant only   => tentative
+        pay alice bob 41 instant only   => refused by total
+        pay alice bob 40 instant only   => tentative
+        heal
+        status alice:3                  => completed
+        pay alice bob 100 instant only  => tentative
+    "
+    count: "
+        set caps.count 2
+        fund alice 1000
+        isolate leader of alice
+        pay alice bob 1 instant only    => tentative
+        pay alice bob 1 instant only    => tentative
+        pay alice bob 1 instant only    => refused by count
+    "
+    age_stops_a_leader_that_is_cut_off: "
+        fund alice 1000
+        isolate leader of alice
+        pay alice bob 1 instant only    => tentative
+        wait 250ms
+        pay alice bob 1 instant only    => refused by age
+    "
+    depth: "
+        set caps.depth 2
+        fund alice 100
+        isolate leader of alice
+        pay alice bob 30 instant only   => tentative
+        pay bob carol 20 instant only   => tentative, depends on alice:1
+        pay carol dave 10 instant only  => refused by depth
+    "
+    depth_counts_within_a_shard_too: "
+        set caps.depth 2
+        fund alice 100
+        open erin beside alice
+        open frank beside alice
+        isolate leader of alice
+        pay alice erin 30 instant only  => tentative
+        pay erin frank 20 instant only  => tentative, depends on alice:1
+        pay frank bob 10 instant only   => refused by depth
+    "
+    a_leader_that_may_have_been_replaced_calls_nothing_tentative: "
+        fund alice 100
+        silence followers of alice
+        wait 300ms
+        pay alice bob 10 instant only   => refused by age
+    "
+    allowance_keeps_the_payees_cap: "
+        set caps.incoming 600           # 100 for each other shard, and 300 to lend
+        set caps.age_ms 5000
+        fund alice 1000
+        isolate leader of alice
+        pay alice bob 100 instant only  => tentative
+        pay alice bob 100 instant only  => tentative
+        pay alice bob 200 instant only  => tentative
+        pay alice bob 1 instant only    => refused by allowance
+        pay alice carol 1 instant only  => tentative
+    "
+    without_a_link_there_is_no_allowance: "
+        fund alice 100
+        fund bob 1
+        separate alice from bob
+        pay alice bob 1 fast            => debited
+        wait 1500ms
+        pay alice bob 1 instant         => debited, downgraded by allowance
+        pay alice carol 1 instant       => tentative
+    "
+}

@@ -1,0 +1,25 @@
+//! Planned changes of leader.
+
+stories! {
+    a_planned_handover_waits_for_held_debits_and_reverts_nothing: "
+        fund alice 100
+        fund bob 10
+        isolate leader of alice
+        pay alice bob 80 instant       => tentative
+        pay bob carol 50 instant       => tentative, depends on alice:1
+        fund bob 10
+        hand over leader of bob to seat 1
+        pay bob carol 1 instant        => debited, downgraded by handover
+        leader of bob                  => seat 0
+        heal
+        status bob:1                   => completed
+        leader of bob                  => seat 1
+        balances                       => alice 20, bob 49, carol 51
+    "
+    leadership_returns_to_the_preferred_seat: "
+        hand over leader of alice to seat 1
+        leader of alice                => seat 1
+        wait 6000ms
+        leader of alice                => seat 0
+    "
+}

@@ -1,0 +1,20 @@
+//! What users are promised, as stories. The steps are explained in `src/story/mod.rs`.
+
+/// Makes a test of each story.
+macro_rules! stories {
+    ($($name:ident: $story:literal)*) => {
+        $(#[test] fn $name() { tollgate_sim::tell($story) })*
+    };
+}
+
+mod caps;
+mod cascade;
+mod closing;
+mod handover;
+mod moves;
+mod overdrafts;
+mod refunds;
+mod reservations;
+mod rollbacks;
+mod tickets;
+mod tiers;

@@ -1,0 +1,71 @@
+//! When a transfer may be rejected for lack of funds.
+
+stories! {
+    a_late_offer_is_waited_for: "
+        fund alice 100
+        fund carol 1
+        stall alice towards bob for 400ms
+        pay alice bob 80 instant       => tentative
+        send bob carol 50 instant
+        status bob:1                   => completed
+    "
+    so_is_a_late_receipt: "
+        fund alice 100
+        stall alice towards bob for 400ms
+        pay alice bob 80 fast          => debited
+        pay bob carol 50 safe          => completed
+    "
+    also_if_its_offer_came_in_time: "
+        fund alice 100
+        slow disks of alice by 100ms
+        pay alice bob 80 instant       => tentative
+        stall alice towards bob for 700ms
+        pay alice bob 80 fast as 1     => debited
+        balance bob                    => final 0, pending 80, depends on alice:1
+        pay bob carol 50 safe          => completed
+    "
+    and_one_that_only_the_next_leader_can_send: "
+        fund alice 100
+        separate leader of alice from bob
+        pay alice bob 80 fast          => debited
+        stop leader of alice
+        pay bob carol 50 safe          => completed
+    "
+    a_leader_that_may_have_been_replaced_vouches_for_nothing: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        silence followers of alice
+        wait 250ms
+        send bob carol 50 safe
+        wait 100ms
+        heard bob:1                    => nothing
+        heal
+        status bob:1                   => rejected, insufficient_funds
+    "
+    a_real_one_is_rejected_within_30_ms: "
+        send alice bob 1 instant
+        heard alice:1                  => rejected, insufficient_funds
+    "
+    a_shard_that_is_down_delays_rejections_for_a_second_and_then_no_more: "
+        fund alice 1
+        fund bob 1
+        stop shard of carol
+        send alice bob 2 safe
+        wait 1000ms
+        heard alice:1                  => rejected, insufficient_funds
+        send alice bob 2 safe
+        heard alice:2                  => rejected, insufficient_funds
+    "
+    a_shard_that_is_back_is_waited_for_again: "
+        fund alice 100
+        fund bob 1
+        separate alice from bob
+        pay bob carol 50 safe          => rejected, insufficient_funds
+        heal
+        wait 500ms
+        stall alice towards bob for 400ms
+        pay alice bob 80 fast          => debited
+        pay bob carol 50 safe          => completed
+    "
+}

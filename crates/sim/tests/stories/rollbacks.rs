@@ -1,0 +1,43 @@
+//! Seats 0 and 1 commit a payment without seat 2. Then seat 0 goes away, and seat 1 back in time.
+
+stories! {
+    a_shard_that_was_paid_knows_that_a_disk_is_old: "
+        fund alice 100
+        fund bob 1
+        cut off seat 2 of alice
+        save seat 1 of alice
+        pay alice bob 80 safe          => completed
+        stop seat 0 of alice
+        restart shard of bob           # the evidence is in its books
+        roll back seat 1 of alice
+        reconnect
+        wait 3000ms
+        balance alice                  => no answer
+        heal
+        balances                       => alice 20, bob 81
+    "
+    so_does_one_that_paid: "
+        fund alice 1
+        fund bob 100
+        cut off seat 2 of alice
+        save seat 1 of alice
+        pay bob alice 80 safe          => completed
+        stop seat 0 of alice
+        roll back seat 1 of alice
+        reconnect
+        wait 3000ms
+        balance alice                  => no answer
+        heal
+        balances                       => alice 81, bob 20
+    "
+    a_disk_that_has_all_that_they_know_of_is_trusted: "
+        fund alice 100
+        cut off seat 2 of alice
+        pay alice bob 80 safe          => completed
+        save seat 1 of alice
+        stop seat 0 of alice
+        roll back seat 1 of alice
+        reconnect
+        balance alice                  => final 20
+    "
+}
