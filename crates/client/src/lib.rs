@@ -2,7 +2,8 @@
 //!
 //! A [`Client`] talks straight to each shard's leader, finds the next one when it fails, and sends
 //! a request again under the same ID until its deadline. Whatever has queued up goes out in one
-//! write, so it batches under load and never waits for a batch to fill.
+//! write, so it batches under load. It never waits for a batch to fill, but spaces its writes by
+//! half a millisecond or more while several are unanswered.
 //!
 //! ```no_run
 //! use tollgate_client::{Client, Options, new_key};

@@ -1,4 +1,4 @@
-//! What travels between leaders: receipts, offers and reports, and beside them roll calls and strain.
+//! What travels between leaders: receipts, offers and reports, and also roll calls and strain.
 //!
 //! A link opens with every unreported receipt, then the list of live offers, then a report. That
 //! order is the whole recovery protocol: the receipts promote the lots whose debits committed, the
