@@ -74,11 +74,11 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    /// How full it is when the next is prepared: from an eighth to a half, by lot, since the logs
+    /// How full it is when the next is prepared: from an eighth to a half, at random, since the logs
     /// that share a disk fill at much the same rate.
     pub fn order_next_at(&self) -> u64 {
-        let lot = xxh3_64_with_seed(&self.stamp.born_ns.to_le_bytes(), self.stamp.inode);
-        self.bytes / 8 + lot % (self.bytes * 3 / 8).max(1)
+        let chance = xxh3_64_with_seed(&self.stamp.born_ns.to_le_bytes(), self.stamp.inode);
+        self.bytes / 8 + chance % (self.bytes * 3 / 8).max(1)
     }
 
     /// Fills a segment with zeros, so that syncing a frame changes nothing but the frame's sectors.
