@@ -68,7 +68,7 @@ impl Default for Settings {
             snapshot_bytes: 32 << 20,
             retention_hours: None,
             rounds_in_flight: 8,
-            round_gap_us: 2_000,
+            round_gap_us: 1_600,
             lazy_round_us: 10_000,
             eager_followers: 3,
             lazy_feed_ms: 25,
