@@ -58,6 +58,8 @@ pub struct Consensus {
     roster: Roster,
     rejoin: Rejoin,
     election: Election,
+    /// The generation of the process that we last followed. Its seat may have moved on since.
+    followed: u32,
     leadership: Option<Leadership>,
     outbox: Outbox,
     /// The seats that are owed a report, and whether to ask for theirs.
@@ -94,6 +96,7 @@ impl Consensus {
             roster: Roster::new(&config, &recovered, incarnation),
             rejoin: Rejoin::new(recovered.doubt()),
             election: Election::new(&config, incarnation, now),
+            followed: 0,
             leadership: None,
             outbox: Outbox::default(),
             reports_due: BySeat::default(),
@@ -288,11 +291,12 @@ impl Consensus {
         }
     }
 
-    /// Nothing listens at the address of `seat`, so its process has ended. If it led, an election
-    /// comes sooner.
-    pub fn handle_peer_gone(&mut self, now: Instant, seat: Seat) {
+    /// Nothing listens at the address that `seat` has in `generation`, so that process has ended.
+    /// If it led, an election comes sooner. That its heir is not running says nothing about it.
+    pub fn handle_peer_gone(&mut self, now: Instant, seat: Seat, generation: u32) {
         self.handle_peer_lost(now, seat);
-        if seat != self.config.seat && self.node.leader() == Some(seat) {
+        let has_led = self.node.leader() == Some(seat) && self.followed == generation;
+        if seat != self.config.seat && has_led {
             self.election.lost_leader(now, seat);
         }
     }

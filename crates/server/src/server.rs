@@ -106,11 +106,15 @@ impl Server {
                 self.replica.anticipate(next.filter_map(Incoming::call));
             }
             match arrivals.next().expect("they were counted") {
-                Incoming::Peer(node, _) | Incoming::PeerLost(node) | Incoming::PeerGone(node)
+                Incoming::Peer(node, _)
+                | Incoming::PeerLost(node)
+                | Incoming::PeerGone(node, _)
                     if is_cut_off(node) => {}
                 Incoming::Peer(node, message) => self.replica.handle_peer(now, node, message),
                 Incoming::PeerLost(node) => self.replica.handle_peer_lost(now, node),
-                Incoming::PeerGone(node) => self.replica.handle_peer_gone(now, node),
+                Incoming::PeerGone(node, generation) => {
+                    self.replica.handle_peer_gone(now, node, generation);
+                }
                 Incoming::Cluster(cluster) => self.replica.handle_cluster(now, *cluster),
                 Incoming::Call(session, call) => {
                     if is_dev {

@@ -89,6 +89,7 @@ impl Consensus {
         self.node.follow(append.term, from);
         self.track_leadership();
         self.election.heard_leader(self.now, from);
+        self.followed = self.roster.known()[usize::from(from)].generation;
         self.recalled = self.recalled.max((append.term, append.recalls));
         if let Some(known) = &append.known {
             self.learn(known);

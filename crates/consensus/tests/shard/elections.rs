@@ -82,7 +82,7 @@ fn a_refused_dial_spares_the_timeout() {
         shard.crash(0);
         shard.run(ms(2));
         for id in 1..5 {
-            shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0));
+            shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
         }
     });
     assert!(stalls[990] < ms(100));
@@ -110,12 +110,26 @@ fn a_reset_connection_replaces_no_leader_within_its_tenure() {
 }
 
 #[test]
+fn an_heir_that_is_not_running_replaces_no_leader_within_its_tenure() {
+    let mut shard = five();
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    let heir = shard.replace(0);
+    shard.crash(heir);
+    shard.run(ms(2));
+    for id in 1..5 {
+        shard.inform(id);
+        shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 1));
+    }
+    outlive_tenure(&mut shard);
+}
+
+#[test]
 fn a_firewall_that_refuses_both_ways_ends_the_tenure_too() {
     let mut shard = five();
     shard.cut(&[0], &[1, 2, 3, 4]);
     shard.run(ms(2));
     for id in 1..5 {
-        shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0));
+        shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
         shard.act(0, |process, now| process.consensus.handle_peer_lost(now, id as u8));
     }
     outlive_tenure(&mut shard);
@@ -140,7 +154,7 @@ fn a_healthy_leader_outlasts_whatever_befalls_one_follower() {
     shard.cut(&[2], &[0]);
     shard.run(ms(3000));
     shard.cuts.clear();
-    shard.act(3, |process, now| process.consensus.handle_peer_gone(now, 0));
+    shard.act(3, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
     shard.run(ms(1000));
     shard.crash(4);
     shard.start(4);

@@ -256,10 +256,12 @@ impl<'a> Storm<'a> {
     }
 
     fn reset_connection(&mut self, id: Id) {
-        let seat = self.shard.machines[id].config.seat;
+        let config = &self.shard.machines[id].config;
+        let (seat, generation) = (config.seat, config.generations[usize::from(config.seat)]);
         for other in 0..self.shard.machines.len() {
             if self.shard.rng.random_bool(0.8) {
-                self.shard.act(other, |process, now| process.consensus.handle_peer_gone(now, seat));
+                self.shard
+                    .act(other, |it, now| it.consensus.handle_peer_gone(now, seat, generation));
             }
         }
     }

@@ -75,11 +75,11 @@ impl<A: Archive> Replica<A> {
         }
     }
 
-    /// Nothing listens at the address of `node`.
-    pub fn handle_peer_gone(&mut self, now: Instant, node: Node) {
+    /// Nothing listens at the address that `node` has in `generation`.
+    pub fn handle_peer_gone(&mut self, now: Instant, node: Node, generation: u32) {
         self.handle_peer_lost(now, node);
         if node.shard == self.node.shard {
-            self.consensus.handle_peer_gone(now, node.seat);
+            self.consensus.handle_peer_gone(now, node.seat, generation);
         }
     }
 }

@@ -66,8 +66,9 @@ pub enum Incoming<M> {
     Peer(Node, M),
     /// Its last connection was closed or reset.
     PeerLost(Node),
-    /// There is no connection with it, and a dial was refused: nothing listens at its address.
-    PeerGone(Node),
+    /// There is no connection with it, and a dial was refused: nothing listens at the address
+    /// that it has in this generation.
+    PeerGone(Node, u32),
     /// A peer has turned us away, and shown its cluster file.
     Cluster(Box<Cluster>),
     Call(Id, Call),

@@ -188,7 +188,8 @@ impl<M: Message> Network<M> {
     /// Only the other end's word counts as a loss. Silence is for the replica's own timers to judge.
     fn report_loss(&mut self, node: Node, hangup: &Hangup) {
         if hangup.is_refusal() {
-            self.incoming.push(Incoming::PeerGone(node));
+            let placement = self.cluster.placement(node).expect("the cluster has that seat");
+            self.incoming.push(Incoming::PeerGone(node, placement.generation));
         } else if hangup.is_by_other_end() {
             self.incoming.push(Incoming::PeerLost(node));
         }

@@ -195,7 +195,7 @@ fn a_dead_peer_is_reported_and_reached_again_by_name_when_it_returns() {
     all.run_until(reach);
     let cluster = all.networks.pop().unwrap().cluster;
     all.run_until(|all| all.received[0].contains(&Incoming::PeerLost(node(2))));
-    all.run_until(|all| all.received[0].contains(&Incoming::PeerGone(node(2))));
+    all.run_until(|all| all.received[0].contains(&Incoming::PeerGone(node(2), 0)));
     all.networks.push(Network::bind(cluster, node(2), None).unwrap());
     all.run_until(reach);
 }

@@ -40,7 +40,7 @@ pub(super) enum HostEvent {
     /// That host tries to connect.
     Dial(HostId),
     /// Nothing listened at that replica's address.
-    Refused(Node),
+    Refused(Node, u32),
     /// A peer has refused it as the former holder of its seat, and sent this file to say why.
     TurnedAway(Box<Cluster>),
     /// For the process of the start with this number, and no later one.
@@ -160,7 +160,9 @@ impl World {
             HostEvent::Frame(from, frame) => self.receive_frame(id, from, &frame),
             HostEvent::Reset(peer) => self.receive_reset(id, peer),
             HostEvent::Dial(from) => self.receive_dial(id, from),
-            HostEvent::Refused(node) => self.deliver(id, Input::PeerGone(node)),
+            HostEvent::Refused(node, generation) => {
+                self.deliver(id, Input::PeerGone(node, generation))
+            }
             HostEvent::TurnedAway(cluster) => self.deliver(id, Input::Cluster(cluster)),
             HostEvent::Process(start, event) if start == host.starts && host.process.is_some() => {
                 self.handle_process_event(id, event);

@@ -28,7 +28,7 @@ const HASTY_TURNS_MAX: u32 = 1_000;
 pub(super) enum Input {
     Peer(Node, PeerMessage),
     PeerLost(Node),
-    PeerGone(Node),
+    PeerGone(Node, u32),
     Call(Session, Call),
     SessionClosed(Session),
     Synced(u64),
@@ -115,7 +115,9 @@ impl Process {
             match input {
                 Input::Peer(from, message) => replica.handle_peer(now, from, message),
                 Input::PeerLost(node) => replica.handle_peer_lost(now, node),
-                Input::PeerGone(node) => replica.handle_peer_gone(now, node),
+                Input::PeerGone(node, generation) => {
+                    replica.handle_peer_gone(now, node, generation)
+                }
                 Input::Call(session, call) => replica.handle_call(now, session, call),
                 Input::SessionClosed(session) => replica.handle_session_closed(session),
                 Input::Synced(number) => replica.handle_synced(number),
@@ -201,12 +203,12 @@ impl World {
 
     /// A host that has power and no process refuses whoever dials it.
     pub(super) fn receive_dial(&mut self, id: HostId, from: HostId) {
-        let Host { node, powered, ref process, .. } = self.hosts[id];
+        let Host { node, generation, powered, ref process, .. } = self.hosts[id];
         if powered
             && process.is_none()
             && let Some(at) = self.network.arrival(self.now, id, from)
         {
-            self.agenda.add(at, Event::Host(from, HostEvent::Refused(node)));
+            self.agenda.add(at, Event::Host(from, HostEvent::Refused(node, generation)));
         }
     }
 

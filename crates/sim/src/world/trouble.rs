@@ -59,7 +59,8 @@ impl World {
     /// Tells a host that `peer` has refused its dial, though nothing is wrong.
     pub fn false_alarm(&mut self, id: HostId, peer: Node) {
         self.oracle.misled = true;
-        self.deliver(id, Input::PeerGone(peer));
+        let generation = super::host::generation(&self.hosts[id].cluster, peer);
+        self.deliver(id, Input::PeerGone(peer, generation));
     }
 
     /// Resets the connections of a leader's followers with it. It is not told, and still runs.
