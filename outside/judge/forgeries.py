@@ -8,6 +8,7 @@ import pickle
 
 from .history import History
 from .rules import RULES
+from .rules.funding import covered
 from .rules.outages import returns
 from .rules.reverts import accepted_once, spent
 
@@ -110,6 +111,14 @@ def a_rich_wallet_is_told_that_it_lacks_funds(history, _):
     paid.events[0].body.update(type="rejected", reason="insufficient_funds", debit=None, credit=None)
 
 
+@forges("spends_find_their_money")
+def an_onward_spend_is_rejected_before_the_news_arrives(history, _):
+    spend = next(spend for spend, needed_news in covered(history) if needed_news and len(spend.events) == 1)
+    spend.events[0].body.update(type="rejected", reason="insufficient_funds", debit=None, credit=None)
+    for answer in spend.answers:
+        answer["body"]["status"] = "rejected"
+
+
 @forges("paid_once")
 def a_credit_is_repeated(history, lines):
     lines.append(next(line for line in history.readers["replay"] if line["event"]["type"] == "credited"))
@@ -188,6 +197,21 @@ def a_cascade_names_no_cause(history, _):
     some(history, lambda t: t.reason == "funds_withdrawn").events[0].body["caused_by"] = None
 
 
+@forges("lost_causes_are_true")
+def a_lost_transfer_blames_one_that_completed(history, _):
+    sound = some(history, lambda t: t.outcome == "completed" and t.only_acceptance)
+    some(history, lambda t: t.reason == "leader_lost").events[0].body["caused_by"] = sound.id
+
+
+@forges("lost_causes_are_true")
+def a_lost_chain_within_a_shard_names_no_cause(history, _):
+    def died_together(t):
+        sources = spent(history, t)
+        return len(sources) == 1 and sources[0].only_acceptance and sources[0].reason == t.reason == "leader_lost"
+
+    some(history, lambda t: died_together(t) and t.events[0].body["caused_by"]).events[0].body["caused_by"] = None
+
+
 @forges("new_term_settles")
 def a_lost_transfer_completes_in_a_later_term(history, _):
     complete(some(history, lambda t: t.reason == "leader_lost" and t.only_acceptance))
@@ -251,6 +275,11 @@ def a_forgetful_majority_acknowledges_a_debit(history, _):
     answer_during(history, "bad disk")
 
 
+@forges("other_shards_know_better")
+def a_shard_of_old_copies_acknowledges_a_debit(history, _):
+    answer_during(history, "rolled back")
+
+
 @forges("other_shards_go_on")
 def an_outage_stops_every_shard(history, _):
     outage = next(iter(history.lines["outage"]))
@@ -279,6 +308,12 @@ def the_record_has_no_end(history, lines):
     lines.remove(next(iter(history.lines["end"])))
 
 
+@forges("hangups_stop_nothing")
+def a_hangup_ends_a_replica(history, lines):
+    fault = next(line for line in history.lines["fault"] if line["name"] == "hang_up")
+    lines.append({"line": "exit", "at": fault["at"] + 0.1, "process": fault["leader"], "code": -1, "damaged": False})
+
+
 @forges("streams_resume_exactly")
 def a_resumed_stream_skips_an_event(history, lines):
     lines.remove(next(line for line in history.readers["live"] if line["connection"]))
@@ -299,6 +334,15 @@ def an_error_does_not_say_its_effect(history, _):
 def a_large_balance_is_a_bare_number(history, _):
     body = call(history, "read", lambda body: isinstance(body["final"], str))["body"]
     body["final"] = int(body["final"])
+
+
+@forges("hints_name_the_leader")
+def a_hint_names_a_followers_machine(history, _):
+    hinted = [line for line in history.answered("send") if "hint" in line and line["body"]["term"]]
+    first = next(iter(hinted))
+    gateway, rest = first["hint"].split(";", 1)
+    other = next(line["hint"] for line in hinted if not line["hint"].startswith(gateway))
+    first["hint"] = f"{other.split(';')[0]};{rest}"
 
 
 def accept_probe(history, topic):

@@ -66,6 +66,8 @@ class Api:
             self.failed_at[gateway] = self.record.now()
         else:
             call.update(code=code, body=json.loads(content))
+            if hint := headers.get("tollgate-leader"):
+                call.update(hint=hint)
             if code >= 400:
                 call.update(type=headers.get("content-type"), retry_after=headers.get("retry-after"))
         return {**call, "answered": self.record.now()}

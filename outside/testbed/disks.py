@@ -20,6 +20,17 @@ def put_back_copy(replica, _rng):
     shutil.copytree(_copy(replica), replica.folder)
 
 
+def swap_for_copy(replica):
+    """Like `put_back_copy`, but keeps the true folder for `swap_back`."""
+    replica.folder.rename(_aside(replica))
+    shutil.copytree(_copy(replica), replica.folder)
+
+
+def swap_back(replica):
+    shutil.rmtree(replica.folder)
+    _aside(replica).rename(replica.folder)
+
+
 def roll_back_in_place(replica, _rng):
     """Leaves the identity file alone and keeps inodes, so that only its peers can tell."""
     old = {path.relative_to(_copy(replica)) for path in _files(_copy(replica))}
@@ -47,6 +58,10 @@ def damage(replica, rng):
 
 def _copy(replica):
     return replica.log.with_suffix(".copy")
+
+
+def _aside(replica):
+    return replica.log.with_suffix(".aside")
 
 
 def _files(folder):

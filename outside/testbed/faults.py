@@ -7,6 +7,7 @@ more than a minority of bad disks. What a rule needs to know of a fault is writt
 import asyncio
 import contextlib
 import json
+import signal
 
 from recorder import probes
 from recorder.api import insist, transfer_id
@@ -25,10 +26,12 @@ class Faults:
         self.kinds = [
             self.strand_leader, self.kill_leader, self.pause_leader, self.drain_leader, self.lose_majority,
             self.spoil_disks, self.forget_commits, self.kill_gateways, self.kill_everything, self.storm,
+            self.roll_back_shard, self.hang_up,
         ]  # fmt: skip
         if self.network:
             self.kinds += [self.isolate_leader, self.wake_old_leader, self.split_machines]
             self.kinds += [self.cut_one_way, self.cut_shards, self.lose_packets]
+            self.kinds += [self.reset_leader, self.delay_news]
         self.kinds = [kind for kind in self.kinds if not only or kind.__name__ in only]
 
     async def run(self, load, seconds):
@@ -77,22 +80,39 @@ class Faults:
 
     async def wake_old_leader(self, leader, _):
         """A deposed leader wakes up to questions about its successor's work, from a gateway that knows no better."""
-        gateways, load = self.cluster.gateways, self.load
+        gateways = self.cluster.gateways
         stale = self.rng.randrange(len(gateways))
         side = [leader, gateways[stale]]
         for process in side:
             process.pause()
         self.network.cut(side, [process for process in self.cluster.processes if process not in side])
-        payer, payee = [wallet for wallet in load.wallets.rich if wallet % load.shards == leader.shard][:2]
-        paid = [load.payment(payer, payee, tier="safe") for _ in range(2)]
-        calls = await self.api.through([n for n in range(len(gateways)) if n != stale]).send_batch(paid)
-        if all([load.remember(call)["code"] == 200 for call in calls]):
+        if paid := await self.pay_successor(leader.shard, stale):
             for process, after_s in zip(side, [0.06, 0.03]):
                 asyncio.get_running_loop().call_later(after_s, process.start)
             asking = asyncio.ensure_future(self.ask_again(self.api.through([stale]), *paid))
             await asyncio.wait([asking], timeout=1.5)
             self.network.heal()
             await asking
+
+    async def reset_leader(self, leader, _):
+        """Everybody else's connections to it are reset, as if it had died. It runs on, and is asked the same."""
+        stale = self.rng.randrange(len(self.cluster.gateways))
+        side = [leader, self.cluster.gateways[stale]]
+        rest = [process for process in self.cluster.processes if process not in side]
+        self.network.reset(rest, side)
+        if paid := await self.pay_successor(leader.shard, stale):
+            asking = asyncio.ensure_future(self.ask_again(self.api.through([stale]), *paid))
+            await asyncio.wait([asking], timeout=1)
+            self.network.heal()
+            await asking
+
+    async def pay_successor(self, shard, stale):
+        """Returns two payments within the shard, if other gateways than the stale one got them decided."""
+        load = self.load
+        payer, payee = [wallet for wallet in load.wallets.rich if wallet % load.shards == shard][:2]
+        paid = [load.payment(payer, payee, tier="safe") for _ in range(2)]
+        calls = await self.api.through([n for n in self.api.usable if n != stale]).send_batch(paid)
+        return paid if all([load.remember(call)["code"] == 200 for call in calls]) else None
 
     async def ask_again(self, api, first, second):
         again, conflict, *_ = await asyncio.gather(
@@ -161,6 +181,34 @@ class Faults:
                 replica.start()
             await self.wait(4.5, 5.5)
 
+    async def roll_back_shard(self, leader, followers):
+        """Every folder of a shard is an old copy, so only other shards know better. Then the true ones return."""
+        replicas, load = [leader, *followers], self.load
+        for replica in replicas:
+            replica.kill()
+        for replica in replicas:
+            disks.keep_copy(replica)
+        await self.recover()
+        payer = next(wallet for wallet in load.wallets.rich if wallet % load.shards == leader.shard)
+        payee = next(wallet for wallet in load.wallets.rich if wallet % load.shards != leader.shard)
+        if (await load.send(load.payment(payer, payee, tier="safe")))["body"].get("status") != "completed":
+            return
+        for replica in replicas:
+            replica.kill()
+            disks.swap_for_copy(replica)
+        with self.outage(leader.shard, "rolled back"):
+            for replica in replicas:
+                replica.start()
+            await self.wait(4.5, 5.5)
+        for replica in replicas:
+            replica.kill()
+            disks.swap_back(replica)
+
+    async def hang_up(self, *_):
+        for process in self.cluster.processes:
+            process.signal(signal.SIGHUP)
+        await self.wait(0.5, 0.6)
+
     def spoil(self, replica, ways):
         way = self.rng.choice(ways)
         way(replica, self.rng)
@@ -207,6 +255,12 @@ class Faults:
         for follower in followers:
             follower.start()
         await self.wait(5.5, 6.5)
+
+    async def delay_news(self, leader, followers):
+        """Payees are paid, and spend it, while their shard hears nothing of it for less than a second."""
+        others = [replica for replica in self.cluster.replicas if replica.shard != leader.shard]
+        self.network.cut([leader, *followers], others)
+        await self.wait(0.2, 0.5)
 
     async def lose_packets(self, *_):
         self.network.lose(self.rng.choice([3, 10, 25]))

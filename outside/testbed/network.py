@@ -38,10 +38,13 @@ class Network:
 
     def silence(self, senders, receivers):
         """Drops what the senders say to the receivers, whichever of them opened the connection."""
-        self._drop(
-            *(f"ct mark {_groups(senders)} ip daddr {p.host} tcp dport {p.port}" for p in receivers),
-            *(f"ct mark {_groups(receivers)} ip saddr {p.host} tcp sport {p.port}" for p in senders),
-        )
+        self._drop(*_between(senders, receivers))
+
+    def reset(self, senders, receivers):
+        """Resets the senders' connections to the receivers, who are told nothing. New ones go unanswered."""
+        matches = _between(senders, receivers)
+        self._drop("ct state invalid", *(f"{match} tcp flags & (syn | ack) == syn" for match in matches))
+        _nft(*(f"add rule inet outside cuts {match} reject with tcp reset" for match in matches))
 
     def cut(self, these, those):
         self.silence(these, those)
@@ -56,6 +59,13 @@ class Network:
 
     def _drop(self, *matches):
         _nft(*(f"add rule inet outside cuts {match} drop" for match in matches))
+
+
+def _between(senders, receivers):
+    return [
+        *(f"ct mark {_groups(senders)} ip daddr {p.host} tcp dport {p.port}" for p in receivers),
+        *(f"ct mark {_groups(receivers)} ip saddr {p.host} tcp sport {p.port}" for p in senders),
+    ]
 
 
 def _groups(processes):

@@ -1,6 +1,6 @@
 """The rules. docs/promises.md gives the promise that each one is named under."""
 
-from . import balances, caps, contract, outages, reverts, transfers
+from . import balances, caps, contract, funding, outages, reverts, transfers
 from .rule import RULES
 
-__all__ = ["RULES", "balances", "caps", "contract", "outages", "reverts", "transfers"]
+__all__ = ["RULES", "balances", "caps", "contract", "funding", "outages", "reverts", "transfers"]

@@ -80,6 +80,21 @@ def numbers_keep_digits(history, check):
         )
 
 
+@rule("F23", "hints with a tentative answer, whose term's leader a status showed", needs_whole=False)
+def hints_name_the_leader(history, check):
+    cluster = history.header["cluster"]
+    gateways = {machine["name"]: f"{machine['host']}:{machine['gateway_port']}" for machine in cluster["machines"]}
+    leaders = defaultdict(set)
+    for shard in (s for call in history.answered("status") for s in call["body"]["shards"] if s["leader"] is not None):
+        leaders[shard["shard"], shard["term"]].add(gateways[shard["replicas"][shard["leader"]]["machine"]])
+    for call in history.answered("send") + history.answered("lookup") + history.answered("read"):
+        if "hint" in call:
+            shard = history.shard(int(str(call["body"]["id"]).partition(":")[0]))
+            led = call["line"] == "send" and leaders.get((shard, call["body"]["term"]))
+            hints = [f"{gateway}; shard={shard}; shards={history.shards}" for gateway in led or gateways.values()]
+            check(call["hint"] in hints, f"it should be one of {hints}", call, telling=led)
+
+
 def check_probes(history, check, topic):
     for call in (call for call in history.lines["probe"] if call["topic"] == topic):
         check(call["body"].get("code") == call["expect"], f"it should be {call['expect']}", call)

@@ -68,6 +68,11 @@ def bad_disk_waits(history, check):
     check_silence(history, check, "bad disk")
 
 
+@rule("P12", "requests to a shard whose every folder was a copy from before it paid another", needs_whole=False)
+def other_shards_know_better(history, check):
+    check_silence(history, check, "rolled back")
+
+
 @rule("P12", "statuses after a disk was spoiled", needs_whole=False)
 def replicas_agree(history, check):
     spoiled = min((line["at"] for line in history.lines["disk"]), default=float("inf"))
@@ -87,3 +92,11 @@ def cluster_recovers(history, check):
         check(line["line"] == "healed", "it did not recover", line, *history.lines["fault"][-1:])
     for line in history.lines["exit"]:
         check(line["damaged"] and line["code"] == 74, "a process stopped by itself", line, telling=False)
+
+
+@rule("F20", "times that every replica and gateway was sent SIGHUP", needs_whole=False)
+def hangups_stop_nothing(history, check):
+    for fault in (line for line in history.lines["fault"] if line["name"] == "hang_up"):
+        healed = min((line["at"] for line in history.lines["healed"] if line["at"] > fault["at"]), default=fault["at"])
+        stopped = [line for line in history.lines["exit"] if fault["at"] < line["at"] < healed]
+        check(not stopped, "a process stopped", fault, *stopped)

@@ -70,6 +70,22 @@ def cascades_name_cause(history, check):
         check(cause in (upstream if all_known else history.transfers), f"it was not built on {cause}", transfer)
 
 
+@rule("P6", "reverts for `leader_lost` that name a cause")
+def lost_causes_are_true(history, check):
+    """A cause is a lost payment to its payer within the shard. One is named if all such that it spent were lost."""
+    for transfer in (t for t in history.transfers.values() if t.reason == "leader_lost"):
+        named = transfer.events[0].body["caused_by"]
+        local = [source for source in spent(history, transfer) if len(history.touches(source)) == 1]
+        if local and all(source.reason == "leader_lost" and source.only_acceptance for source in local):
+            check(named in [source.id for source in local], "it names none of them", transfer, *local, telling=False)
+        if named:
+            cause = history.transfers.get(named)
+            funded = cause and cause.payee == transfer.payer and len(history.touches(cause)) == 1
+            earlier = funded and cause.sent < transfer.events[0].latest
+            lost = earlier and (cause.outcome in ("reverted", None) or not cause.only_acceptance)
+            check(lost, f"it did not die with {named}", transfer, *filter(None, [cause]))
+
+
 @rule("F5", "tentative answers that a new term left open")
 def new_term_settles(history, check):
     """What has no committed event before the next term is reverted, and `leader_lost` needs such a term."""

@@ -1,0 +1,70 @@
+"""A payment finds the money that its payer had been acknowledged, however late the news of it is."""
+
+from bisect import bisect_left
+from collections import defaultdict
+
+from .rule import rule
+
+
+def acknowledged(transfer):
+    """Since when it has stood. A tentative answer counts only if that very attempt went on to complete."""
+    return transfer.first_told("debited", "completed", *(["tentative"] if transfer.only_acceptance else []))
+
+
+def credit(transfer):
+    return next(event for event in transfer.events if event.body["credit"])
+
+
+class Funding:
+    """What each wallet that lives on pending value was paid and asked to pay, and when shards were in touch."""
+
+    def __init__(self, history):
+        self.history, self.wait_s = history, history.settings["funds_wait_ms"] / 1000
+        self.credits, self.debits, self.crossings = defaultdict(list), defaultdict(list), defaultdict(list)
+        for transfer in sorted(history.transfers.values(), key=lambda transfer: transfer.sent):
+            if transfer.outcome == "completed" and transfer.payee:
+                self.credits[transfer.payee].append((acknowledged(transfer), transfer))
+                crossing = transfer.sent, credit(transfer).latest
+                self.crossings[history.home(transfer), history.shard(transfer.payee)].append(crossing)
+            if transfer.payer and transfer.outcome != "rejected":
+                self.debits[transfer.payer].append((transfer.sent, transfer))
+
+    def in_reach(self, source, target, sent, decided):
+        """Whether a payment got across before `sent`, too recently for the source to be given up by `decided`."""
+        crossings = self.crossings[source, target]
+        recent = crossings[bisect_left(crossings, (decided - 4 * self.wait_s,)) : bisect_left(crossings, (sent,))]
+        return source == target or any(arrived < sent for _, arrived in recent)
+
+    def surely_had(self, spend):
+        """The least that it can have found: what was known to be final, and that with what was only acknowledged."""
+        sent, home = spend.sent, self.history.home(spend)
+        decided = min(spend.events[0].latest, spend.first_told("rejected"))
+        rivals = [t for at, t in self.debits[spend.payer] if at < decided and t is not spend]
+        # One that has come to nothing had let go of the money by the time that this was known.
+        final = -sum(t.amount for t in rivals if t.outcome != "reverted" or t.events[0].latest > sent)
+        instant = all(call["request"].get("tier") == "instant" and call["code"] == 200 for call in spend.sends)
+        instant = instant and not any(call["body"]["downgraded"] for call in spend.sends)
+        # Any other gives pending value only so long to become final.
+        may_count = instant or decided - sent < self.wait_s
+        news = 0
+        for told, paid in self.credits[spend.payer]:
+            if credit(paid).latest < sent:
+                final += paid.amount
+            elif told < sent and may_count and self.in_reach(self.history.home(paid), home, sent, decided):
+                news += paid.amount
+        return final, final + news
+
+
+def covered(history):
+    """Each decided spend that its payer surely had the money for, and whether that took news of a payment."""
+    funding, poor = Funding(history), set(history.header["poor"])
+    for spend in (t for t in history.transfers.values() if t.payer in poor and t.events):
+        final, with_news = funding.surely_had(spend)
+        if spend.amount <= with_news:
+            yield spend, spend.amount > final
+
+
+@rule("P8", "spends of money that was acknowledged, and not yet known to be credited")
+def spends_find_their_money(history, check):
+    for spend, needed_news in covered(history):
+        check(spend.reason != "insufficient_funds", "it had been paid enough", spend, telling=needed_news)
