@@ -94,7 +94,7 @@ def cluster_recovers(history, check):
         check(line["damaged"] and line["code"] == 74, "a process stopped by itself", line, telling=False)
 
 
-@rule("F20", "times that every replica and gateway was sent SIGHUP", needs_whole=False)
+@rule("F24", "times that every replica and gateway was sent SIGHUP", needs_whole=False)
 def hangups_stop_nothing(history, check):
     for fault in (line for line in history.lines["fault"] if line["name"] == "hang_up"):
         healed = min((line["at"] for line in history.lines["healed"] if line["at"] > fault["at"]), default=fault["at"])
