@@ -345,6 +345,16 @@ def a_hint_names_a_followers_machine(history, _):
     first["hint"] = f"{other.split(';')[0]};{rest}"
 
 
+@forges("hints_name_the_leader")
+def every_hint_of_a_shard_names_one_machine(history, _):
+    hinted = [line for line in history.answered("send") if "hint" in line and line["body"]["term"]]
+    shard = hinted[0]["hint"].partition(";")[2]
+    hinted = [line for line in hinted if line["hint"].endswith(shard)]
+    other = next(line["hint"] for line in hinted if line["hint"] != hinted[0]["hint"])
+    for line in hinted:
+        line["hint"] = other
+
+
 def accept_probe(history, topic):
     next(line for line in history.lines["probe"] if line["topic"] == topic).update(code=200, body={})
 
