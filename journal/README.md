@@ -26,7 +26,10 @@ in the repository.
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
-| [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced and offers never wait: what was tried on five machines and on forty |
+| [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
+| [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
+| [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |
+| [slow-machines](slow-machines.md) | A leader that is slower than the others hands over, and priorities do not help |
 | [one-shard](one-shard.md) | A leader mostly waited for memory, so it now waits for many places at once; beyond its limit, clients shed |
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
 | [background](background.md) | Snapshots, compaction, catching up and cascades go in slices, and the log in memory is level |

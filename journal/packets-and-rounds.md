@@ -54,7 +54,8 @@ removing.
 **Offers must not wait.** At first offers, receipts and reports shared a budget of 600 frames a second.
 That saved packets, but a payee who spends at once waits for the offer: 84% of onward spends were on
 time. With a budget of their own it was 99%, for about 3,000 more packets a second on each machine. On
-forty machines, cutting that budget to 700 saved a fifth of all packets and left 71% on time. It stays.
+forty machines, cutting that budget to 700 saved a fifth of all packets and left 71% on time. It stayed,
+until [payers could hurry an offer](gathered-offers.md).
 
 ## Forty machines
 
@@ -80,9 +81,42 @@ machines held only 1,600/s a shard as well, whichever of two builds they ran. Th
 anyway. That the loop device under the data was the cost of a sync: without it, CPU fell by 3 points. That
 the bare round trip's p99 was 15 ms: the first ping to each shard included a handshake.
 
-**What we would try next.** One connection between two machines for all their shards, so that offers,
-appends and acknowledgments share packets. One log and one sync for a machine's eight replicas. Moving
-leaders off slow machines.
+## What the machines allow
+
+A ping to a leader passes through the leader, so it could not say who was slow. Later we measured the machines with no
+ledger on them: UDP echoes at real-time priority among five, beside other work. A cell is the share of round trips over
+4.5 ms, lowest and highest machine. Another 0.2% are lost.
+
+| packets a second, each way | alone | with 4,000 syncs a second |
+|---|---|---|
+| 2,000 | 0.2-0.5% | 0.2-0.4% |
+| 8,000 | 0.2-0.5% | 0.3-0.7% |
+| 14,000 | 0.3-0.7% | 0.6-1.6% |
+| 20,000 | 1.6-3.3% | |
+
+So 99% needs under about 10,000 packets a second, where we had 17,000. Writing 15 MB a second also made 1.2-2.4% late if it
+came in pieces of 4 MiB, and cost nothing in pieces of 1 MiB: a large write stops the machine's network. Direct and synchronous
+writes saved nothing on a sync, which took 125-170 µs of CPU however it was asked for.
+
+That gave four changes: [gathered offers](gathered-offers.md), [a spare connection](spare-connection.md), [background work in
+gulps](background.md), and fewer rounds. A fifth, [leaving slow machines](slow-machines.md), came from forty machines.
+
+**The gap between rounds**, on forty machines in turns, two runs each. Cells are the shares on time of instant and of fast.
+
+| | 50,000/s | 200,000/s | 500,000/s |
+|---|---|---|---|
+| 1.4 ms | 98.2, 98.1; 99.1, 99.4 | 97.2, **96.1**; 97.0, **95.3** | 79, 61; 85, 70 |
+| 2 ms | 99.0, 99.3; 99.1, 99.2 | 97.3, 94.7; 97.4, 94.1 | **84, 65; 89, 75** |
+
+The fast tier pays for the gap directly, and both tiers pay for the packets. We took 1.6 ms, without comparing it. Feeding
+only two followers saved an eighth of the packets on five machines, and left the fast tier 96.4% on time.
+
+**What is left.** At 500,000/s a machine now has 11,000 packets and 2,300 syncs a second, half of those packets for
+rounds, and every further saving that we found is paid for by the fast tier. The next step is one process for a machine,
+with one log, one sync and one connection to each peer for all its shards. With shards placed in groups on the same five
+machines, that would be about 600 syncs and 2,500 packets a second for rounds. It gives up one process a replica, and so
+the isolation that lets one replica stop on a broken invariant. A relay beside the replicas would keep that, but a local hop
+costs about what a packet does.
 
 ## Huge pages
 

@@ -1,0 +1,57 @@
+# A leader leaves a slow machine
+
+## The problem
+
+With [fewer packets](packets-and-rounds.md), five machines held ten times the target's load for a shard. Forty did not: 92% on time.
+We had been reading averages. Listed by machine, most leaders were about as punctual as on five, and four or five machines had 20 to 60%
+of their transfers late. Their hosts took up to 40% of their CPU away. They did not fail, so nothing moved. Even at the peak, three machines
+made two thirds of all that was late. One of those was not slow at all, but led the merchant's shard and another.
+
+A slow follower was already passed over. A slow leader was not.
+
+## What to measure
+
+| signal | |
+|---|---|
+| Stolen time, or pressure, from the kernel | Direct, but Linux only, and blind to a busy network card or a hot shard |
+| How late a timer wakes | Needs a thread that wakes for nothing else, on a machine that is short of wake-ups |
+| The time of a sync | Would draw every leader to the quickest disk, though a leader's own disk is hardly waited for |
+| The time of a commit | Mostly distance |
+| **How much the time of a commit varies** | Costs nothing, and distance drops out. We call it *strain* |
+
+A leader cannot tell from its own strain whether it is slow or everybody is. So strain rides along on the links, and a leader compares
+itself with the median. Links also say where every other leader is, so each can count the leaders on its followers' machines, and no
+coordinator is needed. The move is an ordinary handover, which reverts nothing.
+
+## Results
+
+Five machines at 25,000/s, one of them also running eight processes that spin. Single runs of 14 s.
+
+| | instant on time | fast | late on the slow machine's shards |
+|---|---|---|---|
+| `strain_limit_percent = 0` | 94.45% | 90.45% | 22.7% |
+| leaders flee | 98.94% | 98.62% | gone within 5 s; all tiers 99.4-99.8% from then on |
+
+On forty machines of which about six were slow, those six were left without a leader within fifteen seconds of the load's start. That and the
+other changes of the time took the peak from 95.9-98.3% of instant transfers on time to 99.0-99.1%: see [the comparison](../docs/performance.md#against-earlier-versions).
+The changes were not measured apart there.
+
+## What failed
+
+**A herd.** All leaders began to measure at the same moment, so all fled at the same moment, and one machine ended up with four. Shards now take turns
+by their number, and a machine that has its share takes one more only from a leader that is half as strained again.
+
+**The mean.** Strain was first the mean time of a round less the least. A machine with 23% late showed only twice the typical, and milder
+cases nothing. It is now the gap between the 10th and 90th percentiles. A least difference of 0.3 ms had also let healthy, lightly loaded leaders
+flee from noise; it is 1 ms.
+
+**Priorities.** A leader waited for a core as long as it ran, so we tried the scheduler first: a short slice, a better nice value, real-time priority, and
+idle priority for the background. Second by second in turns, five machines hinted at a gain, with the median second 1.6% late as it was and 0.7 to 1.7% with each of those.
+On forty, changing nothing was best: 7.5% late against 7.9 to 10.8%. The wait only moves, to the network's thread.
+
+## What it costs, and cannot do
+
+A flight downgrades the shard's instant transfers for some tens of milliseconds: a few dozen of them at the peak. A shard whose strain is its own
+flees about five times, ever more slowly, before it stays. Leaders go back after two minutes at the soonest, and hosts get well and ill by the minute, so a crowded
+cluster sees a few flights a minute. When a fifth of the machines are slow, the rest have two or three leaders each, and are strained by that.
+It needs four shards, and 30 rounds a second in each.
