@@ -277,10 +277,12 @@ impl<A: Archive> Replica<A> {
     /// What it would tell an operator.
     pub fn status(&self, now: Instant) -> ReplicaStatus {
         let books = self.books();
+        // Consensus may have moved on to a later term since the last poll.
+        let leader = self.leader.as_ref().filter(|leader| self.leads_in(leader.term()));
         ReplicaStatus {
             node: self.node,
             role: match self.consensus.role() {
-                _ if self.is_leader() => Role::Leader,
+                _ if leader.is_some() => Role::Leader,
                 consensus::Role::Mute => Role::Rejoining,
                 consensus::Role::Follower => Role::Follower,
                 consensus::Role::Candidate | consensus::Role::Leader => Role::Candidate,
@@ -294,7 +296,7 @@ impl<A: Archive> Replica<A> {
             // One that holds commits which its shard has lost stays mute, and keeps its disk.
             diverged: self.checkpoints.dissent() > 0
                 || self.consensus.mute() == Some(Mute::Diverged),
-            leader: self.leader.as_ref().map(|leader| leader.status(now, books)),
+            leader: leader.map(|leader| leader.status(now, books)),
             counters: self.state.counters.clone(),
         }
     }

@@ -6,8 +6,6 @@ from ..history import number
 from .rule import rule
 
 LARGEST_SAFE = 2**53 - 1
-# How old the OpenAPI document says that a status may be.
-STATUS_AGE_S = 0.5
 
 
 def by_wallet(history):
@@ -82,41 +80,25 @@ def numbers_keep_digits(history, check):
         )
 
 
-def hinted_terms(history):
-    """The tentative answers that had a hint, by shard and term."""
-    terms = defaultdict(list)
-    for call in (call for call in history.answered("send") if "hint" in call and call["body"]["term"]):
-        terms[history.shard(int(call["body"]["from"])), call["body"]["term"]].append(call)
-    return terms
-
-
-def shown_leaders(history, gateways, terms):
-    """A status has the highest term of any replica, so early in a term it may show the leader of one before."""
-    leaders = defaultdict(set)
-    for call in history.answered("status"):
-        for shard in (shard for shard in call["body"]["shards"] if shard["leader"] is not None):
-            at, term = shard["shard"], shard["term"]
-            gateway = gateways[shard["replicas"][shard["leader"]]["machine"]]
-            early = (at, term) in terms and call["sent"] < terms[at, term][0]["answered"] + STATUS_AGE_S
-            before = [terms[at, t][0]["hint"].split(";")[0] for t in range(term - 3, term) if (at, t) in terms]
-            if not (early and gateway in before):
-                leaders[at, term].add(gateway)
-    return leaders
-
-
 @rule("F23", "hints with a tentative answer, whose term's leader a status showed", needs_whole=False)
 def hints_name_the_leader(history, check):
-    machines, terms = history.header["cluster"]["machines"], hinted_terms(history)
-    gateways = {machine["name"]: f"{machine['host']}:{machine['gateway_port']}" for machine in machines}
-    leaders = shown_leaders(history, gateways, terms)
+    cluster = history.header["cluster"]
+    gateways = {machine["name"]: f"{machine['host']}:{machine['gateway_port']}" for machine in cluster["machines"]}
+    leaders = defaultdict(set)
+    for shard in (s for call in history.answered("status") for s in call["body"]["shards"] if s["leader"] is not None):
+        leaders[shard["shard"], shard["term"]].add(gateways[shard["replicas"][shard["leader"]]["machine"]])
     for call in history.answered("send") + history.answered("lookup") + history.answered("read"):
         if "hint" in call:
             shard = history.shard(int(str(call["body"]["id"]).partition(":")[0]))
             led = call["line"] == "send" and leaders.get((shard, call["body"]["term"]))
             hints = [f"{gateway}; shard={shard}; shards={history.shards}" for gateway in led or gateways.values()]
             check(call["hint"] in hints, f"it should be one of {hints}", call, telling=led)
-    for (shard, term), calls in terms.items():
-        hints = {call["hint"] for call in calls}
+    for (shard, term), shown in leaders.items():
+        check(len(shown) == 1, f"term {term} of shard {shard} was shown with the leaders {shown}", telling=False)
+    hinted = defaultdict(set)
+    for call in (call for call in history.answered("send") if "hint" in call and call["body"]["term"]):
+        hinted[history.shard(int(call["body"]["from"])), call["body"]["term"]].add(call["hint"])
+    for (shard, term), hints in hinted.items():
         check(len(hints) == 1, f"term {term} of shard {shard} had the hints {hints}", telling=False)
 
 

@@ -104,3 +104,10 @@ fn the_checkpoint_with_the_last_number_can_be_asked_for() {
     replica.handle_call(now, 7, Call::Request(1, Request::Checkpoint(u64::MAX)));
     assert_eq!(replica.leader.unwrap().auditors.len(), 1);
 }
+
+#[test]
+fn a_status_claims_no_office_that_consensus_does_not_hold() {
+    let now = Instant::now();
+    let status = linked_replica(now, &Token::from("root"), 1).status(now);
+    assert!(status.leader.is_none() && status.role != tollgate_wire::Role::Leader);
+}
