@@ -3,7 +3,7 @@
 ## The problem
 
 At 7,800 transfers a second a leader has 1,900 offers a second for 63 other leaders. Nearly each is a packet of its own,
-and draws a bare acknowledgment. That was about two fifths of a machine's packets, and
+and draws a bare acknowledgment. By our reckoning that was about two fifths of a machine's packets, and
 [the network's tail grows steeply with them](packets-and-rounds.md#what-the-machines-allow).
 
 We had tried letting offers gather, and given it up: only 71% of onward spends were then on time, because each waited for its offer.

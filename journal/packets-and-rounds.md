@@ -111,12 +111,12 @@ gulps](background.md), and fewer rounds. A fifth, [leaving slow machines](slow-m
 The fast tier pays for the gap directly, and both tiers pay for the packets. We took 1.6 ms, without comparing it. Feeding
 only two followers saved an eighth of the packets on five machines, and left the fast tier 96.4% on time.
 
-**What is left.** At 500,000/s a machine now has 11,000 packets and 2,300 syncs a second, half of those packets for
+**What is left.** At 500,000/s a machine now has 11,000 packets and 2,300 syncs a second, by our reckoning half of those packets for
 rounds, and every further saving that we found is paid for by the fast tier. The next step is one process for a machine,
 with one log, one sync and one connection to each peer for all its shards. With shards placed in groups on the same five
 machines, that would be about 600 syncs and 2,500 packets a second for rounds. It gives up one process a replica, and so
-the isolation that lets one replica stop on a broken invariant. A relay beside the replicas would keep that, but a local hop
-costs about what a packet does.
+the isolation that lets one replica stop on a broken invariant. A relay beside the replicas would keep that, but we expect a local hop
+to cost about what a packet does. Neither has been built or measured.
 
 ## Huge pages
 

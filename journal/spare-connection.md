@@ -7,7 +7,7 @@ expected to lose 0.2% of transfers. On five machines at 7,800/s a shard we lost 
 showed how much: 99.14, 98.95 and 99.02% on time became 99.44, 99.54 and 99.60%. That is half of all that may be late.
 
 TCP delivers in order. A client that writes every 0.5 ms learns of a loss after a round trip and two more packets,
-and everything written meanwhile waits for the repair. So each loss makes about three writes late, not one.
+and everything written meanwhile waits for the repair. By that reasoning each loss makes about three writes late, not one.
 
 ## The options
 
