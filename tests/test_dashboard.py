@@ -89,7 +89,7 @@ def test_a_page_of_another_origin_cannot_issue_money(dev, page):
     # Another name for the same machine is another origin. This page has no policy of its own.
     page.goto(dev.url.replace("127.0.0.1", "localhost") + "/healthz")
     attack = "([url, body]) => fetch(url, {method: 'POST', mode: 'no-cors', body}).then(() => 'sent')"
-    body = f'{{"to": {wallet}, "amount": 5}}'
+    body = f'{{"key": "k", "to": {wallet}, "amount": 5}}'
     assert page.evaluate(attack, [f"{dev.url}/v1/issues", body]) == "sent"
     assert dev.client().wallet(wallet).final == 0
 

@@ -19,10 +19,10 @@ use crate::{
 
 const BODIES: [&str; 8] = [
     r#"{"key":"order-17","from":1,"to":2,"amount":25,"tier":"instant","downgrade":false}"#,
-    r#"{"from":"18446744073709551615","to":9007199254740993,"amount":"1"}"#,
+    r#"{"key":"k","from":"18446744073709551615","to":9007199254740993,"amount":"1"}"#,
     r#"{"key":"01890a5d-ac96-774b-bcce-b302099a8057","to":1,"amount":1000}"#,
     r#"{"transfers":[{"from":1,"to":2,"amount":3},{"key":"k","from":4,"to":5,"amount":6}]}"#,
-    r#"[{"from":1,"to":2,"amount":3}]"#,
+    r#"[{"key":"k","from":1,"to":2,"amount":3}]"#,
     r#"{"ids":[1,2,"3"]}"#,
     r#"{"range":{"first":1,"last":18446744073709551615}}"#,
     r#"{"action":"heal","shard":1,"hold_ms":5}"#,

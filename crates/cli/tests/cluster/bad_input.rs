@@ -11,15 +11,23 @@ async fn bad_transfers_and_faults() {
     let dev = Dev::start(2, 1).await;
     let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
     for amount in ["0", "-5", "1.5", "1e2", "18446744073709551616"] {
-        let pay = format!("transfer --from {alice} --to {bob} --amount {amount}");
+        let pay = format!("transfer --from {alice} --to {bob} --amount {amount} --key k");
         dev.run(&pay).await.says(2, "an amount is a whole number");
     }
     for (line, code, text) in [
-        (format!("transfer --from {alice} --to {alice} --amount 1"), 3, "cannot pay itself"),
-        (format!("transfer --from 999 --to {bob} --amount 1"), 3, "unknown_payer"),
-        (format!("transfer --from 0 --to {bob} --amount 1"), 2, "a wallet is a whole number"),
+        (
+            format!("transfer --from {alice} --to {alice} --amount 1 --key k"),
+            3,
+            "cannot pay itself",
+        ),
+        (format!("transfer --from 999 --to {bob} --amount 1 --key k"), 3, "unknown_payer"),
+        (
+            format!("transfer --from 0 --to {bob} --amount 1 --key k"),
+            2,
+            "a wallet is a whole number",
+        ),
         (format!("transfer --from {alice} --to {bob} --amount 1 --key a/b"), 2, "a key is"),
-        (format!("issue --to {bob} --amount {}", u64::MAX), 3, "supply_limit"),
+        (format!("issue --to {bob} --amount {} --key k", u64::MAX), 3, "supply_limit"),
         ("lookup --ticket nonsense".into(), 2, "not a ticket"),
         ("wallet open 9-3".into(), 2, "goes upward"),
         ("fault explode --shard 0".into(), 2, "invalid value"),

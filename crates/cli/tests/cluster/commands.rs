@@ -10,8 +10,12 @@ async fn a_wallets_life_with_tls_and_a_token() {
     let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
     dev.run("wallet open 1 2 100-25099").await.says(0, "25002 wallets open");
     dev.run("issue --to 1 --amount 100 --key pay").await.says(0, "completed  1:pay");
-    dev.run("transfer --from 1 --to 2 --amount 101").await.says(3, "rejected, insufficient_funds");
-    dev.run("transfer --from 1 --to 4 --amount 10").await.says(3, "refunded, unknown_payee");
+    dev.run("transfer --from 1 --to 2 --amount 101 --key much")
+        .await
+        .says(3, "rejected, insufficient_funds");
+    dev.run("transfer --from 1 --to 4 --amount 10 --key astray")
+        .await
+        .says(3, "refunded, unknown_payee");
     for _ in 0..2 {
         dev.run("transfer --from 1 --to 2 --amount 30 --key rent").await.says(0, "completed");
     }
@@ -24,7 +28,7 @@ async fn a_wallets_life_with_tls_and_a_token() {
     });
     assert_eq!(dev.run("wallet show 1 --json").await.json(), expected);
     dev.run("wallet close 2").await.says(3, "still has a balance");
-    dev.run("redeem --from 2 --amount 30").await.says(0, "30 redeemed from 2");
+    dev.run("redeem --from 2 --amount 30 --key out").await.says(0, "30 redeemed from 2");
     dev.run("wallet close 2").await.says(0, "closed");
     dev.run("wallet open 2").await.says(3, "for good");
     dev.run("wallet show 3").await.says(3, "there is no wallet 3");
@@ -43,8 +47,11 @@ async fn a_capped_transfer_says_which_cap() {
     let dev = Dev::start(2, 1).await;
     let (alice, bob) = (dev.wallet(0, 5_000).await, dev.wallet(1, 0).await);
     let pay = format!("transfer --from {alice} --to {bob} --amount 2000 --tier instant");
-    dev.run(&pay).await.says(0, "moved to fast by the amount cap");
-    dev.run(&format!("{pay} --no-downgrade")).await.says(3, "was not made").says(3, "amount cap");
+    dev.run(&format!("{pay} --key a")).await.says(0, "moved to fast by the amount cap");
+    dev.run(&format!("{pay} --key b --no-downgrade"))
+        .await
+        .says(3, "was not made")
+        .says(3, "amount cap");
 }
 
 #[tokio::test]
@@ -55,7 +62,8 @@ async fn payer_and_payee_both_see_a_revert() {
     watch.prints("credited").await;
     dev.run("fault isolate-leader --shard 0 --hold 10m").await.says(0, "stays in office");
 
-    let pay = format!("transfer --from {alice} --to {bob} --amount 80 --tier instant --follow");
+    let pay =
+        format!("transfer --from {alice} --to {bob} --amount 80 --key k --tier instant --follow");
     let mut payer = Daemon::start(dev.command(&pay));
     let ticket = payer.prints("ticket ").await;
     watch.prints("pending").await;

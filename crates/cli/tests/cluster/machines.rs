@@ -162,7 +162,7 @@ async fn restarting_each_machine_with_a_new_setting_is_not_felt_and_leaders_spre
     until(leading_machines, |names| *names == MACHINES).await;
     let told = load.finish().await;
     assert_eq!((told.reverted(), told.errors), (0, vec![]));
-    let pay = "transfer --from 1000000 --to 1000001 --amount 501 --tier instant";
+    let pay = "transfer --from 1000000 --to 1000001 --amount 501 --key k --tier instant";
     site.run(pay).await.says(0, "by the amount cap");
     site.run("fault kill-leader --shard 0")
         .await

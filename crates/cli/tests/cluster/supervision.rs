@@ -31,7 +31,9 @@ async fn however_it_is_stopped_it_leaves_no_process_and_resumes() {
     for (round, (signal, code)) in (1..).zip(stops) {
         let (daemon, url) = dev(dir, if round == 1 { "--shards 2 --replicas 3" } else { "" }).await;
         let pay = "transfer --from 1000000001 --to 1000000002 --amount 1 --tier instant";
-        run(dir, &url, &format!("{pay} --no-downgrade --follow")).await.says(0, "completed");
+        run(dir, &url, &format!("{pay} --key k{round} --no-downgrade --follow"))
+            .await
+            .says(0, "completed");
         let wallet = run(dir, &url, "wallet show 1000000002 --json").await.json();
         assert_eq!(wallet["final"], 10_000 + round);
 

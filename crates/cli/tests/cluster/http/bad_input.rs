@@ -20,7 +20,8 @@ async fn a_bad_transfer_is_refused_and_moves_nothing() {
     let extras = [r#""tier":"soon""#, r#""downgrade":0"#, r#""kye":"k""#, r#""amount":6"#];
     invalid.extend(extras.map(|extra| good.replace('}', &format!(",{extra}}}"))));
     invalid.extend(
-        [alice.get(), 0].map(|to| json!({"from": alice, "to": to, "amount": 5}).to_string()),
+        [alice.get(), 0]
+            .map(|to| json!({"key": "k", "from": alice, "to": to, "amount": 5}).to_string()),
     );
     invalid.extend(["{}".into(), "null".into(), format!(r#"["k",{alice},{bob},5,null,null]"#)]);
     let malformed =

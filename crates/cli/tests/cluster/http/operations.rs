@@ -77,7 +77,8 @@ async fn a_gateway_that_is_stopped_answers_what_it_has_taken_and_ends_its_stream
     let mut events = http.events(&format!("wallet={alice}")).await;
     dev.fault(Action::PauseLeader, 1).await.unwrap();
 
-    let payment = http.once("POST /v1/transfers", json!({"from": alice, "to": bob, "amount": 1}));
+    let payment = json!({"key": "k", "from": alice, "to": bob, "amount": 1});
+    let payment = http.once("POST /v1/transfers", payment);
     let meanwhile = async {
         events.next("debited").await;
         let streams_end = async {

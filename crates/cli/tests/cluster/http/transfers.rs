@@ -69,8 +69,8 @@ async fn each_tier_answers_with_its_status_and_a_resend_never_pays_twice() {
     has(&overdraft, json!({"status": "rejected", "reason": "insufficient_funds"}));
     let astray = http.pay("astray", alice, dev.unopened(1), 5, "safe").await;
     has(&astray, json!({"status": "refunded", "reason": "unknown_payee"}));
-    let bare =
-        http.once("POST /v1/transfers", json!({"from": alice, "to": bob, "amount": 1})).await;
+    let bare = json!({"key": "bare", "from": alice, "to": bob, "amount": 1});
+    let bare = http.once("POST /v1/transfers", bare).await;
     has(&bare.ok(), json!({"status": "completed", "tier": "safe"}));
     assert_eq!(dev.finals([alice, bob]).await, [2_969, 2_031]);
 }
