@@ -65,6 +65,21 @@ def test_a_payment_can_be_sent_and_followed_to_its_wallet(dev, page):
     expect(page.locator("#found .bad")).to_contain_text("<img")
 
 
+def test_paying_again_after_a_lost_answer_pays_once(dev, page):
+    def lose_the_answer(route):
+        route.fetch()
+        route.abort()
+
+    alice, bob = dev.wallet(0, 100), dev.wallet(1)
+    page.goto(dev.url)
+    page.route("**/v1/transfers", lose_the_answer, times=1)
+    pay(page, alice, bob, 10, "safe")
+    expect(page.locator("#dev-result")).to_contain_text("fetch")
+    page.get_by_role("button", name="Pay").click()
+    expect(page.locator("#dev-result")).to_contain_text("Answered completed")
+    assert dev.client().wallet(bob).final == 10
+
+
 def test_a_cascade_is_seen_as_it_happens(dev, page):
     page.goto(dev.url)
     page.get_by_role("button", name="Stage a cascade").click()

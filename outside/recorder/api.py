@@ -55,13 +55,14 @@ class Api:
         token = self.token if token is None else token
         return {"Authorization": f"Bearer {token}"} if token else {}
 
-    async def exchange(self, method, path, body=None, token=None, limit_s=CALL_LIMIT_S):
-        """One request, not yet recorded. Its `code` is None if no answer came."""
+    async def exchange(self, method, path, body=None, token=None, limit_s=CALL_LIMIT_S, key=None):
+        """One request, not yet recorded. Its `code` is None if no answer came. `key` goes in a header."""
         gateway = self.pick()
+        sending = self.headers(token) | ({"Idempotency-Key": key} if key else {})
         call = {"gateway": gateway, "sent": self.record.now(), "code": None, "body": {}}
         try:
             async with asyncio.timeout(limit_s):
-                code, headers, content = await self.gateways[gateway].request(method, path, self.headers(token), body)
+                code, headers, content = await self.gateways[gateway].request(method, path, sending, body)
         except LOST:
             self.failed_at[gateway] = self.record.now()
         else:
@@ -76,7 +77,11 @@ class Api:
         return self.record.write(line, **about, **await self.exchange(method, path, body))
 
     async def send(self, kind, request):
-        return await self.call("send", "POST", PATHS[kind], request, kind=kind, request=request)
+        """Puts the key in the body or in the header, at random, so that resends mix the two."""
+        body = dict(request)
+        key = body.pop("key") if self.rng.random() < 0.5 else None
+        call = await self.exchange("POST", PATHS[kind], body, key=key)
+        return self.record.write("send", kind=kind, request=request, **call)
 
     async def send_batch(self, requests):
         """Records each payment as if it had been sent alone, which is how a batch promises to answer."""

@@ -3,9 +3,10 @@
 from .api import CALL_LIMIT_S, insist
 
 
-async def probe(api, topic, expect, method, path, body=None, token=None):
+async def probe(api, topic, expect, method, path, body=None, token=None, key=None):
     call = await insist(
-        lambda: api.exchange(method, path, body, token, CALL_LIMIT_S), lambda call: call["code"] not in (None, 429, 503)
+        lambda: api.exchange(method, path, body, token, CALL_LIMIT_S, key),
+        lambda call: call["code"] not in (None, 429, 503),
     )
     api.record.write("probe", topic=topic, expect=expect, path=path, **call)
 
@@ -15,6 +16,9 @@ async def bad_requests(api, load):
     payment = load.payment(payer, payee)
     for change in ({"amount": 1.0}, {"amount": 0}, {"amount": 2**64}, {"key": "a b"}, {"key": "k" * 65}, {"memo": 1}):
         await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {**payment, **change})
+    await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {"from": payer, "to": payee, "amount": 1})
+    await probe(api, "input", "invalid_input", "POST", "/v1/transfers", payment, key="another")
+    await probe(api, "input", "invalid_input", "POST", "/v1/transfers/batch", [payment], key="another")
     await probe(api, "input", "batch_too_large", "POST", "/v1/transfers/batch", [payment] * 10_001)
     await probe(api, "input", "wallet_not_empty", "DELETE", f"/v1/wallets/{payer}")
 

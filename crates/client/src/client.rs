@@ -49,6 +49,8 @@ impl Default for Options {
 }
 
 /// A new key: a UUIDv7, which sorts by time and so is the cheapest kind for a cluster to remember.
+///
+/// Make it once for each payment and store it, because a retry under a new key is a second payment.
 pub fn new_key() -> Key {
     uuid::Uuid::now_v7().into()
 }

@@ -6,13 +6,13 @@
 //! half a millisecond or more while several are unanswered.
 //!
 //! ```no_run
-//! use tollgate_client::{Client, Options, new_key};
+//! use tollgate_client::{Client, Options};
 //! use tollgate_ledger::{Amount, Kind, Status, Tier, Transfer, TransferId};
 //!
 //! # async fn checkout() -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::connect("http://127.0.0.1:7400", Options::default()).await?;
 //! let transfer = Transfer {
-//!     id: TransferId { wallet: "1".parse()?, key: new_key() },
+//!     id: TransferId { wallet: "1".parse()?, key: "order-17".parse()? },
 //!     kind: Kind::Payment("2".parse()?),
 //!     amount: Amount(25),
 //! };

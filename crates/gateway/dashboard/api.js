@@ -3,6 +3,12 @@
 export const signIn = (token) => sessionStorage.setItem("token", token.trim());
 export const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+/** A UUIDv7, which every cluster takes as a key. */
+export function newKey() {
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+}
+
 async function request(path, options) {
   const token = sessionStorage.getItem("token");
   const headers = token ? { Authorization: `Bearer ${token}` } : {};

@@ -1,6 +1,6 @@
 // On a dev cluster: sending payments and making trouble.
 
-import { get, post } from "./api.js";
+import { get, newKey, post } from "./api.js";
 import { byId } from "./dom.js";
 import { tickets } from "./lookup.js";
 
@@ -9,8 +9,12 @@ const HOLD_MS = 4000;
 const STAGE_WALLETS = 1_000_000_000;
 
 export function startDev() {
+  const { key } = byId("pay").elements;
+  key.value = newKey();
   onSubmit(byId("pay"), async (fields) => {
     const { id, status, tier, downgraded } = await pay(fields);
+    // After an error the key stays, so that pressing the button again cannot pay twice.
+    key.value = newKey();
     location.hash = id;
     return `Answered ${status} at the ${tier} tier${downgraded ? `, downgraded by the ${downgraded} cap` : ""}.`;
   });
@@ -50,13 +54,13 @@ async function stageCascade() {
   const first = (STAGE_WALLETS + 8 * Math.floor(Math.random() * 1e6)) * shards + shard;
   const wallets = [0, 1, 2, 3, 6].map((step) => first + step);
   await post("wallets", { ids: wallets });
-  await post("issues", { to: first, amount: 100 });
+  await post("issues", { key: newKey(), to: first, amount: 100 });
   await fault("isolate-leader", shard);
   try {
     const [a, b, c, d, e] = wallets;
     const paid = [];
     for (const [from, to, amount] of [[a, b, 80], [b, c, 50], [c, d, 20], [b, e, 10]]) {
-      paid.push(await pay({ from, to, amount, tier: "instant", downgrade: false }));
+      paid.push(await pay({ key: newKey(), from, to, amount, tier: "instant", downgrade: false }));
     }
     location.hash = paid[2].id;
     for (const { id, ticket } of paid) if (ticket) await get(`transfers/${id}?wait=safe&ticket=${ticket}`);

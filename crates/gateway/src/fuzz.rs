@@ -5,7 +5,6 @@
 
 use proptest::{prelude::*, sample::Index};
 use serde_json::Value;
-use tollgate_ledger::Transfer;
 
 use crate::{
     api::{
@@ -14,6 +13,7 @@ use crate::{
     },
     cursor::StreamCursor,
     extract::decode_object,
+    idempotency::IdempotencyKey,
     routes::{transfers::split, wallets::named},
 };
 
@@ -73,13 +73,13 @@ fn accepted<T>(decoded: Result<T, Problem>) -> Option<T> {
 
 fn check_payment(json: &[u8]) {
     let Some(request) = accepted(decode_object::<TransferRequest>(json)) else { return };
-    let (transfer, plain) =
-        (Transfer::from(request), serde_json::from_slice::<Value>(json).unwrap());
+    let Some(transfer) = accepted(request.into_transfer(IdempotencyKey::default())) else { return };
+    let plain = serde_json::from_slice::<Value>(json).unwrap();
     let field = |name: &str| plain[name].to_string().replace('"', "");
     assert_eq!(transfer.id.wallet.to_string(), field("from"));
     assert_eq!(transfer.payee().unwrap().to_string(), field("to"));
     assert_eq!(transfer.amount.to_string(), field("amount"));
-    assert!(plain["key"].is_null() || transfer.id.key.to_string() == field("key"));
+    assert_eq!(Some(transfer.id.key.to_string().as_str()), plain["key"].as_str());
 }
 
 proptest! {
@@ -89,8 +89,9 @@ proptest! {
     fn bodies(json in mutated(BODIES.map(String::from).into())) {
         check_payment(&json);
         accepted(split(&json)).iter().flatten().for_each(|item| check_payment(item.get().as_bytes()));
-        accepted(decode_object::<IssueRequest>(&json)).map(Transfer::from);
-        accepted(decode_object::<RedemptionRequest>(&json)).map(Transfer::from);
+        let header = IdempotencyKey::default;
+        accepted(decode_object::<IssueRequest>(&json).and_then(|it| it.into_transfer(header())));
+        accepted(decode_object::<RedemptionRequest>(&json).and_then(|it| it.into_transfer(header())));
         accepted(decode_object::<FaultRequest>(&json));
         if let Some(request) = accepted(decode_object::<OpenRequest>(&json)) {
             prop_assert!(named(&request).map_or(0, |wallets| wallets.len()) <= 100_000);

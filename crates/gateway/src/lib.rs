@@ -13,6 +13,7 @@ mod feed;
 #[cfg(test)]
 mod fuzz;
 mod hint;
+mod idempotency;
 mod listener;
 mod metrics;
 mod origin;

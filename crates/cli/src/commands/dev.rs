@@ -172,7 +172,8 @@ fn greet(cluster: &LocalCluster) {
         let token = birth::root_token_path(&cluster.folder().secrets());
         println!("  export TOLLGATE_CA={} TOLLGATE_TOKEN=$(cat {})", ca.display(), token.display());
     }
-    println!("  tollgate transfer --from {alice} --to {bob} --amount 25 --tier instant --follow");
+    let payment = format!("--from {alice} --to {bob} --amount 25 --key {}", new_key());
+    println!("  tollgate transfer {payment} --tier instant --follow");
     println!("  tollgate wallet show {bob}");
     println!("  tollgate fault kill-leader --shard 0");
     println!("  tollgate status");

@@ -44,6 +44,8 @@ pub enum Command {
     Redeem(transfer::RedeemArgs),
     /// Pay from one wallet to another
     Transfer(transfer::Args),
+    /// Print a new key for a transfer: a UUIDv7, which every cluster takes
+    NewKey,
     /// Find out what became of a transfer
     Lookup(lookup::Args),
     /// Print events as they happen
@@ -100,6 +102,7 @@ impl Command {
             Self::Issue(args) => light(transfer::issue(args)),
             Self::Redeem(args) => light(transfer::redeem(args)),
             Self::Transfer(args) => light(transfer::run(args)),
+            Self::NewKey => transfer::print_new_key(),
             Self::Lookup(args) => light(lookup::run(args)),
             Self::Watch(args) => light(watch::run(args)),
             Self::Status(args) => light(status::run(args)),

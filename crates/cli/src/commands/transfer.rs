@@ -1,6 +1,9 @@
 //! `tollgate transfer`, `issue` and `redeem`: the three ways in which money moves.
 
-use std::num::NonZeroU64;
+use std::{
+    io::{self, Write},
+    num::NonZeroU64,
+};
 
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -54,9 +57,10 @@ struct Common {
     /// In the currency's smallest unit
     #[arg(long, value_parser = amount, allow_negative_numbers = true)]
     amount: Amount,
-    /// Names it within the wallet, so that sending it again cannot pay twice [default: a new one]
+    /// Names it within the wallet, so that sending it again cannot pay twice. Use something of
+    /// your own, such as an order's number, or what `tollgate new-key` prints
     #[arg(long)]
-    key: Option<Key>,
+    key: Key,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -85,9 +89,14 @@ pub async fn redeem(RedeemArgs { from, common }: RedeemArgs) -> Result<Exit> {
     common.send(common.transfer(from, Kind::Redemption), Tier::Safe, false, false).await
 }
 
+pub fn print_new_key() -> Result<Exit> {
+    writeln!(io::stdout(), "{}", new_key())?;
+    Ok(Exit::Done)
+}
+
 impl Common {
     fn transfer(&self, wallet: WalletId, kind: Kind) -> Transfer {
-        let id = TransferId { wallet, key: self.key.clone().unwrap_or_else(new_key) };
+        let id = TransferId { wallet, key: self.key.clone() };
         Transfer { id, kind, amount: self.amount }
     }
 
@@ -102,9 +111,7 @@ impl Common {
         let failed = |error: Error| {
             let verdict = match error.effect {
                 Effect::None => format!("{id} was not made"),
-                Effect::Unknown => {
-                    format!("{id} may have been made (repeat with --key {})", id.key)
-                }
+                Effect::Unknown => format!("{id} may have been made (repeat with the same --key)"),
             };
             anyhow::Error::new(error).context(verdict)
         };

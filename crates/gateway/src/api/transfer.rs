@@ -6,17 +6,17 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::{self as ledger, Key, Kind, Tier, Transfer, TransferId};
 use tollgate_wire::Ticket;
 use utoipa::ToSchema;
-use uuid::Uuid;
 
 use super::{Positive, Problem, Sum, Text, TierName};
+use crate::idempotency::IdempotencyKey;
 
 /// A payment from one wallet to another.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(example = json!({"key": "order-17", "from": 1, "to": 2, "amount": 25, "tier": "fast"}))]
 pub struct TransferRequest {
-    /// Names it within the payer's wallet, so that sending it again cannot pay twice. Without a
-    /// key it gets a fresh one, and **a retry would be a second payment**.
+    /// Names it within the payer's wallet, so that sending it again cannot pay twice. **Required**,
+    /// unless the `Idempotency-Key` header carries it, which it cannot for a batch.
     #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9_.-]{1,64}$")]
     pub key: Option<Text<Key>>,
     /// The payer.
@@ -38,7 +38,8 @@ pub struct TransferRequest {
 #[serde(deny_unknown_fields)]
 #[schema(example = json!({"key": "deposit-1", "to": 1, "amount": 1000}))]
 pub struct IssueRequest {
-    /// Names it within the wallet that it funds. Without one, a retry would issue again.
+    /// Names it within the wallet that it funds. **Required**, unless the `Idempotency-Key`
+    /// header carries it.
     #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9_.-]{1,64}$")]
     pub key: Option<Text<Key>>,
     /// The wallet to fund.
@@ -55,7 +56,7 @@ pub struct IssueRequest {
 #[serde(deny_unknown_fields)]
 #[schema(example = json!({"key": "payout-1", "from": 1, "amount": 10}))]
 pub struct RedemptionRequest {
-    /// Names it within the wallet. Without one, a retry would redeem again.
+    /// Names it within the wallet. **Required**, unless the `Idempotency-Key` header carries it.
     #[schema(value_type = Option<String>, pattern = "^[A-Za-z0-9_.-]{1,64}$")]
     pub key: Option<Text<Key>>,
     /// The wallet to take it from.
@@ -67,27 +68,27 @@ pub struct RedemptionRequest {
     pub tier: Option<Text<Tier>>,
 }
 
-fn transfer(wallet: Positive, key: Option<Text<Key>>, kind: Kind, amount: Positive) -> Transfer {
-    let key = key.map_or_else(|| Uuid::now_v7().into(), |key| key.0);
+impl TransferRequest {
+    pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
+        let kind = Kind::Payment(self.to.into());
+        Ok(transfer(self.from, header.merge(self.key)?, kind, self.amount))
+    }
+}
+
+impl IssueRequest {
+    pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
+        Ok(transfer(self.to, header.merge(self.key)?, Kind::Issue, self.amount))
+    }
+}
+
+impl RedemptionRequest {
+    pub(crate) fn into_transfer(self, header: IdempotencyKey) -> Result<Transfer, Problem> {
+        Ok(transfer(self.from, header.merge(self.key)?, Kind::Redemption, self.amount))
+    }
+}
+
+fn transfer(wallet: Positive, key: Key, kind: Kind, amount: Positive) -> Transfer {
     Transfer { id: TransferId { wallet: wallet.into(), key }, kind, amount: amount.into() }
-}
-
-impl From<TransferRequest> for Transfer {
-    fn from(request: TransferRequest) -> Self {
-        transfer(request.from, request.key, Kind::Payment(request.to.into()), request.amount)
-    }
-}
-
-impl From<IssueRequest> for Transfer {
-    fn from(request: IssueRequest) -> Self {
-        transfer(request.to, request.key, Kind::Issue, request.amount)
-    }
-}
-
-impl From<RedemptionRequest> for Transfer {
-    fn from(request: RedemptionRequest) -> Self {
-        transfer(request.from, request.key, Kind::Redemption, request.amount)
-    }
 }
 
 /// Up to 10,000 payments, each decided by itself. A bare array is taken too.

@@ -21,6 +21,7 @@ use crate::{
     },
     extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
     hint::Hinted,
+    idempotency::IdempotencyKey,
 };
 
 /// About what one payment of a batch holds while it is under way, however short its text.
@@ -35,37 +36,43 @@ const LAST_LOOK: Duration = Duration::from_secs(1);
 /// Answers once the transfer has reached its tier, or has been rejected. Sending the same transfer
 /// again never pays twice, and gives its present status. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", request_body = TransferRequest,
+    params(IdempotencyKey),
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn transfer(
     State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
+    header: IdempotencyKey,
     Body(request): Body<TransferRequest>,
 ) -> Result<Hinted<Outcome>, Problem> {
     let (arrived, asked) = (Instant::now(), request.tier.as_ref().map(|tier| tier.0));
     let payer = request.from.into();
-    let outcome = pay(&client, request).await?;
+    let outcome = pay(&client, request, header)?.await?;
     gateway.meters.time_transfer(asked.unwrap_or(Tier::Safe), arrived.elapsed());
     Ok(Hinted::new(&client, payer, outcome))
 }
 
 /// Make many payments at once
 ///
-/// A batch is not atomic: each payment has its own outcome or problem. With a key on each, the
-/// whole batch is safe to send again. Needs the `transfer` scope.
+/// A batch is not atomic: each payment has its own outcome or problem. Each needs its own `key`,
+/// which makes the whole batch safe to send again. An `Idempotency-Key` header is refused.
+/// Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", request_body = Batch,
     responses((status = 200, description = "A result for each", body = BatchResults)))]
 pub async fn batch(
     State(gateway): State<Arc<Gateway>>,
     KnownCaller(client): KnownCaller,
+    header: IdempotencyKey,
     Raw(json): Raw,
 ) -> Result<Json<BatchResults>, Problem> {
+    header.refuse_for_batch()?;
     let items = split(&json)?;
     let _charge =
         gateway.budget.charge(items.len() * PAYMENT_BYTES).map_err(Problem::without_effect)?;
     let mut sent = Vec::with_capacity(items.len());
     for item in items {
-        sent.push(decode_object(item.get().as_bytes()).map(|request| pay(&client, request)));
+        let request = decode_object(item.get().as_bytes());
+        sent.push(request.and_then(|request| pay(&client, request, IdempotencyKey::default())));
         // Single transfers share this thread, and must not wait for a whole payroll.
         tokio::task::consume_budget().await;
     }
@@ -116,26 +123,30 @@ fn unless_unauthorised(results: Vec<BatchResult>) -> Result<Vec<BatchResult>, Pr
 ///
 /// Always safe. Needs the `issue` scope.
 #[utoipa::path(post, path = "/v1/issues", tag = "transfers", request_body = IssueRequest,
+    params(IdempotencyKey),
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn issue(
     Caller(client): Caller,
+    header: IdempotencyKey,
     Body(request): Body<IssueRequest>,
 ) -> Result<Hinted<Outcome>, Problem> {
-    submit_safely(&client, request.into()).await
+    submit_safely(&client, request.into_transfer(header)?).await
 }
 
 /// Take money out of the ledger
 ///
 /// Always safe, and from final funds only. Needs the `issue` scope.
 #[utoipa::path(post, path = "/v1/redemptions", tag = "transfers", request_body = RedemptionRequest,
+    params(IdempotencyKey),
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn redeem(
     Caller(client): Caller,
+    header: IdempotencyKey,
     Body(request): Body<RedemptionRequest>,
 ) -> Result<Hinted<Outcome>, Problem> {
-    submit_safely(&client, request.into()).await
+    submit_safely(&client, request.into_transfer(header)?).await
 }
 
 async fn submit_safely(client: &Client, transfer: Transfer) -> Result<Hinted<Outcome>, Problem> {
@@ -147,10 +158,11 @@ async fn submit_safely(client: &Client, transfer: Transfer) -> Result<Hinted<Out
 fn pay(
     client: &Client,
     request: TransferRequest,
-) -> impl Future<Output = Result<Outcome, Problem>> + use<> {
+    header: IdempotencyKey,
+) -> Result<impl Future<Output = Result<Outcome, Problem>> + use<>, Problem> {
     let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
     let downgrade = request.downgrade.unwrap_or(true);
-    submit(client, request.into(), tier, downgrade)
+    Ok(submit(client, request.into_transfer(header)?, tier, downgrade))
 }
 
 /// Sends a transfer at once, and gives its acknowledgment when awaited. The client library follows
