@@ -206,6 +206,7 @@ impl Books {
     fn reply(self, request: Request) -> Result<Reply, Refusal> {
         Ok(match request {
             Request::Status => Reply::Status(Box::new(ReplicaStatus {
+                trouble: None,
                 node: Node { shard: 0, seat: 0 },
                 role: Role::Leader,
                 leadership: Leadership::default(),

@@ -18,7 +18,7 @@ use crate::outbox::Outbox;
 use crate::record::BySeat;
 use crate::rejoin::Rejoin;
 use crate::roster::Roster;
-use crate::{Config, Entry, Limits, Message, Mute, Position, Recovered, Seat, Write};
+use crate::{Config, Entry, Limits, Message, Mute, PeerSummary, Position, Recovered, Seat, Write};
 
 /// What a replica is to its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +136,11 @@ impl Consensus {
     /// Why this replica is mute, if it is.
     pub fn mute(&self) -> Option<Mute> {
         self.rejoin.mute()
+    }
+
+    /// What it has heard from its peers while [mute](Self::mute).
+    pub fn peer_summary(&self) -> PeerSummary {
+        self.rejoin.peer_summary(self.now, &self.config, self.node.log().last())
     }
 
     /// The highest term seen.

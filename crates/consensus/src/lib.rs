@@ -38,4 +38,4 @@ pub use consensus::{Consensus, Output, Role};
 pub use message::Message;
 pub use record::{Entry, MAX_SEATS, Position, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};
-pub use rejoin::Mute;
+pub use rejoin::{Mute, PeerSummary};

@@ -48,6 +48,17 @@ pub enum Mute {
     Diverged,
 }
 
+/// What a replica that is rejoining has heard from its peers, for telling an operator why it waits.
+#[derive(Clone, Debug)]
+pub struct PeerSummary {
+    /// The peers that have not reported lately.
+    pub silent: Vec<Seat>,
+    /// Neither this replica nor any peer that has reported has ever held an entry.
+    pub all_blank: bool,
+    /// So many disks are in doubt that reports from every peer would not be enough.
+    pub beyond_repair: bool,
+}
+
 #[derive(Clone, Copy)]
 enum Stage {
     Greeting,
@@ -189,6 +200,31 @@ impl Rejoin {
         joins
     }
 
+    /// Our own log ends at `last`.
+    pub fn peer_summary(&self, now: Instant, config: &Config, last: Position) -> PeerSummary {
+        let is_silent = |&seat: &Seat| {
+            let report = self.reports[usize::from(seat)].as_ref();
+            report.is_none_or(|(at, _)| !is_recent(*at, now, config))
+        };
+        PeerSummary {
+            silent: config.peers().filter(is_silent).collect(),
+            all_blank: last.index == 0 && self.reports().all(|report| report.last.index == 0),
+            beyond_repair: self.is_beyond_repair(config),
+        }
+    }
+
+    fn doubts(&self) -> impl Iterator<Item = Doubt> {
+        self.reports().map(|report| report.doubt).chain([self.doubt])
+    }
+
+    fn is_majority_doubtful(&self, config: &Config) -> bool {
+        self.doubts().filter(|doubt| *doubt != Doubt::None).count() >= config.majority()
+    }
+
+    fn is_beyond_repair(&self, config: &Config) -> bool {
+        self.is_majority_doubtful(config) && self.doubts().any(|doubt| doubt == Doubt::Forgot)
+    }
+
     fn reports(&self) -> impl Iterator<Item = &Report> {
         self.reports.iter().flatten().map(|(_, report)| &**report)
     }
@@ -205,12 +241,11 @@ impl Rejoin {
         met: &BySeat<Incarnation>,
     ) -> Option<Position> {
         let agreeing = self.reports().filter(|report| report.met == *met).count();
-        let doubts = || self.reports().map(|report| report.doubt).chain([self.doubt]);
         // A majority of doubtful disks may have been the only holders of a commit. If they are
         // merely copies, and all seats are here, the shard has been moved and nothing is amiss,
         // unless a witness says otherwise within the grace.
-        let doubtful = doubts().filter(|doubt| *doubt != Doubt::None).count() >= config.majority();
-        let beyond_repair = doubtful && doubts().any(|doubt| doubt == Doubt::Forgot);
+        let doubtful = self.is_majority_doubtful(config);
+        let beyond_repair = self.is_beyond_repair(config);
         let in_grace = self.majority_since.is_none_or(|since| now < since + config.grace);
         let awaits_witnesses = doubtful && config.has_witnesses && in_grace;
         (agreeing == config.peers().count() && !beyond_repair && !awaits_witnesses)
@@ -220,7 +255,7 @@ impl Rejoin {
     fn by_trust(&mut self, now: Instant, config: &Config) -> Option<Position> {
         let recent = || {
             let reports = self.reports.iter().flatten();
-            reports.filter(|(at, _)| now < *at + 2 * config.election_timeout)
+            reports.filter(|(at, _)| is_recent(*at, now, config))
         };
         let highest = recent().map(|(_, report)| report.last).max();
         if recent().count() + 1 < config.majority() {
@@ -231,4 +266,9 @@ impl Rejoin {
         let trusted = self.overridden || (!config.strict && self.doubt == Doubt::None);
         highest.filter(|_| trusted && now >= since + config.grace)
     }
+}
+
+/// Whether a report that arrived `at` still shows that its sender is within reach.
+fn is_recent(at: Instant, now: Instant, config: &Config) -> bool {
+    now < at + 2 * config.election_timeout
 }

@@ -16,7 +16,7 @@ pub use fault::{FaultDone, FaultRequest};
 pub use problem::{Code, Effect, Problem};
 pub(crate) use scalar::TierName;
 pub use scalar::{Positive, Sum, Text};
-pub use status::{Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard};
+pub use status::{Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble};
 pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, Movement, Outcome, RedemptionRequest, Status,
     TransferKind, TransferRequest,

@@ -17,6 +17,7 @@ mod message;
 mod replica;
 mod seating;
 mod snapshots;
+mod trouble;
 mod witnesses;
 
 use std::time::Instant;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
 use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Op, Term};
-use tollgate_wire::{Cluster, Counters, Lot, Node, ReplicaStatus, Role, Settings};
+use tollgate_wire::{Cluster, Counters, Lot, Node, ReplicaStatus, Role, Settings, Trouble};
 
 use crate::{
     Boot, Context, Output,
@@ -19,6 +19,7 @@ use crate::{
     message::Body,
     seating::Seating,
     snapshots::Snapshots,
+    trouble::{self, TroubleLog},
     witnesses::Witnesses,
 };
 
@@ -43,6 +44,7 @@ pub struct Replica<A> {
     snapshots: Snapshots,
     loans: Loans,
     witnesses: Witnesses,
+    trouble_log: TroubleLog,
     pub(crate) state: State<A>,
     /// Kept only for its buffers.
     work: consensus::Output,
@@ -97,6 +99,7 @@ impl<A: Archive> Replica<A> {
             snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),
             loans: Loans::new(PIECE_BYTES),
             witnesses: Witnesses::default(),
+            trouble_log: TroubleLog::new(now),
             gossip: Gossip::new(cluster, node),
             state: State { books, archive, counters: Counters::default(), out: Output::default() },
             work: consensus::Output::default(),
@@ -186,6 +189,9 @@ impl<A: Archive> Replica<A> {
         self.gossip.poll(now, self.consensus.mute() == Some(Mute::Replaced), neighbours, work);
         self.witnesses.poll(now, (&self.gossip.cluster, self.node.shard), &self.consensus, work);
         out.append(work);
+        if self.trouble_log.is_due(now) {
+            self.trouble_log.check(now, self.trouble());
+        }
     }
 
     /// When to poll again if nothing else happens first.
@@ -287,6 +293,7 @@ impl<A: Archive> Replica<A> {
                 consensus::Role::Follower => Role::Follower,
                 consensus::Role::Candidate | consensus::Role::Leader => Role::Candidate,
             },
+            trouble: self.trouble(),
             leadership: self.leadership(),
             last_index: self.consensus.last_index(),
             applied_index: self.applied.index,
@@ -299,6 +306,11 @@ impl<A: Archive> Replica<A> {
             leader: leader.map(|leader| leader.status(now, books)),
             counters: self.state.counters.clone(),
         }
+    }
+
+    /// Why it is not serving, if it is not.
+    pub fn trouble(&self) -> Option<Trouble> {
+        trouble::diagnose(&self.consensus, self.cluster(), self.node)
     }
 
     /// The pending value that it shows.

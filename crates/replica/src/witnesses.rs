@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_consensus::{Consensus, Mute, Position};
+use tollgate_consensus::{Consensus, Position};
 use tollgate_ledger::{Books, ShardId};
 use tollgate_wire::{Cluster, Node, Seat};
 
@@ -21,7 +21,6 @@ const PAUSE_MIN: Duration = Duration::from_millis(10);
 pub(crate) struct Witnesses {
     /// The seat to ask next, and when. The preferred leader's books are the freshest.
     next: Option<(Seat, Instant)>,
-    warned: bool,
 }
 
 impl Witnesses {
@@ -36,9 +35,6 @@ impl Witnesses {
         if !consensus.wants_witnesses() {
             self.next = None;
             return;
-        }
-        if consensus.mute() == Some(Mute::Refuted) && !std::mem::replace(&mut self.warned, true) {
-            tracing::warn!("another shard knows of a commit that no replica within reach has");
         }
         let pause = Duration::from_millis(cluster.settings.rejoin_grace_ms) / ASKS_PER_GRACE;
         let (seat, at) = self.next.get_or_insert((0, now + pause));

@@ -15,6 +15,7 @@ pub mod tcp;
 mod ticket;
 pub mod tls;
 mod token;
+mod trouble;
 
 pub use buffer::Buffer;
 pub use cluster::{BadCluster, Cluster, Machine, Node, Placement, Seat, Shard};
@@ -26,3 +27,4 @@ pub use status::{Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStat
 pub use ticket::{BadTicket, Seal, Ticket};
 pub use token::Token;
 pub use tollgate_speculation::{Cap, Caps, Notice};
+pub use trouble::Trouble;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Amount, ShardId};
 
-use crate::{Cap, Leadership, Node};
+use crate::{Cap, Leadership, Node, Trouble};
 
 /// What part a replica plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +26,8 @@ pub struct ReplicaStatus {
     pub node: Node,
     /// Its part.
     pub role: Role,
+    /// Why it is not serving, if it is not.
+    pub trouble: Option<Trouble>,
     /// Whom it follows.
     pub leadership: Leadership,
     /// The index of its last log entry.

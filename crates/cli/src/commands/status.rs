@@ -1,10 +1,10 @@
 //! `tollgate status`: every shard and replica, with the dead in red.
 
-use std::fmt::Display;
+use std::{collections::BTreeMap, fmt::Display};
 
 use anstyle::Style;
 use anyhow::Result;
-use tollgate_gateway::api::{ClusterStatus, Replica, Shard};
+use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
 use tollgate_local::Remote;
 use tollgate_wire::Role;
 
@@ -38,7 +38,8 @@ pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
     let status = tollgate_gateway::status(&client).await?;
     let named = client.cluster().machines.len() > 1;
-    format.print(&status, format_args!("{}\n{}", table(&status, named), summary(&status)))?;
+    let (table, troubles) = (table(&status, named), troubles(&status));
+    format.print(&status, format_args!("{table}\n{troubles}{}", summary(&status)))?;
     Ok(Exit::unless(status.healthy || !check))
 }
 
@@ -91,6 +92,22 @@ fn seat(shard: &Shard, replica: &Replica, named: bool) -> Cell {
         Some(lag) => Cell(YELLOW, format!("{machine}{role} -{lag}")),
         None => Cell(style, format!("{machine}{role}")),
     }
+}
+
+/// One paragraph for each reason why replicas are not serving, with the replicas that it applies to.
+fn troubles(status: &ClusterStatus) -> String {
+    let mut groups = BTreeMap::<_, Vec<String>>::new();
+    for shard in &status.shards {
+        for replica in &shard.replicas {
+            let Some(Trouble { remedy, reason, .. }) = &replica.trouble else { continue };
+            let names = groups.entry((reason, remedy)).or_default();
+            names.push(format!("{}.{}", shard.shard, replica.seat));
+        }
+    }
+    let paragraphs = groups.into_iter().map(|((reason, remedy), names)| {
+        format!("{YELLOW}{}{YELLOW:#}: {reason}\n  {remedy}\n\n", names.join(", "))
+    });
+    paragraphs.collect()
 }
 
 fn summary(status: &ClusterStatus) -> String {

@@ -110,12 +110,32 @@ pub struct Replica {
     /// `leader`, `follower`, `candidate` or `rejoining`. Null if it did not answer.
     #[schema(value_type = Option<String>)]
     pub role: Option<Role>,
+    /// Why it is not serving. Null if it is.
+    pub trouble: Option<Trouble>,
     /// How many log entries it has yet to apply, against the furthest of its shard.
     pub lag: Option<u64>,
     /// Whether most of its peers have other books than its own.
     pub diverged: bool,
     /// What it has done as a leader since it started. Null if it has not led.
     pub activity: Option<Activity>,
+}
+
+/// Why a replica is not serving, and what would help.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Trouble {
+    /// A stable name, such as `unreachable`, `no_majority` or `catching_up`.
+    pub code: String,
+    /// The reason, for a person.
+    pub reason: String,
+    /// What an operator can do about it.
+    pub remedy: String,
+}
+
+impl From<&tollgate_wire::Trouble> for Trouble {
+    fn from(trouble: &tollgate_wire::Trouble) -> Self {
+        let (code, remedy) = (trouble.code().into(), trouble.remedy().into());
+        Self { code, reason: trouble.to_string(), remedy }
+    }
 }
 
 /// Counts that only grow, until the replica restarts.

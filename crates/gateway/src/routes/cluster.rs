@@ -6,7 +6,7 @@ use axum::{Json, extract::State, http::header, response::IntoResponse};
 use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, Machine, Node, Role};
+use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, Machine, Node, Role, Trouble};
 
 use crate::{
     Gateway,
@@ -89,6 +89,10 @@ fn shard(cluster: &Cluster, survey: &Survey, shard: ShardId) -> Shard {
             machine: cluster.placement(node).map(|at| at.machine.clone()).unwrap_or_default(),
             up: status.is_some(),
             role: status.map(|status| status.role),
+            trouble: match status {
+                Some(status) => status.trouble.as_ref().map(Into::into),
+                None => Some((&Trouble::Unreachable).into()),
+            },
             lag: status.map(|status| furthest - status.applied_index),
             diverged: status.is_some_and(|status| status.diverged),
             activity: counters.filter(|counters| counters.elections_won > 0).map(Into::into),

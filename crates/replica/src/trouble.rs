@@ -1,0 +1,67 @@
+//! Working out why a replica is not serving, and logging it when that lasts.
+
+use std::time::{Duration, Instant};
+
+use tollgate_consensus::{Consensus, Mute};
+use tollgate_wire::{Cluster, Node, Trouble};
+
+/// How often the log looks. An ordinary start or election is over before it has looked twice.
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What keeps the replica `node` from serving, as far as consensus can tell.
+pub(crate) fn diagnose(consensus: &Consensus, cluster: &Cluster, node: Node) -> Option<Trouble> {
+    let Some(mute) = consensus.mute() else {
+        return consensus.leader().is_none().then_some(Trouble::NoLeader);
+    };
+    let peers = consensus.peer_summary();
+    let silent: Vec<_> = peers.silent.iter().map(|&seat| Node { seat, ..node }).collect();
+    let hears_majority = silent.len() <= usize::from(cluster.seat_count() / 2);
+    Some(match mute {
+        Mute::Greeting | Mute::Suspect if !hears_majority => Trouble::NoMajority { silent },
+        Mute::Suspect if peers.all_blank => Trouble::NeverFounded { silent },
+        Mute::Greeting | Mute::Suspect if silent.is_empty() => match peers.beyond_repair {
+            true if peers.all_blank => Trouble::NeverFounded { silent },
+            true => Trouble::DoubtedMajority,
+            false => Trouble::Grace { silent },
+        },
+        Mute::Greeting if cluster.settings.strict => Trouble::Strict { silent },
+        Mute::Greeting => Trouble::Grace { silent },
+        Mute::Suspect => Trouble::DoubtedDisk { silent },
+        Mute::Refuted => Trouble::MissingCommit { silent },
+        Mute::CatchingUp => Trouble::CatchingUp,
+        Mute::Replaced => Trouble::Replaced,
+        Mute::Diverged => Trouble::Diverged,
+    })
+}
+
+/// Logs each kind of trouble once it has lasted from one check to the next, and logs its end.
+pub(crate) struct TroubleLog {
+    next_check: Instant,
+    seen: Option<&'static str>,
+    logged: Option<&'static str>,
+}
+
+impl TroubleLog {
+    pub fn new(now: Instant) -> Self {
+        Self { next_check: now, seen: None, logged: None }
+    }
+
+    /// It needs no timer, because a replica is polled at least once a second.
+    pub fn is_due(&self, now: Instant) -> bool {
+        now >= self.next_check
+    }
+
+    pub fn check(&mut self, now: Instant, trouble: Option<Trouble>) {
+        self.next_check = now + CHECK_INTERVAL;
+        let code = trouble.as_ref().map(Trouble::code);
+        let has_lasted = std::mem::replace(&mut self.seen, code) == code;
+        if !has_lasted || self.logged == code {
+            return;
+        }
+        self.logged = code;
+        match trouble {
+            Some(trouble) => tracing::warn!(code, "not serving. {trouble} {}", trouble.remedy()),
+            None => tracing::info!("serving again"),
+        }
+    }
+}

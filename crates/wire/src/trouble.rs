@@ -1,0 +1,135 @@
+//! Why a replica is not serving, and what an operator can do about it.
+//!
+//! Status, the dashboard and the replica's log all show these same words.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+
+/// What keeps a replica from serving its shard. `Display` gives the reason in a sentence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "`silent` is always the peers that it does not hear from")]
+pub enum Trouble {
+    /// It does not answer. Whoever asked reports this one.
+    Unreachable,
+    /// It has just started, and hears from too few of its peers.
+    NoMajority { silent: Vec<Node> },
+    /// It hears from a majority, and gives the others `rejoin_grace_ms` to answer.
+    Grace { silent: Vec<Node> },
+    /// It hears from a majority, but `strict` forbids trusting its own disk.
+    Strict { silent: Vec<Node> },
+    /// Its disk is empty, copied or old, so it needs a leader or a report from every peer.
+    DoubtedDisk { silent: Vec<Node> },
+    /// Every peer answers, but most of the shard's disks are empty, copied or old.
+    DoubtedMajority,
+    /// Its disk is empty, and no peer that it hears from has ever held an entry.
+    NeverFounded { silent: Vec<Node> },
+    /// Another shard knows of a commit that no replica within reach has.
+    MissingCommit { silent: Vec<Node> },
+    /// It knows what it has missed, and is fetching that.
+    CatchingUp,
+    /// It may vote, but its shard has no leader that it can reach.
+    NoLeader,
+    /// Its seat has been given to another replica.
+    Replaced,
+    /// It holds commits that its shard has lost.
+    Diverged,
+}
+
+impl Trouble {
+    /// A stable name, for programs and metrics.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::Unreachable => "unreachable",
+            Self::NoMajority { .. } => "no_majority",
+            Self::Grace { .. } => "grace",
+            Self::Strict { .. } => "strict",
+            Self::DoubtedDisk { .. } => "doubted_disk",
+            Self::DoubtedMajority => "doubted_majority",
+            Self::NeverFounded { .. } => "never_founded",
+            Self::MissingCommit { .. } => "missing_commit",
+            Self::CatchingUp => "catching_up",
+            Self::NoLeader => "no_leader",
+            Self::Replaced => "replaced",
+            Self::Diverged => "diverged",
+        }
+    }
+
+    /// What would help.
+    pub fn remedy(&self) -> &'static str {
+        match self {
+            Self::Unreachable => {
+                "Check that its machine is up and runs `tollgate up`, and read its log there."
+            }
+            Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
+            Self::Grace { .. } | Self::CatchingUp => "Wait. It rejoins by itself.",
+            Self::Strict { .. } | Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
+                "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \
+                 goes on without them, and loses any commit that only they held."
+            }
+            Self::DoubtedMajority => {
+                "Restore the cluster from a backup, or go on with what is left by running \
+                 `tollgate trust-disk`, which loses any commit that was only on those disks."
+            }
+            Self::NeverFounded { .. } => {
+                "If this cluster is new, restart its machines once with `tollgate up --found`. If \
+                 it has held data, never do that: bring back its disks, or restore a backup."
+            }
+            Self::NoLeader => {
+                "An election normally takes under a second. If this lasts, check that a majority \
+                 of the shard's replicas are serving and can reach each other."
+            }
+            Self::Replaced => "Stop it. The replica that has its seat now does its work.",
+            Self::Diverged => {
+                "Keep a copy of its data folder, which holds what was lost. Then empty the folder \
+                 so that it rejoins, and run `tollgate audit`."
+            }
+        }
+    }
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (reason, silent): (_, &[Node]) = match self {
+            Self::Unreachable => ("It does not answer.", &[]),
+            Self::NoMajority { silent } => {
+                ("It has restarted, and does not hear from a majority of its shard.", silent)
+            }
+            Self::Grace { silent } => {
+                ("It has restarted, and waits a moment for its peers to answer.", silent)
+            }
+            Self::Strict { silent } => (
+                "It has restarted, and with `strict` set it needs a leader or every peer to \
+                 confirm that its disk is up to date.",
+                silent,
+            ),
+            Self::DoubtedDisk { silent } => (
+                "Its disk is empty, copied or old, so it needs a leader or every peer to tell it \
+                 what it has missed.",
+                silent,
+            ),
+            Self::DoubtedMajority => (
+                "Most of its shard's disks are empty, copied or old, so commits may have been lost.",
+                &[],
+            ),
+            Self::NeverFounded { silent } => {
+                ("Its disk is empty, and no peer within reach has ever held data.", silent)
+            }
+            Self::MissingCommit { silent } => {
+                ("Another shard knows of a commit that no replica within reach has.", silent)
+            }
+            Self::CatchingUp => ("It is catching up with its shard.", &[]),
+            Self::NoLeader => ("It knows of no leader.", &[]),
+            Self::Replaced => ("Its seat has been given to another replica.", &[]),
+            Self::Diverged => ("It holds commits that its shard has lost.", &[]),
+        };
+        f.write_str(reason)?;
+        if !silent.is_empty() {
+            let names: Vec<_> = silent.iter().map(Node::to_string).collect();
+            write!(f, " It does not hear from {}.", names.join(", "))?;
+        }
+        Ok(())
+    }
+}
