@@ -263,6 +263,11 @@ impl Consensus {
         self.halt(Mute::Diverged);
     }
 
+    /// The caller cannot apply what is committed. Falls silent for good.
+    pub fn stop(&mut self) {
+        self.halt(Mute::Stopped);
+    }
+
     /// Adopts every generation that is higher than the one known for its seat.
     pub fn set_generations(&mut self, now: Instant, generations: &[u32]) {
         self.now = now;

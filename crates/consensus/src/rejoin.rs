@@ -46,6 +46,8 @@ pub enum Mute {
     Replaced,
     /// The leader's log contradicts an entry committed here: a disk was wrongly trusted. Final.
     Diverged,
+    /// The caller cannot apply what is committed. Final.
+    Stopped,
 }
 
 /// What a replica that is rejoining has heard from its peers, for telling an operator why it waits.

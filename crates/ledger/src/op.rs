@@ -27,9 +27,10 @@ impl Batch {
         bytes
     }
 
-    /// The batch in these bytes, if they are one.
+    /// The batch in these bytes, if they are one and nothing more.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        let (batch, rest) = postcard::take_from_bytes(bytes).ok()?;
+        rest.is_empty().then_some(batch)
     }
 }
 

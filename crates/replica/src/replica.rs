@@ -2,6 +2,8 @@
 
 mod receive;
 mod term;
+#[cfg(test)]
+mod tests;
 
 use std::time::{Duration, Instant};
 
@@ -32,6 +34,8 @@ pub struct Replica<A> {
     secret: [u8; 32],
     pub(crate) consensus: Consensus,
     applied: Position,
+    /// The index of a committed entry that it could not decode. It applies nothing from there on.
+    unreadable: Option<u64>,
     /// The last term in which this replica proposed to begin.
     begun: Term,
     /// Set from the commit of a term's first entry until that term is over.
@@ -90,6 +94,7 @@ impl<A: Archive> Replica<A> {
             secret: blake3::derive_key("tollgate shard secret", &entropy),
             consensus: Consensus::new(config, recovered, incarnation, now),
             applied: snapshot,
+            unreadable: None,
             begun: 0,
             leader: None,
             draining: false,
@@ -124,6 +129,7 @@ impl<A: Archive> Replica<A> {
     /// The snapshot last handed out is on disk.
     pub fn handle_snapshot_saved(&mut self, now: Instant, position: Position) {
         match self.snapshots.saved(position) {
+            Some(_) if self.unreadable.is_some() => {}
             Some(fetched) if position.index > self.applied.index => {
                 self.end_term();
                 (self.state.books, self.applied) = (fetched.books, position);
@@ -233,21 +239,24 @@ impl<A: Archive> Replica<A> {
     }
 
     fn apply(&mut self, entry: &Entry, wall_ms: u64) {
-        self.applied = entry.position;
-        self.snapshots.count_entry(entry.data.len());
+        if self.unreadable.is_some() {
+            return;
+        }
         if self.leader.as_ref().is_some_and(|leader| leader.term() != entry.position.term) {
             self.end_term();
         }
-        if entry.data.is_empty() {
-            return;
-        }
         let batch = match &mut self.leader {
+            _ if entry.data.is_empty() => Some(Batch::default()),
             Some(leader) => Some(leader.take_round(self.now, entry.position.index)),
             None => Batch::decode(&entry.data),
         };
         let Some(Batch { at_ms, ops }) = batch else {
-            return tracing::error!(index = entry.position.index, "skipped an unreadable entry");
+            // Its peers may have applied the entry, so any books built without it could be wrong.
+            self.unreadable = Some(entry.position.index);
+            return self.consensus.stop();
         };
+        self.applied = entry.position;
+        self.snapshots.count_entry(entry.data.len());
         for ops in ops.chunks(ANTICIPATED_MAX) {
             self.books().anticipate(ops.iter().filter_map(Op::moves), self.archive());
             ops.iter().for_each(|op| self.apply_op(op, at_ms, wall_ms));
@@ -310,7 +319,8 @@ impl<A: Archive> Replica<A> {
 
     /// Why it is not serving, if it is not.
     pub fn trouble(&self) -> Option<Trouble> {
-        trouble::diagnose(&self.consensus, self.cluster(), self.node)
+        let unreadable = self.unreadable.map(|index| Trouble::UnreadableEntry { index });
+        unreadable.or_else(|| trouble::diagnose(&self.consensus, self.cluster(), self.node))
     }
 
     /// The pending value that it shows.

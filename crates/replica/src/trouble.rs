@@ -31,6 +31,8 @@ pub(crate) fn diagnose(consensus: &Consensus, cluster: &Cluster, node: Node) -> 
         Mute::CatchingUp => Trouble::CatchingUp,
         Mute::Replaced => Trouble::Replaced,
         Mute::Diverged => Trouble::Diverged,
+        // The replica asked for this itself, and knows why.
+        Mute::Stopped => return None,
     })
 }
 

@@ -10,7 +10,7 @@ use crate::Node;
 
 /// What keeps a replica from serving its shard. `Display` gives the reason in a sentence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "`silent` is always the peers that it does not hear from")]
+#[allow(missing_docs, reason = "`silent` always lists the peers that it does not hear from")]
 pub enum Trouble {
     /// It does not answer. Whoever asked reports this one.
     Unreachable,
@@ -36,6 +36,8 @@ pub enum Trouble {
     Replaced,
     /// It holds commits that its shard has lost.
     Diverged,
+    /// It cannot decode the committed entry with this index, and has stopped just before it.
+    UnreadableEntry { index: u64 },
 }
 
 impl Trouble {
@@ -54,6 +56,7 @@ impl Trouble {
             Self::NoLeader => "no_leader",
             Self::Replaced => "replaced",
             Self::Diverged => "diverged",
+            Self::UnreadableEntry { .. } => "unreadable_entry",
         }
     }
 
@@ -85,6 +88,10 @@ impl Trouble {
             Self::Diverged => {
                 "Keep a copy of its data folder, which holds what was lost. Then empty the folder \
                  so that it rejoins, and run `tollgate audit`."
+            }
+            Self::UnreadableEntry { .. } => {
+                "Start it with the same release as its peers. If it has that already and they are \
+                 serving, keep a copy of its data folder, and empty the folder so that it rejoins."
             }
         }
     }
@@ -124,6 +131,9 @@ impl fmt::Display for Trouble {
             Self::NoLeader => ("It knows of no leader.", &[]),
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
             Self::Diverged => ("It holds commits that its shard has lost.", &[]),
+            Self::UnreadableEntry { index } => {
+                return write!(f, "It cannot decode committed entry {index}, and has stopped.");
+            }
         };
         f.write_str(reason)?;
         if !silent.is_empty() {
