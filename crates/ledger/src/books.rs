@@ -232,7 +232,10 @@ impl Books {
                 self.front.checkpoint = *number;
             }
             Op::Begin(term, secret) => {
-                self.front.secret.get_or_insert(*secret);
+                if self.front.secret.is_none() {
+                    self.front.secret = Some(*secret);
+                    self.wallets = self.wallets.keyed_by(secret);
+                }
                 self.front.term = *term;
                 self.emit(Fact::Term(*term), archive);
             }

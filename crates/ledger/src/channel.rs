@@ -91,7 +91,9 @@ pub struct Escrowed {
 pub struct Channel {
     /// The last receipt written for the peer.
     pub sent: Head,
-    /// The receipts that are not yet settled, in order, ending with `sent`.
+    /// The receipts that are not yet settled, in order, ending with `sent`. They can be many, so
+    /// they are not encoded with the channel, but spread over the pages of the books.
+    #[serde(skip)]
     pub outbox: VecDeque<Escrowed>,
     /// The last receipt applied from the peer.
     pub received: Head,

@@ -4,7 +4,7 @@
 //! so the equation can fail.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Amount, Books, ShardId, Term, wallets::BUCKETS};
 
@@ -82,6 +82,9 @@ impl Survey {
                 self.balances += u128::from(wallet.balance.0);
                 seen += 1;
             }
+            let mut receipts = Vec::new();
+            self.books.encode_receipts(self.buckets_done, &mut receipts);
+            self.digest = xxh3_64_with_seed(&receipts, self.digest);
             self.buckets_done += 1;
         }
         let front = &self.books.front;

@@ -1,9 +1,13 @@
 //! The books as a fixed number of pages of bytes: for snapshots, catching up and backups.
 //!
 //! Paging lets each of those do a little at a time. Checksums are the carrier's business.
+//!
+//! A page travels in one frame, so whatever clients can make large is spread evenly. The first page
+//! has what is small. Each of the others has one bucket of wallets, followed by an equal share of
+//! every channel's receipts.
 
 use crate::{
-    Books, Wallet, WalletId,
+    Books, Escrowed, ShardId, Wallet, WalletId,
     books::Front,
     wallets::{BUCKETS, Wallets},
 };
@@ -19,16 +23,28 @@ pub struct BadPage;
 impl Books {
     /// The page with this number, which is below [`PAGES`].
     pub fn page(&self, number: usize) -> Vec<u8> {
+        let mut page = Vec::new();
         match number.checked_sub(1) {
-            None => postcard::to_stdvec(&self.front),
-            Some(bucket) => postcard::to_stdvec(self.wallets.bucket(bucket)),
+            None => crate::encode(&self.front, &mut page),
+            Some(bucket) => {
+                crate::encode(self.wallets.bucket(bucket), &mut page);
+                self.encode_receipts(bucket, &mut page);
+            }
         }
-        .expect("the books can be encoded")
+        page
+    }
+
+    /// Appends the receipts that share a page with this bucket, each behind the number of its peer.
+    pub(crate) fn encode_receipts(&self, bucket: usize, page: &mut Vec<u8>) {
+        for (peer, channel) in (0..self.shards()).zip(&self.front.channels) {
+            let [start, end] = [bucket, bucket + 1].map(|it| channel.outbox.len() * it / BUCKETS);
+            channel.outbox.range(start..end).for_each(|it| crate::encode(&(peer, it), page));
+        }
     }
 
     /// Every wallet, in no order.
     pub fn wallets(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
-        (0..BUCKETS).flat_map(|bucket| self.wallets.bucket(bucket).iter())
+        self.wallets.iter()
     }
 }
 
@@ -48,14 +64,29 @@ impl Binder {
 
     /// Takes the next page.
     pub fn add(&mut self, page: &[u8]) -> Result<(), BadPage> {
-        if self.pages == 0 {
-            self.front = postcard::from_bytes(page).map_err(|_| BadPage)?;
-        } else {
-            let bucket: Vec<(WalletId, Wallet)> =
-                postcard::from_bytes(page).map_err(|_| BadPage)?;
-            bucket.into_iter().for_each(|(id, wallet)| self.wallets.add(id, wallet));
-        }
+        if self.pages == 0 { self.add_front(page) } else { self.add_bucket(page) }?;
         self.pages += 1;
+        Ok(())
+    }
+
+    fn add_front(&mut self, page: &[u8]) -> Result<(), BadPage> {
+        self.front = postcard::from_bytes(page).map_err(|_| BadPage)?;
+        if let Some(secret) = &self.front.secret {
+            self.wallets = self.wallets.keyed_by(secret);
+        }
+        Ok(())
+    }
+
+    fn add_bucket(&mut self, page: &[u8]) -> Result<(), BadPage> {
+        let (bucket, mut rest): (Vec<(WalletId, Wallet)>, _) =
+            postcard::take_from_bytes(page).map_err(|_| BadPage)?;
+        bucket.into_iter().for_each(|(id, wallet)| self.wallets.add(id, wallet));
+        while !rest.is_empty() {
+            let (peer, escrowed): (ShardId, Escrowed);
+            ((peer, escrowed), rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
+            let channel = self.front.channels.get_mut(usize::from(peer)).ok_or(BadPage)?;
+            channel.outbox.push_back(escrowed);
+        }
         Ok(())
     }
 

@@ -5,11 +5,16 @@
 //!
 //! While a frozen copy lives, the wallets that change are kept beside their bucket. So freezing
 //! costs memory and time for the wallets that are written meanwhile, and not for the whole table.
+//!
+//! A bucket is also a [page](crate::pages), so none may be much larger than the others. Clients pick
+//! wallets' numbers, so a wallet's bucket follows from a hash that is keyed by the shard's secret.
+//! Every replica has that secret, and so the same pages.
 
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize, Serializer, ser::SerializeMap};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Amount, WalletId, table::Table};
 
@@ -92,45 +97,65 @@ impl Serialize for Bucket {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Wallets {
     buckets: Vec<Bucket>,
+    /// The key of the hash that picks a wallet's bucket.
+    seed: u64,
+    len: usize,
 }
 
 impl Default for Wallets {
     fn default() -> Self {
-        Self { buckets: vec![Bucket::default(); BUCKETS] }
+        Self { buckets: vec![Bucket::default(); BUCKETS], seed: 0, len: 0 }
     }
 }
 
 impl Wallets {
+    /// The same wallets, in the buckets that `secret` picks for them.
+    pub fn keyed_by(&self, secret: &[u8; 32]) -> Self {
+        let mut keyed = Self { seed: xxh3_64(secret), ..Self::default() };
+        self.iter().for_each(|(id, wallet)| keyed.add(id, *wallet));
+        keyed
+    }
+
     pub fn get(&self, id: WalletId) -> Option<&Wallet> {
-        self.buckets[bucket_of(id)].get(id)
+        self.buckets[self.bucket_of(id)].get(id)
     }
 
     pub fn get_mut(&mut self, id: WalletId) -> Option<&mut Wallet> {
-        self.buckets[bucket_of(id)].get_mut(id)
+        let bucket = self.bucket_of(id);
+        self.buckets[bucket].get_mut(id)
     }
 
     /// Adds a wallet, unless it exists.
     pub fn add(&mut self, id: WalletId, wallet: Wallet) {
-        self.buckets[bucket_of(id)].thaw().add(id, wallet);
+        let bucket = self.bucket_of(id);
+        let table = self.buckets[bucket].thaw();
+        let before = table.len();
+        table.add(id, wallet);
+        self.len += table.len() - before;
     }
 
     #[inline]
     pub fn likely_places(&self, id: WalletId) -> [&Option<WalletId>; 2] {
-        self.buckets[bucket_of(id)].table.likely_places(id)
+        self.buckets[self.bucket_of(id)].table.likely_places(id)
     }
 
     pub fn bucket(&self, number: usize) -> &Bucket {
         &self.buckets[number]
     }
 
-    pub fn len(&self) -> usize {
-        self.buckets.iter().map(|bucket| bucket.table.len()).sum()
+    pub fn iter(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
+        self.buckets.iter().flat_map(Bucket::iter)
     }
-}
 
-/// Fibonacci hashing: a shard's wallets are evenly spaced numbers, which it spreads evenly.
-fn bucket_of(id: WalletId) -> usize {
-    (id.get().wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (u64::BITS - BUCKETS.ilog2())) as usize
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    fn bucket_of(&self, id: WalletId) -> usize {
+        let hash = xxh3_64_with_seed(&id.get().to_le_bytes(), self.seed);
+        (hash >> (u64::BITS - BUCKETS.ilog2())) as usize
+    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,98 @@
+//! Whatever numbers and keys clients pick, the pages of the books stay about equal in size.
+
+use tollgate_ledger::{
+    Amount, Binder, Books, Kind, MemoryArchive, Op, PAGES, Survey, Transfer, WalletId,
+};
+
+const WALLETS: usize = 100_000;
+
+/// Shard 0 of two, with this secret, after `ops`.
+fn books(secret: u8, ops: impl IntoIterator<Item = Op>) -> Books {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    for op in [Op::Begin(1, [secret; 32])].into_iter().chain(ops) {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    books
+}
+
+fn open(numbers: impl Iterator<Item = u64>) -> Op {
+    Op::Open(numbers.filter_map(WalletId::new).take(WALLETS).collect())
+}
+
+/// Payments to the other shard, with the longest keys that there are, which stay in escrow.
+fn escrow(payments: u64) -> impl Iterator<Item = Op> {
+    let post = |key: u64, kind, amount| {
+        let id = format!("2:{key:064}").parse().unwrap();
+        Op::Post(Transfer { id, kind, amount: Amount(amount) }, None)
+    };
+    let pay = move |key| post(key, Kind::Payment(WalletId::new(1).unwrap()), 1);
+    [open([2].into_iter()), post(0, Kind::Issue, payments)]
+        .into_iter()
+        .chain((1..=payments).map(pay))
+}
+
+fn sizes(books: &Books) -> Vec<usize> {
+    (0..PAGES).map(|number| books.page(number).len()).collect()
+}
+
+#[track_caller]
+fn assert_even(books: &Books) {
+    let sizes = sizes(books);
+    let (largest, mean) = (*sizes.iter().max().unwrap(), sizes.iter().sum::<usize>() / PAGES);
+    assert!(largest < 2 * mean, "one page has {largest} bytes, and the mean is {mean}");
+}
+
+fn bind(page: impl Fn(usize) -> Vec<u8>) -> Books {
+    let mut binder = Binder::default();
+    (0..PAGES).for_each(|number| binder.add(&page(number)).unwrap());
+    binder.finish().unwrap()
+}
+
+#[test]
+fn evenly_spaced_wallet_numbers_do_not_crowd_a_page() {
+    // Multiples of this one all collide under Fibonacci hashing.
+    const INVERSE_OF_GOLDEN_RATIO: u64 = 0xF1DE_83E1_9937_733D;
+    for step in [2, 64, 1 << 32, 1 << 46, INVERSE_OF_GOLDEN_RATIO.wrapping_mul(2)] {
+        assert_even(&books(1, [open((1..).map(|count| step.wrapping_mul(count)))]));
+    }
+}
+
+/// Anybody can run a cluster of their own, and see which numbers share a page there.
+#[test]
+fn wallets_that_share_a_page_on_one_cluster_do_not_on_another() {
+    let rehearsal = books(1, [open((1..).map(|count| 2 * count))]);
+    let neighbours = || open(rehearsal.wallets().take(WALLETS / 10).map(|(id, _)| id.get()));
+    let pages_used = |secret| {
+        sizes(&books(secret, [neighbours()])).into_iter().filter(|&bytes| bytes > 1).count()
+    };
+    assert!(pages_used(1) < PAGES / 8);
+    assert!(pages_used(2) > PAGES * 7 / 8);
+}
+
+#[test]
+fn a_backlog_of_receipts_is_spread_over_the_pages_and_comes_back_in_order() {
+    let books = books(1, escrow(20_000));
+    assert_even(&books);
+    assert!(bind(|number| books.page(number)) == books);
+}
+
+#[test]
+fn the_digest_covers_the_receipts() {
+    let ours = books(1, escrow(1));
+    let theirs = bind(|number| {
+        let mut page = ours.page(number);
+        // The receipt is the last thing in the last page, and its last byte says `refunded`.
+        *page.last_mut().unwrap() |= u8::from(number == PAGES - 1);
+        page
+    });
+    let digest = |books| Survey::new(books).advance(usize::MAX).unwrap().digest;
+    assert_ne!(digest(ours), digest(theirs));
+}
+
+/// A replica that catches up may get one page from one peer and the next from another.
+#[test]
+fn every_replica_puts_a_wallet_in_the_same_page() {
+    let applied = books(1, [open((1..).map(|count| 2 * count))]);
+    let fetched = bind(|number| applied.page(number));
+    assert!(bind(|number| [&applied, &fetched][number % 2].page(number)) == applied);
+}
