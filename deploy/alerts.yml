@@ -70,6 +70,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "One {{ $labels.tier }} transfer in a hundred takes over 250 ms"}
 
+      - alert: TollgateWalletsNearLimit
+        expr: max by (shard) (tollgate_wallets) > 0.8 * scalar(min(tollgate_wallets_max))
+        labels: {severity: ticket}
+        annotations: {summary: "Shard {{ $labels.shard }} will soon refuse new wallets"}
+
       - alert: TollgateCheckpointStale
         expr: time() - max(tollgate_checkpoint_timestamp_seconds) > 600 or absent(tollgate_checkpoint_timestamp_seconds)
         for: 5m

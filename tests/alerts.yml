@@ -22,6 +22,8 @@ tests:
       - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="0.01"}', values: 0+100x20 2000x30}
       - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="1.0"}', values: 0+100x50}
       - {series: 'tollgate_latency_seconds_bucket{tier="safe",le="+Inf"}', values: 0+100x50}
+      - {series: 'tollgate_wallets{shard="1",seat="0"}', values: 790x20 810x30}
+      - {series: tollgate_wallets_max, values: 1000x50}
       - {series: tollgate_checkpoint_balanced, values: 1x20 0x30}
       - {series: tollgate_checkpoint_timestamp_seconds, values: 0+60x20 1200x30}
     promql_expr_test:
@@ -41,4 +43,5 @@ tests:
           - {value: 1, labels: '{alertname="TollgateTransfersReverted"}'}
           - {value: 1, labels: '{alertname="TollgateExposureCapped",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateSlow"}'}
+          - {value: 1, labels: '{alertname="TollgateWalletsNearLimit",shard="1"}'}
           - {value: 1, labels: '{alertname="TollgateCheckpointStale"}'}

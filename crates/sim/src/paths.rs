@@ -27,6 +27,7 @@ pub enum Path {
     WindowFull,
     FundsReserved,
     WalletClosed,
+    WalletLimit,
     CheckpointWithEscrow,
     CheckpointSkipped,
     TailOverwritten,

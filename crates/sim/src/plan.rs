@@ -49,7 +49,7 @@ impl Plan {
         }
         let shape = shape(dice, gentle);
         let may_lack_minority = !gentle && !shape.settings.strict && shape.seats > 1;
-        Self {
+        let mut plan = Self {
             shape,
             duration,
             mix: mix(dice, duration),
@@ -59,7 +59,11 @@ impl Plan {
             gentle,
             heals_bare_majority: may_lack_minority && dice.chance(0.3),
             restores: dice.chance(0.1),
+        };
+        if dice.chance(0.15) {
+            plan.shape.settings.wallets_max = plan.mix.wallets_per_shard + dice.within(1..4);
         }
+        plan
     }
 }
 

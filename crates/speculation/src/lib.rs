@@ -212,10 +212,18 @@ impl Speculation {
         &mut self.outlets[usize::from(peer)]
     }
 
-    /// Proposes to open those of `wallets` that never existed.
-    pub fn open(&mut self, books: &Books, mut wallets: Vec<WalletId>) {
+    /// Proposes to open those of `wallets` that never existed, unless the shard would then have
+    /// more than `wallets_max`. Says whether it did. With no new wallet among them it always does.
+    #[must_use]
+    pub fn open(&mut self, books: &Books, mut wallets: Vec<WalletId>, wallets_max: u64) -> bool {
         wallets.retain(|&id| books.wallet(id).is_none() && self.opening.insert(id));
+        let count = books.wallet_count() + self.opening.len() as u64;
+        if count > wallets_max && !wallets.is_empty() {
+            wallets.iter().for_each(|id| _ = self.opening.remove(id));
+            return false;
+        }
         self.effects.ops.push(Op::Open(wallets));
+        true
     }
 
     /// Whether closing this wallet has been proposed, and has not committed.

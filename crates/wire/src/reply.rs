@@ -170,4 +170,9 @@ pub enum Refusal {
     FutureKey,
     #[error("the shard's events through number {0} are older than the retention, and are gone")]
     Forgotten(u64),
+    #[error(
+        "a shard may have {0} wallets, closed ones included, and these would be too many; \
+         an operator can raise the setting wallets_max"
+    )]
+    WalletLimit(u64),
 }

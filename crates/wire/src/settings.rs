@@ -24,6 +24,8 @@ pub struct Settings {
     pub funds_wait_ms: u64,
     /// The most unreported receipts from one shard to another. Unset, it follows the shard count.
     pub window: Option<u32>,
+    /// The most wallets that one shard may have. Closed ones count, since they stay in memory.
+    pub wallets_max: u64,
     /// How often a checkpoint is cut.
     pub checkpoint_interval_ms: u64,
     /// How much log is written between two snapshots.
@@ -64,6 +66,7 @@ impl Default for Settings {
             pending_timeout_ms: 5_000,
             funds_wait_ms: 250,
             window: None,
+            wallets_max: 5_000_000,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
             retention_hours: None,
@@ -120,6 +123,8 @@ impl Settings {
             ),
             (self.pending_timeout_ms > 0, "pending_timeout_ms must be at least 1"),
             (matches!(self.window, None | Some(1..=100_000)), "window must be from 1 to 100000"),
+            // A page of the books then has 3 MB at most, which any frame can carry.
+            (self.wallets_max <= 100_000_000, "wallets_max must be at most 100000000"),
             (self.checkpoint_interval_ms >= 100, "checkpoint_interval_ms must be at least 100"),
             (self.snapshot_bytes >= 1_024, "snapshot_bytes must be at least 1024"),
             (

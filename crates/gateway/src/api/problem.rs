@@ -56,6 +56,8 @@ pub enum Code {
     WalletNotEmpty,
     /// The wallet was closed, which is for good.
     WalletClosed,
+    /// A shard would have more wallets than the setting `wallets_max` allows.
+    WalletLimit,
     /// A cap on instant transfers is reached, and the request forbade a downgrade.
     Capped,
     /// Too many transfers are waiting for the payee's shard.
@@ -84,7 +86,9 @@ impl Code {
             Self::NotFound | Self::UnknownPath => StatusCode::NOT_FOUND,
             Self::Expired | Self::CursorExpired => StatusCode::GONE,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
-            Self::Conflict | Self::WalletNotEmpty | Self::WalletClosed => StatusCode::CONFLICT,
+            Self::Conflict | Self::WalletNotEmpty | Self::WalletClosed | Self::WalletLimit => {
+                StatusCode::CONFLICT
+            }
             Self::Capped | Self::WindowFull | Self::FundsReserved | Self::Overloaded => {
                 StatusCode::TOO_MANY_REQUESTS
             }
@@ -199,6 +203,7 @@ impl From<Refusal> for Problem {
             Refusal::Conflict => Code::Conflict,
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,
+            Refusal::WalletLimit(_) => Code::WalletLimit,
             Refusal::ForgedTicket => Code::InvalidTicket,
             Refusal::Expired => Code::Expired,
             Refusal::UndatedKey | Refusal::FutureKey => Code::InvalidKey,

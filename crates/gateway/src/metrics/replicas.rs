@@ -144,6 +144,7 @@ impl Relay {
             ("exposure_transfers_cap", "The cap on its transfers", settings.caps.count.into()),
             ("incoming_cap", "The cap on each shard's incoming value", settings.caps.incoming.0),
             ("window", "The most receipts in escrow for one peer", window.into()),
+            ("wallets_max", "The most wallets that a shard may have", settings.wallets_max),
             ("shards", "How many shards the cluster has", self.cluster.shard_count().into()),
         ];
         caps.iter().try_for_each(|(name, help, cap)| gauge(out, name, help)?.encode_gauge(cap))

@@ -26,7 +26,8 @@ const PAGE_MAX: u16 = 1_000;
 /// Open wallets
 ///
 /// Opening one that is open changes nothing. One that was closed stays closed: the answer is then
-/// `wallet_closed`, and the others are open. Needs the `transfer` scope.
+/// `wallet_closed`, and the others are open. If a shard would have too many wallets, the answer is
+/// `wallet_limit`, and only some may be open. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/wallets", tag = "wallets", request_body = OpenRequest,
     responses((status = 200, description = "They are open", body = Opened)))]
 pub async fn open(

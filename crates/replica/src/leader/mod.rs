@@ -175,8 +175,12 @@ impl Leader {
             Request::Lookup { id, ticket, wait } => self.lookup(cx, caller, id, ticket, wait),
             Request::Open(wallets) => {
                 check_wallets(cx.books, &wallets)?;
-                self.begin_errand(cx, caller, wallets.clone())?;
-                self.speculation.open(cx.books, wallets);
+                self.check_errand(cx)?;
+                let wallets_max = self.settings.wallets_max;
+                if !self.speculation.open(cx.books, wallets.clone(), wallets_max) {
+                    return Err(Refusal::WalletLimit(wallets_max));
+                }
+                self.begin_errand(caller, wallets);
                 Ok(())
             }
             Request::Grant(grant) => {
@@ -185,7 +189,8 @@ impl Leader {
                 if !room || grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > 4 {
                     return Err(Refusal::Invalid("too many tokens, or too long a name".into()));
                 }
-                self.begin_errand(cx, caller, Vec::new())?;
+                self.check_errand(cx)?;
+                self.begin_errand(caller, Vec::new());
                 self.propose(Op::Grant(grant));
                 Ok(())
             }
@@ -221,19 +226,15 @@ impl Leader {
         }
     }
 
-    fn begin_errand(
-        &mut self,
-        cx: &Context,
-        caller: Caller,
-        wallets: Vec<WalletId>,
-    ) -> Result<(), Refusal> {
-        if self.errands.len() >= ERRANDS_MAX || self.is_overloaded(cx) {
-            return Err(Refusal::Overloaded);
-        }
+    fn check_errand(&self, cx: &Context) -> Result<(), Refusal> {
+        let is_full = self.errands.len() >= ERRANDS_MAX || self.is_overloaded(cx);
+        if is_full { Err(Refusal::Overloaded) } else { Ok(()) }
+    }
+
+    fn begin_errand(&mut self, caller: Caller, wallets: Vec<WalletId>) {
         self.rounds.weigh(wallets.len());
         self.errands.push_back((caller, wallets));
         self.rounds.hurry();
-        Ok(())
     }
 
     fn is_overloaded(&self, cx: &Context) -> bool {

@@ -173,11 +173,11 @@ impl Leader {
         if self.speculation.is_closing(id) {
             return Err(Refusal::Undecided);
         }
-        self.begin_errand(cx, caller, Vec::new())?;
+        self.check_errand(cx)?;
         if !self.speculation.close(cx.books, id) {
-            self.errands.pop_back();
             return Err(Refusal::NotEmpty);
         }
+        self.begin_errand(caller, Vec::new());
         Ok(None)
     }
 }

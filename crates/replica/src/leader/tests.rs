@@ -42,6 +42,22 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     });
 }
 
+#[test]
+fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
+    let ids = |numbers: &[u64]| numbers.iter().copied().filter_map(WalletId::new).collect();
+    lead(&Op::Open(ids(&[2, 4])), |leader, cx| {
+        let mut open = |wallets_max, numbers| {
+            leader.settings.wallets_max = wallets_max;
+            leader.serve(cx, Caller { session: 0, request: 0 }, Request::Open(ids(numbers)))
+        };
+        assert_eq!(open(4, &[6, 8, 10]), Err(Refusal::WalletLimit(4)));
+        assert_eq!(open(4, &[2, 8, 8, 12]), Ok(()));
+        assert_eq!(open(4, &[6]), Err(Refusal::WalletLimit(4)), "uncommitted ones count");
+        assert_eq!(open(1, &[2, 12]), Ok(()), "these exist, or soon will");
+        assert_eq!(leader.speculation.effects.ops, [Op::Open(ids(&[8, 12])), Op::Open(vec![])]);
+    });
+}
+
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
 fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
     let shard = Shard { seats: vec![Placement { machine: "m".into(), port: 1, generation: 0 }] };

@@ -101,6 +101,7 @@ impl Oracle {
                 let decided = self.truth.fate(id).is_some_and(|it| it.decided < question.asked);
                 ensure!(!decided, "linearizable", "{id} was decided, and then not found");
             }
+            (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
             (Refusal::Capped(cap), _) => self.paths.hit(Counted::Capped(*cap)),

@@ -302,7 +302,12 @@ impl Oracle {
                     cause.as_deref(),
                 );
             }
-            Op::Open(opened) => wallets.extend(opened),
+            Op::Open(opened) => {
+                wallets.extend(opened);
+                let count = wallets.len() as u64;
+                let fits = opened.is_empty() || count <= self.settings.wallets_max;
+                ensure!(fits, "P11", "shard {shard} has {count} wallets, which is too many");
+            }
             Op::Forget(_) => self.note_horizon(shard),
             Op::Close(_) => self.paths.hit(Path::WalletClosed),
             Op::Cut(number) => {
