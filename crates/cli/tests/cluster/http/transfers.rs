@@ -37,6 +37,18 @@ async fn a_wallet_is_opened_funded_emptied_and_closed() {
 }
 
 #[tokio::test]
+async fn a_full_shard_opens_no_more_wallets_and_serves_those_that_it_has() {
+    let dev = Dev::start_with(2, 1, |config| config.settings.wallets_max = 2).await;
+    let http = Http::new(&dev);
+    http.post("/v1/wallets", json!({"ids": [2, 4]})).await.ok();
+    http.send("DELETE /v1/wallets/4", "").await.ok();
+    http.post("/v1/wallets", json!({"id": 6})).await.problem(409, "wallet_limit");
+    http.post("/v1/wallets", json!({"ids": [1, 2]})).await.ok();
+    http.post("/v1/issues", json!({"key": "in", "to": 2, "amount": 50})).await.ok();
+    assert!(http.get("/metrics").await.text.contains("tollgate_wallets_max 2\n"));
+}
+
+#[tokio::test]
 async fn each_tier_answers_with_its_status_and_a_resend_never_pays_twice() {
     let dev = Dev::start(2, 1).await;
     let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 5_000).await, dev.wallet(1, 0).await);
