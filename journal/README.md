@@ -12,6 +12,7 @@ in the repository.
 | [speculation-in-memory](speculation-in-memory.md) | Whatever may be undone lives in the leader's memory, and never in the log |
 | [early-credit](early-credit.md) | A credit waits for its debit. Committing both at once saved a round trip, and was removed |
 | [roll-call](roll-call.md) | A transfer is rejected for lack of funds only once the other shards have shown that none are on their way |
+| [routing](routing.md) | Leaders that cannot reach each other are relayed by their own shards, and no leader moves |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |

@@ -58,6 +58,7 @@ function detail(shard, caps) {
     ["Pending", whole(shard.pending)],
     ["Escrow", `${whole(shard.escrow)} in ${count(shard.escrow_count, "receipt")}`],
     ["Links down", peers(shard.links_down)],
+    ["Links relayed", peers(shard.links_relayed)],
     ["Channels halted", peers(shard.halted)],
   ];
   return [

@@ -116,7 +116,7 @@ impl<A: Archive> Replica<A> {
             }
             Fault::Heal => self.consensus.hold_elections(now),
             // These are for whoever owns the sockets and the disk.
-            Fault::Isolate | Fault::SlowDisk(_) => {}
+            Fault::Isolate | Fault::SlowDisk(_) | Fault::CutOff(_) => {}
         }
     }
 }

@@ -15,6 +15,7 @@ mod leader;
 mod loans;
 mod message;
 mod replica;
+mod routing;
 mod seating;
 mod snapshots;
 mod trouble;

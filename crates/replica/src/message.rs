@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_wire::Cluster;
 
-use crate::{leader::LinkMessage, snapshots::CatchUp};
+use crate::{leader::LinkMessage, routing::RoutingMessage, snapshots::CatchUp};
 
 /// A message from one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub(crate) enum Body {
     Fleeing(u32),
     /// Between the leaders of two shards.
     Link(LinkMessage),
+    /// Among the replicas of two shards whose leaders cannot reach each other.
+    Routing(RoutingMessage),
     /// From a replica that is rejoining, to another shard: how far had mine got?
     Summons,
     /// The answer: it had committed this.

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
 use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Op, Term};
-use tollgate_wire::{Cluster, Counters, Lot, Node, ReplicaStatus, Role, Settings, Trouble};
+use tollgate_wire::{
+    Cluster, Counters, LeaderStatus, Lot, Node, ReplicaStatus, Role, Settings, Trouble,
+};
 
 use crate::{
     Boot, Context, Output,
@@ -19,6 +21,7 @@ use crate::{
     leader::Leader,
     loans::{Loans, PIECE_BYTES},
     message::Body,
+    routing::{Relay, RouteTable},
     seating::Seating,
     snapshots::Snapshots,
     trouble::{self, TroubleLog},
@@ -40,6 +43,9 @@ pub struct Replica<A> {
     begun: Term,
     /// Set from the commit of a term's first entry until that term is over.
     pub(crate) leader: Option<Leader>,
+    /// Empty unless it leads.
+    routes: RouteTable,
+    relay: Relay,
     draining: bool,
     seating: Seating,
     pub(crate) access: Access,
@@ -97,6 +103,8 @@ impl<A: Archive> Replica<A> {
             unreadable: None,
             begun: 0,
             leader: None,
+            routes: RouteTable::new(now, node, 0),
+            relay: Relay::new(node),
             draining: false,
             seating: Seating::new(now, node, seats),
             access: Access::new(cluster.root_token()),
@@ -194,6 +202,7 @@ impl<A: Archive> Replica<A> {
         let neighbours = || self.leader.as_ref().map_or_else(Vec::new, Leader::neighbours);
         self.gossip.poll(now, self.consensus.mute() == Some(Mute::Replaced), neighbours, work);
         self.witnesses.poll(now, (&self.gossip.cluster, self.node.shard), &self.consensus, work);
+        self.routes.divert(&mut work.peers);
         out.append(work);
         if self.trouble_log.is_due(now) {
             self.trouble_log.check(now, self.trouble());
@@ -312,7 +321,10 @@ impl<A: Archive> Replica<A> {
             // One that holds commits which its shard has lost stays mute, and keeps its disk.
             diverged: self.checkpoints.dissent() > 0
                 || self.consensus.mute() == Some(Mute::Diverged),
-            leader: leader.map(|leader| leader.status(now, books)),
+            leader: leader.map(|leader| LeaderStatus {
+                links_relayed: self.routes.relayed().collect(),
+                ..leader.status(now, books)
+            }),
             counters: self.state.counters.clone(),
         }
     }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tollgate_replica::Session;
-use tollgate_wire::{Call, Fault, Reply, Request, Response};
+use tollgate_wire::{Call, Fault, Node, Reply, Request, Response};
 use tracing::warn;
 
 use crate::log_writer::LogWriter;
@@ -18,6 +18,8 @@ const SLOWNESS_MAX: Duration = Duration::from_secs(10);
 pub struct Faults {
     /// Whether all traffic with the rest of the shard is dropped.
     pub is_isolated: bool,
+    /// A replica with which all traffic is dropped.
+    pub cut_off: Option<Node>,
     /// Those asked for in this turn, with the session and number of each request.
     asked: Vec<(Session, u64, Fault)>,
 }
@@ -46,9 +48,11 @@ impl Faults {
                 Fault::SlowDisk(ms) => {
                     log.set_slowness(Duration::from_millis(ms).min(SLOWNESS_MAX))
                 }
+                Fault::CutOff(node) => self.cut_off = Some(node),
                 Fault::HoldElections(_) => {}
                 Fault::Heal => {
                     self.is_isolated = false;
+                    self.cut_off = None;
                     log.set_slowness(Duration::ZERO);
                 }
             }

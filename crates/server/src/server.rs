@@ -189,7 +189,8 @@ impl Server {
 
     fn cut_off(&self) -> impl Fn(Node) -> bool + use<> {
         let shard = self.faults.is_isolated.then_some(self.node.shard);
-        move |node| Some(node.shard) == shard
+        let replica = self.faults.cut_off;
+        move |node| Some(node.shard) == shard || Some(node) == replica
     }
 }
 

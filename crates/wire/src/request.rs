@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Grant, Kind, Scope, ShardId, Term, Tier, Transfer, TransferId, WalletId};
 
-use crate::{Cluster, Seat, Ticket, Token};
+use crate::{Cluster, Node, Seat, Ticket, Token};
 
 /// The most wallets in one request, and the most items in one page of an answer.
 pub const BATCH_MAX: usize = 10_000;
@@ -146,6 +146,8 @@ pub enum Fault {
     HoldElections(u64),
     /// Makes each sync of the log take this many milliseconds longer.
     SlowDisk(u64),
+    /// Drops all traffic with one other replica, in place of any that was named before.
+    CutOff(Node),
     /// Ends all of the above.
     Heal,
 }

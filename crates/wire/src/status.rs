@@ -73,6 +73,8 @@ pub struct LeaderStatus {
     pub strain_us: u64,
     /// The peers without a live link.
     pub links_down: Vec<ShardId>,
+    /// The peers whose leader is reached only through other replicas.
+    pub links_relayed: Vec<ShardId>,
     /// The peers whose channel has halted because its ends disagree.
     pub halted: Vec<ShardId>,
 }

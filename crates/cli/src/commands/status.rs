@@ -73,6 +73,8 @@ fn row(shard: &Shard, named: bool) -> Vec<Cell> {
         cells.push(Cell(RED, format!("channel halted with {:?}", shard.halted)));
     } else if !shard.links_down.is_empty() {
         cells.push(Cell(YELLOW, format!("no link to {:?}", shard.links_down)));
+    } else if !shard.links_relayed.is_empty() {
+        cells.push(Cell(YELLOW, format!("reaches {:?} through relays", shard.links_relayed)));
     }
     cells
 }

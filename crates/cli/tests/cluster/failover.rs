@@ -1,8 +1,9 @@
 //! Replicas that die, freeze, fall behind and restart, under load.
 
 use futures::future::join_all;
+use tollgate_ledger::{Status, Tier};
 use tollgate_local::Action;
-use tollgate_wire::Node;
+use tollgate_wire::{Fault, Node, Request};
 
 use crate::harness::{Dev, Load, until};
 
@@ -27,6 +28,24 @@ async fn leaders_are_killed_paused_and_cut_off_under_load() {
     dev.ready().await.unwrap();
     load.advance(200).await;
     load.finish().await;
+}
+
+#[tokio::test]
+async fn two_leaders_that_cannot_reach_each_other_are_relayed_over_tls() {
+    let dev = Dev::start_with(2, 3, |config| config.secure = true).await;
+    let load = Load::start(&dev.client).await;
+    let [one, other] = [0, 1].map(|shard| Node { shard, seat: 0 });
+    let relayed = async || Some(dev.status(one).await?.leader?.links_relayed);
+
+    dev.client.ask_node(other, Request::Fault(Fault::CutOff(one))).await.unwrap();
+    until(relayed, |shards| *shards == Some(vec![1])).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    assert_eq!(dev.pay(alice, bob, 70, Tier::Safe).await.0.status, Status::Completed);
+    assert_eq!(dev.pay(bob, alice, 30, Tier::Safe).await.0.status, Status::Completed);
+
+    dev.client.ask_node(other, Request::Fault(Fault::Heal)).await.unwrap();
+    until(relayed, |shards| *shards == Some(vec![])).await;
+    assert_eq!(load.finish().await.reverted(), 0);
 }
 
 #[tokio::test]

@@ -91,6 +91,8 @@ pub struct Shard {
     pub escrow_age_ms: u64,
     /// The shards to which it has no live link.
     pub links_down: Vec<u16>,
+    /// The shards whose leader it reaches only through other replicas, because a network path is dead.
+    pub links_relayed: Vec<u16>,
     /// The shards whose channel has halted because its ends disagree.
     pub halted: Vec<u16>,
     /// By seat.

@@ -38,6 +38,7 @@ const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
     ("escrow_age_seconds", "The age of the oldest receipt", |of| of.escrow_age_ms as f64 / 1e3),
     ("strain_seconds", "Its slow rounds less its quick", |of| of.strain_us as f64 / 1e6),
     ("links_down", "Peers without a live link", |of| of.links_down.len() as f64),
+    ("links_relayed", "Peers reached only through relays", |of| of.links_relayed.len() as f64),
     ("channels_halted", "Channels whose ends disagree", |of| of.halted.len() as f64),
 ];
 

@@ -114,6 +114,7 @@ fn shard(cluster: &Cluster, survey: &Survey, shard: ShardId) -> Shard {
         escrow_count: leading.escrow_count,
         escrow_age_ms: leading.escrow_age_ms,
         links_down: leading.links_down,
+        links_relayed: leading.links_relayed,
         halted: leading.halted,
         replicas: (0..cluster.seat_count()).map(replica).collect(),
     }

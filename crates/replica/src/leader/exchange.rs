@@ -124,8 +124,12 @@ impl Leader {
 
     /// The other leaders to which there is a live link.
     pub fn neighbours(&self) -> Vec<Node> {
-        let live = self.links.peers().filter(|&shard| self.is_live(shard));
-        live.map(|shard| Node { shard, seat: self.links.link(shard).seat }).collect()
+        self.links.peers().filter_map(|shard| self.neighbour(shard)).collect()
+    }
+
+    /// The leader of another shard, if there is a live link to it.
+    pub fn neighbour(&self, shard: ShardId) -> Option<Node> {
+        self.is_live(shard).then(|| Node { shard, seat: self.links.link(shard).seat })
     }
 
     /// The strain that a neighbour has told of.

@@ -6,7 +6,14 @@ use tollgate_ledger::Archive;
 use tollgate_wire::Node;
 
 use super::{Replica, State};
-use crate::{PeerMessage, leader::LinkMessage, message::Body, snapshots::CatchUp, witnesses};
+use crate::{
+    PeerMessage,
+    leader::LinkMessage,
+    message::Body,
+    routing::{Arrival, Payload, RoutingMessage},
+    snapshots::CatchUp,
+    witnesses,
+};
 
 impl<A: Archive> Replica<A> {
     /// Takes a message from another replica.
@@ -24,6 +31,7 @@ impl<A: Archive> Replica<A> {
             }
             (Body::Fleeing(count), true) => self.seating.note_flight(now, count),
             (Body::Link(message), false) => self.handle_link(now, from, message),
+            (Body::Routing(message), _) => self.handle_routing(now, from, message),
             (Body::Summons, false) => {
                 let testimony = witnesses::testimony(self.books(), from.shard);
                 self.state.out.peers.push((from, Body::Testimony(testimony).into()));
@@ -65,12 +73,35 @@ impl<A: Archive> Replica<A> {
         }
     }
 
+    fn handle_routing(&mut self, now: Instant, from: Node, message: RoutingMessage) {
+        let (cluster, out) = (&self.gossip.cluster, &mut self.state.out.peers);
+        let Some((origin, arrival)) = self.relay.handle(cluster, from, message, out) else {
+            return;
+        };
+        match arrival {
+            Arrival::Payload(Payload::Link(message)) => self.handle_link(now, origin, message),
+            Arrival::Payload(Payload::Pong) => self.routes.handle_pong(origin),
+            Arrival::Ping => self.routes.handle_ping(origin, out),
+            Arrival::Discovery(_) if self.leader.is_none() => {}
+            Arrival::Discovery(discovery) => {
+                // A route also shows where the other leader is, as its knock would have.
+                if let Some(term) =
+                    self.routes.handle_discovery(now, cluster, origin, discovery, out)
+                {
+                    self.handle_link(now, origin, LinkMessage::Knock(term));
+                }
+            }
+        }
+    }
+
     /// A hint that the connection to `node` was reset.
     pub fn handle_peer_lost(&mut self, now: Instant, node: Node) {
         if node.shard == self.node.shard {
             self.consensus.handle_peer_lost(now, node.seat);
             self.pass_on_tenure();
-        } else if let Some(leader) = &mut self.leader {
+        } else if let Some(leader) = &mut self.leader
+            && !self.routes.is_relayed(node)
+        {
             leader.handle_peer_lost(now, node);
         }
     }

@@ -11,6 +11,7 @@ use super::Replica;
 use crate::{
     leader::Leader,
     message::Body,
+    routing::{Peer, RouteTable},
     seating::{Move, View},
 };
 
@@ -33,6 +34,7 @@ impl<A: Archive> Replica<A> {
     pub(super) fn begin_term(&mut self, term: Term, wall_ms: u64) {
         tracing::info!(term, "leading");
         self.seating.begin(self.now);
+        self.routes = RouteTable::new(self.now, self.node, term);
         self.state.counters.elections_won += 1;
         self.state.counters.leading_since_ms = wall_ms;
         let seats = self.cluster().seat_count();
@@ -44,6 +46,7 @@ impl<A: Archive> Replica<A> {
     /// Does a leader's work. Says whether consensus has been given any.
     pub(super) fn lead(&mut self, wall_ms: u64) -> bool {
         self.review_seating();
+        self.review_routes();
         if let Some(leader) = &mut self.leader {
             if self.draining {
                 leader.hand_over(self.now, None);
@@ -53,6 +56,15 @@ impl<A: Archive> Replica<A> {
         } else {
             self.propose_beginning(wall_ms)
         }
+    }
+
+    fn review_routes(&mut self) {
+        let Some(leader) = &self.leader else { return };
+        let peer = |shard| Peer {
+            leader: leader.neighbour(shard),
+            has_escrow: !self.state.books.channel(shard).outbox.is_empty(),
+        };
+        self.routes.poll(self.now, &self.gossip.cluster, peer, &mut self.state.out.peers);
     }
 
     /// Hands over if another seat should lead.
@@ -90,6 +102,7 @@ impl<A: Archive> Replica<A> {
         if let Some(leader) = self.leader.take() {
             let mute = self.consensus.mute().map(tracing::field::debug);
             tracing::info!(term = leader.term(), mute, "no longer leading");
+            self.routes = RouteTable::new(self.now, self.node, leader.term());
             leader.depose(self.leadership(), &mut self.state.out);
         }
     }

@@ -16,7 +16,7 @@ use std::{collections::VecDeque, time::Instant};
 use strum::EnumIter;
 use tollgate_consensus::Limits;
 use tollgate_ledger::{ShardId, WalletId};
-use tollgate_wire::{Cluster, Machine, Node, Placement, Settings, Shard};
+use tollgate_wire::{Cluster, Machine, Node, Placement, ReplicaStatus, Settings, Shard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::{
@@ -191,6 +191,12 @@ impl World {
         };
         let holders = self.holders[usize::from(shard)].iter().flatten();
         holders.copied().filter_map(term).max().map(|(_, id)| id)
+    }
+
+    /// What a host's replica would tell an operator, if it is running.
+    pub fn status(&self, id: HostId) -> Option<ReplicaStatus> {
+        let host = &self.hosts[id];
+        host.replica().map(|replica| replica.status(host.clock.read(self.now)))
     }
 
     /// What keeps the cluster from being at rest: escrow, or a leader's speculation or links.

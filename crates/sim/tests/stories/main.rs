@@ -16,5 +16,6 @@ mod overdrafts;
 mod refunds;
 mod reservations;
 mod rollbacks;
+mod routes;
 mod tickets;
 mod tiers;

@@ -1,0 +1,40 @@
+# Relays around a dead path between two leaders
+
+**Problem.** Two shards each had a healthy leader and a full majority, and the one network path between
+those two leaders was dead. Their escrow stayed for ever: a story showed a payment still uncredited after
+two minutes. Each leader knocked at the other shard's followers, and they pointed it back to the leader
+that it could not reach. A timeout must never refund, since the credit may have committed.
+
+| option | for | against |
+|---|---|---|
+| Move a leader whose link stays down | no new messages; the link is then as quick as ever | Which leaders can all reach each other is a constraint problem over the whole cluster, solved by shards that cannot talk. It may have no solution: if only seat 1 reaches one peer and only seat 2 another, the leader moves for ever. Each move downgrades instant payments, and fights the return to the preferred seat. A leader cannot tell a dead path from a dead peer, so one lost shard would unsettle all the others |
+| A follower forwards to its leader | a few lines | Fails if the leader can reach none of the other shard, or if the answer needs another way than the question |
+| **Source routes among the replicas of the two shards** | Finds a route whenever there is one, for each direction apart. Pairs of shards are independent, so there is nothing to converge | a new part, and a longer path while it is in use |
+| The same through any shard | also survives the loss of all 25 paths between two shards | A third shard could then speak for two others, unless every frame were signed. A flood would reach the whole cluster |
+
+## How it works
+
+It is the route discovery of dynamic source routing (RFC 4728). A request, a reply and a confirmation are
+each flooded among the ten replicas, and each carries the path that the one before it took. Three floods are
+needed because a path may be dead in one direction only, so a route cannot be reversed. Links already bore loss,
+repeats and reordering, so relays keep no queue and the link protocol did not change. A leader on a detour pings its
+peer directly every two seconds, and drops the detour when that is answered.
+
+While all links are live nothing is sent, and a leader looks at them four times a second. A link must be down for a second before a
+flood, so an ordinary failover causes none. A flood makes followers open connections to the other shard, and when a
+cluster starts every link is down at once. So a link with no escrow waits five seconds, and a leader starts at most
+sixteen floods a second.
+
+## Who may say what
+
+TLS proves the seat of the last hop only. That is enough, because a link speaks for a shard and not for a seat:
+any replica of a shard could already open a link by claiming a later term. So a relay in the sending shard gains nothing.
+A relay in the receiving shard tells its own leader what the other shard said, and could lie. But followers believe
+whoever claims to lead them, so it could already put any credit into that log. A replica refuses a route with a third
+shard on it, or one that its sender is not on, and the type of a relayed message has no room for a vote or a log entry.
+
+## What it taught
+
+The simulator did cut single pairs of hosts apart, but every fault ended within three seconds, and progress was
+checked only after all was healed. A system that waits for a fault to end passes such a test. Our own machines
+were only ever partitioned whole. Progress has to be demanded while the faults that it should survive are still there.
