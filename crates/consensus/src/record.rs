@@ -79,6 +79,15 @@ pub struct Standing {
     pub(crate) seats: BySeat<Known>,
 }
 
+impl Standing {
+    /// Whether its replica began on an empty disk, and has since neither joined its shard nor heard
+    /// that the shard ever committed anything.
+    pub fn is_blank(&self) -> bool {
+        let has_commits = self.seats.iter().any(|seat| seat.reached != Position::default());
+        self.doubt == Doubt::Forgot && self.term == 0 && !has_commits
+    }
+}
+
 /// The evidence against a disk that has not caught up since, weakest first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Doubt {

@@ -127,11 +127,6 @@ impl Host {
     pub async fn found(&self) -> Result<()> {
         let Launch { binary, folder, machine, .. } = &self.launch;
         ensure!(
-            !folder.cluster_file().exists(),
-            "{} has run this cluster before; start it without --found",
-            folder.path().display(),
-        );
-        ensure!(
             self.cluster.revision == 1,
             "this cluster has run before, for its file has been revised; start it without --found"
         );
@@ -141,16 +136,16 @@ impl Host {
         );
         // The cluster file gets its name last, so a folder that has one is whole.
         let draft = folder.founding_file();
-        if draft.exists() && folder.replicas().exists() {
-            // An earlier try was interrupted, and none of these has ever run.
-            std::fs::remove_dir_all(folder.replicas())?;
-        }
         write_cluster(&draft, &self.cluster)?;
         let mut command = Command::new(binary);
         command.args(["found", "--machine", machine]).arg("--cluster").arg(&draft);
         let output = command.arg("--dir").arg(folder.path()).kill_on_drop(true).output().await;
         let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
         if !output.status.success() {
+            // To `dev` the draft means that the folder holds only what a failed start has left.
+            if !self.cluster.dev {
+                std::fs::remove_file(draft)?;
+            }
             bail!(
                 "{}",
                 String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ")

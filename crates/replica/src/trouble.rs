@@ -20,7 +20,8 @@ pub(crate) fn diagnose(consensus: &Consensus, cluster: &Cluster, node: Node) -> 
         Mute::Greeting | Mute::Suspect if !hears_majority => Trouble::NoMajority { silent },
         Mute::Suspect if peers.all_blank => Trouble::NeverFounded { silent },
         Mute::Greeting | Mute::Suspect if silent.is_empty() => match peers.beyond_repair {
-            true if peers.all_blank => Trouble::NeverFounded { silent },
+            // This one was founded. Its peers were not, and say so themselves.
+            true if peers.all_blank => Trouble::NoLeader,
             true => Trouble::DoubtedMajority,
             false => Trouble::Grace { silent },
         },

@@ -19,9 +19,8 @@ mod revision;
 mod server;
 mod snapshot_writer;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Context;
 use tollgate_wire::{Cluster, Node};
 
 /// Which replica to run, and with what.
@@ -55,10 +54,4 @@ pub fn run(options: Options) -> anyhow::Result<Exit> {
         Some(server) => server.run(),
         None => Ok(Exit::Moved),
     }
-}
-
-/// Formats `dir` for a new cluster's first start. No other empty folder ever founds a shard.
-pub fn found(dir: &Path, cluster: &Cluster, node: Node) -> anyhow::Result<()> {
-    tollgate_storage::found(dir, cluster, node)
-        .with_context(|| format!("cannot found replica {node} in {}", dir.display()))
 }

@@ -21,7 +21,7 @@ pub enum Error {
     NoSuchReplica(String),
     #[error(
         "the data folder is empty, and a shard of one replica has no peer to fill it from; \
-         restore a backup, or start a new cluster"
+         start it once with --found if the cluster is new, and otherwise restore a backup"
     )]
     Empty,
     /// [`open`](crate::open) returns this only if the shard has no other replica.

@@ -7,7 +7,7 @@ use tollgate_ledger::{Archive, Books, Event};
 use tollgate_wire::{Cluster, Node};
 
 use crate::{
-    DiskArchive, Opened,
+    DiskArchive, FolderState, Opened,
     error::{Result, damaged},
     files::{Files, RealFiles},
     recovery::{self, ARCHIVE, DAMAGED},
@@ -24,6 +24,15 @@ impl Folder {
         // The name is the mark. On a full disk there may be no room for the reason.
         let _ = marker.write_at(0, why.as_bytes()).and_then(|()| marker.sync());
         self.0.sync_names()
+    }
+}
+
+/// Tells how far `dir` has been used.
+pub fn inspect(dir: &Path) -> Result<FolderState> {
+    if dir.try_exists()? {
+        recovery::inspect(&RealFiles::lock(dir)?)
+    } else {
+        Ok(FolderState::Empty)
     }
 }
 

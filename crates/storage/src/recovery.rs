@@ -8,7 +8,7 @@
 //! Discarding takes several steps, and half a log can look like a whole one. The `damaged` marker
 //! is therefore written first and removed last.
 
-use tollgate_consensus::{Disk, Position, Recovered};
+use tollgate_consensus::{Disk, Position, Record, Recovered};
 use tollgate_ledger::{Archive, Books};
 use tollgate_wire::{Cluster, Node};
 
@@ -16,7 +16,7 @@ use crate::{
     Error, Folder, Log, Snapshots,
     background::Pace,
     error::{Result, damaged},
-    files::Files,
+    files::{ASIDE, Files},
     identity::{IDENTITY, Identity},
     log::{self, Contents},
     snapshot::{self, SNAPSHOT},
@@ -65,6 +65,46 @@ impl Part {
             _ => log::segment_number(name).map(|_| Self::Log),
         }
     }
+}
+
+/// How far a folder has been used, which decides whether it may be founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FolderState {
+    /// It holds nothing.
+    Empty,
+    /// Founding it was interrupted, or a replica started on it empty and found no shard to join.
+    Unfounded,
+    /// It was founded, and has not been written since.
+    Founded,
+    /// Its replica has taken part in a shard, or has heard that the shard holds data.
+    Used,
+}
+
+/// Looks at a folder, and changes nothing. Any sign of an earlier life counts as use, damage too.
+pub(crate) fn inspect(files: &dyn Files) -> Result<FolderState> {
+    let names = files.list()?;
+    if names.iter().any(|name| name == DAMAGED || name == ASIDE) {
+        return Ok(FolderState::Used);
+    } else if !names.iter().any(|name| Part::of(name).is_some()) {
+        return Ok(FolderState::Empty);
+    }
+    let is_at_start = match files.read(SNAPSHOT)? {
+        Some(bytes) => snapshot::decode(&bytes).is_some_and(|(at, _)| at == Position::default()),
+        None => !names.iter().any(|name| name == ARCHIVE),
+    };
+    if !is_at_start {
+        return Ok(FolderState::Used);
+    }
+    let contents = match log::read(files, Position::default()) {
+        Err(Error::Damaged(_)) => return Ok(FolderState::Used),
+        contents => contents?,
+    };
+    let is_blank = |record: &Record| matches!(record, Record::Standing(it) if it.is_blank());
+    Ok(match contents.records.iter().all(is_blank) {
+        true if contents.is_founding() => FolderState::Founded,
+        true => FolderState::Unfounded,
+        false => FolderState::Used,
+    })
 }
 
 pub(crate) fn found(

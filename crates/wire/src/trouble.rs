@@ -77,8 +77,8 @@ impl Trouble {
                  `tollgate trust-disk`, which loses any commit that was only on those disks."
             }
             Self::NeverFounded { .. } => {
-                "If this cluster is new, restart its machines once with `tollgate up --found`. If \
-                 it has held data, never do that: bring back its disks, or restore a backup."
+                "If this cluster is new, restart its machine once with `tollgate up --found`. If \
+                 the cluster has held data, never do that: bring back its disks, or restore a backup."
             }
             Self::NoLeader => {
                 "An election normally takes under a second. If this lasts, check that a majority \

@@ -48,7 +48,7 @@ pub async fn run(args: Args) -> Result<Exit> {
         host.found().await?;
     } else if !host.folder().cluster_file().exists() {
         tracing::info!("the folder is new, so its replicas wait to be filled by their peers");
-        tracing::info!("(if the whole cluster is new, start it in an empty folder with --found)");
+        tracing::info!("(if the whole cluster is new, stop this and start it again with --found)");
     }
     host.start_replicas().await?;
     host.start_gateway(None).await;

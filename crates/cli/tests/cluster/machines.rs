@@ -22,14 +22,20 @@ struct Site {
 }
 
 impl Site {
-    async fn found() -> (Self, Load) {
+    /// A new cluster's file and secrets. Nothing runs yet.
+    async fn init() -> Self {
         let network = [rand::random_range(1..255), rand::random()];
-        let mut site = Self { machines: BTreeMap::new(), network, scratch: Scratch::new().await };
+        let site = Self { machines: BTreeMap::new(), network, scratch: Scratch::new().await };
         let machines = MACHINES.map(|name| site.spec(name)).join(" ");
         let init = format!("init {machines} --shards 3 --replicas 3 --base-port 12401 {SETTINGS}");
         site.run(&init).await.says(0, "--found");
         fs::copy(site.scratch.path().join("cluster.toml"), site.scratch.path().join("first.toml"))
             .unwrap();
+        site
+    }
+
+    async fn found() -> (Self, Load) {
+        let mut site = Self::init().await;
         for name in MACHINES {
             site.up(name, "--found");
         }
@@ -132,6 +138,41 @@ impl Site {
     async fn healthy(&self) {
         until(async || self.run("status --check").await, |status| status.code == Some(0)).await;
     }
+}
+
+#[tokio::test]
+async fn a_new_cluster_that_was_started_without_found_says_so_and_can_still_be_founded() {
+    let mut site = Site::init().await;
+    for name in MACHINES {
+        site.up(name, "");
+    }
+    let says_why = |status: &Ran| status.stdout.contains("`tollgate up --found`");
+    until(async || site.run("status").await, says_why).await;
+    for name in MACHINES {
+        site.stop(name, Signal::TERM).await;
+    }
+    for name in MACHINES {
+        site.up(name, "--found");
+    }
+    site.healthy().await;
+    let load = Load::start(&site.client()).await;
+    load.advance(100).await;
+    load.finish().await;
+
+    // A folder that is lost later is never founded again.
+    site.stop("a", Signal::TERM).await;
+    let lost =
+        site.scratch.path().join(format!("a/replicas/{}", nodes_on(&site.cluster(), "a")[0]));
+    fs::remove_dir_all(&lost).unwrap();
+    site.run("up --machine a --dir a --found").await.says(1, "without --found");
+    assert!(!lost.exists());
+
+    // Nor does insisting harm the others, even if the machine's cluster file has been deleted.
+    fs::remove_file(site.scratch.path().join("a/cluster.toml")).unwrap();
+    for _ in 0..2 {
+        site.run("up --machine a --dir a --found").await.says(1, "without --found");
+    }
+    assert_eq!(fs::read_dir(lost.parent().unwrap()).unwrap().count(), 2);
 }
 
 #[tokio::test]

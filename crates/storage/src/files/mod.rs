@@ -22,7 +22,7 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 pub(crate) const GULP_BYTES: usize = 256 << 10;
 
 /// Where damaged files go.
-const ASIDE: &str = "aside";
+pub(crate) const ASIDE: &str = "aside";
 
 /// One folder's files.
 pub(crate) trait Files: Send + Sync {

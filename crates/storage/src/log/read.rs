@@ -62,6 +62,11 @@ pub(crate) fn read(files: &dyn Files, snapshot: Position) -> Result<Contents> {
 }
 
 impl Contents {
+    /// Whether the log was formatted for a shard's first start, and has not been written since.
+    pub fn is_founding(&self) -> bool {
+        self.active.as_ref().is_some_and(|active| active.head.founding)
+    }
+
     /// How far these contents can be believed.
     pub fn verdict(&self, files: &dyn Files) -> io::Result<Disk> {
         let Some(Active { number, head, .. }) = &self.active else { return Ok(Disk::Lost) };

@@ -13,7 +13,7 @@ use tollgate_consensus::Disk;
 use tollgate_ledger::{Mark, MemoryArchive};
 
 use super::*;
-use crate::{DiskArchive, Error, Opened, found, found_from};
+use crate::{DiskArchive, Error, FolderState, Opened, found, found_from};
 
 pub fn open(dir: &Path) -> Opened<DiskArchive> {
     crate::open(dir, &cluster(3), NODE).unwrap()
@@ -153,4 +153,26 @@ fn a_folder_can_be_founded_on_given_books() {
     assert_eq!((opened.disk, opened.snapshot), (Disk::Founding, position(1)));
     assert_eq!(opened.books, books);
     assert_eq!(opened.archive.find(Mark::Decision, &"70:funding".parse().unwrap()), Some(70));
+}
+
+#[test]
+fn only_a_folder_that_has_never_seen_data_counts_as_unfounded() {
+    let root = TempDir::new().unwrap();
+    let (founded, started) = (root.path().join("founded"), root.path().join("started"));
+    let state = |dir| crate::inspect(dir).unwrap();
+    assert_eq!(state(&founded), FolderState::Empty);
+    found(&founded, &cluster(3), NODE).unwrap();
+    assert_eq!(state(&founded), FolderState::Founded);
+    open(&founded).log.append(&write([standing(0)])).unwrap();
+    assert_eq!(state(&founded), FolderState::Used);
+
+    drop(open(&started));
+    assert_eq!(state(&started), FolderState::Unfounded);
+    open(&started).log.append(&write([entry(1, 10)])).unwrap();
+    assert_eq!(state(&started), FolderState::Used);
+
+    // Damage empties the folder, and what was set aside still tells of its past.
+    open(&started).folder.mark_damaged("a test").unwrap();
+    assert_eq!(open(&started).disk, Disk::Lost);
+    assert_eq!(state(&started), FolderState::Used);
 }
