@@ -128,8 +128,22 @@ impl Client {
 
     /// Sends a transfer. `downgrade` lets an instant one beyond a cap become fast.
     pub fn submit(&self, transfer: Transfer, tier: Tier, downgrade: bool) -> Handle {
+        self.submit_after(transfer, tier, downgrade, Vec::new())
+    }
+
+    /// Like [`submit`](Self::submit), for a transfer that may need the money of those in `after`.
+    ///
+    /// While one of them may still arrive, it is not rejected for lack of funds. It is refused with
+    /// [`FundsPending`](tollgate_wire::Refusal::FundsPending), and can be sent again as it is.
+    pub fn submit_after(
+        &self,
+        transfer: Transfer,
+        tier: Tier,
+        downgrade: bool,
+        after: Vec<TransferId>,
+    ) -> Handle {
         let handle = Handle::default();
-        self.send_transfer(transfer, tier, downgrade, Waiter::Handle(handle.clone()));
+        self.send_transfer(transfer, tier, downgrade, after, Waiter::Handle(handle.clone()));
         handle
     }
 
@@ -144,7 +158,8 @@ impl Client {
         downgrade: bool,
         on_progress: impl FnMut(Progress) + Send + 'static,
     ) {
-        self.send_transfer(transfer, tier, downgrade, Waiter::Callback(Box::new(on_progress)));
+        let waiter = Waiter::Callback(Box::new(on_progress));
+        self.send_transfer(transfer, tier, downgrade, Vec::new(), waiter);
     }
 
     /// A transfer's status, once it satisfies `wait`. An unknown ID is refused as `NotFound`; with
@@ -184,12 +199,19 @@ impl Client {
         self.ask(shard, Request::Ping).await.map(|_| start.elapsed())
     }
 
-    fn send_transfer(&self, transfer: Transfer, tier: Tier, downgrade: bool, waiter: Waiter) {
+    fn send_transfer(
+        &self,
+        transfer: Transfer,
+        tier: Tier,
+        downgrade: bool,
+        after: Vec<TransferId>,
+        waiter: Waiter,
+    ) {
         let shard = self.shard_of(transfer.id.wallet);
         if self.drivers.len() > 1 {
             self.hurry_funds(shard, &transfer);
         }
-        let request = Request::Submit { transfer, tier, downgrade };
+        let request = Request::Submit { transfer, tier, downgrade, after };
         self.drivers[usize::from(shard)].send(self.order(Route::Leader, request), waiter);
     }
 

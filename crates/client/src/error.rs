@@ -75,7 +75,9 @@ impl Error {
     pub fn retry_after(&self) -> Option<Duration> {
         let wait_ms = match &self.kind {
             ErrorKind::Refused(Refusal::Capped(_) | Refusal::FundsReserved) => 50,
-            ErrorKind::Refused(Refusal::Overloaded | Refusal::Undecided)
+            ErrorKind::Refused(
+                Refusal::Overloaded | Refusal::Undecided | Refusal::FundsPending,
+            )
             | ErrorKind::Refused(Refusal::NotLeader(_) | Refusal::Deposed(_)) => 100,
             ErrorKind::Refused(Refusal::WindowFull) | ErrorKind::Backlog => 500,
             ErrorKind::Deadline | ErrorKind::Unreachable(_) => 1_000,

@@ -14,8 +14,8 @@ mod wallet;
 pub use event::{Event, EventType, History, NewTerm, Place};
 pub use fault::{FaultDone, FaultRequest};
 pub use problem::{Code, Effect, Problem};
-pub(crate) use scalar::TierName;
 pub use scalar::{Positive, Sum, Text};
+pub(crate) use scalar::{TierName, TransferIdText};
 pub use status::{Activity, Audit, Checkpoint, ClusterStatus, Limits, Replica, Shard, Trouble};
 pub use transfer::{
     Batch, BatchResult, BatchResults, IssueRequest, Movement, Outcome, RedemptionRequest, Status,

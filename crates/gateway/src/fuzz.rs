@@ -19,7 +19,7 @@ use crate::{
 
 const BODIES: [&str; 8] = [
     r#"{"key":"order-17","from":1,"to":2,"amount":25,"tier":"instant","downgrade":false}"#,
-    r#"{"key":"k","from":"18446744073709551615","to":9007199254740993,"amount":"1"}"#,
+    r#"{"key":"k","from":"18446744073709551615","to":9007199254740993,"amount":"1","after":["3:k"]}"#,
     r#"{"key":"01890a5d-ac96-774b-bcce-b302099a8057","to":1,"amount":1000}"#,
     r#"{"transfers":[{"from":1,"to":2,"amount":3},{"key":"k","from":4,"to":5,"amount":6}]}"#,
     r#"[{"key":"k","from":1,"to":2,"amount":3}]"#,

@@ -138,6 +138,8 @@ pub enum Refusal {
     WindowFull,
     #[error("the funds are reserved by an instant transfer that is not decided; try again shortly")]
     FundsReserved,
+    #[error("the money for this transfer may still arrive; try again shortly, with the same key")]
+    FundsPending,
     #[error("the instant tier's {} cap is reached; allow a downgrade or ask for fast", .0.name())]
     Capped(Cap),
     #[error("that ID belongs to a transfer with another payee or amount; use a new key")]

@@ -8,6 +8,14 @@ use crate::{Cluster, Node, Seat, Ticket, Token};
 /// The most wallets in one request, and the most items in one page of an answer.
 pub const BATCH_MAX: usize = 10_000;
 
+/// The most transfers that one transfer may name as its funding.
+pub const AFTER_MAX: usize = 8;
+
+/// What is wrong with the `after` of a [`Request::Submit`].
+pub fn after_flaw(after: &[TransferId]) -> Option<&'static str> {
+    (after.len() > AFTER_MAX).then_some("`after` may name at most 8 transfers")
+}
+
 /// One frame from a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Call {
@@ -31,6 +39,9 @@ pub enum Request {
         tier: Tier,
         /// Whether an instant transfer beyond a cap becomes fast, or is refused.
         downgrade: bool,
+        /// Up to [`AFTER_MAX`] transfers whose money this one may need. It is not rejected for lack
+        /// of funds while one of them may still arrive. They are no part of its identity.
+        after: Vec<TransferId>,
     },
     /// Gives one `Answer` once the transfer's status satisfies `wait`, or `NotFound`.
     Lookup {

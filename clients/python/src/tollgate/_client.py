@@ -102,9 +102,9 @@ class Client:
         body = {"key": key, "to": to, "amount": amount}
         return Outcome.from_json(self._call("POST", "issues", to, json=body))
 
-    def redeem(self, *, key: str, payer: int, amount: int) -> Outcome:
-        """Takes final money out of the ledger."""
-        body = {"key": key, "from": payer, "amount": amount}
+    def redeem(self, *, key: str, payer: int, amount: int, after: Sequence[str] = ()) -> Outcome:
+        """Takes final money out of the ledger. `after` is as for a transfer."""
+        body = {"key": key, "from": payer, "amount": amount, "after": list(after)}
         return Outcome.from_json(self._call("POST", "redemptions", payer, json=body))
 
     def transfer(
@@ -116,10 +116,21 @@ class Client:
         amount: int,
         tier: Tier = "safe",
         downgrade: bool = True,
+        after: Sequence[str] = (),
     ) -> Outcome:
-        """Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal."""
+        """Pays, and returns at the tier asked for. `settle` gives the outcome that is terminal.
+
+        `after` names up to 8 transfers whose money this one may need. While one of them may still
+        arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
+        """
         payment = Payment(
-            key=key, payer=payer, payee=payee, amount=amount, tier=tier, downgrade=downgrade
+            key=key,
+            payer=payer,
+            payee=payee,
+            amount=amount,
+            tier=tier,
+            downgrade=downgrade,
+            after=after,
         )
         return Outcome.from_json(self._call("POST", "transfers", payer, json=payment.to_json()))
 

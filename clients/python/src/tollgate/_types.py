@@ -5,6 +5,7 @@ from __future__ import annotations
 import secrets
 import time
 import uuid
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
@@ -34,6 +35,8 @@ class Payment:
     amount: int
     tier: Tier = "safe"
     downgrade: bool = True
+    after: Sequence[str] = ()
+    """Up to 8 IDs of transfers whose money it may need."""
 
     def to_json(self) -> Json:
         return {
@@ -43,6 +46,7 @@ class Payment:
             "amount": self.amount,
             "tier": self.tier,
             "downgrade": self.downgrade,
+            "after": list(self.after),
         }
 
 

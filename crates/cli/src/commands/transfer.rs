@@ -31,6 +31,8 @@ pub struct Args {
     #[arg(long)]
     follow: bool,
     #[command(flatten)]
+    funding: Funding,
+    #[command(flatten)]
     common: Common,
 }
 
@@ -49,7 +51,17 @@ pub struct RedeemArgs {
     #[arg(long, value_name = "WALLET")]
     from: WalletId,
     #[command(flatten)]
+    funding: Funding,
+    #[command(flatten)]
     common: Common,
+}
+
+#[derive(clap::Args)]
+struct Funding {
+    /// Up to 8 transfers whose money this one may need. While one of them may still arrive, a lack
+    /// of funds leaves the key unused, instead of being recorded as a rejection
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    after: Vec<TransferId>,
 }
 
 #[derive(clap::Args)]
@@ -78,15 +90,16 @@ fn amount(text: &str) -> Result<Amount, String> {
 
 pub async fn run(args: Args) -> Result<Exit> {
     let transfer = args.common.transfer(args.from, Kind::Payment(args.to));
-    args.common.send(transfer, args.tier, !args.no_downgrade, args.follow).await
+    args.common.send(transfer, args.tier, !args.no_downgrade, args.funding.after, args.follow).await
 }
 
 pub async fn issue(IssueArgs { to, common }: IssueArgs) -> Result<Exit> {
-    common.send(common.transfer(to, Kind::Issue), Tier::Safe, false, false).await
+    common.send(common.transfer(to, Kind::Issue), Tier::Safe, false, Vec::new(), false).await
 }
 
-pub async fn redeem(RedeemArgs { from, common }: RedeemArgs) -> Result<Exit> {
-    common.send(common.transfer(from, Kind::Redemption), Tier::Safe, false, false).await
+pub async fn redeem(RedeemArgs { from, funding, common }: RedeemArgs) -> Result<Exit> {
+    let transfer = common.transfer(from, Kind::Redemption);
+    common.send(transfer, Tier::Safe, false, funding.after, false).await
 }
 
 pub fn print_new_key() -> Result<Exit> {
@@ -105,6 +118,7 @@ impl Common {
         transfer: Transfer,
         tier: Tier,
         downgrade: bool,
+        after: Vec<TransferId>,
         follow: bool,
     ) -> Result<Exit> {
         let id = transfer.id.clone();
@@ -116,7 +130,7 @@ impl Common {
             anyhow::Error::new(error).context(verdict)
         };
         let client = self.remote.connect().await?;
-        let handle = client.submit(transfer, tier, downgrade);
+        let handle = client.submit_after(transfer, tier, downgrade, after);
         let acknowledgment = handle.acknowledged().await.map_err(failed)?;
         let exit = self.format.outcome(&acknowledgment)?;
         if !follow || acknowledgment.status.is_terminal() {

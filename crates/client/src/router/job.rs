@@ -114,7 +114,9 @@ impl Job {
                 wait: Tier::Safe,
             },
             // The debit is committed, so this only asks. A lookup would need the read scope.
-            None => Request::Submit { transfer, tier: Tier::Safe, downgrade: false },
+            None => {
+                Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
+            }
         }
     }
 
@@ -155,6 +157,7 @@ impl Job {
             Refusal::Overloaded
             | Refusal::WindowFull
             | Refusal::FundsReserved
+            | Refusal::FundsPending
             | Refusal::Capped(_) => self.in_doubt || self.order.route == Route::LeaderPatiently,
             _ => false,
         };

@@ -64,6 +64,8 @@ pub enum Code {
     WindowFull,
     /// The funds are reserved by an instant transfer that is not decided.
     FundsReserved,
+    /// The money for it may still arrive. Its key is unused, so send it again as it is.
+    FundsPending,
     /// The gateway or a shard has too much to do.
     Overloaded,
     /// A shard did not answer in time.
@@ -89,9 +91,11 @@ impl Code {
             Self::Conflict | Self::WalletNotEmpty | Self::WalletClosed | Self::WalletLimit => {
                 StatusCode::CONFLICT
             }
-            Self::Capped | Self::WindowFull | Self::FundsReserved | Self::Overloaded => {
-                StatusCode::TOO_MANY_REQUESTS
-            }
+            Self::Capped
+            | Self::WindowFull
+            | Self::FundsReserved
+            | Self::FundsPending
+            | Self::Overloaded => StatusCode::TOO_MANY_REQUESTS,
             Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
@@ -200,6 +204,7 @@ impl From<Refusal> for Problem {
             Refusal::Overloaded => Code::Overloaded,
             Refusal::WindowFull => Code::WindowFull,
             Refusal::FundsReserved => Code::FundsReserved,
+            Refusal::FundsPending => Code::FundsPending,
             Refusal::Conflict => Code::Conflict,
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,

@@ -165,6 +165,22 @@ impl PartialSchema for TierName {
     }
 }
 
+/// Stands for a [`TransferId`](tollgate_ledger::TransferId) that a request names.
+pub(crate) struct TransferIdText;
+
+impl ToSchema for TransferIdText {}
+
+impl PartialSchema for TransferIdText {
+    fn schema() -> RefOr<Schema> {
+        ObjectBuilder::new()
+            .schema_type(Type::String)
+            .pattern(Some("^[1-9][0-9]{0,19}:[A-Za-z0-9_.-]{1,64}$"))
+            .description(Some("A transfer's `id`."))
+            .examples(["1:order-17"])
+            .into()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -7,7 +7,7 @@ use tollgate_ledger::{self as ledger, Key, Kind, Tier, Transfer, TransferId};
 use tollgate_wire::Ticket;
 use utoipa::ToSchema;
 
-use super::{Positive, Problem, Sum, Text, TierName};
+use super::{Positive, Problem, Sum, Text, TierName, TransferIdText};
 use crate::idempotency::IdempotencyKey;
 
 /// A payment from one wallet to another.
@@ -31,6 +31,11 @@ pub struct TransferRequest {
     /// Whether an instant transfer beyond a cap becomes fast, as it does unless this is false, or
     /// is refused.
     pub downgrade: Option<bool>,
+    /// Up to 8 IDs of transfers whose money this one may need. While one of them may still arrive,
+    /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend may
+    /// name others.
+    #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
+    pub after: Option<Vec<Text<TransferId>>>,
 }
 
 /// New money.
@@ -66,6 +71,11 @@ pub struct RedemptionRequest {
     /// Makes no difference: a redemption is always safe.
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
+    /// Up to 8 IDs of transfers whose money this one may need. While one of them may still arrive,
+    /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend may
+    /// name others.
+    #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
+    pub after: Option<Vec<Text<TransferId>>>,
 }
 
 impl TransferRequest {

@@ -10,7 +10,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tollgate_client::Client;
 use tollgate_ledger::{Tier, Transfer, TransferId};
-use tollgate_wire::{BATCH_MAX, Refusal, Ticket};
+use tollgate_wire::{BATCH_MAX, Refusal, Ticket, after_flaw};
 use utoipa::IntoParams;
 
 use crate::{
@@ -131,7 +131,7 @@ pub async fn issue(
     header: IdempotencyKey,
     Body(request): Body<IssueRequest>,
 ) -> Result<Hinted<Outcome>, Problem> {
-    submit_safely(&client, request.into_transfer(header)?).await
+    submit_safely(&client, request.into_transfer(header)?, None).await
 }
 
 /// Take money out of the ledger
@@ -144,25 +144,31 @@ pub async fn issue(
 pub async fn redeem(
     Caller(client): Caller,
     header: IdempotencyKey,
-    Body(request): Body<RedemptionRequest>,
+    Body(mut request): Body<RedemptionRequest>,
 ) -> Result<Hinted<Outcome>, Problem> {
-    submit_safely(&client, request.into_transfer(header)?).await
+    let after = request.after.take();
+    submit_safely(&client, request.into_transfer(header)?, after).await
 }
 
-async fn submit_safely(client: &Client, transfer: Transfer) -> Result<Hinted<Outcome>, Problem> {
+async fn submit_safely(
+    client: &Client,
+    transfer: Transfer,
+    after: Option<Vec<Text<TransferId>>>,
+) -> Result<Hinted<Outcome>, Problem> {
     let wallet = transfer.id.wallet;
-    let outcome = submit(client, transfer, Tier::Safe, true).await?;
+    let outcome = submit(client, transfer, Tier::Safe, true, after).await?;
     Ok(Hinted::new(client, wallet, outcome))
 }
 
 fn pay(
     client: &Client,
-    request: TransferRequest,
+    mut request: TransferRequest,
     header: IdempotencyKey,
 ) -> Result<impl Future<Output = Result<Outcome, Problem>> + use<>, Problem> {
     let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
     let downgrade = request.downgrade.unwrap_or(true);
-    Ok(submit(client, request.into_transfer(header)?, tier, downgrade))
+    let after = request.after.take();
+    Ok(submit(client, request.into_transfer(header)?, tier, downgrade, after))
 }
 
 /// Sends a transfer at once, and gives its acknowledgment when awaited. The client library follows
@@ -172,11 +178,13 @@ fn submit(
     transfer: Transfer,
     tier: Tier,
     downgrade: bool,
+    after: Option<Vec<Text<TransferId>>>,
 ) -> impl Future<Output = Result<Outcome, Problem>> + use<> {
     let id = transfer.id.clone();
-    let sent = match transfer.flaw() {
+    let after: Vec<_> = after.into_iter().flatten().map(|id| id.0).collect();
+    let sent = match transfer.flaw().or_else(|| after_flaw(&after)) {
         Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
-        None => Ok(client.submit(transfer, tier, downgrade)),
+        None => Ok(client.submit_after(transfer, tier, downgrade, after)),
     };
     async move {
         let acknowledged = sent?.acknowledged().await;

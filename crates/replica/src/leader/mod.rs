@@ -40,7 +40,7 @@ use tollgate_consensus::Consensus;
 use tollgate_ledger::{Amount, Batch, Books, Op, ShardId, Term, WalletId};
 use tollgate_speculation::{Inlets, Limits, Speculation};
 use tollgate_wire::{
-    BATCH_MAX, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings,
+    BATCH_MAX, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings, after_flaw,
 };
 
 pub(crate) use self::link::LinkMessage;
@@ -167,7 +167,8 @@ impl Leader {
         request: Request,
     ) -> Result<(), Refusal> {
         match request {
-            Request::Submit { transfer, tier, downgrade } => {
+            Request::Submit { transfer, tier, downgrade, after } => {
+                after_flaw(&after).map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
                 let result = self.submit(cx, caller, transfer, tier, downgrade);
                 cx.counters.refused += u64::from(result.is_err());
                 result

@@ -44,7 +44,7 @@ impl Oracle {
                 Err(refusal @ (Refusal::Expired | Refusal::UndatedKey | Refusal::Forgotten(_))),
             ) => self.check_expiry(shard, request, refusal),
             (_, Err(refusal)) => self.check_refusal(&question, refusal),
-            (Request::Submit { transfer, tier, downgrade }, Ok(Reply::Answer(answer))) => {
+            (Request::Submit { transfer, tier, downgrade, .. }, Ok(Reply::Answer(answer))) => {
                 if !question.answered {
                     self.check_tier(transfer, (*tier, *downgrade), answer)?;
                 }

@@ -109,7 +109,7 @@ impl Workload {
         self.history.push(Record::Sent(sent));
         self.sent.push(transfer.clone());
         let shard = world.shard_of(transfer.id.wallet);
-        let request = Request::Submit { transfer, tier, downgrade };
+        let request = Request::Submit { transfer, tier, downgrade, after: Vec::new() };
         self.ask(world, shard, request, Purpose::Submit);
     }
 

@@ -29,7 +29,7 @@ async fn connect(dev: &Dev, node: Node, token: Option<&Token>) -> Raw {
 fn native_requests(dev: &Dev, alice: WalletId, bob: WalletId) -> Vec<(Scope, Request)> {
     let submit = |kind, amount| {
         let transfer = Transfer { kind, ..payment(alice, bob, amount) };
-        Request::Submit { transfer, tier: Tier::Safe, downgrade: false }
+        Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
     };
     let grant = Grant { token: [1; 32], name: "mine".into(), scopes: Scope::ALL.into() };
     let id = payment(alice, bob, 1).id;
