@@ -49,7 +49,10 @@ fn a_replaced_replica_helps_nobody_to_a_majority() {
         shard.cut(&[1, 4], &[0, 2, 3, heir]);
         shard.until("the heir takes over", |shard| shard.role(heir) != Some(Role::Mute));
         [0, 3, heir].into_iter().for_each(|id| shard.crash(id));
-        shard.cuts.retain(|pair| *pair == (heir, 1) && !heir_reaches_1);
+        shard.cuts.retain(|pair| *pair == (heir, 1));
+        if heir_reaches_1 {
+            shard.machines[1].routes[4] = heir;
+        }
         assert_eq!(shard.try_commit(ms(10_000)), None);
         assert_eq!(shard.process(4).consensus.mute(), fate);
     }
