@@ -15,7 +15,7 @@ use crate::leadership::Leadership;
 use crate::message::Recalls;
 use crate::node::Node;
 use crate::outbox::Outbox;
-use crate::record::BySeat;
+use crate::record::{BySeat, Holder};
 use crate::rejoin::Rejoin;
 use crate::roster::Roster;
 use crate::{Config, Entry, Limits, Message, Mute, PeerSummary, Position, Recovered, Seat, Write};
@@ -111,9 +111,7 @@ impl Consensus {
             node: Node::new(&config, recovered),
             config,
         };
-        if consensus.roster.is_replaced() {
-            consensus.halt(Mute::Replaced);
-        }
+        consensus.check_own_seat();
         consensus
     }
 
@@ -270,9 +268,18 @@ impl Consensus {
 
     /// Adopts every generation that is higher than the one known for its seat.
     pub fn set_generations(&mut self, now: Instant, generations: &[u32]) {
+        self.adopt_holders(now, generations.iter().copied().map(Holder::first));
+    }
+
+    /// The highest generation that `seat` is known to have.
+    pub fn generation(&self, seat: Seat) -> u32 {
+        self.roster.holder_of(seat).generation
+    }
+
+    fn adopt_holders(&mut self, now: Instant, holders: impl IntoIterator<Item = Holder>) {
         self.now = now;
-        for (seat, generation) in (0..self.config.seats).zip(generations) {
-            if self.roster.raise(seat, *generation) && seat != self.config.seat {
+        for (seat, holder) in (0..self.config.seats).zip(holders) {
+            if self.roster.raise(seat, holder) && seat != self.config.seat {
                 self.forget(seat);
                 if self.leadership.is_none() {
                     // The votes so far may include that of the process just replaced.
@@ -280,8 +287,18 @@ impl Consensus {
                 }
             }
         }
+        self.check_own_seat();
+    }
+
+    /// Gives way to a later holder of our own seat, if there is one.
+    fn check_own_seat(&mut self) {
         if self.roster.is_replaced() {
             self.halt(Mute::Replaced);
+        } else if self.roster.is_superseded() && self.rejoin.needs_floor() {
+            // Ours is an earlier disk that has been put back. It can claim the seat in its turn.
+            self.rejoin.note_old_disk();
+        } else if self.roster.is_superseded() && !self.rejoin.is_halted() {
+            self.halt(Mute::Superseded);
         }
     }
 
@@ -320,7 +337,7 @@ impl Consensus {
         }
     }
 
-    /// Falls silent for good. Nothing queued may leave: it would bear our heir's generation.
+    /// Falls silent for good. Nothing that is queued may leave.
     fn halt(&mut self, why: Mute) {
         self.rejoin.halt(why);
         self.node.step_down();

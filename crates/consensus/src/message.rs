@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::record::{BySeat, Doubt, Known};
+use crate::record::{BySeat, Doubt, Holder, Known};
 use crate::{Entry, Position};
 
 /// Above any honest term or index, and low enough that counting on from it cannot overflow.
@@ -26,8 +26,8 @@ pub(crate) type Recalls = u32;
 pub struct Message {
     pub(crate) from: Incarnation,
     pub(crate) to: Incarnation,
-    /// The highest generation of each seat that the sender knows, and for its own seat, its own.
-    pub(crate) generations: BySeat<u32>,
+    /// The latest holder of each seat that the sender knows, and for its own seat, itself.
+    pub(crate) holders: BySeat<Holder>,
     pub(crate) body: Body,
 }
 

@@ -13,7 +13,7 @@ use crate::writer::Writer;
 #[derive(Clone, Copy)]
 pub(crate) enum After {
     Nothing,
-    /// The term, the vote and the generations.
+    /// The term, the vote and the holders of seats.
     Promises,
     Everything,
 }

@@ -72,8 +72,8 @@ impl Record {
 pub struct Standing {
     pub(crate) term: u64,
     pub(crate) vote: Option<Seat>,
-    /// The generation of the replica that wrote this.
-    pub(crate) generation: u32,
+    /// The replica that wrote this.
+    pub(crate) holder: Holder,
     /// Kept on disk, because a second restart would find nothing wrong with the files.
     pub(crate) doubt: Doubt,
     pub(crate) seats: BySeat<Known>,
@@ -99,10 +99,28 @@ pub(crate) enum Doubt {
     Forgot,
 }
 
+/// Names a disk that holds a seat, or once did. Of two, the greater fences the other out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    /// Rises when the seat is moved.
+    pub generation: u32,
+    /// Rises when a disk that is empty, copied or old takes the seat within that generation.
+    pub claim: u64,
+    /// Random, since two disks may make the same claim at once.
+    pub tiebreak: u32,
+}
+
+impl Holder {
+    /// The first of a generation.
+    pub fn first(generation: u32) -> Self {
+        Self { generation, ..Self::default() }
+    }
+}
+
 /// The most that one seat is known to have reached. A disk that shows less is old.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Known {
-    pub generation: u32,
+    pub holder: Holder,
     /// Counts only the starts that got as far as taking part, so that an old disk cannot make up
     /// the difference by restarting alone.
     pub boots: u64,

@@ -17,6 +17,10 @@
 //! 3. **The disk is trusted**, after a majority has been heard for the whole grace and nothing
 //!    speaks against it. Only this way can be wrong, and `strict` closes it.
 //!
+//! A disk with any evidence against it may be the twin of one that is still in use. So its first
+//! floor only entitles it to claim the seat (see `roster`), and it takes part from a second one,
+//! given by peers that have heard the claim.
+//!
 //! Other shards are witnesses. Every majority holds what was committed, so if they know of a commit
 //! beyond all the logs here, a disk has gone back, and neither of the last two ways is taken.
 //!
@@ -27,8 +31,9 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
-use crate::message::{Incarnation, Report};
+use crate::message::Report;
 use crate::record::{BySeat, Doubt};
+use crate::roster::Roster;
 use crate::{Config, Position, Seat};
 
 /// Why a replica is mute.
@@ -44,6 +49,8 @@ pub enum Mute {
     CatchingUp,
     /// Its seat has gone to a higher generation. Final.
     Replaced,
+    /// Another disk has claimed its seat in the same generation, while it ran. Final.
+    Superseded,
     /// The leader's log contradicts an entry committed here: a disk was wrongly trusted. Final.
     Diverged,
     /// The caller cannot apply what is committed. Final.
@@ -70,10 +77,17 @@ enum Stage {
 }
 
 #[derive(Clone, Copy)]
-struct Floor {
+pub(crate) struct Floor {
     position: Position,
     /// It came from a leader, so every majority holds it and it never needs lowering.
     committed: bool,
+}
+
+impl Floor {
+    /// Its index if that is known to be committed, and otherwise 0.
+    pub fn committed_index(self) -> u64 {
+        if self.committed { self.position.index } else { 0 }
+    }
 }
 
 pub(crate) struct Rejoin {
@@ -123,6 +137,11 @@ impl Rejoin {
         matches!(self.stage, Stage::Greeting)
     }
 
+    /// Whether this disk must claim its seat before it takes a floor.
+    pub fn must_claim(&self) -> bool {
+        self.needs_floor() && self.doubt != Doubt::None
+    }
+
     pub fn is_halted(&self) -> bool {
         matches!(self.stage, Stage::Halted(_))
     }
@@ -167,21 +186,20 @@ impl Rejoin {
         self.reports[usize::from(seat)] = None;
     }
 
-    /// Looks for a floor, or a lower one. With the first, returns the term whose vote is spent.
-    /// Our own log ends at `last`.
-    pub fn seek_floor(
+    /// Looks for a floor, or a lower one. Our own log ends at `last`.
+    pub fn find_floor(
         &mut self,
         now: Instant,
         config: &Config,
-        met: &BySeat<Incarnation>,
+        roster: &Roster,
         last: Position,
-    ) -> Option<u64> {
+    ) -> Option<Floor> {
         let known = match self.stage {
             Stage::Greeting => None,
             Stage::CatchingUp(floor) if !floor.committed => Some(floor),
             _ => return None,
         };
-        let reported = [self.by_trust(now, config), self.by_all_peers(now, config, met)];
+        let reported = [self.by_trust(now, config), self.by_all_peers(now, config, roster)];
         let witnessed = if self.overridden { Position::default() } else { self.witnessed };
         let is_enough = |position: &Position| last.max(*position) >= witnessed;
         self.refuted = !reported.iter().flatten().all(is_enough);
@@ -189,8 +207,14 @@ impl Rejoin {
         let lowest = (reported.map(|position| Floor { position, committed: false }))
             .chain(known)
             .min_by_key(|floor| floor.position);
-        self.stage = Stage::CatchingUp(self.by_leader().or(lowest)?);
-        known.is_none().then(|| self.reports().map(|report| report.term).max().unwrap_or(0))
+        self.by_leader(roster).or(lowest)
+    }
+
+    /// Goes by `floor` from now on. With the first, returns the term whose vote is spent.
+    pub fn take_floor(&mut self, floor: Floor) -> Option<u64> {
+        let is_first = self.needs_floor();
+        self.stage = Stage::CatchingUp(floor);
+        is_first.then(|| self.reports().map(|report| report.term).max().unwrap_or(0))
     }
 
     /// Returns whether the replica has just joined, its synced log ending at `synced`.
@@ -231,18 +255,19 @@ impl Rejoin {
         self.reports.iter().flatten().map(|(_, report)| &**report)
     }
 
-    fn by_leader(&self) -> Option<Floor> {
-        let position = self.reports().find_map(|report| report.floor)?;
+    /// The reports that were written after their senders had heard of our claim.
+    fn informed_reports(&self, roster: &Roster) -> impl Iterator<Item = &Report> {
+        self.reports().filter(|report| roster.is_known_to(&report.known))
+    }
+
+    fn by_leader(&self, roster: &Roster) -> Option<Floor> {
+        let position = self.informed_reports(roster).find_map(|report| report.floor)?;
         Some(Floor { position, committed: true })
     }
 
-    fn by_all_peers(
-        &self,
-        now: Instant,
-        config: &Config,
-        met: &BySeat<Incarnation>,
-    ) -> Option<Position> {
-        let agreeing = self.reports().filter(|report| report.met == *met).count();
+    fn by_all_peers(&self, now: Instant, config: &Config, roster: &Roster) -> Option<Position> {
+        let agreeing =
+            self.informed_reports(roster).filter(|report| report.met == *roster.met()).count();
         // A majority of doubtful disks may have been the only holders of a commit. If they are
         // merely copies, and all seats are here, the shard has been moved and nothing is amiss,
         // unless a witness says otherwise within the grace.

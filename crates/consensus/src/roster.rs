@@ -1,22 +1,36 @@
 //! Which process holds each seat, and how far each seat is known to have got.
 //!
-//! A seat changes hands in two ways. A *restart* ends the old process, and shows as a new
-//! incarnation. A *replacement* raises the seat's generation, and the old process may well run on.
+//! A seat changes hands in three ways. A *restart* ends the old process, and shows as a new
+//! incarnation. A *move* raises the seat's generation. And a disk that is empty, copied or old makes
+//! a *claim*, which is higher than any before it in that generation. After the last two the old
+//! process may well run on: nobody can tell a disk that replaces a dead one from a twin that was
+//! started by mistake. Generation and claim together name a [`Holder`], and holders are ordered.
 //!
-//! Why that one is harmless: every message carries all the generations that its sender knows, and
-//! the receiver adopts them, and discounts what lower ones have said, before it reads further. The
-//! newcomer gets a floor only after a majority *of the other seats* has synced its generation. Any
-//! quorum with the old process in it also has one of those, whose own vote or acknowledgment
-//! brings the news that strikes the old process out.
+//! Why no two holders of a seat ever count at once:
+//!
+//! 1. Every message carries the latest holder of each seat that its sender knows. The receiver
+//!    adopts them, and discounts what earlier holders have said, before it reads further.
+//! 2. A replica syncs what it has adopted before its next vote, acknowledgment or report.
+//! 3. A new holder takes part only once it has a floor that was made *after* it was announced:
+//!    an entry committed without its seat, or a report from every peer. Either way, a majority of
+//!    the shard that leaves its seat out has it on disk.
+//! 4. A quorum with an earlier holder in it must include one of that majority, whose own vote or
+//!    acknowledgment strikes the earlier holder out. What it helped to commit before then is below
+//!    the floor.
+//!
+//! A clone that shows no sign of being one makes no claim, and is taken for a restart. The server
+//! deals with that, by hearing only the process that listens at the seat's address.
 
 use crate::message::{Body, Incarnation, Message, STRANGER};
-use crate::record::{BySeat, Known};
+use crate::record::{BySeat, Holder, Known};
 use crate::{Config, Disk, Position, Recovered, Seat};
 
 pub(crate) struct Roster {
     own: usize,
-    /// The generation of this process, which no news changes.
-    generation: u32,
+    /// This process. No news changes it.
+    holder: Holder,
+    /// Whether this very process made that claim. One that came with the disk may have been copied.
+    has_claimed: bool,
     met: BySeat<Incarnation>,
     known: BySeat<Known>,
 }
@@ -24,27 +38,58 @@ pub(crate) struct Roster {
 impl Roster {
     pub fn new(config: &Config, recovered: &Recovered, incarnation: Incarnation) -> Self {
         let own = usize::from(config.seat);
-        let generation = match (&recovered.standing, recovered.disk()) {
+        let configured = Holder::first(config.generations.get(own).copied().unwrap_or(0));
+        let holder = match (&recovered.standing, recovered.disk()) {
             // The replaced replica, restarted with the new settings, must not pass for its heir.
-            (Some(standing), Disk::Intact) => standing.generation,
-            _ => config.generations.get(own).copied().unwrap_or(0),
+            (Some(standing), Disk::Intact) => standing.holder,
+            (Some(standing), _) if standing.holder.generation == configured.generation => {
+                standing.holder
+            }
+            _ => configured,
         };
         let known = recovered.standing.as_ref().map(|standing| standing.seats).unwrap_or_default();
         let mut met = BySeat::default();
         met[own] = incarnation.max(STRANGER + 1);
-        let mut roster = Self { own, generation, met, known };
+        let mut roster = Self { own, holder, has_claimed: false, met, known };
         for (seat, generation) in (0..config.seats).zip(&config.generations) {
-            roster.raise(seat, *generation);
+            roster.raise(seat, Holder::first(*generation));
         }
         roster
     }
 
-    pub fn generation(&self) -> u32 {
-        self.generation
+    pub fn holder(&self) -> Holder {
+        self.holder
     }
 
     pub fn is_replaced(&self) -> bool {
-        self.known[self.own].generation > self.generation
+        self.known[self.own].holder.generation > self.holder.generation
+    }
+
+    /// Whether our seat is known to have a later holder.
+    pub fn is_superseded(&self) -> bool {
+        self.known[self.own].holder > self.holder
+    }
+
+    /// Whether this process has made a claim, and knows of none higher.
+    pub fn has_claimed(&self) -> bool {
+        self.has_claimed && !self.is_superseded()
+    }
+
+    /// Whether a peer that knows `theirs` has heard of this holder, or of a later one.
+    pub fn is_known_to(&self, theirs: &BySeat<Known>) -> bool {
+        theirs[self.own].holder >= self.holder
+    }
+
+    /// Claims the seat, above every claim that we know of.
+    ///
+    /// A process that died in mid-claim may have left a higher one with a peer that is away, which
+    /// would later fence us out for nothing. So claims start from the index of an entry that was
+    /// `committed` after we started, and thus after any which that process saw.
+    pub fn claim(&mut self, committed: u64) {
+        let known = &mut self.known[self.own].holder;
+        known.claim = known.claim.saturating_add(1).max(committed);
+        known.tiebreak = self.met[self.own] as u32;
+        (self.holder, self.has_claimed) = (*known, true);
     }
 
     pub fn met(&self) -> &BySeat<Incarnation> {
@@ -56,20 +101,39 @@ impl Roster {
     }
 
     /// Returns whether the seat has thereby changed hands.
-    pub fn raise(&mut self, seat: Seat, generation: u32) -> bool {
+    pub fn raise(&mut self, seat: Seat, holder: Holder) -> bool {
         let seat = usize::from(seat);
-        let raised = generation > self.known[seat].generation;
-        if raised {
-            self.known[seat] = Known { generation, ..Known::default() };
+        let before = self.known[seat].holder;
+        if holder.generation > before.generation {
+            self.known[seat] = Known::default();
             if seat != self.own {
                 self.met[seat] = STRANGER;
             }
         }
-        raised
+        self.known[seat].holder = holder.max(before);
+        holder > before
     }
 
+    /// An earlier holder of the same generation may still greet, and so learn what claim to beat.
     pub fn is_fenced(&self, from: Seat, message: &Message) -> bool {
-        message.generations[usize::from(from)] < self.known[usize::from(from)].generation
+        let (theirs, latest) = (message.holders[usize::from(from)], self.holder_of(from));
+        let is_greeting = matches!(&message.body, Body::Report(report) if report.needs_floor);
+        theirs.generation < latest.generation || (theirs < latest && !is_greeting)
+    }
+
+    pub fn holder_of(&self, seat: Seat) -> Holder {
+        self.known[usize::from(seat)].holder
+    }
+
+    /// The holders to adopt from a message. The sender's own claim counts only once we have met it,
+    /// so that a late message from a dead process fences out no living one.
+    pub fn credible_holders(&self, from: Seat, message: &Message) -> BySeat<Holder> {
+        let mut holders = message.holders;
+        if message.from != self.met[usize::from(from)] {
+            let sender = &mut holders[usize::from(from)];
+            *sender = Holder::first(sender.generation);
+        }
+        holders
     }
 
     /// Returns whether the seat has thereby changed hands.
@@ -89,20 +153,22 @@ impl Roster {
     }
 
     pub fn address(&self, to: Seat, body: Body) -> Message {
-        let generations = self.known.map(|seat| seat.generation);
-        Message { from: self.met[self.own], to: self.met[usize::from(to)], generations, body }
+        let mut holders = self.known.map(|seat| seat.holder);
+        holders[self.own] = self.holder;
+        Message { from: self.met[self.own], to: self.met[usize::from(to)], holders, body }
     }
 
     /// Adopts what a peer knows. Returns whether it proves our disk old, whose log ends at `last`.
     pub fn learn(&mut self, theirs: &BySeat<Known>, last: Position) -> bool {
         let (ours, of_us) = (self.known[self.own], theirs[self.own]);
         for (ours, theirs) in self.known.iter_mut().zip(theirs) {
-            if ours.generation == theirs.generation {
+            if ours.holder.generation == theirs.holder.generation {
                 ours.boots = ours.boots.max(theirs.boots);
                 ours.reached = ours.reached.max(theirs.reached);
             }
         }
-        of_us.generation == ours.generation && (of_us.boots > ours.boots || of_us.reached > last)
+        of_us.holder.generation == ours.holder.generation
+            && (of_us.boots > ours.boots || of_us.reached > last)
     }
 
     /// Notes that `seat` has synced the committed entry at `position`.

@@ -70,7 +70,7 @@ impl Writer {
         }
         let mut records = std::mem::take(&mut self.records);
         if promises || stale {
-            // First, so that no crash keeps an entry without the term and generations it came with.
+            // First, so that no crash keeps an entry without the term and holders it came with.
             records.insert(0, Record::Standing(standing.clone()));
             self.standing = Some((standing, now));
         }
@@ -113,7 +113,7 @@ impl Writer {
 }
 
 fn promises_more(new: &Standing, old: &Standing) -> bool {
-    let seats = |standing: &Standing| standing.seats.map(|seat| (seat.generation, seat.boots));
+    let seats = |standing: &Standing| standing.seats.map(|seat| (seat.holder, seat.boots));
     (new.term, new.vote, new.doubt, seats(new)) != (old.term, old.vote, old.doubt, seats(old))
 }
 

@@ -31,6 +31,7 @@ pub(crate) fn diagnose(consensus: &Consensus, cluster: &Cluster, node: Node) -> 
         Mute::Refuted => Trouble::MissingCommit { silent },
         Mute::CatchingUp => Trouble::CatchingUp,
         Mute::Replaced => Trouble::Replaced,
+        Mute::Superseded => Trouble::Superseded,
         Mute::Diverged => Trouble::Diverged,
         // The replica asked for this itself, and knows why.
         Mute::Stopped => return None,

@@ -34,6 +34,8 @@ pub enum Trouble {
     NoLeader,
     /// Its seat has been given to another replica.
     Replaced,
+    /// Another data folder has taken its seat in the same generation, while it ran.
+    Superseded,
     /// It holds commits that its shard has lost.
     Diverged,
     /// It cannot decode the committed entry with this index, and has stopped just before it.
@@ -55,6 +57,7 @@ impl Trouble {
             Self::CatchingUp => "catching_up",
             Self::NoLeader => "no_leader",
             Self::Replaced => "replaced",
+            Self::Superseded => "superseded",
             Self::Diverged => "diverged",
             Self::UnreadableEntry { .. } => "unreadable_entry",
         }
@@ -85,6 +88,10 @@ impl Trouble {
                  of the shard's replicas are serving and can reach each other."
             }
             Self::Replaced => "Stop it. The replica that has its seat now does its work.",
+            Self::Superseded => {
+                "Stop whichever of the two is not where the latest cluster file puts this replica. \
+                 If that is the other one, restart this one afterwards."
+            }
             Self::Diverged => {
                 "Keep a copy of its data folder, which holds what was lost. Then empty the folder \
                  so that it rejoins, and run `tollgate audit`."
@@ -130,6 +137,7 @@ impl fmt::Display for Trouble {
             Self::CatchingUp => ("It is catching up with its shard.", &[]),
             Self::NoLeader => ("It knows of no leader.", &[]),
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
+            Self::Superseded => ("A second process has been started as this replica.", &[]),
             Self::Diverged => ("It holds commits that its shard has lost.", &[]),
             Self::UnreadableEntry { index } => {
                 return write!(f, "It cannot decode committed entry {index}, and has stopped.");

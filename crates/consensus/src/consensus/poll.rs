@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::{Ask, Consensus, Output};
 use crate::message::{Body, Report};
-use crate::outbox::After;
+use crate::outbox::{After, Outbox};
 use crate::{Seat, Standing};
 
 /// How long to sleep when no timer is running.
@@ -41,10 +41,16 @@ impl Consensus {
     }
 
     fn advance_rejoin(&mut self) {
-        let (met, last) = (self.roster.met(), self.node.log().last());
-        if let Some(term) = self.rejoin.seek_floor(self.now, &self.config, met, last) {
-            self.node.spend_vote(term);
-            self.roster.count_boot();
+        let last = self.node.log().last();
+        if let Some(floor) = self.rejoin.find_floor(self.now, &self.config, &self.roster, last) {
+            if self.rejoin.must_claim() && !self.roster.has_claimed() {
+                self.roster.claim(floor.committed_index());
+                // Nothing may bear the claim before it is on disk.
+                (self.outbox, self.greet_at) = (Outbox::default(), self.now);
+            } else if let Some(term) = self.rejoin.take_floor(floor) {
+                self.node.spend_vote(term);
+                self.roster.count_boot();
+            }
         }
         if self.rejoin.try_join(self.node.synced()) {
             self.election.joined(self.now);
@@ -104,7 +110,7 @@ impl Consensus {
         let standing = Standing {
             term: self.term(),
             vote: self.node.vote(),
-            generation: self.roster.generation(),
+            holder: self.roster.holder(),
             doubt: self.rejoin.doubt(),
             seats: *self.roster.known(),
         };

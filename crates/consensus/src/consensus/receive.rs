@@ -15,7 +15,7 @@ impl Consensus {
         if !is_peer || !message.body.is_well_formed() || self.roster.is_fenced(from, &message) {
             return;
         }
-        self.set_generations(now, &message.generations);
+        self.adopt_holders(now, self.roster.credible_holders(from, &message));
         if self.rejoin.is_halted() {
             return;
         }
@@ -89,7 +89,7 @@ impl Consensus {
         self.node.follow(append.term, from);
         self.track_leadership();
         self.election.heard_leader(self.now, from);
-        self.followed = self.roster.known()[usize::from(from)].generation;
+        self.followed = self.roster.holder_of(from).generation;
         self.recalled = self.recalled.max((append.term, append.recalls));
         if let Some(known) = &append.known {
             self.learn(known);

@@ -1,9 +1,10 @@
 //! Moving a replica, while the process that it replaces runs on.
 
-use tollgate_consensus::{Config, Mute, Role};
+use tollgate_consensus::{Config, Disk, Mute, Role};
 
+use crate::disk::Drive;
 use crate::ms;
-use crate::shard::Shard;
+use crate::shard::{Id, Shard};
 
 #[test]
 fn a_seat_moves_without_an_election() {
@@ -118,4 +119,70 @@ fn a_late_answer_from_a_dead_process_does_not_win_its_seat_back() {
     shard.act(0, |process, now| process.consensus.handle_message(now, 3, late));
     // One round trip, where meeting the living process again would take another.
     assert!(shard.try_commit(ms(4)).is_some());
+}
+
+/// Seats 0 and 1 reach only the first holder of seat 4, and seats 2 and 3 only its twin. Both have
+/// joined. Then the two halves lose touch, and each tries to commit.
+fn split_between_twins(mut shard: Shard, first: Id, drive: Drive) {
+    shard.cut(&[first], &[2, 3]);
+    shard.until("the first joins", |shard| shard.role(first) != Some(Role::Mute));
+    let twin = shard.twin(first, drive);
+    shard.cut(&[twin], &[0, 1, first]);
+    shard.act(0, |process, now| process.consensus.hand_over(now, Some(2)));
+    shard.until("the twin joins", |shard| shard.role(twin) != Some(Role::Mute));
+    shard.act(2, |process, now| process.consensus.hand_over(now, Some(0)));
+    shard.run(ms(500));
+    shard.cut(&[0, 1, first], &[2, 3, twin]);
+    shard.run(ms(2000));
+    let proposers = [0, 1, 2, 3, first, twin].map(|id| shard.propose(id));
+    shard.run(ms(100));
+    assert_eq!(proposers.iter().flatten().count(), 1);
+    assert_eq!(shard.process(first).consensus.mute(), Some(Mute::Superseded));
+    shard.commit();
+}
+
+#[test]
+fn of_two_newcomers_with_one_generation_only_the_later_counts() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.crash(4);
+    let first = shard.replace(4);
+    split_between_twins(shard, first, Drive::empty(Disk::Lost));
+}
+
+#[test]
+fn a_copy_fences_out_its_original() {
+    let shard = Shard::found(1, Config::new(0, 5));
+    let copy = shard.machines[4].drive.copied();
+    split_between_twins(shard, 4, copy);
+}
+
+#[test]
+fn an_earlier_disk_that_is_put_back_claims_the_seat_again() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    let earlier = shard.machines[2].drive.clone();
+    for drive in [Drive::empty(Disk::Lost), earlier] {
+        shard.restart_with(2, drive);
+        shard.until("it joins", |shard| shard.role(2) == Some(Role::Follower));
+    }
+    shard.crash(1);
+    shard.commit();
+}
+
+/// The first disk lives just long enough for seat 0 to hear its claim, and seat 0 tells nobody.
+#[test]
+fn the_claim_of_a_dead_disk_fences_out_no_later_one() {
+    for seed in 0..8 {
+        let mut shard = Shard::found(seed, Config::new(0, 5));
+        shard.restart_with(4, Drive::empty(Disk::Lost));
+        shard.until("it writes its claim", |shard| shard.machines[4].drive.records.len() > 1);
+        shard.cut(&[0, 4], &[1, 2, 3]);
+        shard.run(ms(20));
+        shard.restart_with(4, Drive::empty(Disk::Lost));
+        shard.cuts.clear();
+        shard.cut(&[0], &[1, 2, 3, 4]);
+        shard.until("the next disk joins", |shard| shard.role(4) == Some(Role::Follower));
+        shard.cuts.clear();
+        shard.run(ms(500));
+        assert_eq!(shard.process(4).consensus.mute(), None);
+    }
 }

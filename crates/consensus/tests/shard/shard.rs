@@ -150,6 +150,15 @@ impl Shard {
         new
     }
 
+    /// Starts a second machine with the settings of `id`, on `drive`. The first is not stopped.
+    pub fn twin(&mut self, id: Id, drive: Drive) -> Id {
+        let (config, twin) = (self.machines[id].config.clone(), self.machines.len());
+        self.holders[usize::from(config.seat)] = twin;
+        self.machines.push(Machine::new(config, drive, self.holders.clone()));
+        self.start(twin);
+        twin
+    }
+
     /// Gives a machine the present cluster file.
     pub fn inform(&mut self, id: Id) {
         let generations = self.generations();
