@@ -50,7 +50,7 @@ impl Backup {
                 bring_forward(&mut history, &books, self.events(shard)?)?;
             }
             for (number, event) in (forgotten + 1..).zip(self.events(shard)?) {
-                write_event(&mut history, number, &event?)?;
+                write_event(&mut history, &books, number, &event?)?;
             }
         }
         let escrow = escrow.write(dir)?.finish()?;
@@ -76,7 +76,7 @@ fn bring_forward(
         books.wallets().map(|(id, it)| (id, i128::from(it.balance.0))).collect();
     for event in events {
         if let Fact::Transfer { transfer, step, .. } = event?.fact {
-            for (wallet, change) in changes(&transfer, &step).into_iter().flatten() {
+            for (wallet, change) in changes(books, &transfer, &step).into_iter().flatten() {
                 *balances.entry(wallet).or_default() -= change;
             }
         }
@@ -88,12 +88,12 @@ fn bring_forward(
 }
 
 /// One row for each wallet that the event concerns.
-fn write_event(table: &mut Table, number: u64, event: &Event) -> Result<()> {
+fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> Result<()> {
     let Fact::Transfer { transfer, step, .. } = &event.fact else { return Ok(()) };
     let (name, reason, cause) = describe(step);
     let (reason, cause, at_ms) = (Blank(reason.map(Reason::name)), Blank(cause), event.at_ms);
     let columns = Columns(transfer);
-    for (wallet, change) in changes(transfer, step).into_iter().flatten() {
+    for (wallet, change) in changes(books, transfer, step).into_iter().flatten() {
         table.row(format_args!(
             "{wallet},{change},{name},{columns},{reason},{cause},{at_ms},{number}"
         ))?;
@@ -102,7 +102,7 @@ fn write_event(table: &mut Table, number: u64, event: &Event) -> Result<()> {
 }
 
 /// What a step did to the final balances of the wallets that it concerns.
-fn changes(transfer: &Transfer, step: &Step) -> [Option<(WalletId, i128)>; 2] {
+fn changes(books: &Books, transfer: &Transfer, step: &Step) -> [Option<(WalletId, i128)>; 2] {
     let amount = i128::from(transfer.amount.0);
     let debit = transfer.payer().map(|payer| (payer, -amount));
     let credit = transfer.payee().map(|payee| (payee, amount));
@@ -111,9 +111,11 @@ fn changes(transfer: &Transfer, step: &Step) -> [Option<(WalletId, i128)>; 2] {
         Step::Debited(_) => [debit, None],
         Step::Credited => [None, credit],
         Step::Refunded(_) => [Some((transfer.id.wallet, amount)), None],
-        Step::Settled | Step::Reverted(..) | Step::Rejected(_) => {
-            [Some((transfer.id.wallet, 0)), None]
+        Step::Reverted(..) => {
+            let local_payee = transfer.payee().filter(|&payee| books.remote(payee).is_none());
+            [Some((transfer.id.wallet, 0)), local_payee.map(|payee| (payee, 0))]
         }
+        Step::Settled | Step::Rejected(_) => [Some((transfer.id.wallet, 0)), None],
     }
 }
 

@@ -1,16 +1,29 @@
 //! Where events are kept.
 
 use foldhash::HashMap;
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Event, Horizon, TransferId};
+use crate::{Event, Horizon, Transfer, TransferId};
 
-/// The two events of a transfer that can be found by its ID.
+/// The events that can be found by a transfer's ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Mark {
     /// The one that decided the ID.
     Decision,
     /// The refund, if there was one.
     Refund,
+    /// The revert of a lost transfer whose ID was decided by a later request. Several transfers
+    /// can lose one ID, so this holds a hash of the payee and the amount.
+    Superseded(u64),
+}
+
+impl Mark {
+    /// The mark of the event that reverts `transfer` as superseded.
+    pub fn superseded(transfer: &Transfer) -> Self {
+        let mut bytes = Vec::new();
+        crate::encode(transfer, &mut bytes);
+        Self::Superseded(xxh3_64(&bytes))
+    }
 }
 
 /// A shard's events, and an index from IDs to them.

@@ -173,6 +173,17 @@ impl Books {
         Some((transfer, status, sequence))
     }
 
+    /// Whether an attempt at `transfer` has lost its ID to a later request.
+    pub fn is_superseded(&self, transfer: &Transfer, archive: &dyn Archive) -> bool {
+        self.outcome(&transfer.id, archive)
+            .is_some_and(|(decided, status, _)| transfer.is_superseded_by(&decided, &status))
+    }
+
+    /// Whether an event says so.
+    pub fn has_recorded_superseded(&self, transfer: &Transfer, archive: &dyn Archive) -> bool {
+        self.find(Mark::superseded(transfer), &transfer.id, archive).is_some()
+    }
+
     fn find(&self, mark: Mark, id: &TransferId, archive: &dyn Archive) -> Option<u64> {
         let Front { last_event, horizon, .. } = &self.front;
         archive.find(mark, id).filter(|&number| number <= *last_event && horizon.keeps(id, number))
@@ -206,9 +217,11 @@ impl Books {
                 self.decide(transfer, Step::Rejected(*reason), archive);
             }
             Op::Revert(transfer, reason, cause) => {
+                require(*reason != Reason::Superseded, "a revert that would not decide its ID")?;
                 self.require_undecided(transfer, archive)?;
                 self.decide(transfer, Step::Reverted(*reason, cause.clone()), archive);
             }
+            Op::Supersede(transfer) => self.supersede(transfer, archive)?,
             Op::Credit { source, term, receipt } => {
                 self.credit(*source, *term, receipt, at_ms, archive)?
             }
@@ -258,6 +271,18 @@ impl Books {
         require(self.remote(transfer.id.wallet).is_none(), "another shard's transfer")?;
         require(!self.horizon().bars(&transfer.id), "an ID that may have been forgotten")?;
         require(!self.knows(&transfer.id, archive), "an ID decided twice")
+    }
+
+    fn supersede(&mut self, transfer: &Transfer, archive: &mut impl Archive) -> Result<(), Breach> {
+        // The horizon may have passed the ID while this op was on its way.
+        if self.horizon().bars(&transfer.id) && !self.knows(&transfer.id, archive) {
+            return Ok(());
+        }
+        require(self.is_superseded(transfer, archive), "a transfer that has not lost its ID")?;
+        if !self.has_recorded_superseded(transfer, archive) {
+            self.record(transfer, Step::Reverted(Reason::Superseded, None), archive);
+        }
+        Ok(())
     }
 
     fn open_wallet(&mut self, id: WalletId) -> Result<&mut Wallet, Breach> {

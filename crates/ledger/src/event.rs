@@ -60,9 +60,13 @@ impl Step {
         *self != Self::Credited
     }
 
-    /// Whether the step belongs in the payee's history.
+    /// Whether the step belongs in the history of a payee on the same shard. A revert does,
+    /// because that payee was shown the payment as pending.
     pub fn concerns_payee(&self) -> bool {
-        matches!(self, Self::Completed | Self::Credited)
+        match self {
+            Self::Completed | Self::Credited | Self::Reverted(..) => true,
+            Self::Debited(_) | Self::Settled | Self::Refunded(_) | Self::Rejected(_) => false,
+        }
     }
 }
 
@@ -73,7 +77,12 @@ impl Event {
         match step {
             Step::Credited | Step::Settled => None,
             Step::Refunded(_) => Some((Mark::Refund, &transfer.id)),
-            _ => Some((Mark::Decision, &transfer.id)),
+            Step::Reverted(Reason::Superseded, _) => {
+                Some((Mark::superseded(transfer), &transfer.id))
+            }
+            Step::Completed | Step::Debited(_) | Step::Reverted(..) | Step::Rejected(_) => {
+                Some((Mark::Decision, &transfer.id))
+            }
         }
     }
 

@@ -68,6 +68,9 @@ pub enum Op {
     Forget(u64),
     /// Notes that another shard's leader, in this term, had committed its log through this index.
     Witness(ShardId, Term, u64),
+    /// Records, once, that a lost transfer is reverted although a later request has decided its ID.
+    /// That decision stands.
+    Supersede(Transfer),
 }
 
 impl Op {

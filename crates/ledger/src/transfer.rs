@@ -43,6 +43,18 @@ impl Transfer {
         }
     }
 
+    /// Whether an acknowledged attempt at this transfer has lost its ID, given that the ID was
+    /// `decided` with this `status`. What was accepted is never rejected, so a rejection is a resend's.
+    pub fn is_superseded_by(&self, decided: &Self, status: &Status) -> bool {
+        match status {
+            Status::Tentative => false,
+            Status::Rejected(_) => true,
+            Status::Debited | Status::Completed | Status::Refunded(_) | Status::Reverted { .. } => {
+                self != decided
+            }
+        }
+    }
+
     /// What makes this no transfer at all, whatever the books hold.
     pub fn flaw(&self) -> Option<&'static str> {
         if self.amount.is_zero() {
@@ -185,7 +197,8 @@ pub enum Reason {
     LeaderLost,
     /// Pending value that it had spent was withdrawn.
     FundsWithdrawn,
-    /// The attempt was lost, and its ID has since gone to another payee or amount.
+    /// The attempt was lost, and a later request decided its ID: one with another payee or
+    /// amount, or a resend that was rejected.
     Superseded,
 }
 

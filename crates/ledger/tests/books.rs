@@ -177,6 +177,23 @@ fn history_is_a_chain_through_the_events() {
 }
 
 #[test]
+fn each_transfer_that_lost_an_id_is_reverted_once_and_the_decision_stands() {
+    let (mut shard, _) = Shard::pair();
+    let (resent, other) = (pay(ALICE, "k", BOB, 999), pay(ALICE, "k", CAROL, 10));
+    assert!(shard.apply(Op::Supersede(resent.clone())).is_err());
+    shard.apply(Op::Reject(resent.clone(), Reason::InsufficientFunds)).unwrap();
+    let before = shard.books.last_event();
+    for lost in [&resent, &other, &resent, &other] {
+        shard.apply(Op::Supersede(lost.clone())).unwrap();
+    }
+    assert_eq!(shard.books.last_event(), before + 2);
+    assert_eq!(shard.status("2:k"), Status::Rejected(Reason::InsufficientFunds));
+
+    shard.apply(post(pay(ALICE, "paid", BOB, 10))).unwrap();
+    assert!(shard.apply(Op::Supersede(pay(ALICE, "paid", BOB, 10))).is_err());
+}
+
+#[test]
 fn replaying_against_an_archive_that_is_ahead_gives_the_same_books() {
     let (mut shard, _) = Shard::pair();
     let snapshot = shard.books.clone();

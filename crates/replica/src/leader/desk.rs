@@ -75,13 +75,12 @@ impl Watcher {
                 decided.then(|| cx.out.answer(self.caller, Err(Refusal::Conflict)));
                 return !decided;
             }
-            Claim::Ticket(ticket) if ticket.transfer != *transfer => {
-                if news.status == Status::Tentative {
-                    return true;
-                }
-                answer = Status::Reverted { reason: Reason::Superseded, cause: None }.into();
-                answer.transfer = Some(Box::new(ticket.transfer.clone()));
+            // Its revert must be committed first, which `lookup` sees to when it is shown again.
+            Claim::Ticket(ticket) if ticket.transfer.is_superseded_by(transfer, &news.status) => {
+                cx.out.answer(self.caller, Err(Refusal::Undecided));
+                return false;
             }
+            Claim::Ticket(ticket) if ticket.transfer != *transfer => return true,
             Claim::Ticket(_) | Claim::None => answer.transfer = Some(Box::new(transfer.clone())),
             Claim::Sender | Claim::Resender(..) => {}
         }
@@ -219,12 +218,36 @@ impl Leader {
         check_wallets(cx.books, &[id.wallet])?;
         let claim = match ticket {
             Some(ticket) if ticket.transfer.id == id && ticket.is_genuine(&self.secret) => {
+                if cx.books.is_superseded(&ticket.transfer, cx.archive) {
+                    return self.supersede(cx, caller, ticket.transfer);
+                }
                 Claim::Ticket(ticket)
             }
             Some(_) => return Err(Refusal::ForgedTicket),
             None => Claim::None,
         };
         self.inquire(cx, id, Watcher::new(cx.now, caller, wait, claim))
+    }
+
+    /// Answers a ticket whose ID a later request has decided. Its revert becomes an event first, so
+    /// that those who saw the transfer in the feed hear its end too. Until then the client asks again.
+    fn supersede(
+        &mut self,
+        cx: &mut Context,
+        caller: Caller,
+        transfer: Transfer,
+    ) -> Result<(), Refusal> {
+        if cx.books.has_recorded_superseded(&transfer, cx.archive) {
+            let status = Status::Reverted { reason: Reason::Superseded, cause: None };
+            let answer = Answer { transfer: Some(Box::new(transfer)), ..status.into() };
+            cx.out.answer(caller, Ok(Reply::Answer(answer)));
+            return Ok(());
+        }
+        if !self.is_overloaded(cx) {
+            self.propose(Op::Supersede(transfer));
+            self.rounds.hurry();
+        }
+        Err(Refusal::Undecided)
     }
 
     /// Answers at once if the answer can never change, and otherwise after a barrier.

@@ -287,6 +287,8 @@ impl Leader {
                     self.feeds.dismiss(cx);
                 }
             }
+            // Whoever showed its ticket is asking again.
+            Op::Supersede(_) => {}
             Op::Settle(..) | Op::Cut(_) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) => {}
         }
     }

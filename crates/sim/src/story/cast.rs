@@ -1,7 +1,7 @@
 //! A story's names for wallets and transfers, and its words for what clients are told.
 
 use tollgate_client::{Error, ErrorKind, Outcome};
-use tollgate_ledger::{ShardId, Status, TransferId, WalletId};
+use tollgate_ledger::{Event, Fact, Kind, ShardId, Status, Step, Transfer, TransferId, WalletId};
 use tollgate_wire::{Balance, Refusal};
 
 pub const SHARDS: u16 = 4;
@@ -72,6 +72,21 @@ impl Cast {
         let extras = extras.iter().filter(|(_, amount)| !amount.is_zero());
         let extras: String = extras.map(|(word, amount)| format!(", {word} {amount}")).collect();
         format!("final {}{extras}{}", balance.r#final, self.dependencies(&balance.depends_on))
+    }
+
+    /// The words for an event, if it is a step of a payment.
+    pub fn event(&self, event: &Event) -> Option<String> {
+        let Fact::Transfer { transfer, step, .. } = &event.fact else { return None };
+        let word = match step {
+            Step::Completed | Step::Settled => "completed",
+            Step::Debited(_) => "debited",
+            Step::Credited => "credited",
+            Step::Refunded(_) => "refunded",
+            Step::Reverted(..) => "reverted",
+            Step::Rejected(_) => "rejected",
+        };
+        let Transfer { id, kind, amount } = transfer;
+        matches!(kind, Kind::Payment(_)).then(|| format!("{} of {amount} {word}", self.spell(id)))
     }
 
     fn dependencies(&self, ids: &[TransferId]) -> String {

@@ -23,6 +23,56 @@ stories! {
         ticket alice:1                 => reverted, superseded
         balances                       => alice 70, bob 0, carol 30
     "
+    a_ticket_is_reverted_even_if_a_resend_was_rejected_before_it_was_shown: "
+        fund alice 100
+        open erin beside alice
+        isolate leader of alice
+        pay alice erin 80 instant      => tentative
+        restart the client
+        elect another leader of alice
+        pay alice bob 50 safe          => completed
+        pay alice erin 80 fast as 1    => rejected, insufficient_funds
+        ticket alice:1                 => reverted, superseded
+        ticket alice:1                 => reverted, superseded
+        lookup alice:1                 => rejected, insufficient_funds
+        events erin                    => alice:1 of 80 reverted
+    "
+    or_if_the_two_reach_the_new_leader_together: "
+        fund alice 100
+        open erin beside alice
+        fund bob 1
+        isolate leader of alice
+        pay alice erin 80 instant      => tentative
+        pay erin bob 70 instant        => tentative, depends on alice:1
+        send erin bob 70 fast as 1
+        elect another leader of alice
+        wait 2000ms
+        ticket erin:1                  => reverted, superseded
+    "
+    both_payees_of_a_reused_key_hear_the_end_of_their_own_payment: "
+        fund alice 100
+        open erin beside alice
+        open fred beside alice
+        isolate leader of alice
+        pay alice erin 80 instant      => tentative
+        restart the client
+        elect another leader of alice
+        lookup alice:1                 => refused, NotFound
+        pay alice fred 30 safe as 1    => completed
+        ticket alice:1                 => reverted, superseded
+        events alice                   => alice:1 of 30 completed, alice:1 of 80 reverted
+        events erin                    => alice:1 of 80 reverted
+        events fred                    => alice:1 of 30 completed
+    "
+    a_payee_on_the_payers_shard_is_told_of_the_revert_by_name: "
+        fund alice 100
+        open erin beside alice
+        isolate leader of alice
+        pay alice erin 80 instant      => tentative
+        elect another leader of alice
+        status alice:1                 => reverted, leader_lost
+        events erin                    => alice:1 of 80 reverted
+    "
     a_resend_is_a_new_attempt_and_saves_nothing_built_on_the_first: "
         fund alice 100
         isolate leader of alice

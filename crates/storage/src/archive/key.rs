@@ -12,8 +12,8 @@ const TEXT: u8 = 0;
 const OTHER_UUID: u8 = 1;
 const UUID_V7: u8 = 2;
 
-/// The kind, the longest text and its terminator, the longest wallet, the mark.
-const BYTES_MAX: usize = 1 + 65 + 10 + 1;
+/// The kind, the longest text and its terminator, the longest wallet, the longest mark.
+const BYTES_MAX: usize = 1 + 65 + 10 + 9;
 
 pub(super) struct IndexKey {
     bytes: [u8; BYTES_MAX],
@@ -40,7 +40,14 @@ impl IndexKey {
             wallet >>= 7;
         }
         key.push(&[wallet as u8]);
-        key.push(&[u8::from(mark == Mark::Refund)]);
+        match mark {
+            Mark::Decision => key.push(&[0]),
+            Mark::Refund => key.push(&[1]),
+            Mark::Superseded(hash) => {
+                key.push(&[2]);
+                key.push(&hash.to_le_bytes());
+            }
+        }
         key
     }
 
