@@ -20,6 +20,7 @@ pub enum Path {
     RevertedInDeepCascade,
     RevertedForClosedPayee,
     Superseded,
+    SupersededByRejectedResend,
     CommittedOnSecondAttempt,
     AcknowledgedByDeposedLeader,
     LotExpired,

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Archive, Event, Fact, Kind, Reason, ShardId, Status, Tier, Transfer, WalletId,
+    Archive, Event, Fact, Kind, Reason, ShardId, Status, Step, Tier, Transfer, WalletId,
 };
 use tollgate_replica::Session;
 use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Request, Response};
@@ -48,13 +48,15 @@ impl Oracle {
                 if !question.answered {
                     self.check_tier(transfer, (*tier, *downgrade), answer)?;
                 }
+                let denied = question.answered && matches!(answer.status, Status::Rejected(_));
+                ensure!(!denied, "P6", "{transfer:?} was acknowledged, and then rejected");
                 self.check_status(host, (now, asked), transfer, answer)?;
                 if !answer.status.is_terminal() {
                     self.questions.insert(caller, Question { answered: true, ..question });
                 }
                 Ok(())
             }
-            (Request::Lookup { id, wait, .. }, Ok(Reply::Answer(answer))) => {
+            (Request::Lookup { id, ticket, wait }, Ok(Reply::Answer(answer))) => {
                 let fits = answer.status.satisfies(*wait)
                     && answer.transfer.as_ref().is_some_and(|transfer| transfer.id == *id);
                 ensure!(fits, "tier", "a lookup of {id} at {wait} gave {answer:?}");
@@ -62,6 +64,10 @@ impl Oracle {
                 let stale = decided && answer.status == Status::Tentative;
                 ensure!(!stale, "linearizable", "{id} was decided, and then called tentative");
                 let transfer = answer.transfer.as_ref().expect("it fits");
+                let honoured = ticket.as_ref().is_none_or(|ticket| {
+                    ticket.transfer == **transfer && !matches!(answer.status, Status::Rejected(_))
+                });
+                ensure!(honoured, "P6", "the ticket for {id} was answered {answer:?}");
                 self.check_status(host, (now, asked), transfer, answer)
             }
             (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
@@ -153,9 +159,12 @@ impl Oracle {
                 self.funding.debited(&transfer.id, self.tick);
             }
             Status::Reverted { reason: Reason::Superseded, .. } => {
-                let taken = fate.is_none() && self.truth.fate(&transfer.id).is_some();
-                ensure!(taken, "P6", "{transfer:?} was called superseded, and is {real:?}");
-                self.paths.hit(Path::Superseded);
+                let recorded = self.truth.superseded.contains(transfer);
+                ensure!(recorded, "P6", "{transfer:?} was called superseded, and no event says so");
+                self.paths.hit(match fate {
+                    Some(_) => Path::SupersededByRejectedResend,
+                    None => Path::Superseded,
+                });
             }
             Status::Completed => {
                 ensure!(
@@ -205,8 +214,7 @@ impl Oracle {
         let fresh = self
             .truth
             .looked_so(shard, asked, |at| at(wallet).is_some_and(|it| is_newest(it.last_event)));
-        let mut ours =
-            self.events(shard, 0, newest).rev().filter(|it| it.1.earlier(wallet).is_some());
+        let mut ours = self.events(shard, 0, newest).rev().filter(|it| concerns(&it.1, wallet));
         let whole = events.iter().all(|event| ours.next().as_ref() == Some(event))
             && ours.next().map(|it| it.0).filter(|&it| next.is_some() || it > forgotten) == next;
         ensure!(fresh && whole, "history", "wallet {wallet} was given {events:?}");
@@ -220,11 +228,10 @@ impl Oracle {
         wallet: Option<WalletId>,
         feed: &Feed,
     ) -> Check {
-        let concerns = |event: &Event| {
-            matches!(event.fact, Fact::Term(_))
-                || wallet.is_none_or(|wallet| event.earlier(wallet).is_some())
+        let is_due = |event: &Event| {
+            matches!(event.fact, Fact::Term(_)) || wallet.is_none_or(|id| concerns(event, id))
         };
-        let ours = self.events(shard, after.event, feed.cursor.event).filter(|it| concerns(&it.1));
+        let ours = self.events(shard, after.event, feed.cursor.event).filter(|it| is_due(&it.1));
         let theirs = feed.items.iter().filter_map(|item| match item {
             FeedItem::Event(number, event) => Some((*number, event.clone())),
             FeedItem::Notice(..) => None,
@@ -248,5 +255,17 @@ impl Oracle {
         let events =
             self.truth.archive(shard).read(after + 1, through.saturating_sub(after) as usize);
         events.into_iter().enumerate().map(move |(place, event)| (after + 1 + place as u64, event))
+    }
+}
+
+/// Whether a wallet must be told of an event on its own shard. The books have a rule for this too,
+/// and to borrow that would be to share its mistakes.
+fn concerns(event: &Event, wallet: WalletId) -> bool {
+    let Fact::Transfer { transfer, step, .. } = &event.fact else { return false };
+    let (is_owner, is_payee) = (transfer.id.wallet == wallet, transfer.payee() == Some(wallet));
+    match step {
+        Step::Credited => is_payee,
+        Step::Completed | Step::Reverted(..) => is_owner || is_payee,
+        Step::Debited(_) | Step::Settled | Step::Refunded(_) | Step::Rejected(_) => is_owner,
     }
 }

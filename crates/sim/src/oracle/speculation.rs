@@ -174,6 +174,13 @@ impl Oracle {
         Ok(())
     }
 
+    pub(super) fn check_was_acknowledged(&self, transfer: &Transfer) -> Check {
+        let was_tentative =
+            self.attempts.of(&transfer.id).iter().any(|it| it.transfer == *transfer);
+        ensure!(was_tentative, "P5", "{transfer:?} was superseded, and had not been tentative");
+        Ok(())
+    }
+
     pub(super) fn check_revert(
         &mut self,
         (shard, term): (ShardId, Term),

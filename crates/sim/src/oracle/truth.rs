@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tollgate_consensus::Position;
 use tollgate_ledger::{
     Amount, Archive, Attempt, Batch, Books, Cut, Fact, Head, MemoryArchive, Op, Reason, ShardId,
@@ -18,6 +18,8 @@ use crate::paths::Path;
 pub struct Truth {
     shards: Vec<Shard>,
     fates: HashMap<TransferId, Fate>,
+    /// The lost transfers that were reverted after a later request had decided their IDs.
+    pub superseded: HashSet<Transfer>,
     balances: BTreeMap<WalletId, i128>,
     issued: i128,
     /// The last checkpoint that every shard has cut.
@@ -84,6 +86,7 @@ impl Truth {
         Self {
             shards: (0..shards).map(shard).collect(),
             fates: HashMap::default(),
+            superseded: HashSet::default(),
             balances: BTreeMap::new(),
             issued: 0,
             checkpoint: 0,
@@ -156,6 +159,7 @@ impl Truth {
             Step::Completed => (None, Status::Completed),
             Step::Debited(_) => (None, Status::Debited),
             Step::Rejected(reason) => (None, Status::Rejected(reason)),
+            Step::Reverted(Reason::Superseded, _) => return self.account_superseded(transfer),
             Step::Reverted(reason, cause) => (None, Status::Reverted { reason, cause }),
             Step::Credited => (Some(Status::Debited), Status::Completed),
             Step::Refunded(reason) => (Some(Status::Debited), Status::Refunded(reason)),
@@ -191,6 +195,15 @@ impl Truth {
         } else if matches!(step, Step::Refunded(_)) {
             add(transfer.payer(), amount);
         }
+        Ok(())
+    }
+
+    fn account_superseded(&mut self, transfer: &Transfer) -> Check {
+        let fate = self.fate(&transfer.id);
+        let lost = fate
+            .is_some_and(|it| it.transfer != *transfer || matches!(it.status, Status::Rejected(_)));
+        ensure!(lost, "P6", "{transfer:?} was recorded as superseded by {fate:?}");
+        ensure!(self.superseded.insert(transfer.clone()), "P3", "{transfer:?} was reverted twice");
         Ok(())
     }
 
@@ -302,6 +315,7 @@ impl Oracle {
                     cause.as_deref(),
                 );
             }
+            Op::Supersede(transfer) => return self.check_was_acknowledged(transfer),
             Op::Open(opened) => {
                 wallets.extend(opened);
                 let count = wallets.len() as u64;

@@ -9,7 +9,7 @@ use super::{
     Rule, Verdict,
     stories::{NEVER, Stories, Story},
 };
-use crate::history::{Event, Header, News, Stage, Step};
+use crate::history::{Event, Header, News, Outcome, Stage, Step};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Content {
@@ -79,12 +79,13 @@ impl Feeds {
         for story in &stories.all {
             let count = |of: fn(Step) -> bool| story.steps.iter().filter(|s| of(s.0)).count();
             let repeats = count(decides) > 1
+                || count(|step| step == Step::Superseded) > 1
                 || count(|step| matches!(step, Step::Completed | Step::Credited)) > 1
                 || count(|step| matches!(step, Step::Settled | Step::Refunded)) > 1;
             if repeats {
                 verdict.add(Rule::Once, format!("{story} has the events {:?}", story.steps));
             }
-            if let Some(missing) = self.missing(header, story) {
+            if let Some(missing) = self.missing(header, story, stories) {
                 verdict.add(Rule::Feed, format!("no feed told of the {missing} of {story}"));
             }
             if self.outlived_its_term(header, story) {
@@ -95,8 +96,8 @@ impl Feeds {
     }
 
     /// A step that was taken while a reader watched, and that no reader got.
-    fn missing(&self, header: &Header, story: &Story) -> Option<&'static str> {
-        if story.earlier || story.calls.is_empty() || story.because("superseded") {
+    fn missing(&self, header: &Header, story: &Story, stories: &Stories) -> Option<&'static str> {
+        if story.earlier || story.calls.is_empty() {
             return None;
         }
         let watched = |shard, known_us| {
@@ -109,7 +110,13 @@ impl Feeds {
         let refunded_us =
             if story.stage() == Some(Stage::Refunded) { story.terminal_us } else { NEVER };
         let credits = |step| matches!(step, Step::Credited | Step::Completed);
-        if watched(source, story.debited_us.min(story.terminal_us)) && lacks(decides) {
+        let lost_to_rival =
+            story.because("superseded") && stories.named(&story.transfer.id).count() > 1;
+        let decided_us =
+            if lost_to_rival { NEVER } else { story.debited_us.min(story.terminal_us) };
+        if watched(source, story.superseded_us) && lacks(|step| step == Step::Superseded) {
+            Some("revert")
+        } else if watched(source, decided_us) && lacks(decides) {
             Some("decision")
         } else if watched(destination, story.credited_us) && lacks(credits) {
             Some("credit")
@@ -152,6 +159,7 @@ fn learn(story: &mut Story, at_us: u64, step: Step, verdict: &mut Verdict) {
         Step::Completed | Step::Settled => Stage::Completed,
         Step::Refunded => Stage::Refunded,
         Step::Reverted => Stage::Reverted,
+        Step::Superseded => return story.learn(at_us, Outcome::SUPERSEDED, verdict),
         Step::Rejected => Stage::Rejected,
     };
     story.learn(at_us, stage.into(), verdict);

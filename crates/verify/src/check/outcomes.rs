@@ -48,12 +48,15 @@ fn own_flaws(header: &Header, story: &Story) -> [Flaw; 10] {
             "was committed, and yet fell through",
         ),
         (
-            ours && !instant && story.stage() == Some(Stage::Reverted),
+            ours && !instant
+                && (story.stage() == Some(Stage::Reverted) || story.superseded_us != NEVER),
             Rule::CommittedStays,
             "was reverted, though never sent as instant",
         ),
         (
-            tentative && story.calls.len() == 1 && story.stage() == Some(Stage::Rejected),
+            tentative
+                && story.stage() == Some(Stage::Rejected)
+                && (story.calls.len() == 1 || story.superseded_us == NEVER),
             Rule::Told,
             "was accepted, and then said never to have been",
         ),
@@ -83,6 +86,7 @@ fn own_flaws(header: &Header, story: &Story) -> [Flaw; 10] {
 fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
     let rivals = || stories.named(&story.transfer.id).filter(|s| s.transfer != story.transfer);
     let rival_by = |at_us| rivals().any(|rival| rival.sent_us() <= at_us);
+    let resent_by = |at_us| story.calls.iter().filter(|call| call.sent_us <= at_us).count() > 1;
     let owns_id = |story: &Story| {
         story.debited_us != NEVER || (story.fate.is_some() && !story.because("superseded"))
     };
@@ -98,7 +102,9 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
             "was called a conflict, though nothing else had its ID",
         ),
         (
-            story.because("superseded") && !rival_by(story.terminal_us),
+            story.superseded_us != NEVER
+                && !rival_by(story.superseded_us)
+                && !resent_by(story.superseded_us),
             Rule::Conflict,
             "was called superseded, though nothing else had its ID",
         ),

@@ -18,8 +18,10 @@ pub struct Story {
     /// Decided before the history began.
     pub earlier: bool,
     pub calls: SmallVec<[Call; 1]>,
-    /// The first terminal status heard.
+    /// The first terminal status heard, except that a resend's rejection replaces `superseded`.
     pub fate: Option<Outcome>,
+    /// When anybody first knew that an attempt at it had lost its ID to a later request.
+    pub superseded_us: u64,
     /// When anybody first knew that the debit was committed.
     pub debited_us: u64,
     /// When anybody first knew that the credit was.
@@ -57,6 +59,7 @@ impl Story {
             earlier: false,
             calls: SmallVec::new(),
             fate: None,
+            superseded_us: NEVER,
             debited_us: NEVER,
             credited_us: NEVER,
             terminal_us: NEVER,
@@ -128,7 +131,15 @@ impl Story {
             return;
         }
         self.terminal_us = self.terminal_us.min(at_us);
+        if outcome == Outcome::SUPERSEDED {
+            self.superseded_us = self.superseded_us.min(at_us);
+        }
         match &self.fate {
+            // A lost attempt and its rejected resend each have an end of their own.
+            Some(fate) if fate.status == Stage::Rejected && outcome == Outcome::SUPERSEDED => {}
+            Some(fate) if *fate == Outcome::SUPERSEDED && stage == Stage::Rejected => {
+                self.fate = Some(outcome);
+            }
             // A feed's record carries no reason, so only two that have one are compared in full.
             Some(fate)
                 if fate.status == stage && (outcome.reason.is_none() || *fate == outcome) => {}
@@ -283,6 +294,11 @@ fn flaw_in_answer(call: &Call, told: &Told) -> Option<(Rule, &'static str)> {
     let flaws = [
         (certainty(stage) < call.tier, Rule::Tier, "is less certain than that tier"),
         (tentative && told.ticket_term.is_none(), Rule::Told, "has no ticket"),
+        (
+            call.acknowledged == Some(Stage::Tentative) && stage == Stage::Rejected,
+            Rule::Told,
+            "had been accepted, and so must be reverted instead",
+        ),
         (downgraded && tentative, Rule::Capped, "was downgraded and yet not committed"),
         (downgraded && !call.downgrade, Rule::Capped, "was downgraded against its will"),
         (downgraded && call.tier != Tier::Instant, Rule::Capped, "was downgraded"),

@@ -257,6 +257,20 @@ fn an_id_belongs_to_one_transfer() {
 }
 
 #[test]
+fn what_was_acknowledged_is_reverted_even_if_its_resend_is_rejected() {
+    let resent = format!("follow 1; {TENTATIVE}; send 1:a 2 80 fast; told 2 rejected");
+    let superseded = "told 1 reverted reason=superseded";
+    let (rejection, revert) = ("event 1 1 rejected 1:a 2 80", "event 1 2 superseded 1:a 2 80");
+    sound(&format!("{resent}; {superseded}; {rejection}; {revert}; drained 1; read 1 100"));
+    sound(&format!("{resent}; {superseded}; lookup 1:a 2 80 rejected"));
+    breaks(Rule::Told, &format!("{resent}; told 1 rejected"));
+    breaks(Rule::Told, &resent);
+    breaks(Rule::Feed, &format!("{resent}; {superseded}; {rejection}; drained 1"));
+    let again = "event 1 3 superseded 1:a 2 80";
+    breaks(Rule::Once, &format!("{resent}; {superseded}; {rejection}; {revert}; {again}"));
+}
+
+#[test]
 fn only_what_was_sent_and_not_disclaimed_happens() {
     let refused = "send 1:a 2 80 safe; fail 1 overloaded none";
     breaks(Rule::NoEffect, &format!("{refused}; lookup 1:a 2 80 completed"));

@@ -234,6 +234,8 @@ pub enum Step {
     Settled,
     Refunded,
     Reverted,
+    /// A revert that leaves the ID to the later request that decided it.
+    Superseded,
     Rejected,
 }
 
@@ -249,6 +251,7 @@ impl From<&ledger::Event> for News {
             ledger::Step::Credited => Step::Credited,
             ledger::Step::Settled => Step::Settled,
             ledger::Step::Refunded(_) => Step::Refunded,
+            ledger::Step::Reverted(ledger::Reason::Superseded, _) => Step::Superseded,
             ledger::Step::Reverted(..) => Step::Reverted,
             ledger::Step::Rejected(_) => Step::Rejected,
         };
@@ -304,6 +307,15 @@ impl Stage {
     pub fn is_terminal(self) -> bool {
         !matches!(self, Self::Tentative | Self::Debited)
     }
+}
+
+impl Outcome {
+    /// The end of a lost attempt whose ID a later request has decided.
+    pub const SUPERSEDED: Self = Self {
+        status: Stage::Reverted,
+        reason: Some(SmolStr::new_static("superseded")),
+        cause: None,
+    };
 }
 
 impl From<Stage> for Outcome {
