@@ -1,5 +1,6 @@
 """The Python client and its examples, against a real cluster."""
 
+import json
 import re
 import sys
 import uuid
@@ -157,6 +158,17 @@ def test_events_resume_after_each_break(dev):
     events = dev.client(transport=Breaking()).events(wallet=bob, cursor="start")
     credits = islice((event.id for event in events if event.type == "credited"), 8)
     assert list(credits) == [f"{alice}:k{number}" for number in range(8)]
+
+
+def test_what_was_pending_when_a_stream_broke_is_withdrawn():
+    def stream(_):
+        steps = [("pending", "1:a"), ("pending", "1:b"), ("credited", "1:a")]
+        data = [json.dumps({"type": type, "id": id, "to": 2, "amount": 5}) for type, id in steps]
+        return httpx.Response(200, text="".join(f"id: c\nevent: e\ndata: {it}\n\n" for it in data))
+
+    events = Client(transport=httpx.MockTransport(stream)).events(wallet=2)
+    (after_break,) = islice(events, 3, 4)
+    assert (after_break.type, after_break.id, after_break.cursor) == ("withdrawn", "1:b", "c")
 
 
 def test_tls_and_tokens():

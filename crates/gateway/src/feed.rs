@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tollgate_client::Client;
+use tollgate_client::{Client, PendingTracker};
 use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Node, Refusal, Reply, Request};
 
@@ -91,7 +91,8 @@ impl Feeds {
         wallet: Option<WalletId>,
     ) -> impl Stream<Item = News> + use<> {
         let feeds = self.clone();
-        let follower = Follower { feeds, client, shard, cursor, wallet, stalled: false };
+        let pending = PendingTracker::default();
+        let follower = Follower { feeds, client, shard, cursor, wallet, pending, stalled: false };
         let pages = stream::unfold(follower, |mut follower| async {
             let (items, last) = follower.next_page().await;
             Some((stream::iter(items.into_iter().map(News::Item).chain([last])), follower))
@@ -110,6 +111,7 @@ struct Follower {
     shard: ShardId,
     cursor: Cursor,
     wallet: Option<WalletId>,
+    pending: PendingTracker,
     stalled: bool,
 }
 
@@ -121,7 +123,8 @@ impl Follower {
             match page.map_err(Problem::from) {
                 Ok(page) => {
                     (self.cursor, self.stalled) = (page.cursor, false);
-                    return (page.items, News::Through(page.cursor.event));
+                    let items = self.pending.complete(page.items, limit.into());
+                    return (items, News::Through(page.cursor.event));
                 }
                 Err(problem) if !problem.is_transient() => {
                     return (Vec::new(), News::Refused(problem));

@@ -108,6 +108,8 @@ pub enum FeedItem {
     Event(u64, Event),
     /// News of speculation, for readers who are there at the time. A new term voids it.
     Notice(Notice, Transfer),
+    /// The reader fell behind, and notices that came before this point are gone.
+    NoticesLost,
 }
 
 /// Who a replica believes leads its shard.

@@ -171,16 +171,29 @@ class Client:
 
     def events(self, *, wallet: int | None = None, cursor: str | None = None) -> Iterator[Event]:
         """Events from `cursor`, from "start" or from now, reconnecting for ever and missing none
-        that is committed. The first is of type `cursor`, and says that the stream has begun."""
+        that is committed. The first is of type `cursor`, and says that the stream has begun.
+
+        Every `pending` is followed by its end. If the connection breaks first, that is `withdrawn`.
+        """
+        pending: dict[tuple[str | None, int | None, int | None], Event] = {}
         while True:
             gateway = self._gateways.usual()
             try:
                 for event in self._stream(gateway, {"wallet": wallet, "cursor": cursor}):
                     cursor = event.cursor
+                    payment = (event.id, event.payee, event.amount)
+                    if event.type == "pending":
+                        pending[payment] = event
+                    elif event.type in ("credited", "completed", "withdrawn", "reverted"):
+                        pending.pop(payment, None)
                     yield event
             except TollgateError as error:
                 if not error.transient:
                     raise
+            # The next stream would not repeat a withdrawal that came in between.
+            for event in pending.values():
+                yield Event.from_json(event.json | {"type": "withdrawn", "status": None}, cursor)
+            pending.clear()
             self._gateways.shun(gateway)
             time.sleep(random.uniform(0.1, 1.0))
 

@@ -5,7 +5,7 @@ use std::io;
 use anyhow::Result;
 use futures::future::try_join_all;
 use tokio::time::sleep;
-use tollgate_client::Client;
+use tollgate_client::{Client, PendingTracker};
 use tollgate_gateway::api::{self, Place};
 use tollgate_ledger::{Fact, ShardId, WalletId};
 use tollgate_local::Remote;
@@ -39,10 +39,12 @@ pub async fn run(args: Args) -> Result<Exit> {
 
 async fn follow(client: &Client, shard: ShardId, args: &Args) -> Result<()> {
     let mut cursor = args.from_start.then(Cursor::default);
+    let mut pending = PendingTracker::default();
     loop {
         match client.feed(shard, cursor, args.wallet).await {
             Ok(feed) => {
-                feed.items.into_iter().try_for_each(|item| print(shard, item, args))?;
+                let items = pending.complete(feed.items, usize::MAX);
+                items.into_iter().try_for_each(|item| print(shard, item, args))?;
                 cursor = Some(feed.cursor);
             }
             Err(error) => {
@@ -60,6 +62,7 @@ fn print(shard: ShardId, item: FeedItem, &Args { wallet, format, .. }: &Args) ->
         FeedItem::Notice(notice, transfer) => {
             return format.event(&api::Event::notice(shard, notice, transfer));
         }
+        FeedItem::NoticesLost => return Ok(()),
     };
     let place = Place { shard, number, at_ms: event.at_ms };
     match event.fact {

@@ -21,7 +21,7 @@ pub enum EventType {
     Completed,
     /// For the payer: the money came back.
     Refunded,
-    /// For the payer: it was undone.
+    /// For the payer, and for a payee on the same shard: it was undone.
     Reverted,
     /// For the payer: it was never accepted.
     Rejected,
@@ -165,8 +165,8 @@ impl Event {
 
 /// A shard has a new leader. Every transfer that the shard acknowledged as tentative in an earlier
 /// term, and that has no committed event before this one, is reverted, unless it is sent again:
-/// that is a new attempt, which may complete. The shard's earlier `pending` events are void too:
-/// read the wallet to see what still stands.
+/// that is a new attempt, which may complete. The shard's earlier `pending` events are void too,
+/// and a stream that told of any has just sent `withdrawn` for each.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename = "term")]
 pub struct NewTerm {

@@ -205,6 +205,8 @@ impl Reader {
                     }
                 }
             }
+            // The follower has withdrawn whatever they might have.
+            News::Item(FeedItem::NoticesLost) => return None,
             News::Through(event) => {
                 self.cursor.advance(shard, event);
                 return None;

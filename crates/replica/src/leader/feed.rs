@@ -2,7 +2,8 @@
 //!
 //! Readers pull: each request names where the last answer ended, and waits a little if there is
 //! nothing new. So a slow reader costs nothing, and one that moves to the next leader misses no
-//! event. Notices are kept only in memory, briefly, and only while somebody reads.
+//! event. Notices are kept only in memory, briefly, and only while somebody reads. A reader that
+//! has missed some is told so.
 
 use std::{
     collections::VecDeque,
@@ -81,7 +82,9 @@ impl Feeds {
             return Err(Refusal::Overloaded);
         }
         if cursor.notice.0 != term {
-            cursor.notice = (term, 0);
+            // An older notice could show as pending what the reader has seen end.
+            let older = self.notices.partition_point(|(after, ..)| *after < cursor.event);
+            cursor.notice = (term, self.dropped_notices() + older as u64);
         }
         let (items_max, until) = (limit.max(1).into(), cx.now + LINGER);
         self.readers.push_back(Reader { caller, cursor, wallet, items_max, until });
@@ -116,6 +119,8 @@ impl Feeds {
             std::mem::replace(&mut self.last_event, cx.books.last_event()) < self.last_event;
         if notices.take_if(|_| cx.now >= self.asked_at + NOTICES_LIFE).is_some() {
             self.notices = VecDeque::new();
+            // This number stands for all those that will not be gathered.
+            self.last_notice += 1;
         }
         if self.next_wake().is_some_and(|due| due <= cx.now) {
             self.serve(cx, first_event);
@@ -196,7 +201,15 @@ impl Feeds {
         items_max: usize,
         items: &mut Vec<FeedItem>,
     ) {
-        let dropped = self.last_notice - self.notices.len() as u64;
+        let dropped = self.dropped_notices();
+        if cursor.notice.1 < dropped {
+            // The loss is told where it ends, so that the events until then can speak first.
+            let end = self.notices.front().map_or(self.last_event, |(after, ..)| *after);
+            if cursor.event < end || items.len() == items_max {
+                return;
+            }
+            items.push(FeedItem::NoticesLost);
+        }
         cursor.notice.1 = cursor.notice.1.clamp(dropped, self.last_notice);
         let unseen = self.notices.range((cursor.notice.1 - dropped) as usize..);
         for (_, notice, transfer) in unseen.take_while(|(after, ..)| *after <= cursor.event) {
@@ -210,6 +223,11 @@ impl Feeds {
                 items.push(FeedItem::Notice(*notice, transfer.clone()));
             }
         }
+    }
+
+    /// The number of the last notice that is no longer kept.
+    fn dropped_notices(&self) -> u64 {
+        self.last_notice - self.notices.len() as u64
     }
 
     pub fn next_wake(&self) -> Option<Instant> {

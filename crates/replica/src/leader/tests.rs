@@ -3,7 +3,7 @@
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{Attempt, Kind, MemoryArchive, Tier, Transfer};
 use tollgate_speculation::{News, Offer};
-use tollgate_wire::{Call, Cluster, Counters, Node, Placement, Shard, Token};
+use tollgate_wire::{Call, Cluster, Counters, FeedItem, Node, Placement, Shard, Token};
 
 use super::*;
 use crate::{Boot, Replica};
@@ -55,6 +55,27 @@ fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
         assert_eq!(open(4, &[6]), Err(Refusal::WalletLimit(4)), "uncommitted ones count");
         assert_eq!(open(1, &[2, 12]), Ok(()), "these exist, or soon will");
         assert_eq!(leader.speculation.effects.ops, [Op::Open(ids(&[8, 12])), Op::Open(vec![])]);
+    });
+}
+
+#[test]
+fn a_reader_that_was_away_while_no_notices_were_kept_is_told_so() {
+    lead(&Op::Cut(1), |leader, cx| {
+        let mut read = |after, away| {
+            cx.now += away;
+            leader.feeds.poll(cx, 1, &mut leader.speculation.effects.notices);
+            let request = Request::Feed { after, wallet: None, limit: 10 };
+            leader.serve(cx, Caller { session: 0, request: 0 }, request).unwrap();
+            cx.now += Duration::from_secs(1);
+            leader.feeds.poll(cx, 1, &mut leader.speculation.effects.notices);
+            match cx.out.clients.pop().map(|(_, response, _)| response.result) {
+                Some(Ok(Reply::Feed(feed))) => feed,
+                other => panic!("a feed gave {other:?}"),
+            }
+        };
+        let start = Some(read(None, Duration::ZERO).cursor);
+        assert_eq!(read(start, Duration::ZERO).items, []);
+        assert_eq!(read(start, Duration::from_secs(60)).items, [FeedItem::NoticesLost]);
     });
 }
 

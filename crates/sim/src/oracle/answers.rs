@@ -234,7 +234,7 @@ impl Oracle {
         let ours = self.events(shard, after.event, feed.cursor.event).filter(|it| is_due(&it.1));
         let theirs = feed.items.iter().filter_map(|item| match item {
             FeedItem::Event(number, event) => Some((*number, event.clone())),
-            FeedItem::Notice(..) => None,
+            FeedItem::Notice(..) | FeedItem::NoticesLost => None,
         });
         let within = (after.event..=self.truth.archive(shard).last()).contains(&feed.cursor.event);
         ensure!(

@@ -231,12 +231,19 @@ impl Workload {
         Feed { items, cursor }: Feed,
     ) {
         let (at_us, reader) = (world.now, 0);
+        let pending = self.pending.entry(shard).or_default();
         if after.is_none() {
+            *pending = Default::default();
             self.history.push(Record::Following { at_us, reader, shard, after: cursor.event });
         } else if items.is_empty() && !self.following {
+            if let Some(transfer) = pending.shown().next() {
+                world
+                    .oracle
+                    .fail("P6", format!("{transfer:?} was shown as pending, and never ended"));
+            }
             return self.history.push(Record::CaughtUp { asked_us, reader, shard });
         }
-        for item in items {
+        for item in pending.complete(items, usize::MAX) {
             if let FeedItem::Event(number, event) = item {
                 let news = (&event).into();
                 self.history.push(Record::Event(history::Event {

@@ -5,7 +5,7 @@ mod keys;
 
 use foldhash::HashMap;
 use strum::EnumIter;
-use tollgate_client::router::Tag;
+use tollgate_client::{PendingTracker, router::Tag};
 use tollgate_ledger::{Amount, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
 use tollgate_verify::history::Record;
 use tollgate_wire::{Request, Ticket};
@@ -100,6 +100,8 @@ pub struct Workload {
     tickets: Vec<Ticket>,
     /// Whether each shard's feed is read on, once it has been read to its end.
     following: bool,
+    /// What the reader of each shard's feed has been shown.
+    pending: HashMap<ShardId, PendingTracker>,
     tags: Tag,
     calls: HashMap<Tag, Call>,
     audits: Vec<Audit>,
@@ -120,6 +122,7 @@ impl Workload {
             sent: Vec::new(),
             tickets: Vec::new(),
             following: false,
+            pending: HashMap::default(),
             tags: 0,
             calls: HashMap::default(),
             audits: Vec::new(),

@@ -103,6 +103,7 @@ fn record<'a>(rig: &Rig, shard: ShardId, feed: &'a Feed) -> Option<&'a Transfer>
     for item in &feed.items {
         match *item {
             FeedItem::Notice(_, ref transfer) => latest = Some(transfer),
+            FeedItem::NoticesLost => {}
             FeedItem::Event(number, ref event) => {
                 let news = event.into();
                 rig.recorder

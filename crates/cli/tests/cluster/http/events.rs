@@ -86,6 +86,30 @@ async fn a_ticket_outlives_both_its_leader_and_its_gateway() {
     assert_eq!(http.pay("k", alice, bob, 80, "safe").await["status"], "reverted");
 }
 
+#[tokio::test]
+async fn payer_and_payee_hear_of_a_revert_whose_resend_was_rejected() {
+    let dev = Dev::start(1, 3).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    let mut payer = http.events(&format!("wallet={alice}&types=rejected,reverted")).await;
+    let mut payee = http.events(&format!("wallet={bob}")).await;
+    dev.strand_leader(0).await;
+    // The command ends at once, so nobody follows this ticket.
+    let pay = format!("transfer --from {alice} --to {bob} --amount 80 --key k --tier instant");
+    let ticket = dev.run(&format!("{pay} --json")).await.json()["ticket"].take();
+    payee.next("pending").await;
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    assert_eq!(types(&payee.through("term").await), ["withdrawn", "term"]);
+
+    http.post("/v1/redemptions", json!({"key": "all", "from": alice, "amount": 100})).await.ok();
+    assert_eq!(http.pay("k", alice, bob, 80, "fast").await["status"], "rejected");
+    let path = format!("/v1/transfers/{alice}:k?wait=safe&ticket={}", ticket.as_str().unwrap());
+    let reverted = json!({"key": "k", "status": "reverted", "reason": "superseded"});
+    has(&http.get(&path).await.ok(), reverted.clone());
+    payer.next("rejected").await;
+    has(&payer.next("reverted").await, reverted.clone());
+    has(&payee.next("reverted").await, reverted);
+}
+
 async fn revive_gateway(dev: &Dev) -> Http {
     dev.gateway().unwrap().start().await;
     let http = Http::new(dev);
