@@ -187,6 +187,28 @@ def a_revert_blames_a_close_that_nobody_asked_for(history, _):
     held.events[0].body.update(reason="payee_closed", caused_by=None)
 
 
+@forges("accepted_is_never_rejected")
+def a_lost_transfer_ends_rejected(history, _):
+    lost = some(history, lambda t: t.outcome == "reverted" and t.told("tentative"))
+    for body in [lost.events[0].body, *(call["body"] for call in lost.told("reverted"))]:
+        body.update(status="rejected", reason="insufficient_funds")
+    lost.events[0].body["type"] = "rejected"
+
+
+@forges("pending_is_ended")
+def a_new_term_withdraws_nothing(history, lines):
+    term = next(line for line in history.readers["live"] if line["event"]["type"] == "term")
+    pending = next(line["event"] for line in history.lines["notice"] if line["event"]["type"] == "pending")
+    lines.insert(lines.index(term), {**term, "line": "notice", "event": {**pending, "shard": term["event"]["shard"]}})
+
+
+@forges("history_matches_stream")
+def a_payee_on_the_same_shard_is_not_told_of_a_revert(history, _):
+    lost = some(history, lambda t: t.outcome == "reverted" and len(history.touches(t)) == 1)
+    events = next(line["events"] for line in history.lines["history"] if line["wallet"] == lost.payee)
+    events[:] = [event for event in events if event[1] != lost.id]
+
+
 @forges("cascades_are_whole")
 def a_dependent_survives(history, _):
     complete(some(history, lambda t: any(source.outcome == "reverted" for source in spent(history, t))))

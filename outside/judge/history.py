@@ -42,6 +42,7 @@ class Transfer:
     conflicts: list = field(default_factory=list)  # sends of its ID with another payee or amount
     lookups: list = field(default_factory=list)
     events: list = field(default_factory=list)
+    superseded: list = field(default_factory=list)  # reverts of lost attempts, after its ID was decided
     outcome: str | None = None
     reason: str | None = None
 
@@ -67,7 +68,8 @@ class Transfer:
 
     @property
     def evidence(self):
-        return sorted(self.sends + self.lookups, key=lambda call: call["sent"]) + [e.body for e in self.events]
+        events = self.events + self.superseded
+        return sorted(self.sends + self.lookups, key=lambda call: call["sent"]) + [e.body for e in events]
 
 
 class History:
@@ -79,6 +81,8 @@ class History:
         self.whole = bool(self.lines["end"])
         self.settings, self.shards = self.header["cluster"]["settings"], len(self.header["cluster"]["shards"])
         self.steps = {line["name"]: line["at"] for line in self.lines["step"]}
+        self.at_rest = self.steps.get("asking", math.inf)
+        self.streamed = [line for line in lines if line["line"] in ("event", "notice")]
         self.transfers = {}
         self.logs = defaultdict(list)  # by shard
         self.terms = defaultdict(list)  # by shard
@@ -125,7 +129,9 @@ class History:
                 continue
             for wallet in {number(body["debit"]), number(body["credit"])} - {None}:
                 self.moves[wallet].append(event)
-            if transfer:
+            if transfer and body["reason"] == "superseded":
+                transfer.superseded.append(event)
+            elif transfer:
                 transfer.events.append(event)
                 if body["type"] in TERMINAL:
                     transfer.outcome, transfer.reason = body["type"], body["reason"]

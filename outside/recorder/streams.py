@@ -51,6 +51,8 @@ class Reader:
                 self.cursor = cursor or self.cursor
                 if event.get("number"):
                     self.api.record.write("event", reader=self.name, connection=connection, event=event)
+                elif event.get("type") in ("pending", "withdrawn"):
+                    self.api.record.write("notice", reader=self.name, connection=connection, event=event)
                 if event.get("number") and event.get("kind") == "issue":
                     self.seen.add(event["id"])
                 if until():

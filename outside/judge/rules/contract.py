@@ -9,11 +9,12 @@ LARGEST_SAFE = 2**53 - 1
 
 
 def by_wallet(history):
-    """Each wallet's events, as [number, ID]. A payee hears only of the credit; the rest are the payer's."""
+    """Each wallet's events, as [number, ID]. A payee hears of a credit or a revert; the rest are the payer's."""
     places = defaultdict(list)
     for shard, log in history.logs.items():
         for body in (event.body for event in log if event.body["type"] != "term"):
-            for wallet in {number(body["credit"]), number(body["from"] or body["to"])} - {None}:
+            payee = body["to"] if body["type"] == "reverted" else body["credit"]
+            for wallet in {number(payee), number(body["from"] or body["to"])} - {None}:
                 if history.shard(wallet) == shard:
                     places[wallet].append([body["number"], body["id"]])
     return places

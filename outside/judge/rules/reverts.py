@@ -1,6 +1,8 @@
 """The instant tier: what is reverted, what goes with it, and who is told."""
 
-from ..history import TERMINAL
+from collections import defaultdict
+
+from ..history import TERMINAL, content
 from .rule import rule
 
 # A gateway that hung up this soon after an answer may have died with the ticket.
@@ -39,10 +41,47 @@ def reverts_are_told(history, check):
         )
         if reverted:
             moved = any(event.body["debit"] or event.body["credit"] for event in transfer.events)
-            known = transfer.reason in ("leader_lost", "superseded", "funds_withdrawn") or (
+            known = transfer.reason in ("leader_lost", "funds_withdrawn") or (
                 transfer.reason == "payee_closed" and payee_closed_meanwhile(history, transfer)
             )
             check(known and not moved, "it was not reverted whole, with a reason", transfer, telling=False)
+
+
+@rule("P6", "tentative answers that were lost or reverted, and had been sent again")
+def accepted_is_never_rejected(history, check):
+    """If a resend was rejected, the ticket says `reverted`, and so does one event that moves nothing."""
+    for transfer in history.transfers.values():
+        own = [content(e.body) for e in transfer.superseded].count((transfer.payer, transfer.payee, transfer.amount))
+        rejected, accepted = transfer.outcome == "rejected", bool(transfer.told("tentative"))
+        # A gateway follows the ticket of an answer that never arrived, too.
+        unheard = any(call["code"] is None and call["request"].get("tier") == "instant" for call in transfer.sends)
+        resent = accepted and len(transfer.sends) > 1 and transfer.outcome in ("rejected", "reverted")
+        due = (rejected and accepted) <= own <= (rejected and (accepted or unheard))
+        check(due, f"it has {own} reverts as superseded", transfer, telling=resent)
+        for event in transfer.superseded:
+            sound = event.body["type"] == "reverted" and not event.body["debit"] and not event.body["credit"]
+            decided = transfer.events and transfer.events[0].latest >= event.earliest
+            check(sound and decided, "it was not superseded by a decision", transfer, telling=False)
+        for call in transfer.told(*TERMINAL):
+            if call.get("ticket") and transfer.outcome == "rejected":
+                said = call["body"]["status"], call["body"]["reason"]
+                check(said == ("reverted", "superseded"), f"its ticket was told {said}", transfer, telling=False)
+
+
+@rule("P6", "`pending` events that ended in `withdrawn` or `reverted`", needs_whole=False)
+def pending_is_ended(history, check):
+    """On one connection, every `pending` has had its end by name before its shard's next term, and at rest."""
+    shown = defaultdict(dict)
+    for line in history.streamed:
+        event = line["event"]
+        pending = shown[line["reader"], line["connection"], event["shard"]]
+        if event["type"] == "pending":
+            pending[event["id"]] = line
+        elif event["type"] in ("credited", "completed", "withdrawn", "reverted") and pending.pop(event["id"], None):
+            check(True, "it ended", telling=event["type"] in ("withdrawn", "reverted"))
+        elif event["type"] == "term" or (event.get("kind") == "issue" and line["at"] > history.at_rest):
+            check(not pending, "these never ended", line, *pending.values(), telling=False)
+            pending.clear()
 
 
 @rule("P6", "payments that had spent the pending value of a reverted one")

@@ -42,7 +42,10 @@ def paid_once(history, check):
 def nothing_invented(history, check):
     for body in (e.body for log in history.logs.values() for e in log if e.body["type"] != "term"):
         sent = history.transfers.get(body["id"])
-        check(sent and content(body) == (sent.payer, sent.payee, sent.amount), "nobody sent this", body)
+        known = [(sent.payer, sent.payee, sent.amount)] if sent else []
+        if sent and body["reason"] == "superseded":
+            known += [content(call["request"]) for call in sent.conflicts if call["code"] in (200, None)]
+        check(content(body) in known, "nobody sent this", body)
     for sent in history.transfers.values():
         for call in sent.answers:
             same = call["body"]["id"] == sent.id and content(call["body"]) == (sent.payer, sent.payee, sent.amount)
@@ -51,12 +54,20 @@ def nothing_invented(history, check):
 
 @rule("P3", "transfers with an answer that was lost, unknown or not terminal")
 def outcomes_agree(history, check):
-    """Whatever was acknowledged has ended, and everybody who was told how was told the same."""
+    """Whatever was acknowledged has ended, and everybody who was told how was told the same.
+
+    Only a ticket whose resend was rejected is told something else, which `accepted_is_never_rejected` checks.
+    """
     for transfer in history.transfers.values():
-        told = {(call["body"]["status"], call["body"]["reason"]) for call in transfer.told(*TERMINAL)}
+        told = {
+            (call["body"]["status"], call["body"]["reason"])
+            for call in transfer.told(*TERMINAL)
+            if not (call.get("ticket") and transfer.outcome == "rejected")
+        }
         ended = {(transfer.outcome, transfer.reason)} if transfer.answers or transfer.events else set()
         doubted = any(call["body"].get("status") not in TERMINAL for call in transfer.sends)
-        check(told == ended, f"it ended {transfer.outcome}", transfer, telling=doubted)
+        agree = told == ended or (not told and transfer.outcome == "rejected" and transfer.superseded)
+        check(agree, f"it ended {transfer.outcome}", transfer, telling=doubted)
 
 
 @rule("F1", "questions asked after a committed status was known", needs_whole=False)
