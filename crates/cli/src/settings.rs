@@ -1,8 +1,7 @@
 //! `--set name=value`, for any line of the cluster file's `[settings]`.
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use tollgate_wire::Settings;
-use toml::Table;
 
 #[derive(clap::Args)]
 pub struct Overrides {
@@ -14,25 +13,8 @@ pub struct Overrides {
 impl Overrides {
     pub fn apply(&self, settings: Settings) -> Result<Settings> {
         self.set.iter().try_fold(settings, |settings, line| {
-            set(&settings, line).with_context(|| format!("--set {line}"))
+            settings.with(line).map_err(|flaw| anyhow!("--set {line}: {flaw}"))
         })
-    }
-}
-
-fn set(settings: &Settings, line: &str) -> Result<Settings> {
-    let change =
-        line.parse().map_err(|_| anyhow!("write NAME=VALUE, with a number, true or false"))?;
-    let mut table = Table::try_from(settings)?;
-    merge(&mut table, change);
-    table.try_into().map_err(|error: toml::de::Error| anyhow!("{}", error.message()))
-}
-
-fn merge(table: &mut Table, change: Table) {
-    for (name, value) in change {
-        match (table.get_mut(&name), value) {
-            (Some(toml::Value::Table(inner)), toml::Value::Table(change)) => merge(inner, change),
-            (_, value) => drop(table.insert(name, value)),
-        }
     }
 }
 

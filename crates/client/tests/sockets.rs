@@ -207,6 +207,8 @@ impl Books {
         Ok(match request {
             Request::Status => Reply::Status(Box::new(ReplicaStatus {
                 trouble: None,
+                settings: Default::default(),
+                overridden: Vec::new(),
                 node: Node { shard: 0, seat: 0 },
                 role: Role::Leader,
                 leadership: Leadership::default(),

@@ -13,7 +13,7 @@ export function showShards(status, change) {
   change?.shards.forEach(({ undone }, shard) => undone && undoneAt.set(shard, status.at_ms));
   redraw = () => {
     for (const shard of status.shards) drawTile(shard, status, change?.shards[shard.shard].rate ?? 0);
-    fill(byId("shard"), detail(status.shards[selected], status.caps));
+    fill(byId("shard"), detail(status.shards[selected], status.shards[selected].caps ?? status.caps));
   };
   redraw();
 }
@@ -41,7 +41,7 @@ function drawTile(shard, { at_ms, caps }, rate) {
   fill(tile,
     h("span.row", h("b", shard.shard), h("span", shard.replicas.map((each) => h(`i.seat.${state(each)}`)))),
     trouble ? h("span.bad", trouble) : h("span.quiet", `${whole(Math.round(rate))} /s`),
-    bar(shard.exposure, caps.total));
+    bar(shard.exposure, (shard.caps ?? caps).total));
 }
 
 function detail(shard, caps) {

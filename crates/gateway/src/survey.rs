@@ -20,7 +20,7 @@ use futures::{
 use tokio::sync::Mutex;
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat};
+use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat, Settings};
 
 use crate::api::{Checkpoint, Code, Problem};
 
@@ -58,6 +58,13 @@ impl Survey {
     pub fn leader(&self, shard: ShardId) -> Option<&ReplicaStatus> {
         let term = self.of_shard(shard).map(|status| status.leadership.term).max()?;
         self.of_shard(shard).find(|each| each.leader.is_some() && each.leadership.term == term)
+    }
+
+    /// The settings that a shard's leader goes by, or those of each replica if it has none.
+    pub fn settings(&self, shard: ShardId) -> impl Iterator<Item = &Settings> {
+        let leader = self.leader(shard).map(|leader| leader.node);
+        let deciding = move |each: &&ReplicaStatus| leader.is_none_or(|node| node == each.node);
+        self.of_shard(shard).filter(deciding).map(|each| &each.settings)
     }
 }
 

@@ -45,6 +45,7 @@ pub(crate) struct Front {
     pub horizon: Horizon,
     pub secret: Option<[u8; 32]>,
     pub grants: BTreeMap<TokenHash, Grant>,
+    pub overrides: BTreeMap<String, u64>,
 }
 
 impl Books {
@@ -126,6 +127,12 @@ impl Books {
     /// Every token's rights.
     pub fn grants(&self) -> &BTreeMap<TokenHash, Grant> {
         &self.front.grants
+    }
+
+    /// The settings that an operator has overridden, by name. The books keep them for the shard's
+    /// leaders, and never go by them.
+    pub fn overrides(&self) -> &BTreeMap<String, u64> {
+        &self.front.overrides
     }
 
     /// How much more this shard may issue. Each has an equal part of 64 bits, so that no balance
@@ -256,6 +263,14 @@ impl Books {
                 let known = self.front.grants.entry(grant.token).or_insert_with(|| *grant.clone());
                 if !known.scopes.is_empty() {
                     known.clone_from(grant);
+                }
+            }
+            Op::Set(changes) => {
+                for (name, value) in changes {
+                    match value {
+                        Some(value) => self.front.overrides.insert(name.clone(), *value),
+                        None => self.front.overrides.remove(name),
+                    };
                 }
             }
             Op::Forget(before_ms) => {

@@ -64,6 +64,8 @@ pub enum Op {
     Begin(Term, [u8; 32]),
     /// Gives, changes or revokes a token's rights.
     Grant(Box<Grant>),
+    /// Overrides the settings with these names, or with no value ends an override.
+    Set(Vec<(String, Option<u64>)>),
     /// Raises the [`Horizon`](crate::Horizon) to this Unix time.
     Forget(u64),
     /// Notes that another shard's leader, in this term, had committed its log through this index.

@@ -31,8 +31,8 @@ use crate::{
 /// One replica of one shard. Poll it after each batch of other calls, and at its next wake.
 pub struct Replica<A> {
     pub(crate) node: Node,
-    /// As they were at boot.
-    settings: Settings,
+    /// The cluster file's settings as they were at boot, without the books' overrides.
+    file_settings: Settings,
     /// Becomes the shard's secret if this replica is its first leader.
     secret: [u8; 32],
     pub(crate) consensus: Consensus,
@@ -116,7 +116,7 @@ impl<A: Archive> Replica<A> {
             gossip: Gossip::new(cluster, node),
             state: State { books, archive, counters: Counters::default(), out: Output::default() },
             work: consensus::Output::default(),
-            settings,
+            file_settings: settings,
             now,
         }
     }
@@ -285,6 +285,13 @@ impl<A: Archive> Replica<A> {
                 self.checkpoints.begin(self.now, checkpoint, books, self.leader.is_some())
             }
             Op::Revert(..) if self.leader.is_some() => counters.last_revert_ms = wall_ms,
+            Op::Set(changes) => {
+                tracing::info!(?changes, "an operator has changed settings");
+                let settings = self.settings();
+                if let Some(leader) = &mut self.leader {
+                    leader.reconfigure(&self.state.at(self.now), settings);
+                }
+            }
             Op::Begin(term, _) if self.leads_in(*term) => return self.begin_term(*term, wall_ms),
             _ => {}
         }
@@ -325,8 +332,15 @@ impl<A: Archive> Replica<A> {
                 links_relayed: self.routes.relayed().collect(),
                 ..leader.status(now, books)
             }),
+            settings: self.settings(),
+            overridden: books.overrides().keys().cloned().collect(),
             counters: self.state.counters.clone(),
         }
+    }
+
+    /// The settings that it goes by.
+    fn settings(&self) -> Settings {
+        self.file_settings.with_overrides(self.books().overrides())
     }
 
     /// Why it is not serving, if it is not.

@@ -6,7 +6,7 @@
 
 use strum::EnumIter;
 use tollgate_ledger::ShardId;
-use tollgate_wire::Request;
+use tollgate_wire::{Caps, Request};
 
 use crate::{
     agenda::{Agenda, MS, Micros, SECOND},
@@ -53,6 +53,8 @@ pub enum Fault {
     Trap,
     MoveSeat,
     HandOver,
+    /// An operator lowers one of a shard's caps, or puts it back.
+    SetCap,
     Terminate,
 }
 
@@ -188,12 +190,29 @@ impl Nemesis {
                     self.dice.chance(0.5).then(|| self.dice.below(world.shape.seats.into()) as u8);
                 world.operate(world.leader(node.shard).unwrap_or(id), Request::HandOver(to));
             }
+            Fault::SetCap => {
+                let change = self.cap_change(world.shape.settings.caps);
+                world.operate(world.leader(node.shard).unwrap_or(id), Request::Set(vec![change]));
+            }
             Fault::Terminate => world.terminate(id, lasting / 4),
         }
         if made {
             world.oracle.paths.hit(Counted::Fault(fault));
         }
         made
+    }
+
+    /// No cap rises above the cluster file's, since the history checker knows only those.
+    fn cap_change(&mut self, caps: Caps) -> (String, Option<u64>) {
+        let (name, most) = self.dice.pick(&[
+            ("caps.amount", caps.amount.0),
+            ("caps.total", caps.total.0),
+            ("caps.count", caps.count.into()),
+            ("caps.age_ms", caps.age_ms),
+            ("caps.depth", caps.depth.into()),
+            ("caps.incoming", caps.incoming.0),
+        ]);
+        (name.into(), self.dice.chance(0.7).then(|| self.dice.within(0..most.min(200) + 1)))
     }
 
     fn storm(&mut self) -> Weather {

@@ -34,6 +34,21 @@ impl Default for Caps {
     }
 }
 
+impl Caps {
+    /// The tightest caps that allow whatever either of these two does.
+    #[must_use]
+    pub fn loosest(self, other: Self) -> Self {
+        Self {
+            amount: self.amount.max(other.amount),
+            total: self.total.max(other.total),
+            count: self.count.max(other.count),
+            age_ms: self.age_ms.max(other.age_ms),
+            depth: self.depth.max(other.depth),
+            incoming: self.incoming.max(other.incoming),
+        }
+    }
+}
+
 /// Which limit kept a transfer from going instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Cap {

@@ -186,6 +186,11 @@ impl Speculation {
         self.purses.trim();
     }
 
+    /// Goes by these limits from now on. What was accepted under the old ones stays accepted.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
     /// Stops or resumes taking instant transfers.
     pub fn set_willing(&mut self, willing: bool) {
         self.willing = willing;

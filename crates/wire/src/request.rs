@@ -106,6 +106,9 @@ pub enum Request {
     TrustDisk,
     /// Any replica of a dev cluster. Gives `Done`.
     Fault(Fault),
+    /// Overrides these settings on this shard, or with no value goes back to the cluster file's.
+    /// Gives `Done` once that is committed and in force.
+    Set(Vec<(String, Option<u64>)>),
 }
 
 impl Request {
@@ -131,6 +134,7 @@ impl Request {
             | Self::Pages { .. }
             | Self::Grant(_)
             | Self::Grants
+            | Self::Set(_)
             | Self::HandOver(_)
             | Self::Reconfigure(_)
             | Self::TrustDisk

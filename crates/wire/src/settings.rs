@@ -1,12 +1,14 @@
 //! Everything that an operator can tune. It is the `[settings]` table of the cluster file.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
+use toml::{Table, Value};
 
 use crate::Caps;
 
-/// A cluster's settings. Replicas read them when they start.
+/// A cluster's settings. Replicas read them when they start, and [some](Self::CHANGEABLE) can be
+/// overridden while they run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -86,6 +88,67 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The settings that `tollgate set` can override. Only a leader goes by them, so the shard's log
+    /// can carry them from one leader to the next.
+    pub const CHANGEABLE: &[&str] = &[
+        "caps.amount",
+        "caps.total",
+        "caps.count",
+        "caps.age_ms",
+        "caps.depth",
+        "caps.incoming",
+        "window",
+        "wallets_max",
+        "checkpoint_interval_ms",
+    ];
+
+    /// Says why the setting called `name` cannot be overridden, if it cannot.
+    pub fn check_changeable(name: &str) -> Result<(), String> {
+        if Self::CHANGEABLE.contains(&name) {
+            return Ok(());
+        }
+        Err(format!(
+            "only these can change while the cluster runs: {}; any other setting takes a new \
+             revision of the cluster file, and a restart",
+            Self::CHANGEABLE.join(", ")
+        ))
+    }
+
+    /// These settings with one changed by a line such as `caps.count=10`. They may have a flaw.
+    pub fn with(&self, line: &str) -> Result<Self, String> {
+        let change = line.parse().map_err(|_| "write NAME=VALUE, with a number, true or false")?;
+        let mut table = Table::try_from(self).map_err(|error| error.to_string())?;
+        merge(&mut table, change);
+        table.try_into().map_err(|error: toml::de::Error| error.message().into())
+    }
+
+    /// These settings with one overridden, unless that cannot be done or cannot work.
+    pub fn with_override(&self, name: &str, value: u64) -> Result<Self, String> {
+        Self::check_changeable(name)?;
+        let changed = self.with(&format!("{name}={value}"));
+        let changed = changed.map_err(|_| format!("{value} is too large for {name}"))?;
+        changed.flaw().map_or(Ok(changed), |flaw| Err(flaw.into()))
+    }
+
+    /// These settings with the overrides that a shard's books hold. A leader checks each one before
+    /// it logs it, so none is passed over unless a peer has lied.
+    pub fn with_overrides(&self, overrides: &BTreeMap<String, u64>) -> Self {
+        overrides.iter().fold(self.clone(), |settings, (name, &value)| {
+            settings.with_override(name, value).unwrap_or(settings)
+        })
+    }
+
+    /// The name and value of each setting that has one.
+    pub fn values(&self) -> Vec<(String, String)> {
+        let flatten = |(name, value): (String, Value)| match value {
+            Value::Table(inner) => {
+                inner.iter().map(|(key, it)| (format!("{name}.{key}"), it.to_string())).collect()
+            }
+            value => vec![(name, value.to_string())],
+        };
+        Table::try_from(self).into_iter().flatten().flat_map(flatten).collect()
+    }
+
     /// The window of each channel. By default a shard's peers together have room for more than
     /// four seconds of a merchant who takes 8,000 payments a second.
     pub fn window(&self, shards: u16) -> u32 {
@@ -145,5 +208,14 @@ impl Settings {
             ),
         ];
         rules.into_iter().find(|(holds, _)| !holds).map(|(_, flaw)| flaw)
+    }
+}
+
+fn merge(table: &mut Table, change: Table) {
+    for (name, value) in change {
+        match (table.get_mut(&name), value) {
+            (Some(Value::Table(inner)), Value::Table(change)) => merge(inner, change),
+            (_, value) => drop(table.insert(name, value)),
+        }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Amount, ShardId};
 
-use crate::{Cap, Leadership, Node, Trouble};
+use crate::{Cap, Leadership, Node, Settings, Trouble};
 
 /// What part a replica plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,10 @@ pub struct ReplicaStatus {
     pub checkpoint: u64,
     /// Whether most of its peers have other books than its own.
     pub diverged: bool,
+    /// What it goes by: the cluster file's settings when it started, and its books' overrides.
+    pub settings: Settings,
+    /// The names of the settings that are overridden.
+    pub overridden: Vec<String>,
     /// What only a leader knows.
     pub leader: Option<LeaderStatus>,
     /// Since it started.

@@ -13,6 +13,7 @@ mod lookup;
 mod relocate;
 mod replica;
 mod restore;
+mod set;
 mod status;
 mod token;
 mod transfer;
@@ -55,6 +56,8 @@ pub enum Command {
     Status(status::Args),
     /// Take a checkpoint, and fail unless it balances
     Audit(audit::Args),
+    /// Change caps and other limits with no restart, or show the settings in force
+    Set(set::Args),
     /// Create, list or revoke API tokens
     Token(token::Args),
     /// Copy the whole cluster, as it is at one checkpoint, to a folder
@@ -107,6 +110,7 @@ impl Command {
             Self::Watch(args) => light(watch::run(args)),
             Self::Status(args) => light(status::run(args)),
             Self::Audit(args) => light(audit::run(args)),
+            Self::Set(args) => light(set::run(args)),
             Self::Token(args) => light(token::run(args)),
             Self::Backup(args) => light(backup::run(args)),
             Self::Restore(args) => restore::run(args),

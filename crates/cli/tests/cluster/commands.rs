@@ -1,7 +1,9 @@
 //! The everyday commands: what they print, and how they exit.
 
 use serde_json::json;
+use tollgate_ledger::Amount;
 use tollgate_local::Action;
+use tollgate_wire::{Cluster, Refusal, Request};
 
 use crate::harness::{Daemon, Dev};
 
@@ -52,6 +54,41 @@ async fn a_capped_transfer_says_which_cap() {
         .await
         .says(3, "was not made")
         .says(3, "amount cap");
+}
+
+#[tokio::test]
+async fn set_changes_a_cap_with_no_restart_and_status_shows_only_what_is_enforced() {
+    let dev = Dev::start(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 5_000).await, dev.wallet(1, 0).await);
+    let pay = format!("transfer --from {alice} --to {bob} --amount 11 --tier instant");
+    let shown = async || {
+        let status = dev.run("status --json").await.json();
+        let caps = [&status, &status["shards"][0], &status["shards"][1]].map(|it| &it["caps"]);
+        json!(caps.map(|caps| &caps["amount"]))
+    };
+
+    // A later cluster file reaches every replica, and none goes by its settings until it restarts.
+    let mut revised = Cluster { revision: dev.cluster().revision + 1, ..dev.cluster().clone() };
+    revised.settings.caps.amount = Amount(5);
+    for reply in dev.client.ask_all(Request::Reconfigure(revised.into())).await {
+        reply.unwrap();
+    }
+    assert_eq!(shown().await, json!([1_000, 1_000, 1_000]));
+
+    dev.run("set caps.amount=10").await.says(0, "caps.amount = 10  (tollgate set)");
+    assert_eq!(shown().await, json!([10, 10, 10]));
+    dev.run(&format!("{pay} --key a")).await.says(0, "by the amount cap");
+    dev.fault(Action::KillLeader, 0).await.unwrap();
+    dev.run(&format!("{pay} --key b")).await.says(0, "by the amount cap");
+
+    dev.run("set strict=true").await.says(2, "a restart");
+    dev.run("set caps.depth=300").await.says(2, "too large");
+    dev.run("set window=0").await.says(2, "from 1 to");
+    let flawed = Request::Set(vec![("window".into(), Some(0))]);
+    let refused = dev.client.ask(1, flawed).await.unwrap_err();
+    assert!(matches!(refused.refusal(), Some(Refusal::Invalid(_))), "{refused}");
+    dev.run("set --reset caps.amount").await.says(0, "caps.amount = 1000  (cluster file)");
+    dev.run("set").await.says(0, "heartbeat_ms = ");
 }
 
 #[tokio::test]

@@ -454,6 +454,8 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
     let status = |leadership, leader| {
         Reply::Status(Box::new(ReplicaStatus {
             trouble: None,
+            settings: Default::default(),
+            overridden: Vec::new(),
             node: Node { shard: 0, seat: 0 },
             role: Role::Follower,
             leadership,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Cut, ShardId, Totals};
-use tollgate_wire::{Cluster, Counters, Role, Seat};
+use tollgate_wire::{Counters, Role, Seat, Settings};
 use utoipa::ToSchema;
 
 use super::Sum;
@@ -18,7 +18,7 @@ pub struct ClusterStatus {
     pub at_ms: u64,
     /// Whether every shard has a leader, every replica serves, and no channel has halted.
     pub healthy: bool,
-    /// What each shard is held to.
+    /// The caps in force. Where shards differ, as in the middle of a change, it is the loosest.
     pub caps: Limits,
     /// In order.
     pub shards: Vec<Shard>,
@@ -30,7 +30,7 @@ pub struct ClusterStatus {
     pub cursor: String,
 }
 
-/// Each shard's caps.
+/// A shard's caps.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Limits {
     /// On one instant transfer.
@@ -39,22 +39,33 @@ pub struct Limits {
     pub total: Sum,
     /// On `exposure_count`.
     pub count: u32,
+    /// On how long an instant debit may have waited to commit.
+    pub age_ms: u64,
+    /// On the length of a chain of transfers that each spend pending value.
+    pub depth: u8,
     /// On `incoming`.
     pub incoming: Sum,
     /// On the receipts in escrow for any one other shard.
     pub window: u32,
 }
 
-impl From<&Cluster> for Limits {
-    fn from(cluster: &Cluster) -> Self {
-        let caps = cluster.settings.caps;
-        Self {
+impl Limits {
+    /// The loosest of the caps in these settings, unless there are none.
+    pub(crate) fn loosest<'a>(
+        all: impl Iterator<Item = &'a Settings>,
+        shards: u16,
+    ) -> Option<Self> {
+        let limits = all.map(|settings| (settings.caps, settings.window(shards)));
+        let (caps, window) = limits.reduce(|a, b| (a.0.loosest(b.0), a.1.max(b.1)))?;
+        Some(Self {
             amount: caps.amount.into(),
             total: caps.total.into(),
             count: caps.count,
+            age_ms: caps.age_ms,
+            depth: caps.depth,
             incoming: caps.incoming.into(),
-            window: cluster.settings.window(cluster.shard_count()),
-        }
+            window,
+        })
     }
 }
 
@@ -73,6 +84,9 @@ pub struct Shard {
     pub term: u64,
     /// How many wallets were ever opened on it.
     pub wallets: u64,
+    /// The caps that its leader enforces. With no leader, the loosest that the next one might.
+    /// Null if no replica answered.
+    pub caps: Option<Limits>,
     /// The value acknowledged as instant and not committed.
     pub exposure: Sum,
     /// The number of such transfers.

@@ -8,7 +8,7 @@ use prometheus_client::{
     metrics::{MetricType, counter::ConstCounter},
 };
 use tollgate_ledger::Tier;
-use tollgate_wire::{Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role};
+use tollgate_wire::{Cap, Cluster, Counters, LeaderStatus, Node, ReplicaStatus, Role, Settings};
 
 use super::bounds_s;
 use crate::survey::Survey;
@@ -40,6 +40,17 @@ const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
     ("links_down", "Peers without a live link", |of| of.links_down.len() as f64),
     ("links_relayed", "Peers reached only through relays", |of| of.links_relayed.len() as f64),
     ("channels_halted", "Channels whose ends disagree", |of| of.halted.len() as f64),
+];
+
+/// How to read a limit from a replica's settings and the number of shards.
+type Limit = fn(&Settings, u16) -> u64;
+
+const LIMITS: &[(&str, &str, Limit)] = &[
+    ("exposure_cap", "The cap on each shard's exposure", |of, _| of.caps.total.0),
+    ("exposure_transfers_cap", "The cap on its transfers", |of, _| of.caps.count.into()),
+    ("incoming_cap", "The cap on each shard's incoming value", |of, _| of.caps.incoming.0),
+    ("window", "The most receipts in escrow for one peer", |of, shards| of.window(shards).into()),
+    ("wallets_max", "The most wallets that a shard may have", |of, _| of.wallets_max),
 ];
 
 const COUNTERS: Table<Counters, u64> = &[
@@ -137,18 +148,17 @@ impl Relay {
         Ok(())
     }
 
+    /// Each limit is the loosest that any replica on this machine goes by.
     fn encode_caps(&self, out: &mut DescriptorEncoder) -> fmt::Result {
-        let settings = &self.cluster.settings;
-        let window = settings.window(self.cluster.shard_count());
-        let caps = [
-            ("exposure_cap", "The cap on each shard's exposure", settings.caps.total.0),
-            ("exposure_transfers_cap", "The cap on its transfers", settings.caps.count.into()),
-            ("incoming_cap", "The cap on each shard's incoming value", settings.caps.incoming.0),
-            ("window", "The most receipts in escrow for one peer", window.into()),
-            ("wallets_max", "The most wallets that a shard may have", settings.wallets_max),
-            ("shards", "How many shards the cluster has", self.cluster.shard_count().into()),
-        ];
-        caps.iter().try_for_each(|(name, help, cap)| gauge(out, name, help)?.encode_gauge(cap))
+        let shards = self.cluster.shard_count();
+        for (name, help, read) in LIMITS {
+            let limits = self.survey.up().map(|status| read(&status.settings, shards));
+            limits
+                .max()
+                .iter()
+                .try_for_each(|limit| gauge(out, name, help)?.encode_gauge(limit))?;
+        }
+        gauge(out, "shards", "How many shards the cluster has")?.encode_gauge(&u32::from(shards))
     }
 
     fn encode_checkpoint(&self, out: &mut DescriptorEncoder) -> fmt::Result {

@@ -10,7 +10,7 @@ use tollgate_wire::{Cluster, LATENCY_BOUNDS_US, Machine, Node, Role, Trouble};
 
 use crate::{
     Gateway,
-    api::{Audit, ClusterStatus, Problem, Replica, Shard},
+    api::{Audit, ClusterStatus, Limits, Problem, Replica, Shard},
     cursor::StreamCursor,
     extract::Caller,
     survey::{Survey, Surveyor},
@@ -55,6 +55,10 @@ pub(crate) async fn status_by(
     let cluster = client.cluster();
     let numbers = 0..cluster.shard_count();
     let shards: Vec<_> = numbers.clone().map(|number| shard(&cluster, &survey, number)).collect();
+    let in_force = numbers.clone().flat_map(|shard| survey.settings(shard));
+    let caps = Limits::loosest(in_force, cluster.shard_count())
+        .or_else(|| Limits::loosest([&cluster.settings].into_iter(), cluster.shard_count()))
+        .expect("the cluster file has settings");
     let ends = numbers.map(|shard| survey.of_shard(shard).map(|each| each.last_event).max());
     let ends = ends.map(Option::unwrap_or_default).collect();
     Ok(ClusterStatus {
@@ -62,7 +66,7 @@ pub(crate) async fn status_by(
         dev: cluster.dev,
         at_ms: survey.at_ms,
         healthy: shards.iter().all(is_healthy),
-        caps: cluster.as_ref().into(),
+        caps,
         shards,
         latency_bounds_us: LATENCY_BOUNDS_US.to_vec(),
         checkpoint: survey.checkpoint.clone(),
@@ -105,6 +109,7 @@ fn shard(cluster: &Cluster, survey: &Survey, shard: ShardId) -> Shard {
         gateway: leader.and_then(|leader| cluster.machine_of(leader.node)).map(Machine::gateway),
         term: up.clone().map(|each| each.leadership.term).max().unwrap_or(0),
         wallets: up.map(|each| each.wallets).max().unwrap_or(0),
+        caps: Limits::loosest(survey.settings(shard), cluster.shard_count()),
         exposure: leading.exposure.into(),
         exposure_count: leading.exposure_count,
         held: leading.held,

@@ -215,7 +215,7 @@ impl Leader {
     }
 
     /// Tells `peer` how far we have got, and its allowance.
-    fn answer_probe(&mut self, now: Instant, peer: ShardId) {
+    pub(super) fn answer_probe(&mut self, now: Instant, peer: ShardId) {
         self.peer(peer).report_owed = true;
         let allowance = self.inlets.allowance(peer);
         let allowance =

@@ -83,7 +83,7 @@ pub(crate) struct Leader {
     feeds: Feeds,
     handover: Handover,
     retention: Retention,
-    /// One for each uncommitted `Open`, `Close` and `Grant`, in log order, with the wallets asked
+    /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
     /// for if it is an `Open`.
     errands: VecDeque<(Caller, Vec<WalletId>)>,
     /// The last checkpoint proposed, when that was, and who waits for which.
@@ -106,13 +106,8 @@ impl Leader {
         settings: &Settings,
     ) -> Self {
         let (now, books) = (cx.now, cx.books);
-        let limits = Limits {
-            caps: settings.caps,
-            window: settings.window(books.shards()),
-            pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
-        };
         let funds_wait = Duration::from_millis(settings.funds_wait_ms);
-        let mut speculation = Speculation::new(term, limits, books);
+        let mut speculation = Speculation::new(term, limits(settings, books), books);
         let retention = Retention::new(now, settings, books, &mut speculation.effects.ops);
         Self {
             term,
@@ -144,6 +139,16 @@ impl Leader {
 
     pub fn term(&self) -> Term {
         self.term
+    }
+
+    /// Goes by `settings` from now on. They differ from the last in the changeable ones at most.
+    pub fn reconfigure(&mut self, cx: &Context, settings: Settings) {
+        self.speculation.set_limits(limits(&settings, cx.books));
+        if settings.caps.incoming != self.settings.caps.incoming {
+            self.inlets = Inlets::new(settings.caps.incoming, cx.books.shards());
+            self.links.peers().for_each(|peer| self.answer_probe(cx.now, peer));
+        }
+        self.settings = settings;
     }
 
     /// A client says that money which it has sent to `peer` is being spent.
@@ -193,6 +198,18 @@ impl Leader {
                 self.check_errand(cx)?;
                 self.begin_errand(caller, Vec::new());
                 self.propose(Op::Grant(grant));
+                Ok(())
+            }
+            Request::Set(changes) => {
+                check_overrides(&self.settings, &changes).map_err(Refusal::Invalid)?;
+                // Not `begin_errand`, which turns requests away from a shard that is overloaded:
+                // that is just when an operator needs this one.
+                if self.errands.len() >= 2 * ERRANDS_MAX {
+                    return Err(Refusal::Overloaded);
+                }
+                self.errands.push_back((caller, Vec::new()));
+                self.rounds.hurry();
+                self.propose(Op::Set(changes));
                 Ok(())
             }
             Request::Checkpoint(number) => {
@@ -276,7 +293,7 @@ impl Leader {
             }
             Op::Reject(..) | Op::Revert(..) => self.undone(cx, op),
             Op::Credit { source, receipt, .. } => self.credited(cx, *source, receipt),
-            Op::Open(_) | Op::Close(_) | Op::Grant(_) => {
+            Op::Open(_) | Op::Close(_) | Op::Grant(_) | Op::Set(_) => {
                 let (caller, mut wallets) = self.errands.pop_front().expect("it was asked for");
                 self.rounds.unweigh(wallets.len());
                 wallets.retain(|&id| cx.books.wallet(id).is_some_and(|wallet| wallet.closed));
@@ -402,6 +419,24 @@ impl Leader {
         }
         status
     }
+}
+
+fn limits(settings: &Settings, books: &Books) -> Limits {
+    Limits {
+        caps: settings.caps,
+        window: settings.window(books.shards()),
+        pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
+    }
+}
+
+fn check_overrides(settings: &Settings, changes: &[(String, Option<u64>)]) -> Result<(), String> {
+    if changes.len() > 2 * Settings::CHANGEABLE.len() {
+        return Err("that is more changes than there are settings".into());
+    }
+    changes.iter().try_for_each(|(name, value)| match value {
+        Some(value) => settings.with_override(name, *value).map(drop),
+        None => Settings::check_changeable(name),
+    })
 }
 
 fn check_wallets(books: &Books, wallets: &[WalletId]) -> Result<(), Refusal> {

@@ -37,10 +37,9 @@ impl<A: Archive> Replica<A> {
         self.routes = RouteTable::new(self.now, self.node, term);
         self.state.counters.elections_won += 1;
         self.state.counters.leading_since_ms = wall_ms;
-        let seats = self.cluster().seat_count();
+        let (seats, settings) = (self.cluster().seat_count(), self.settings());
         let cx = self.state.at(self.now);
-        self.leader =
-            Some(Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &self.settings));
+        self.leader = Some(Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &settings));
     }
 
     /// Does a leader's work. Says whether consensus has been given any.

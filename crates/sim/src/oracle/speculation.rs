@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId};
-use tollgate_wire::{Answer, Lot};
+use tollgate_wire::{Answer, Caps, Lot};
 
 use super::{Check, Oracle, ensure};
 use crate::{paths::Path, world::Host};
@@ -28,6 +28,8 @@ struct Acknowledged {
 /// One leader's term of office, on its own clock.
 pub struct Tenure {
     term: Term,
+    /// The caps that its books gave at the end of its last turn.
+    caps: Caps,
     /// What it has acknowledged and not seen committed; and when, if nothing held it back.
     exposed: Vec<(Transfer, Option<Instant>)>,
     /// The lots that it shows, and since when.
@@ -61,7 +63,7 @@ impl Oracle {
         let depends_on = answer.depends_on.clone();
         let attempt = Acknowledged { term, transfer: transfer.clone(), depends_on };
         let depth = self.depth(&attempt);
-        ensure!(depth <= self.settings.caps.depth, "P9", "{transfer:?} ends a chain of {depth}");
+        ensure!(depth <= self.caps(host).depth, "P9", "{transfer:?} ends a chain of {depth}");
         self.attempts.acknowledged.entry(transfer.id.clone()).or_default().push(attempt);
         if !answer.depends_on.is_empty() {
             self.paths.hit(Path::SpentOnward);
@@ -87,8 +89,20 @@ impl Oracle {
         depths.max().unwrap_or(0) + 1
     }
 
+    /// The caps in a host's books, with what an operator has overridden.
+    fn committed_caps(&self, host: &Host) -> Caps {
+        let books = host.replica().expect("it is running").books();
+        self.settings.with_overrides(books.overrides()).caps
+    }
+
+    /// The caps that held all through a host's turn, in which it may have applied a change.
+    fn caps(&mut self, host: &Host) -> Caps {
+        let now = self.committed_caps(host);
+        self.observed(host).tenure.as_ref().map_or(now, |tenure| tenure.caps.loosest(now))
+    }
+
     fn check_caps(&mut self, host: &Host, now: Instant, new: &Transfer, answer: &Answer) -> Check {
-        let (caps, replica) = (self.settings.caps, host.replica().expect("it is running"));
+        let (caps, replica) = (self.caps(host), host.replica().expect("it is running"));
         ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
         let Some(Tenure { exposed, .. }) = &mut self.observed(host).tenure else { return Ok(()) };
         exposed.push((new.clone(), answer.depends_on.is_empty().then_some(now)));
@@ -110,6 +124,7 @@ impl Oracle {
         let replica = host.replica().expect("it is running");
         let term = replica.is_leader().then(|| replica.applied().term);
         let timeout = Duration::from_millis(self.settings.pending_timeout_ms);
+        let (cap, caps) = (self.caps(host).incoming, self.committed_caps(host));
         let (shown, mut tenure) = (replica.lots(), self.observed(host).tenure.take());
         let same = |one: &Lot, other: &Lot| {
             one.attempt == other.attempt && one.transfer.id == other.transfer.id
@@ -125,10 +140,10 @@ impl Oracle {
             }
         }
         let Some(term) = term else { return Ok(()) };
-        let new = || Tenure { term, exposed: Vec::new(), lots: Vec::new() };
+        let new = || Tenure { term, caps, exposed: Vec::new(), lots: Vec::new() };
         let mut tenure = tenure.filter(|tenure| tenure.term == term).unwrap_or_else(new);
 
-        let mut incoming = Amount::ZERO;
+        let (mut incoming, mut has_grown) = (Amount::ZERO, false);
         for lot in shown {
             self.check_backing(host, &lot)?;
             let remote = replica.books().remote(lot.transfer.id.wallet).is_some();
@@ -137,11 +152,15 @@ impl Oracle {
                 Some(&(_, since)) => {
                     ensure!(!remote || now < since + timeout, "P2", "{host} still shows {lot:?}");
                 }
-                None => tenure.lots.push((lot, now)),
+                None => {
+                    has_grown |= remote;
+                    tenure.lots.push((lot, now));
+                }
             }
         }
-        ensure!(incoming <= self.settings.caps.incoming, "P9", "{host} shows {incoming} incoming");
-        self.observed(host).tenure = Some(tenure);
+        // Lowering the cap withdraws nothing, so it binds only when another lot is shown.
+        ensure!(incoming <= cap || !has_grown, "P9", "{host} shows {incoming} incoming");
+        self.observed(host).tenure = Some(Tenure { caps, ..tenure });
         Ok(())
     }
 

@@ -69,6 +69,23 @@ stories! {
         pay alice bob 1 instant only    => refused by allowance
         pay alice carol 1 instant only  => tentative
     "
+    a_lowered_cap_binds_at_once_and_binds_the_next_leader: "
+        fund alice 100
+        pay alice bob 11 instant only   => tentative
+        override caps.amount 10 for alice
+        pay alice bob 11 instant only   => refused by amount
+        restart shard of alice
+        wait 2000ms
+        pay alice bob 11 instant        => debited, downgraded by amount
+        pay alice bob 10 instant only   => tentative
+    "
+    a_lowered_cap_on_incoming_value_takes_allowances_back: "
+        fund alice 1000
+        pay alice bob 200 instant only  => tentative
+        override caps.incoming 600 for bob
+        pay alice bob 200 instant only  => refused by allowance
+        pay alice bob 100 instant only  => tentative
+    "
     without_a_link_there_is_no_allowance: "
         fund alice 100
         fund bob 1

@@ -1,0 +1,98 @@
+//! `tollgate set`: changes settings on a running cluster, or shows those that are in force.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use serde_json::json;
+use tollgate_client::Error;
+use tollgate_ledger::ShardId;
+use tollgate_local::Remote;
+use tollgate_wire::{Reply, Request, Settings};
+
+use crate::{
+    exit::Exit,
+    output::{DIM, Format, YELLOW},
+};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The new values, such as caps.amount=10. With none, every setting in force is shown
+    #[arg(value_name = "NAME=VALUE", value_parser = assignment)]
+    values: Vec<(String, u64)>,
+    /// Go back to the cluster file's value of this setting. May be repeated
+    #[arg(long, value_name = "NAME", value_parser = changeable)]
+    reset: Vec<String>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    remote: Remote,
+}
+
+fn assignment(text: &str) -> Result<(String, u64)> {
+    let (name, value) = text.split_once('=').context("write NAME=VALUE")?;
+    let name = changeable(name.trim())?;
+    let value = value.trim().parse().context("the value must be a whole number")?;
+    Settings::default().with_override(&name, value).map_err(anyhow::Error::msg)?;
+    Ok((name, value))
+}
+
+fn changeable(name: &str) -> Result<String> {
+    Settings::check_changeable(name).map(|()| name.into()).map_err(anyhow::Error::msg)
+}
+
+pub async fn run(Args { values, reset, format, remote }: Args) -> Result<Exit> {
+    let client = remote.connect().await?;
+    let values = values.into_iter().map(|(name, value)| (name, Some(value)));
+    let changes: Vec<_> = reset.into_iter().map(|name| (name, None)).chain(values).collect();
+    if !changes.is_empty() {
+        let replies = client.ask_all(Request::Set(changes.clone())).await;
+        check_all(&replies).context("the change is not in force everywhere; run this again")?;
+    }
+    let statuses = client.ask_all(Request::Status).await;
+    for (name, values) in in_force(&statuses) {
+        if changes.is_empty() || changes.iter().any(|(changed, _)| *changed == name) {
+            print(&name, values, format)?;
+        }
+    }
+    check_all(&statuses).context("not every leader has said what it goes by")?;
+    Ok(Exit::Done)
+}
+
+/// Fails unless every shard has replied, and names those that have not.
+fn check_all(replies: &[Result<Reply, Error>]) -> Result<()> {
+    let shards: Vec<_> = (0..replies.len()).filter(|&shard| replies[shard].is_err()).collect();
+    match replies.iter().find_map(|reply| reply.as_ref().err()) {
+        Some(error) => Err(error.clone()).context(format!("shards {shards:?}")),
+        None => Ok(()),
+    }
+}
+
+/// The shards on which a setting has each value, and whether `set` gave it that value.
+type Values = BTreeMap<(String, bool), Vec<ShardId>>;
+
+/// What the leaders go by, for each setting.
+fn in_force(statuses: &[Result<Reply, Error>]) -> BTreeMap<String, Values> {
+    let mut all = BTreeMap::<_, Values>::new();
+    for reply in statuses {
+        let Ok(Reply::Status(status)) = reply else { continue };
+        for (name, value) in status.settings.values() {
+            let key = (value, status.overridden.contains(&name));
+            all.entry(name).or_default().entry(key).or_default().push(status.node.shard);
+        }
+    }
+    all
+}
+
+fn print(name: &str, values: Values, format: Format) -> Result<()> {
+    let is_uniform = values.len() == 1;
+    for ((value, overridden), shards) in values {
+        let source = if overridden { "tollgate set" } else { "cluster file" };
+        let only = match is_uniform {
+            true => String::new(),
+            false => format!("  {YELLOW}only on shards {shards:?}{YELLOW:#}"),
+        };
+        let json = json!({"name": name, "value": value, "source": source, "shards": shards});
+        format.print(&json, format_args!("{name} = {value}  {DIM}({source}){DIM:#}{only}"))?;
+    }
+    Ok(())
+}
