@@ -2,7 +2,7 @@
 
 Measured on four-core virtual machines at the target's density of eight replicas each, 2 ms apart with
 0.1% loss, TLS on. Runs are single and 8 to 20 s long unless it says otherwise, so trust the large
-differences only. The first whole version is tagged `baseline`, and is commit `6b3fa25`.
+differences only. The first whole version is commit `6b3fa25`.
 
 ## The first whole version, on one machine
 
