@@ -38,6 +38,8 @@ in the repository.
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
+| [live-settings](live-settings.md) | Caps change through each shard's log, and status asks the leaders what they enforce |
+| [saying-why](saying-why.md) | A replica says why it is not serving; founding judges a folder by its contents; an unreadable entry stops its replica |
 | [supervision](supervision.md) | No process outlives its supervisor, or loses its port while it is down |
 | **Checking** | |
 | [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines |
