@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize, Serializer, ser::SerializeMap};
+use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Amount, WalletId, table::Table};
@@ -86,11 +86,13 @@ impl PartialEq for Bucket {
     }
 }
 
+/// In the order of numbers, since that of the table differs from one process to the next.
 impl Serialize for Bucket {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map = serializer.serialize_map(Some(self.table.len()))?;
-        self.iter().try_for_each(|(id, wallet)| map.serialize_entry(&id, wallet))?;
-        map.end()
+        let mut wallets = Vec::with_capacity(self.table.len());
+        wallets.extend(self.iter());
+        wallets.sort_unstable_by_key(|&(id, _)| id);
+        serializer.collect_map(wallets)
     }
 }
 

@@ -96,3 +96,10 @@ fn every_replica_puts_a_wallet_in_the_same_page() {
     let fetched = bind(|number| applied.page(number));
     assert!(bind(|number| [&applied, &fetched][number % 2].page(number)) == applied);
 }
+
+/// The simulator relies on it to repeat a run.
+#[test]
+fn equal_books_have_the_very_same_pages() {
+    let [ours, theirs] = [(); 2].map(|()| books(1, [open((1..).map(|count| 2 * count))]));
+    assert!((0..PAGES).all(|number| ours.page(number) == theirs.page(number)));
+}
