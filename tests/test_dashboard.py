@@ -38,6 +38,7 @@ def test_it_shows_the_cluster_and_its_dead_and_fetches_nothing_from_outside(dev,
     expect(page.locator("#shards .seat.leader")).to_have_count(4)
     expect(page.locator("#shards .seat.follower")).to_have_count(8)
     expect(page.locator("#checkpoint .good")).to_have_text("balanced")
+    expect(page.locator("#checkpoint")).to_contain_text("backing")
 
     dev.fault("lose-majority", 2)
     tile = page.locator(".tile").nth(2)

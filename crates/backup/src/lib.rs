@@ -66,7 +66,7 @@ impl Backup {
             );
             cuts.push(cut);
         }
-        Ok(Checkpoint { number: self.manifest.checkpoint, cuts })
+        Ok(Checkpoint { number: self.manifest.checkpoint, cuts, backing: None })
     }
 
     fn books(&self, shard: ShardId) -> Result<Books> {

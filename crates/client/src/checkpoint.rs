@@ -3,11 +3,11 @@
 use std::fmt;
 
 use tollgate_ledger::{Cut, ShardId, Torn, Totals};
-use tollgate_wire::{Refusal, ReplicaStatus, Reply, Request};
+use tollgate_wire::{PendingCut, Refusal, ReplicaStatus, Reply, Request};
 
-use crate::{Client, Error, admin::into_status};
+use crate::{Backing, Client, Error, ErrorKind, admin::into_status};
 
-/// How many numbers are tried when other checkpoints keep overtaking ours.
+/// How many numbers are tried when other checkpoints keep overtaking ours, or leaders keep changing.
 const TRIES_MAX: usize = 8;
 
 /// The whole cluster at one consistent cut.
@@ -17,9 +17,25 @@ pub struct Checkpoint {
     pub number: u64,
     /// Each shard's side of it, in the order of shards.
     pub cuts: Vec<Cut>,
+    /// The pending value, and what stood behind it. Only leaders know that, so it is missing if any
+    /// shard has changed its leader since the cut.
+    pub backing: Option<Backing>,
 }
 
 impl Checkpoint {
+    /// Puts together every shard's reply, given in the order of shards.
+    pub fn new(number: u64, replies: Vec<(Cut, Option<PendingCut>)>) -> Self {
+        let (cuts, pending): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
+        let pending: Option<Vec<_>> = pending.into_iter().collect();
+        Self { number, backing: pending.map(|pending| Backing::of(&cuts, &pending)), cuts }
+    }
+
+    /// Whether the money adds up, and no pending value is known to be both unbacked and overdue.
+    pub fn is_balanced(&self) -> bool {
+        self.totals().is_ok_and(|totals| totals.is_balanced())
+            && self.backing.as_ref().is_none_or(|backing| backing.overdue.is_empty())
+    }
+
     /// The sums of its real balances and receipts.
     pub fn totals(&self) -> Result<Totals, Torn> {
         Totals::of(&self.cuts)
@@ -56,6 +72,28 @@ impl Missing {
 impl Client {
     /// Cuts a new checkpoint, which holds everything that was committed before this call.
     pub async fn take_checkpoint(&self) -> Result<Checkpoint, Missing> {
+        let (number, replies) = self.cut_anew().await?;
+        Ok(Checkpoint::new(number, replies))
+    }
+
+    /// The same, but if a shard changes its leader meanwhile, it cuts another.
+    pub(crate) async fn take_checkpoint_with_backing(
+        &self,
+    ) -> Result<(Checkpoint, Backing), Missing> {
+        let mut changed = Vec::new();
+        for _ in 0..TRIES_MAX {
+            let (number, replies) = self.cut_anew().await?;
+            changed = (0..).zip(&replies).filter(|(_, it)| it.1.is_none()).map(|it| it.0).collect();
+            let checkpoint = Checkpoint::new(number, replies);
+            if let Some(backing) = checkpoint.backing.clone() {
+                return Ok((checkpoint, backing));
+            }
+        }
+        let error = Error::unknown(ErrorKind::Unreachable("its leader keeps changing".into()));
+        Err(Missing(changed.into_iter().map(|shard| (shard, error.clone())).collect()))
+    }
+
+    async fn cut_anew(&self) -> Result<(u64, Vec<(Cut, Option<PendingCut>)>), Missing> {
         // A deposed leader would name a number that its successor has cut long ago. A read finds
         // the true ones, and those are then asked.
         self.gather(Request::Balances(Vec::new()), Ok).await?;
@@ -64,13 +102,15 @@ impl Client {
             let next = self.leaders().await?.iter().map(|each| each.checkpoint + 1).max();
             let number = next.expect("a cluster has shards");
             let cuts = self.gather(Request::Checkpoint(number), move |reply| match reply {
-                Reply::Cut(cut) if cut.number == number => Ok(*cut),
+                Reply::Cut(cut, pending) if cut.number == number => {
+                    Ok((*cut, pending.map(|it| *it)))
+                }
                 _ => Err(Error::wrong_reply()),
             });
             tries += 1;
             match cuts.await {
                 Err(missing) if missing.was_overtaken() && tries < TRIES_MAX => {}
-                cuts => return cuts.map(|cuts| Checkpoint { number, cuts }),
+                cuts => return cuts.map(|cuts| (number, cuts)),
             }
         }
     }

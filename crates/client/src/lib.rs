@@ -37,6 +37,7 @@
 
 mod admin;
 mod audit;
+mod backing;
 mod checkpoint;
 mod client;
 mod connection;
@@ -54,6 +55,7 @@ mod strand;
 mod wallets;
 
 pub use audit::Audit;
+pub use backing::Backing;
 pub use checkpoint::{Checkpoint, Missing};
 pub use client::{Client, Options, new_key};
 pub use error::{Effect, Error, ErrorKind};

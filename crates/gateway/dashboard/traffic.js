@@ -85,12 +85,21 @@ function escrow(shards) {
 function checkpoint(last) {
   if (!last) return h("p.quiet", "None yet. They are cut periodically, and by every audit.");
   const term = (name, amount) => h("div.term", h("span.quiet", name), h("span", whole(amount)));
+  const addsUp = BigInt(last.final) + BigInt(last.escrow) === BigInt(last.issued);
   return [
     term("final", last.final),
     term("+ escrow", last.escrow),
-    term(last.balanced ? "= issued" : "≠ issued", last.issued),
+    term(addsUp ? "= issued" : "≠ issued", last.issued),
+    backing(last),
     h("p.quiet",
       last.balanced ? h("b.good", "balanced") : h("b.bad", "NOT BALANCED"),
       ` · #${last.number} · ${clock(last.at_ms).slice(0, 8)}`),
   ];
+}
+
+function backing(last) {
+  if (last.backing === null) return h("p.quiet", "pending value unknown: a leader has changed since");
+  const figures = `pending ${whole(last.pending)} · backing ${whole(last.backing)}`;
+  if (!last.unbacked) return h("p.quiet", figures);
+  return h("p.quiet", `${figures} · `, h("b.bad", `unbacked ${whole(last.unbacked)}`));
 }

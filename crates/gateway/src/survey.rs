@@ -167,9 +167,9 @@ impl Surveyor {
 /// The equation at a checkpoint, if every shard has cut it and can be reached.
 async fn sum(caller: &Client, number: u64) -> Option<Checkpoint> {
     let ask = async |shard| match caller.ask(shard, Request::Checkpoint(number)).await {
-        Ok(Reply::Cut(cut)) => Ok(*cut),
+        Ok(Reply::Cut(cut, pending)) => Ok((*cut, pending.map(|it| *it))),
         _ => Err(()),
     };
     let cuts = try_join_all((0..caller.cluster().shard_count()).map(ask)).await.ok()?;
-    Some(Checkpoint::of(number, &cuts))
+    Some(tollgate_client::Checkpoint::new(number, cuts).into())
 }

@@ -78,10 +78,10 @@ impl Checkpoints {
     }
 
     /// The answer for a checkpoint that `books` have passed, unless it is still being summed.
-    pub fn cut(&self, books: &Books, number: u64) -> Option<Result<Reply, Refusal>> {
+    pub fn cut(&self, books: &Books, number: u64) -> Option<Result<Cut, Refusal>> {
         let covers = |after, through| after < number && number <= through;
         if let Some(cut) = self.cuts.iter().find(|cut| covers(cut.after, cut.of.number)) {
-            return Some(Ok(Reply::Cut(Box::new(Cut { number, ..cut.of.clone() }))));
+            return Some(Ok(Cut { number, ..cut.of.clone() }));
         }
         let summing =
             self.surveys.iter().any(|each| covers(each.after, each.of.books().checkpoint()));

@@ -351,7 +351,7 @@ impl<A: Archive> Replica<A> {
 
     /// The pending value that it shows.
     pub fn lots(&self) -> Vec<Lot> {
-        self.leader.as_ref().map_or_else(Vec::new, Leader::lots)
+        self.leader.as_ref().map_or_else(Vec::new, |leader| leader.lots(self.now))
     }
 
     /// The latest cluster file that it knows.

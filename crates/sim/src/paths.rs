@@ -30,6 +30,8 @@ pub enum Path {
     WalletClosed,
     WalletLimit,
     CheckpointWithEscrow,
+    CheckpointWithPendingBeyondEscrow,
+    CheckpointWithUnbackedLot,
     CheckpointSkipped,
     TailOverwritten,
     SnapshotFetched,

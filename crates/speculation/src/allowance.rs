@@ -50,6 +50,11 @@ impl Outlet {
         self.offers.values().map(|(offer, _)| offer.attempt).collect()
     }
 
+    /// Their offers.
+    pub fn live_offers(&self) -> impl Iterator<Item = &Offer> {
+        self.offers.values().map(|(offer, _)| offer)
+    }
+
     /// Those of their offers that are still worth making again.
     pub fn fresh_offers(&self, now: Instant) -> Vec<Offer> {
         let fresh = self.offers.values().filter(|(_, made_at)| now < *made_at + OFFER_FRESH);

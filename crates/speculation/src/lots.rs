@@ -6,7 +6,7 @@
 //! later lots could end up backing each other in a ring.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -63,14 +63,28 @@ impl Held {
 }
 
 impl Speculation {
-    /// Every lot: its transfer, its attempt, and its unspent part.
-    pub fn lots(&self) -> impl Iterator<Item = (&Transfer, Attempt, Pending)> {
-        self.lots.iter().map(|(id, lot)| (&lot.transfer, id.attempt, lot.unspent))
+    /// Every lot: its transfer, its attempt, since when it has been shown, and its unspent part.
+    pub fn lots(&self) -> impl Iterator<Item = (&Transfer, Attempt, Instant, Pending)> {
+        self.lots.iter().map(|(id, lot)| (&lot.transfer, id.attempt, lot.since, lot.unspent))
     }
 
     /// How many debits are held.
     pub fn held_count(&self) -> usize {
         self.held.len()
+    }
+
+    /// The held debits whose payees are on this shard, in the order accepted.
+    pub fn held_within_shard(&self, books: &Books) -> impl Iterator<Item = (Attempt, &Transfer)> {
+        let is_here =
+            |held: &Held| held.transfer.payee().is_some_and(|it| books.remote(it).is_none());
+        let held: BTreeMap<_, _> = self.held.iter().filter(|(_, held)| is_here(held)).collect();
+        held.into_iter()
+            .map(|(&number, held)| (Attempt { term: self.term, number }, &held.transfer))
+    }
+
+    /// How long a lot is shown without its receipt.
+    pub fn pending_timeout(&self) -> Duration {
+        self.limits.pending_timeout
     }
 
     /// Shows an offer from `source` as a lot, if it can be credited and fits under the cap.

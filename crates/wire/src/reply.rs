@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Cut, Event, Grant, Scope, Status, Term, Transfer, TransferId,
+    Amount, Attempt, Cut, Event, Grant, Scope, Status, Term, Transfer, TransferId, WalletId,
 };
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
@@ -25,7 +25,7 @@ pub enum Reply {
     Done,
     /// All are open now, except these, which had been closed.
     Opened {
-        closed: Vec<tollgate_ledger::WalletId>,
+        closed: Vec<WalletId>,
     },
     /// In the order asked; none for a wallet that was never opened.
     Balances(Vec<Option<Balance>>),
@@ -35,7 +35,8 @@ pub enum Reply {
         next: Option<u64>,
     },
     Feed(Feed),
-    Cut(Box<Cut>),
+    /// The second part is missing if an earlier leader made the cut, since it is not replicated.
+    Cut(Box<Cut>, Option<Box<PendingCut>>),
     /// At least one page.
     Pages(Vec<Bytes>),
     Lots(Vec<Lot>),
@@ -90,6 +91,32 @@ pub struct Lot {
     pub attempt: Attempt,
     /// The part that has not been spent onward.
     pub unspent: Amount,
+    /// For how long it has been shown.
+    pub age_ms: u64,
+}
+
+/// What a shard's leader knew at a checkpoint, beyond its books.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingCut {
+    /// The pending value that it showed.
+    pub lots: Vec<Lot>,
+    /// The `pending_timeout_ms` that it went by.
+    pub timeout_ms: u64,
+    /// Its own debits that some shard may have shown as lots.
+    pub debits: Vec<InstantDebit>,
+}
+
+/// A debit that was acknowledged as instant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InstantDebit {
+    /// The attempt, which also names its lot.
+    pub attempt: Attempt,
+    /// Whom it pays.
+    pub payee: WalletId,
+    /// How much.
+    pub amount: Amount,
+    /// The sequence number of its receipt, if it has committed.
+    pub receipt: Option<u64>,
 }
 
 /// A stretch of one shard's feed.

@@ -38,12 +38,29 @@ pub async fn run(Args { format, remote }: Args) -> Result<Exit> {
 }
 
 fn figures(audit: &tollgate_client::Audit) -> Vec<String> {
-    let (receipts, lots) = (counted(audit.receipts, "receipt"), counted(audit.lots, "lot"));
-    vec![
+    let backing = &audit.backing;
+    let (receipts, lots) = (counted(audit.receipts, "receipt"), counted(backing.lots, "lot"));
+    let mut lines = vec![
         format!("checkpoint {}", audit.checkpoint),
         format!("    final   {:>14}", audit.r#final),
         format!("  + escrow  {:>14}  {DIM}in {receipts}{DIM:#}", audit.escrow),
         format!("  = issued  {:>14}", audit.issued),
-        format!("    pending {:>14}  {DIM}in {lots}; a view, never counted{DIM:#}", audit.pending),
-    ]
+        format!(
+            "    pending {:>14}  {DIM}in {lots}; a view, never counted{DIM:#}",
+            backing.pending
+        ),
+        format!(
+            "    backing {:>14}  {DIM}escrow, and instant debits not yet committed{DIM:#}",
+            backing.total
+        ),
+    ];
+    if let Some(oldest) = backing.unbacked.iter().max_by_key(|lot| lot.age_ms) {
+        let (value, lots) =
+            (backing.unbacked_value(), counted(backing.unbacked.len() as u64, "lot"));
+        let (id, age_ms) = (&oldest.transfer.id, oldest.age_ms);
+        lines.push(format!(
+            "    unbacked{value:>14}  in {lots}; the oldest is {id}, at {age_ms} ms"
+        ));
+    }
+    lines
 }

@@ -1,11 +1,11 @@
 //! The cluster's health, and its checkpoints.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{Cut, ShardId, Totals};
+use tollgate_ledger::{ShardId, TransferId};
 use tollgate_wire::{Counters, Role, Seat, Settings};
 use utoipa::ToSchema;
 
-use super::Sum;
+use super::{Sum, Text};
 
 /// The whole cluster, within the last second or so.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -197,26 +197,36 @@ pub struct Checkpoint {
     pub r#final: Sum,
     /// The sum of the receipts in flight.
     pub escrow: Sum,
-    /// Whether the equation holds, and both ends of every channel agree.
+    /// The sum of all pending value. It is a view, and no part of the equation. This and the next
+    /// two are null if a shard changed its leader before this gateway read the checkpoint.
+    pub pending: Option<Sum>,
+    /// What the payers' shards had behind it: escrow, and acknowledged debits not yet committed.
+    pub backing: Option<Sum>,
+    /// The value of the payments that were shown as pending, and had no debit behind them.
+    pub unbacked: Option<Sum>,
+    /// Whether the equation holds, both ends of every channel agree, and nothing unbacked is older
+    /// than `pending_timeout_ms`.
     pub balanced: bool,
 }
 
-impl Checkpoint {
-    /// Sums every shard's cut of checkpoint `number`.
-    pub fn of(number: u64, cuts: &[Cut]) -> Self {
-        let totals = Totals::of(cuts);
+impl From<tollgate_client::Checkpoint> for Checkpoint {
+    fn from(checkpoint: tollgate_client::Checkpoint) -> Self {
+        let (cuts, backing) = (&checkpoint.cuts, checkpoint.backing.as_ref());
         Self {
-            number,
-            at_ms: cuts.iter().map(|cut| cut.at_ms).max().unwrap_or(0),
+            number: checkpoint.number,
+            at_ms: checkpoint.at_ms(),
             issued: Sum(cuts.iter().map(|cut| cut.issued).sum()),
             r#final: cuts.iter().map(|cut| cut.balances).sum::<u128>().into(),
-            escrow: totals.map_or(0, |totals| totals.escrow).into(),
-            balanced: totals.is_ok_and(|totals| totals.is_balanced()),
+            escrow: checkpoint.totals().map_or(0, |totals| totals.escrow).into(),
+            pending: backing.map(|backing| backing.pending.into()),
+            backing: backing.map(|backing| backing.total.into()),
+            unbacked: backing.map(|backing| backing.unbacked_value().into()),
+            balanced: checkpoint.is_balanced(),
         }
     }
 }
 
-/// A fresh checkpoint, with pending value checked apart.
+/// A fresh checkpoint, and what is wrong with it.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Audit {
     /// The checkpoint's number.
@@ -229,7 +239,15 @@ pub struct Audit {
     pub escrow: Sum,
     /// The sum of all pending value. It is a view, and no part of the equation.
     pub pending: Sum,
-    /// Whether `final + escrow = issued`, and a debit backs all pending value.
+    /// What the payers' shards had behind it: escrow, and acknowledged debits not yet committed.
+    pub backing: Sum,
+    /// The value of the payments that were shown as pending, and had no debit behind them. After a
+    /// revert there are some until the news arrives.
+    pub unbacked: Sum,
+    /// The first 100 of those payments.
+    #[schema(value_type = Vec<String>)]
+    pub unbacked_ids: Vec<Text<TransferId>>,
+    /// Whether `final + escrow = issued`, and nothing unbacked is older than `pending_timeout_ms`.
     pub balanced: bool,
     /// What is wrong, if it is not balanced.
     pub findings: Vec<String>,
@@ -243,21 +261,22 @@ impl From<tollgate_client::Audit> for Audit {
         let unequal = (!is_equal).then(|| "final + escrow is not what was issued".into());
         let halted = (audit.halted.iter())
             .map(|(shard, peer)| format!("shard {shard} has halted its channel with {peer}"));
-        let unbacked = (audit.unbacked.iter())
-            .map(|lot| format!("nothing backs the pending value of {}", lot.transfer.id));
+        let overdue = audit.backing.overdue.iter().map(|lot| {
+            let (id, age_ms) = (&lot.transfer.id, lot.age_ms);
+            format!("nothing backs the pending value of {id}, which has been shown for {age_ms} ms")
+        });
+        let unbacked = audit.backing.unbacked.iter().take(FINDINGS_MAX);
         Self {
             number: audit.checkpoint,
             issued: Sum(audit.issued),
             r#final: audit.r#final.into(),
             escrow: audit.escrow.into(),
-            pending: audit.pending.into(),
+            pending: audit.backing.pending.into(),
+            backing: audit.backing.total.into(),
+            unbacked: audit.backing.unbacked_value().into(),
+            unbacked_ids: unbacked.map(|lot| Text(lot.transfer.id.clone())).collect(),
             balanced: audit.balanced,
-            findings: torn
-                .chain(unequal)
-                .chain(halted)
-                .chain(unbacked)
-                .take(FINDINGS_MAX)
-                .collect(),
+            findings: torn.chain(unequal).chain(halted).chain(overdue).take(FINDINGS_MAX).collect(),
         }
     }
 }

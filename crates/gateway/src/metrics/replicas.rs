@@ -164,13 +164,29 @@ impl Relay {
     fn encode_checkpoint(&self, out: &mut DescriptorEncoder) -> fmt::Result {
         let Some(last) = &self.survey.checkpoint else { return Ok(()) };
         let terms = [
-            ("checkpoint_balanced", "1 if final + escrow = issued, exactly", last.balanced.into()),
+            (
+                "checkpoint_balanced",
+                "1 if it adds up, and nothing unbacked is overdue",
+                last.balanced.into(),
+            ),
             ("checkpoint_issued", "Issued less redeemed", last.issued.0 as f64),
             ("checkpoint_final", "The sum of all final balances", last.r#final.0 as f64),
             ("checkpoint_escrow", "The sum of the receipts in flight", last.escrow.0 as f64),
             ("checkpoint_timestamp_seconds", "When it was cut", last.at_ms as f64 / 1e3),
         ];
-        terms.iter().try_for_each(|(name, help, term)| gauge(out, name, help)?.encode_gauge(term))
+        let if_known = [
+            ("checkpoint_pending", "The sum of all pending value", last.pending),
+            (
+                "checkpoint_backing",
+                "Escrow, and acknowledged debits not yet committed",
+                last.backing,
+            ),
+            ("checkpoint_unbacked", "Shown as pending, with no debit behind it", last.unbacked),
+        ];
+        let known =
+            if_known.into_iter().filter_map(|(name, help, sum)| Some((name, help, sum?.0 as f64)));
+        (terms.into_iter().chain(known))
+            .try_for_each(|(name, help, term)| gauge(out, name, help)?.encode_gauge(&term))
     }
 }
 

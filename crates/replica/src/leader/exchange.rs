@@ -281,7 +281,7 @@ impl Leader {
 
     fn take_frame(&mut self, cx: &mut Context, peer: ShardId, frame: Frame) {
         // What the sender did after its cut must come after ours.
-        self.cut(cx.now, frame.checkpoint);
+        self.cut(cx, frame.checkpoint);
         let (now, books) = (cx.now, cx.books);
         for item in frame.items {
             match item {

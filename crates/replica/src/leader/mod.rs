@@ -12,6 +12,7 @@
 //! | `reads` | answers that must first prove that this is still the leader |
 //! | `history` | pages of a wallet's events, gathered a few in each step |
 //! | `feed` | events and notices for those who watch |
+//! | `pending_cuts` | the pending value at each checkpoint, and the debits behind it |
 //! | `retention` | moving the horizon, and turning away the IDs beyond it |
 //! | `handover` | leaving office without reverting anything |
 
@@ -22,6 +23,7 @@ mod handover;
 mod history;
 mod link;
 mod links;
+mod pending_cuts;
 mod reads;
 mod retention;
 mod roll;
@@ -46,7 +48,8 @@ use tollgate_wire::{
 pub(crate) use self::link::LinkMessage;
 use self::{
     desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, history::Histories, links::Links,
-    reads::Reads, retention::Retention, roll::Roll, rounds::Rounds, waiting::Waiting,
+    pending_cuts::PendingCuts, reads::Reads, retention::Retention, roll::Roll, rounds::Rounds,
+    waiting::Waiting,
 };
 use crate::{Caller, Context, Output, checkpoints::Checkpoints};
 
@@ -90,6 +93,7 @@ pub(crate) struct Leader {
     checkpoint: u64,
     checkpoint_at: Instant,
     auditors: Vec<(Caller, u64)>,
+    pending_cuts: PendingCuts,
     /// The wall clock at some instant, to tell the age of receipts.
     clock: (Instant, u64),
     tick_at: Instant,
@@ -131,6 +135,7 @@ impl Leader {
             checkpoint: books.checkpoint(),
             checkpoint_at: now,
             auditors: Vec::new(),
+            pending_cuts: PendingCuts::default(),
             clock: (now, wall_ms),
             tick_at: now,
             stirred: Some(now),
@@ -220,7 +225,7 @@ impl Leader {
                 } else if self.auditors.len() >= ERRANDS_MAX {
                     return Err(Refusal::Overloaded);
                 }
-                self.cut(cx.now, number);
+                self.cut(cx, number);
                 self.auditors.push((caller, number));
                 Ok(())
             }
@@ -267,11 +272,23 @@ impl Leader {
     }
 
     /// Proposes this shard's side of a checkpoint, unless that has been done.
-    fn cut(&mut self, now: Instant, number: u64) {
+    fn cut(&mut self, cx: &mut Context, number: u64) {
         if number > self.checkpoint {
-            (self.checkpoint, self.checkpoint_at) = (number, now);
+            // A process that was paused has lots that are overdue only because it has not looked yet.
+            while self.unwind(cx) > 0 {}
+            let (numbers, lots) = (self.checkpoint + 1..=number, self.lots(cx.now));
+            self.pending_cuts.proposed(numbers, lots, cx.books, &self.speculation);
+            (self.checkpoint, self.checkpoint_at) = (number, cx.now);
             self.propose(Op::Cut(number));
         }
+    }
+
+    /// Takes one step of expiring lots and reverting what spent them. Says how many lots expired.
+    fn unwind(&mut self, cx: &mut Context) -> u64 {
+        let expired = self.speculation.unwind(cx.now, cx.books) as u64;
+        cx.counters.lots_expired += expired;
+        cx.counters.lots_withdrawn += expired;
+        expired
     }
 
     /// The entry with this index, which has committed. Keeping it spares decoding it.
@@ -306,7 +323,8 @@ impl Leader {
             }
             // Whoever showed its ticket is asking again.
             Op::Supersede(_) => {}
-            Op::Settle(..) | Op::Cut(_) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) => {}
+            Op::Cut(_) => self.pending_cuts.applied(cx.books, &self.speculation),
+            Op::Settle(..) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) => {}
         }
     }
 
@@ -319,17 +337,19 @@ impl Leader {
         checkpoints: &Checkpoints,
     ) -> bool {
         (self.clock, self.stirred) = ((cx.now, wall_ms), None);
-        let expired = self.speculation.unwind(cx.now, cx.books) as u64;
-        cx.counters.lots_expired += expired;
-        cx.counters.lots_withdrawn += expired;
+        self.unwind(cx);
         self.retry_waiting(cx);
         if cx.now >= self.tick_at {
             self.tick(cx);
         }
         self.auditors.retain(|&(caller, number)| {
             let passed = number <= cx.books.checkpoint();
-            let answer = checkpoints.cut(cx.books, number).filter(|_| passed);
-            answer.map(|answer| cx.out.answer(caller, answer)).is_none()
+            let Some(cut) = checkpoints.cut(cx.books, number).filter(|_| passed) else {
+                return true;
+            };
+            let pending = self.pending_cuts.get(number).cloned().map(Box::new);
+            cx.out.answer(caller, cut.map(|cut| Reply::Cut(Box::new(cut), pending)));
+            false
         });
         self.histories.poll(cx);
         self.feeds.poll(cx, self.first_event, &mut self.speculation.effects.notices);
@@ -353,7 +373,7 @@ impl Leader {
         // The other shards follow as they hear of it.
         let interval = Duration::from_millis(self.settings.checkpoint_interval_ms);
         if cx.books.shard() == 0 && cx.now >= self.checkpoint_at + interval {
-            self.cut(cx.now, self.checkpoint.saturating_add(1));
+            self.cut(cx, self.checkpoint.saturating_add(1));
         }
     }
 
@@ -382,11 +402,12 @@ impl Leader {
         callers.for_each(|caller| out.answer(caller, Err(Refusal::Deposed(successor))));
     }
 
-    pub fn lots(&self) -> Vec<Lot> {
-        let lots = self.speculation.lots().map(|(transfer, attempt, unspent)| Lot {
+    pub fn lots(&self, now: Instant) -> Vec<Lot> {
+        let lots = self.speculation.lots().map(|(transfer, attempt, since, unspent)| Lot {
             transfer: transfer.clone(),
             attempt,
             unspent: unspent.face_value(),
+            age_ms: (now - since).as_millis() as u64,
         });
         lots.collect()
     }

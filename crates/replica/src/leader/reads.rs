@@ -142,7 +142,7 @@ impl Leader {
             Request::History { wallet, from, limit } => {
                 return self.histories.begin(cx, (caller, wallet), from, limit).map(|()| None);
             }
-            Request::Lots => Reply::Lots(self.lots()),
+            Request::Lots => Reply::Lots(self.lots(cx.now)),
             Request::Grants => Reply::Grants(cx.books.grants().values().cloned().collect()),
             Request::Close(id) => return self.close(cx, caller, id),
             other => unreachable!("{other:?} is not a read"),

@@ -79,6 +79,24 @@ fn a_reader_that_was_away_while_no_notices_were_kept_is_told_so() {
     });
 }
 
+#[test]
+fn a_leader_that_wakes_from_a_pause_cuts_no_overdue_lot() {
+    let payee = "2".parse().unwrap();
+    lead(&Op::Open(vec![payee]), |leader, cx| {
+        for number in 1..2_000 {
+            let id = format!("1:{number}").parse().unwrap();
+            let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+            let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
+            leader.speculation.show(cx.now, cx.books, 1, offer);
+        }
+        leader.cut(cx, 1);
+        cx.now += Duration::from_secs(60);
+        leader.cut(cx, 2);
+        let lots = [1, 2].map(|number| leader.pending_cuts.get(number).unwrap().lots.len());
+        assert_eq!(lots, [1_999, 0]);
+    });
+}
+
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
 fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
     let shard = Shard { seats: vec![Placement { machine: "m".into(), port: 1, generation: 0 }] };

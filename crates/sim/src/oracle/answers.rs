@@ -79,7 +79,7 @@ impl Oracle {
             (&Request::Feed { after: Some(after), wallet, .. }, Ok(Reply::Feed(feed))) => {
                 self.check_feed(shard, after, wallet, feed)
             }
-            (&Request::Checkpoint(number), Ok(Reply::Cut(cut))) => {
+            (&Request::Checkpoint(number), Ok(Reply::Cut(cut, _))) => {
                 let ours = self.truth.cut(shard, number);
                 ensure!(ours.as_ref() == Some(cut), "P1", "{host} gave {cut:?}, not {ours:?}");
                 Ok(())

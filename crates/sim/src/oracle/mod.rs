@@ -172,5 +172,6 @@ impl Oracle {
     /// The checks that need the whole run.
     pub fn finish(&mut self) {
         self.check(Self::check_nothing_reverted_needlessly);
+        self.check(Self::check_no_false_alarms);
     }
 }

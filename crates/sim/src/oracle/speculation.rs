@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
+use tollgate_client::Checkpoint;
 use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId};
 use tollgate_wire::{Answer, Caps, Lot};
 
@@ -17,6 +18,8 @@ pub struct Attempts {
     expired: HashSet<(ShardId, Term, TransferId)>,
     /// The lots for whose loss such a leader has reverted a transfer.
     blamed: Vec<(ShardId, Term, TransferId)>,
+    /// The lots that a checkpoint reported as unbacked.
+    unbacked: Vec<Lot>,
 }
 
 struct Acknowledged {
@@ -172,6 +175,34 @@ impl Oracle {
         let applied = host.replica().expect("it is running").applied().index;
         let twice = credited_at.is_some_and(|index| index <= applied);
         ensure!(!twice, "P2", "{host} shows {lot:?}, which is final there already");
+        Ok(())
+    }
+
+    /// A client has put a whole checkpoint together.
+    pub fn audited(&mut self, checkpoint: &Checkpoint) {
+        let (Some(backing), Ok(totals)) = (&checkpoint.backing, checkpoint.totals()) else {
+            return;
+        };
+        if backing.pending > totals.escrow {
+            self.paths.hit(Path::CheckpointWithPendingBeyondEscrow);
+        }
+        if !backing.unbacked.is_empty() {
+            self.paths.hit(Path::CheckpointWithUnbackedLot);
+        }
+        self.attempts.unbacked.extend(backing.unbacked.iter().cloned());
+        self.check(|_| {
+            let covered = backing.pending <= backing.total + backing.unbacked_value();
+            ensure!(covered && backing.overdue.is_empty(), "P2", "a checkpoint has {backing:?}");
+            Ok(())
+        });
+    }
+
+    /// A checkpoint may call a lot unbacked only if its debit never commits.
+    pub(super) fn check_no_false_alarms(&mut self) -> Check {
+        for lot in &self.attempts.unbacked {
+            let committed = self.truth.fate_of(&lot.transfer).and_then(|fate| fate.attempt);
+            ensure!(committed != Some(lot.attempt), "false alarm", "{lot:?} was called unbacked");
+        }
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! A story's names for wallets and transfers, and its words for what clients are told.
 
-use tollgate_client::{Error, ErrorKind, Outcome};
+use tollgate_client::{Checkpoint, Error, ErrorKind, Outcome};
 use tollgate_ledger::{Event, Fact, Kind, ShardId, Status, Step, Transfer, TransferId, WalletId};
 use tollgate_wire::{Balance, Refusal};
 
@@ -87,6 +87,16 @@ impl Cast {
         };
         let Transfer { id, kind, amount } = transfer;
         matches!(kind, Kind::Payment(_)).then(|| format!("{} of {amount} {word}", self.spell(id)))
+    }
+
+    pub fn checkpoint(&self, checkpoint: &Checkpoint) -> String {
+        let escrow = checkpoint.totals().expect("the cuts agree").escrow;
+        let Some(backing) = &checkpoint.backing else {
+            return format!("escrow {escrow}, pending unknown");
+        };
+        let unbacked = backing.unbacked.iter().map(|lot| self.spell(&lot.transfer.id));
+        let unbacked: String = unbacked.map(|id| format!(", unbacked {id}")).collect();
+        format!("escrow {escrow}, pending {}, backing {}{unbacked}", backing.pending, backing.total)
     }
 
     fn dependencies(&self, ids: &[TransferId]) -> String {

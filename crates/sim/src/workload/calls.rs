@@ -1,9 +1,9 @@
 //! The orders under way, and the history of what came of each, as a load generator would keep it.
 
-use tollgate_client::{Effect, Error, Outcome, Progress, router::Tag};
+use tollgate_client::{Checkpoint, Effect, Error, Outcome, Progress, router::Tag};
 use tollgate_ledger::{Cut, ShardId, Status, Tier, Totals, Transfer, TransferId, WalletId};
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
-use tollgate_wire::{Cursor, Feed, FeedItem, Refusal, Reply, Request, Ticket};
+use tollgate_wire::{Cursor, Feed, FeedItem, PendingCut, Refusal, Reply, Request, Ticket};
 
 use super::{Chore, Workload};
 use crate::{
@@ -39,7 +39,7 @@ pub enum Purpose {
 
 pub struct Audit {
     asked_at: Micros,
-    cuts: Vec<Option<Cut>>,
+    cuts: Vec<Option<(Cut, Option<PendingCut>)>>,
 }
 
 impl Workload {
@@ -216,8 +216,8 @@ impl Workload {
             (Purpose::Feed(after), Ok(Reply::Feed(feed))) => {
                 self.hear_feed(world, (call.shard, asked_us), after, feed);
             }
-            (Purpose::Audit(index), Ok(Reply::Cut(cut))) => {
-                self.hear_cut(at_us, index, call.shard, *cut)
+            (Purpose::Audit(index), Ok(Reply::Cut(cut, pending))) => {
+                self.hear_cut(world, index, call.shard, (*cut, pending.map(|it| *it)))
             }
             _ => {}
         }
@@ -258,19 +258,27 @@ impl Workload {
         self.read_feed(world, shard, Some(cursor));
     }
 
-    fn hear_cut(&mut self, at_us: Micros, index: usize, shard: ShardId, cut: Cut) {
+    fn hear_cut(
+        &mut self,
+        world: &mut World,
+        index: usize,
+        shard: ShardId,
+        cut: (Cut, Option<PendingCut>),
+    ) {
+        let (at_us, number) = (world.now, cut.0.number);
         let audit = &mut self.audits[index];
         audit.cuts[usize::from(shard)] = Some(cut);
         let Some(cuts) = audit.cuts.iter().cloned().collect::<Option<Vec<_>>>() else { return };
-        let totals = Totals::of(&cuts);
-        let Totals { issued, balances, escrow, .. } = totals.unwrap_or_default();
+        let checkpoint = Checkpoint::new(number, cuts);
+        world.oracle.audited(&checkpoint);
+        let Totals { issued, balances, escrow, .. } = checkpoint.totals().unwrap_or_default();
         self.history.push(Record::Audit(history::Audit {
             asked_us: audit.asked_at,
             at_us,
             issued,
             r#final: balances,
             escrow,
-            balanced: totals.is_ok_and(|totals| totals.is_balanced()),
+            balanced: checkpoint.is_balanced(),
         }));
     }
 }

@@ -7,6 +7,7 @@ macro_rules! stories {
     };
 }
 
+mod audits;
 mod caps;
 mod cascade;
 mod closing;

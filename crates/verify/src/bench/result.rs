@@ -85,7 +85,9 @@ pub struct AuditSummary {
 }
 
 impl From<&Audit> for AuditSummary {
-    fn from(&Audit { issued, r#final, escrow, pending, balanced, .. }: &Audit) -> Self {
+    fn from(audit: &Audit) -> Self {
+        let &Audit { issued, r#final, escrow, balanced, .. } = audit;
+        let pending = audit.backing.pending;
         Self { issued, r#final, escrow, pending, balanced }
     }
 }
