@@ -14,8 +14,8 @@ use tokio::{
 use tollgate_client::{Audit, Client, ErrorKind, Options};
 use tollgate_ledger::{Amount, Attempt, ChannelCut, Cut, Kind, Status, Tier, Transfer, WalletId};
 use tollgate_wire::{
-    Answer, BATCH_MAX, Balance, Call, Cluster, LeaderStatus, Leadership, Lot, Machine, Node,
-    Placement, Refusal, ReplicaStatus, Reply, Request, Response, Role, Settings, Shard,
+    BATCH_MAX, Balance, Call, Cluster, InstantDebit, LeaderStatus, Leadership, Lot, Machine, Node,
+    PendingCut, Placement, Refusal, ReplicaStatus, Reply, Request, Response, Role, Settings, Shard,
     frame::{self, CALL_BYTES_MAX, Hello, Welcome},
 };
 
@@ -192,15 +192,30 @@ async fn another_cluster_is_a_clear_error() {
 struct Books {
     balances: u128,
     unspent: u64,
-    /// What it says of the transfer behind its one lot.
-    source: Option<(Transfer, Status)>,
+    /// The transfer whose debit it has for the attempt of its one lot.
+    source: Option<Transfer>,
+    /// For how long that lot has been shown, against a timeout of 5,000.
+    age_ms: u64,
+    /// Whether its leader made the cut.
+    has_cut: bool,
     halted: Vec<u16>,
 }
 
 impl Books {
     fn sound() -> Self {
-        let source = Some((transfer(1), Status::Tentative));
-        Self { balances: 100, unspent: 3, source, halted: Vec::new() }
+        let source = Some(transfer(1));
+        Self { balances: 100, unspent: 3, source, age_ms: 5_001, has_cut: true, halted: Vec::new() }
+    }
+
+    fn pending(&self) -> PendingCut {
+        let attempt = Attempt { term: 1, number: 1 };
+        let (unspent, age_ms) = (Amount(self.unspent), self.age_ms);
+        let debits = self.source.iter().map(|transfer| {
+            let (payee, amount) = (transfer.payee().unwrap(), transfer.amount);
+            InstantDebit { attempt, payee, amount, receipt: None }
+        });
+        let lots = vec![Lot { transfer: transfer(1), attempt, unspent, age_ms }];
+        PendingCut { lots, timeout_ms: 5_000, debits: debits.collect() }
     }
 
     fn reply(self, request: Request) -> Result<Reply, Refusal> {
@@ -221,27 +236,22 @@ impl Books {
                 leader: Some(LeaderStatus { halted: self.halted, ..LeaderStatus::default() }),
                 counters: Default::default(),
             })),
-            Request::Checkpoint(number) => Reply::Cut(Box::new(Cut {
-                forgotten: 0,
-                term: 1,
-                number,
-                at_ms: 0,
-                issued: 100,
-                balances: self.balances,
-                last_event: 0,
-                channels: vec![ChannelCut { settled: 0, outbox: Vec::new(), received: 0 }],
-                digest: 0,
-            })),
+            Request::Checkpoint(number) => Reply::Cut(
+                Box::new(Cut {
+                    forgotten: 0,
+                    term: 1,
+                    number,
+                    at_ms: 0,
+                    issued: 100,
+                    balances: self.balances,
+                    last_event: 0,
+                    channels: vec![ChannelCut { settled: 0, outbox: Vec::new(), received: 0 }],
+                    digest: 0,
+                }),
+                self.has_cut.then(|| self.pending().into()),
+            ),
             Request::Balances(_) => Reply::Balances(Vec::new()),
-            Request::Lots => Reply::Lots(vec![Lot {
-                transfer: transfer(1),
-                attempt: Attempt { term: 1, number: 1 },
-                unspent: Amount(self.unspent),
-            }]),
-            _ => {
-                let (transfer, status) = self.source.ok_or(Refusal::NotFound)?;
-                Reply::Answer(Answer { transfer: Some(transfer.into()), ..status.into() })
-            }
+            other => panic!("an audit asked {other:?}"),
         })
     }
 
@@ -258,21 +268,24 @@ impl Books {
 async fn the_audit_passes_sound_books_and_no_others() {
     let audit = Books::sound().audit().await;
     assert!(audit.balanced);
-    assert_eq!((audit.checkpoint, audit.issued, audit.r#final, audit.pending), (7, 100, 100, 3));
+    assert_eq!((audit.checkpoint, audit.issued, audit.r#final), (7, 100, 100));
+    assert_eq!((audit.backing.pending, audit.backing.total), (3, 5));
 
-    let rejected = Status::Rejected(tollgate_ledger::Reason::InsufficientFunds);
     let smaller = Transfer { amount: Amount(4), ..transfer(1) };
     let unsound = [
         Books { balances: 101, ..Books::sound() },
         Books { halted: vec![1], ..Books::sound() },
+        Books { has_cut: false, ..Books::sound() },
         Books { unspent: 6, ..Books::sound() },
         Books { source: None, ..Books::sound() },
-        Books { source: Some((transfer(1), rejected)), ..Books::sound() },
-        Books { source: Some((smaller, Status::Debited)), ..Books::sound() },
+        Books { source: Some(smaller), ..Books::sound() },
     ];
     let audits = futures::future::join_all(unsound.map(Books::audit)).await;
-    let found: Vec<_> = audits.iter().map(|audit| (audit.balanced, audit.unbacked.len())).collect();
-    assert_eq!(found, [0, 0, 1, 1, 1, 1].map(|unbacked| (false, unbacked)));
+    let found: Vec<_> = audits.iter().map(|it| (it.balanced, it.backing.overdue.len())).collect();
+    assert_eq!(found, [0, 0, 0, 1, 1, 1].map(|overdue| (false, overdue)));
+
+    let young = Books { source: None, age_ms: 5_000, ..Books::sound() }.audit().await;
+    assert!(young.balanced && young.backing.unbacked_value() == 5);
 }
 
 #[tokio::test]

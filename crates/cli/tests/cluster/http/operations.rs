@@ -15,6 +15,7 @@ async fn status_and_metrics_show_the_dead_and_the_equation() {
     http.pay("k", alice, bob, 30, "safe").await;
     let audit = http.post("/v1/checkpoints", "").await.ok();
     has(&audit, json!({"issued": 100, "final": 100, "escrow": 0, "pending": 0, "balanced": true}));
+    has(&audit, json!({"backing": 0, "unbacked": 0, "unbacked_ids": []}));
     let status = async || http.get("/v1/status").await.ok();
     let healthy =
         until(status, |now| now["healthy"] == true && now["checkpoint"].is_object()).await;
@@ -33,7 +34,10 @@ async fn status_and_metrics_show_the_dead_and_the_equation() {
         r#"tier="safe"} 2"#.into(),
         "tollgate_checkpoint_balanced 1".into(),
         "tollgate_checkpoint_issued 100".into(),
+        "tollgate_checkpoint_backing 0".into(),
     ];
+    // What backed the last checkpoint was known only to the leader that was killed.
+    http.post("/v1/checkpoints", "").await.ok();
     let scrape = async || http.get("/metrics").await.text;
     let metrics = until(scrape, |text| wanted.iter().all(|line| text.contains(line))).await;
 
