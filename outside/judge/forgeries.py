@@ -58,6 +58,18 @@ def escrow_loses_a_unit(history, _):
     call(history, "audit", lambda body: body["escrow"])["body"]["escrow"] -= 1
 
 
+@forges("audits_show_backing")
+def pending_exceeds_its_backing(history, _):
+    body = call(history, "audit", lambda body: not body["unbacked"])["body"]
+    body["pending"] = body["backing"] + 1
+
+
+@forges("audits_show_backing")
+def a_sound_payment_is_called_unbacked(history, _):
+    sound = some(history, lambda t: t.only_acceptance and t.outcome == "completed")
+    call(history, "audit")["body"].update(unbacked=sound.amount, unbacked_ids=[sound.id])
+
+
 @forges("supply_is_ours")
 def the_last_audit_has_money_that_nobody_issued(history, _):
     body = history.answered("audit")[-1]["body"]
@@ -187,7 +199,7 @@ def a_revert_blames_a_close_that_nobody_asked_for(history, _):
     held.events[0].body.update(reason="payee_closed", caused_by=None)
 
 
-@forges("accepted_is_never_rejected")
+@forges("tickets_are_not_rejected")
 def a_lost_transfer_ends_rejected(history, _):
     lost = some(history, lambda t: t.outcome == "reverted" and t.told("tentative"))
     for body in [lost.events[0].body, *(call["body"] for call in lost.told("reverted"))]:

@@ -33,6 +33,21 @@ def audits_balance(history, check):
         check(adds_up and cut["balanced"] and not cut.get("findings"), "unbalanced", cut, telling=int(cut["escrow"]))
 
 
+@rule("P2", "audits with pending value", needs_whole=False)
+def audits_show_backing(history, check):
+    """Backing covers the pending value, but for payments that are named, and those were really lost or reverted."""
+    for audit in history.answered("audit"):
+        body = audit["body"]
+        pending, backing, unbacked = (int(body[name]) for name in ("pending", "backing", "unbacked"))
+        covered = int(body["escrow"]) <= backing and pending <= backing + unbacked
+        named = [history.transfers.get(id) for id in body["unbacked_ids"]]
+        whole = all(named) and (len(named) == 100 or unbacked == sum(t.amount for t in named))
+        check(covered and whole, "its pending value is neither backed nor named", audit, telling=pending)
+        for transfer in filter(None, named):
+            survived = transfer.only_acceptance and transfer.outcome in ("completed", "refunded")
+            check(not survived, "its debit was there", audit, transfer, telling=False)
+
+
 @rule("P1", "audits")
 def supply_is_ours(history, check):
     """`issued` is what the recorder issued and redeemed, give or take what was under way."""

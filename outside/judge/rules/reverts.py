@@ -48,7 +48,7 @@ def reverts_are_told(history, check):
 
 
 @rule("P6", "tentative answers that were lost or reverted, and had been sent again")
-def accepted_is_never_rejected(history, check):
+def tickets_are_not_rejected(history, check):
     """If a resend was rejected, the ticket says `reverted`, and so does one event that moves nothing."""
     for transfer in history.transfers.values():
         own = [content(e.body) for e in transfer.superseded].count((transfer.payer, transfer.payee, transfer.amount))

@@ -56,7 +56,7 @@ def nothing_invented(history, check):
 def outcomes_agree(history, check):
     """Whatever was acknowledged has ended, and everybody who was told how was told the same.
 
-    Only a ticket whose resend was rejected is told something else, which `accepted_is_never_rejected` checks.
+    Only a ticket whose resend was rejected is told something else, which `tickets_are_not_rejected` checks.
     """
     for transfer in history.transfers.values():
         told = {
