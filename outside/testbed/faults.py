@@ -26,7 +26,7 @@ class Faults:
         self.kinds = [
             self.strand_leader, self.kill_leader, self.pause_leader, self.drain_leader, self.lose_majority,
             self.spoil_disks, self.forget_commits, self.kill_gateways, self.kill_everything, self.storm,
-            self.roll_back_shard, self.hang_up,
+            self.roll_back_shard, self.hang_up, self.resend_what_was_lost,
         ]  # fmt: skip
         if self.network:
             self.kinds += [self.isolate_leader, self.wake_old_leader, self.split_machines]
@@ -135,6 +135,22 @@ class Faults:
         for follower in followers:
             follower.start()
         await self.wait(3, 3.5)
+
+    async def resend_what_was_lost(self, leader, followers):
+        """A chain dies with its leader and its gateway. Its end is sent again, unfunded, before any ticket is shown."""
+        load, wallets = self.load, self.load.wallets
+        payer, middle = (next(w for w in kind if w % load.shards == leader.shard) for kind in (wallets.rich, wallets.poor))
+        amount = min(load.caps["amount"], 1000)
+        chain = [load.payment(*ends, amount, "instant") for ends in ((payer, middle), (middle, payer))]
+        for follower in followers:
+            follower.kill()
+        for call in await self.api.send_batch(chain):
+            load.remember(call)
+        for process in (leader, *self.cluster.gateways):
+            process.kill()
+        self.cluster.heal()
+        await self.recover()
+        await load.send({**chain[1], "tier": "fast"})
 
     async def kill_leader(self, leader, _):
         leader.kill()
