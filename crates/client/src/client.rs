@@ -34,6 +34,15 @@ pub struct Options {
     /// The most transfers under way for one shard, acknowledged or not, and likewise the most other
     /// requests. Any more fail with [`ErrorKind::Backlog`].
     pub outstanding_max: usize,
+    /// Watch every shard, and once one has had no leader that answers for two seconds, fail
+    /// requests for it at once with [`ErrorKind::Unreachable`]. This is for a server whose own
+    /// callers would pile up. Transfers that were acknowledged are still followed. It costs two
+    /// pings a second for each shard that is otherwise quiet.
+    pub circuit_breaker: bool,
+    /// An acknowledged transfer is followed until its status satisfies this tier. `Safe` follows it
+    /// to its end. `Fast` follows it for as long as it can be reverted, and so holds no room while
+    /// the payee's shard is down.
+    pub follow_until: Tier,
 }
 
 impl Default for Options {
@@ -44,6 +53,8 @@ impl Default for Options {
             deadline: Duration::from_secs(10),
             write_gap: Duration::ZERO,
             outstanding_max: 131_072,
+            circuit_breaker: false,
+            follow_until: Tier::Safe,
         }
     }
 }
@@ -124,6 +135,27 @@ impl Client {
     /// The replica that it takes for a shard's leader, if it has found one. That may be out of date.
     pub fn leader(&self, shard: ShardId) -> Option<Node> {
         Some(Node { shard, seat: self.drivers.get(usize::from(shard))?.leader()? })
+    }
+
+    /// False while the shard's [circuit breaker](Options::circuit_breaker) is open.
+    pub fn is_reachable(&self, shard: ShardId) -> bool {
+        *self.drivers[usize::from(shard)].reachable().borrow()
+    }
+
+    /// Waits until the shard's [circuit breaker](Options::circuit_breaker) is closed.
+    pub async fn until_reachable(&self, shard: ShardId) {
+        self.until_reachability_is(shard, true).await;
+    }
+
+    /// Waits until the shard's [circuit breaker](Options::circuit_breaker) is open.
+    pub async fn until_unreachable(&self, shard: ShardId) {
+        self.until_reachability_is(shard, false).await;
+    }
+
+    async fn until_reachability_is(&self, shard: ShardId, wanted: bool) {
+        let mut reachable = self.drivers[usize::from(shard)].reachable().clone();
+        // This fails only if the runtime has shut down, which the next request will report.
+        _ = reachable.wait_for(|&is| is == wanted).await;
     }
 
     /// Sends a transfer. `downgrade` lets an instant one beyond a cap become fast.

@@ -11,8 +11,12 @@ use std::{
 };
 
 use slab::Slab;
-use tokio::{runtime, sync::oneshot, time::Sleep};
-use tollgate_ledger::ShardId;
+use tokio::{
+    runtime,
+    sync::{oneshot, watch},
+    time::Sleep,
+};
+use tollgate_ledger::{ShardId, Tier};
 use tollgate_wire::{Cluster, Node, Reply, Request, Seat};
 
 use crate::{
@@ -38,9 +42,9 @@ pub(crate) enum Waiter {
 }
 
 impl Waiter {
-    fn progress(&mut self, progress: Progress) {
+    fn progress(&mut self, progress: Progress, is_last: bool) {
         match self {
-            Self::Handle(handle) => handle.record(progress),
+            Self::Handle(handle) => handle.record(progress, is_last),
             Self::Callback(callback) => callback(progress),
             Self::Reply(_) | Self::Describe => {}
         }
@@ -49,7 +53,7 @@ impl Waiter {
     fn fail(mut self, kind: ErrorKind) {
         match self {
             Self::Reply(sender) => _ = sender.send(Err(Error::unknown(kind))),
-            _ => self.progress(Progress::Failed(Error::unknown(kind))),
+            _ => self.progress(Progress::Failed(Error::unknown(kind)), true),
         }
     }
 }
@@ -60,7 +64,7 @@ struct Inbox {
     /// The shards that the leader should hurry its offers to. Each is there at most once.
     hurries: Vec<ShardId>,
     waker: Option<Waker>,
-    /// The one thing that goes the other way: whom the task takes for the leader.
+    /// This goes the other way: whom the task takes for the leader.
     leader: Option<Seat>,
     /// Set when either the client or the task is gone.
     closed: bool,
@@ -69,6 +73,7 @@ struct Inbox {
 /// The client's end of a shard's task. Once it is dropped, the task ends with its last order.
 pub(crate) struct Driver {
     inbox: Arc<Mutex<Inbox>>,
+    reachable: watch::Receiver<bool>,
     orders_max: usize,
 }
 
@@ -81,11 +86,19 @@ impl Driver {
     ) -> Self {
         let inbox = Arc::<Mutex<Inbox>>::default();
         let seats = dialer.cluster().seat_count();
+        let mut router = Router::new(shard, seats, options.outstanding_max)
+            .following_until(options.follow_until);
+        if options.circuit_breaker {
+            router = router.with_circuit_breaker(Instant::now());
+        }
+        let (reachable_sender, reachable) = watch::channel(true);
         runtime.spawn(Task {
             shard,
             inbox: inbox.clone(),
             orders: Vec::new(),
-            router: Router::new(shard, seats, options.outstanding_max),
+            router,
+            follow_until: options.follow_until,
+            reachable: reachable_sender,
             waiters: Slab::new(),
             dialer: dialer.clone(),
             cluster: dialer.cluster(),
@@ -95,11 +108,15 @@ impl Driver {
             described_by: 0,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         });
-        Self { inbox, orders_max: options.outstanding_max }
+        Self { inbox, reachable, orders_max: options.outstanding_max }
     }
 
     pub fn leader(&self) -> Option<Seat> {
         lock(&self.inbox).leader
+    }
+
+    pub fn reachable(&self) -> &watch::Receiver<bool> {
+        &self.reachable
     }
 
     pub fn send(&self, order: Order, waiter: Waiter) {
@@ -148,6 +165,8 @@ struct Task {
     /// Empty between turns. It trades places with the inbox's, so neither is allocated again.
     orders: Vec<(Order, Waiter)>,
     router: Router,
+    follow_until: Tier,
+    reachable: watch::Sender<bool>,
     /// By tag.
     waiters: Slab<Waiter>,
     dialer: Arc<Dialer>,
@@ -177,6 +196,9 @@ impl Future for Task {
         }
         self.router.poll(now);
         lock(&self.inbox).leader = self.router.leader();
+        if *self.reachable.borrow() != self.router.is_reachable() {
+            self.reachable.send_replace(self.router.is_reachable());
+        }
         hurries.into_iter().for_each(|to| self.router.hurry(to));
         while let Some(action) = self.router.poll_action() {
             self.act(action);
@@ -245,10 +267,10 @@ impl Task {
                 connection.get_or_insert_with(dial).queue(&call);
             }
             Action::HangUp(seat) => self.forget(Instant::now(), seat),
-            Action::Progress(tag, progress) if progress.is_last() => {
-                self.waiters.remove(tag as usize).progress(progress);
+            Action::Progress(tag, progress) if progress.is_last_at(self.follow_until) => {
+                self.waiters.remove(tag as usize).progress(progress, true);
             }
-            Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress),
+            Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress, false),
             Action::Reply(tag, result) => match (self.waiters.remove(tag as usize), result) {
                 (Waiter::Reply(sender), result) => _ = sender.send(result),
                 (Waiter::Describe, Ok(Reply::Cluster(cluster))) => self.dialer.learn(*cluster),

@@ -23,13 +23,13 @@ impl Handle {
     }
 
     /// The terminal status. Once the transfer is acknowledged no deadline applies: this waits out
-    /// failovers and outages, however long.
+    /// failovers and outages, however long. A client that
+    /// [stops following earlier](crate::Options::follow_until) gives the status that it stopped at.
     pub async fn settled(&self) -> Result<Outcome, Error> {
         self.0.last.wait().await.clone()
     }
 
-    pub(crate) fn record(&self, progress: Progress) {
-        let is_last = progress.is_last();
+    pub(crate) fn record(&self, progress: Progress, is_last: bool) {
         let result = progress.into_result();
         if !self.0.first.initialized() {
             let _ = self.0.first.set(result.clone());

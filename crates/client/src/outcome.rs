@@ -58,8 +58,13 @@ pub enum Progress {
 impl Progress {
     /// Whether nothing follows this.
     pub fn is_last(&self) -> bool {
+        self.is_last_at(Tier::Safe)
+    }
+
+    /// The same for a client that [follows transfers until](crate::Options::follow_until) `tier`.
+    pub fn is_last_at(&self, tier: Tier) -> bool {
         match self {
-            Self::Acknowledged(outcome) | Self::Advanced(outcome) => outcome.status.is_terminal(),
+            Self::Acknowledged(outcome) | Self::Advanced(outcome) => outcome.status.satisfies(tier),
             Self::Failed(_) => true,
         }
     }

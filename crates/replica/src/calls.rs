@@ -70,6 +70,7 @@ impl<A: Archive> Replica<A> {
         self.access.check(self.books(), caller.session, scope)?;
         Ok(Some(match request {
             Request::Ping => Reply::Leadership(self.leadership()),
+            Request::Authorize(_) => Reply::Done,
             Request::Status => Reply::Status(Box::new(self.status(now))),
             Request::Describe => Reply::Cluster(Box::new(self.cluster().clone())),
             // Its books may be from before the token was revoked, and it would spread what it took.

@@ -109,6 +109,8 @@ pub enum Request {
     /// Overrides these settings on this shard, or with no value goes back to the cluster file's.
     /// Gives `Done` once that is committed and in force.
     Set(Vec<(String, Option<u64>)>),
+    /// Gives `Done` if the token has this scope, and does nothing else.
+    Authorize(Scope),
 }
 
 impl Request {
@@ -116,6 +118,7 @@ impl Request {
     pub fn scope(&self) -> Option<Scope> {
         Some(match self {
             Self::Ping | Self::Describe => return None,
+            Self::Authorize(scope) => *scope,
             Self::Submit { transfer, .. } => match transfer.kind {
                 Kind::Payment(_) => Scope::Transfer,
                 Kind::Issue | Kind::Redemption => Scope::Issue,

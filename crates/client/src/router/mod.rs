@@ -15,7 +15,9 @@
 //!   sending was refused too. A request that reached no leader is unknown, because its caller may
 //!   have sent the same ID before.
 //! - Only a status further along than the last is reported.
+//! - Neither a deadline nor the circuit breaker ends a transfer that has been acknowledged.
 
+mod breaker;
 mod congestion;
 mod job;
 mod jobs;
@@ -30,10 +32,11 @@ use std::{
 };
 
 pub use job::{Order, Route};
-use tollgate_ledger::{ShardId, Status};
+use tollgate_ledger::{ShardId, Status, Tier};
 use tollgate_wire::{Call, Leadership, Node, Refusal, Reply, Request, Response, Seat, Token};
 
 use self::{
+    breaker::{Breaker, Probe},
     job::Job,
     jobs::{Jobs, Slot},
     scout::{Awaited, Scout},
@@ -57,7 +60,7 @@ pub enum Action {
     Send(Seat, Call),
     /// Close the connection to a seat. There is no need to report it lost.
     HangUp(Seat),
-    /// News of a `Submit`. The tag is free once it [is the last](Progress::is_last).
+    /// News of a `Submit`. The tag is free once it [is the last](Progress::is_last_at).
     Progress(Tag, Progress),
     /// The end of any other order.
     Reply(Tag, Result<Reply, Error>),
@@ -89,6 +92,8 @@ pub struct Router {
     outstanding_max: usize,
     lines: Vec<Line>,
     scout: Scout,
+    breaker: Option<Breaker>,
+    follow_until: Tier,
     /// The leader that orders were last sent to. No other owes an answer.
     served: Option<Seat>,
     jobs: Jobs,
@@ -105,11 +110,23 @@ impl Router {
             outstanding_max,
             lines: vec![Line::default(); seats.into()],
             scout: Scout::default(),
+            breaker: None,
+            follow_until: Tier::Safe,
             served: None,
             jobs: Jobs::default(),
             arrivals: 0,
             actions: VecDeque::new(),
         }
+    }
+
+    /// See [`Options::circuit_breaker`](crate::Options::circuit_breaker).
+    pub fn with_circuit_breaker(self, now: Instant) -> Self {
+        Self { breaker: Some(Breaker::new(now)), ..self }
+    }
+
+    /// See [`Options::follow_until`](crate::Options::follow_until).
+    pub fn following_until(self, follow_until: Tier) -> Self {
+        Self { follow_until, ..self }
     }
 
     /// How many orders have not had their last report.
@@ -122,6 +139,9 @@ impl Router {
     pub fn handle_order(&mut self, now: Instant, tag: Tag, order: Order) {
         self.arrivals += 1;
         let job = Job::new(tag, self.arrivals, order, now);
+        if job.is_for_leader() && !self.is_reachable() {
+            return self.fail(&job, Error::unknown(self.why_unreachable()));
+        }
         if !self.jobs.admits(now, &job, self.outstanding_max) {
             return self.fail(&job, Error::unknown(ErrorKind::Backlog));
         }
@@ -154,6 +174,11 @@ impl Router {
             (None, Ok(Reply::Leadership(opinion))) => self.hear(now, seat, opinion),
             (None, _) => {}
         }
+        if let Some(breaker) = &mut self.breaker
+            && self.scout.leader() == Some(seat)
+        {
+            breaker.note_leader(now);
+        }
     }
 
     /// Takes the news that the connection to a seat has ended, or could not be made.
@@ -184,6 +209,7 @@ impl Router {
             self.fail(&job, Error::unknown(self.why_late(&job)));
         }
         self.hang_up_on_silence(now);
+        self.poll_breaker(now);
         self.jobs.resume(now);
         if !self.jobs.any_for_leader() {
             return self.scout.reassure(now, Awaited::Nothing);
@@ -203,14 +229,20 @@ impl Router {
         self.scout.leader()
     }
 
+    /// False while the circuit breaker is open.
+    pub(crate) fn is_reachable(&self) -> bool {
+        !self.breaker.as_ref().is_some_and(Breaker::is_open)
+    }
+
     /// Tells the leader, if there is one, that money sent to shard `to` is being spent.
     pub fn hurry(&mut self, to: ShardId) {
         self.actions.extend(self.scout.leader().map(|seat| Action::Send(seat, Call::Hurry(to))));
     }
 
-    /// For how long it has been without a leader that it trusts, while orders wait for one.
+    /// For how long it has been without a leader that it trusts, while it looks for one.
     pub(crate) fn doubted_for(&self, now: Instant) -> Duration {
-        self.scout.trouble(now)
+        let probing = self.breaker.as_ref().map(|breaker| breaker.probing_for(now));
+        self.scout.trouble(now).max(probing.unwrap_or_default())
     }
 
     /// The next thing to do.
@@ -218,13 +250,14 @@ impl Router {
         self.actions.pop_front()
     }
 
-    /// When to poll if nothing else happens. An idle router has no timer.
+    /// When to poll if nothing else happens. An idle router has no timer but its circuit breaker's.
     pub fn next_wake(&self) -> Option<Instant> {
+        let breaker = self.breaker.as_ref().map(Breaker::next_wake);
         if self.jobs.len() == 0 {
-            return None;
+            return breaker;
         }
         let hang_ups = self.lines.iter().filter_map(|line| Some(line.silent_since? + SILENCE_MAX));
-        hang_ups.chain(self.jobs.next_wake()).chain(self.scout.next_round()).min()
+        hang_ups.chain(self.jobs.next_wake()).chain(self.scout.next_round()).chain(breaker).min()
     }
 
     fn handle_reply(&mut self, now: Instant, slot: Slot, reply: Reply) {
@@ -234,7 +267,7 @@ impl Router {
         match reply {
             Reply::Answer(answer) if job.is_transfer() => {
                 let progress = job.progress(answer);
-                if progress.as_ref().is_some_and(Progress::is_last) {
+                if progress.as_ref().is_some_and(|news| news.is_last_at(self.follow_until)) {
                     self.jobs.remove(slot);
                 } else if job.flight.is_some_and(|flight| flight.by_ticket) {
                     self.jobs.pause(now, slot);
@@ -324,6 +357,22 @@ impl Router {
         }
     }
 
+    fn poll_breaker(&mut self, now: Instant) {
+        let Some(breaker) = &mut self.breaker else { return };
+        let (probe, has_opened) = (breaker.poll_probe(now), breaker.poll_open(now));
+        match (probe, self.scout.leader()) {
+            (None, _) => {}
+            (Some(Probe::Leader), Some(leader)) => self.ping(now, leader),
+            (Some(Probe::Leader), None) | (Some(Probe::EverySeat), _) => {
+                self.seats().for_each(|seat| self.ping(now, seat));
+            }
+        }
+        if has_opened {
+            let error = Error::unknown(self.why_unreachable());
+            self.fail_all(&error, |job| job.is_for_leader() && !job.is_acknowledged());
+        }
+    }
+
     fn hang_up_on_silence(&mut self, now: Instant) {
         for seat in self.seats() {
             let silent_since = self.lines[usize::from(seat)].silent_since;
@@ -351,7 +400,15 @@ impl Router {
         if self.scout.leader().is_some() || !job.is_for_leader() {
             return ErrorKind::Deadline;
         }
-        let mut why = format!("no leader of shard {} was found before the deadline", self.shard);
+        self.unreachable(format!("no leader of shard {} was found before the deadline", self.shard))
+    }
+
+    fn why_unreachable(&self) -> ErrorKind {
+        self.unreachable(format!("shard {} has no leader that answers", self.shard))
+    }
+
+    /// Adds to `why` how one of the connections was lost, if any was.
+    fn unreachable(&self, mut why: String) -> ErrorKind {
         let losses = self.seats().zip(&self.lines);
         if let Some((seat, loss)) = losses.filter_map(|(s, l)| Some((s, l.loss.as_ref()?))).next() {
             why += &format!("; {}", self.describe(seat, loss));
@@ -388,7 +445,8 @@ fn shows_majority(job: &Job, reply: &Reply, any_transfers: bool) -> bool {
     match reply {
         Reply::Answer(_) if !job.is_transfer() => !any_transfers,
         Reply::Answer(answer) => answer.status != Status::Tentative && !job.is_debited(),
-        Reply::Done | Reply::Opened { .. } | Reply::Balances(_) => true,
+        Reply::Done => !matches!(job.order.request, Request::Authorize(_)),
+        Reply::Opened { .. } | Reply::Balances(_) => true,
         _ => false,
     }
 }

@@ -485,3 +485,129 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
         assert_eq!((first.seat, second.seat, stage.replies), (0, 2, vec![Ok(leaders)]));
     }
 }
+
+mod circuit_breaker {
+    use super::*;
+
+    const LEADERLESS: Option<Leadership> = Some(Leadership { term: 1, leader: None });
+
+    fn stage() -> Stage {
+        let stage = Stage::new(10);
+        Stage { router: stage.router.with_circuit_breaker(stage.now), ..stage }
+    }
+
+    fn patient(request: Request) -> Order {
+        Order { deadline: Duration::from_secs(60), ..order(request, Route::Leader) }
+    }
+
+    #[track_caller]
+    fn assert_unreachable(error: &Error) {
+        assert!(matches!(
+            error,
+            Error { kind: ErrorKind::Unreachable(_), effect: Effect::Unknown }
+        ));
+    }
+
+    #[test]
+    fn an_idle_router_knows_of_an_outage_and_of_its_end_before_it_is_asked() {
+        // Every replica is silent, or a minority answers.
+        for opinion in [None, LEADERLESS] {
+            let mut stage = stage();
+            stage.wait(10_000);
+            stage.opinions = [opinion; 5];
+            stage.wait(2_000);
+            stage.pay(1, Tier::Instant);
+            assert_unreachable(&stage.last().unwrap_err());
+            assert!(stage.sent.is_empty());
+
+            stage.wait(60_000);
+            stage.elect(1, 2);
+            // What was silent is dialled anew.
+            stage.wait(if opinion.is_some() { 100 } else { 3_100 });
+            stage.pay(1, Tier::Instant);
+            assert_eq!(stage.only_sent().seat, 1);
+        }
+    }
+
+    #[test]
+    fn what_waits_is_failed_after_two_seconds_and_a_ticket_is_followed_through_it_all() {
+        let mut stage = stage();
+        stage.pay(1, Tier::Instant);
+        let sent = stage.only_sent();
+        stage.answer(&sent, tentative(1));
+        stage.give(patient(Request::Lots));
+        stage.opinions = [LEADERLESS; 5];
+        stage.kill(0);
+        stage.wait(1_999);
+        assert!(stage.replies.is_empty());
+        stage.wait(1);
+        assert_unreachable(stage.replies[0].as_ref().unwrap_err());
+
+        stage.wait(3_600_000);
+        stage.sent.clear();
+        stage.elect(1, 2);
+        stage.wait(100);
+        let lookup = stage.only_sent();
+        stage.answer(&lookup, Status::Reverted { reason: Reason::LeaderLost, cause: None });
+        assert_eq!(stage.told(), ["tentative", "reverted"]);
+    }
+
+    #[test]
+    fn a_failover_does_not_open_it_even_if_the_old_leader_says_nothing() {
+        let mut stage = stage();
+        stage.wait(1_000);
+        stage.opinions[0] = None;
+        stage.wait(1_500);
+        stage.elect(1, 2);
+        for _ in 0..100 {
+            stage.wait(50);
+            assert!(stage.router.is_reachable());
+        }
+    }
+
+    #[test]
+    fn a_router_that_was_itself_paused_does_not_blame_the_shard() {
+        let mut stage = stage();
+        stage.wait(1_000);
+        stage.now += Duration::from_secs(60);
+        stage.give(patient(Request::Lots));
+        assert_eq!((stage.only_sent().seat, stage.replies), (0, vec![]));
+    }
+
+    #[test]
+    fn it_costs_a_busy_shard_nothing_and_a_quiet_one_two_pings_a_second() {
+        let mut stage = stage();
+        for key in 0..100 {
+            stage.pay(key, Tier::Safe);
+            stage.wait(50);
+            let sent = stage.only_sent();
+            stage.answer(&sent, Status::Completed);
+        }
+        assert_eq!(stage.pings, 1);
+        stage.wait(10_000);
+        assert_eq!(stage.pings, 1 + 20);
+    }
+
+    #[test]
+    fn a_replica_can_still_be_asked_while_it_is_open() {
+        let mut stage = stage();
+        stage.opinions = [LEADERLESS; 5];
+        stage.wait(2_000);
+        stage.give(order(Request::Status, Route::Seat(3)));
+        assert_eq!((stage.router.is_reachable(), stage.only_sent().seat), (false, 3));
+    }
+}
+
+#[test]
+fn transfers_in_escrow_hold_no_room_in_a_router_that_follows_only_until_the_debit() {
+    let stage = Stage::new(2);
+    let mut stage = Stage { router: stage.router.following_until(Tier::Fast), ..stage };
+    for key in 0..10 {
+        stage.pay(key, Tier::Instant);
+        let sent = stage.only_sent();
+        stage.answer(&sent, tentative(key));
+        assert_eq!(stage.router.outstanding(), 1);
+        stage.answer(&sent, Status::Debited);
+    }
+    assert_eq!(stage.told(), ["tentative", "debited"].repeat(10));
+}

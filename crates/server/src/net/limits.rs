@@ -59,7 +59,8 @@ pub const COMPLAINTS_PER_S: u32 = 10;
 pub fn work(call: &Call, bytes: usize) -> usize {
     let Call::Request(_, request) = call else { return 1 + bytes / 256 };
     let answer = match request {
-        Request::Submit { .. } | Request::Lookup { .. } | Request::Close(_) | Request::Ping => 1,
+        Request::Submit { .. } | Request::Lookup { .. } | Request::Close(_) => 1,
+        Request::Ping | Request::Authorize(_) => 1,
         Request::Open(wallets) | Request::Balances(wallets) => 1 + wallets.len() / 8,
         Request::Feed { .. } | Request::History { .. } | Request::Status => 32,
         _ => 256,

@@ -40,6 +40,8 @@ fn native_requests(dev: &Dev, alice: WalletId, bob: WalletId) -> Vec<(Scope, Req
         (Scope::Read, Request::Feed { after: None, wallet: None, limit: u16::MAX }),
         (Scope::Read, Request::Lots),
         (Scope::Read, Request::Status),
+        (Scope::Read, Request::Authorize(Scope::Read)),
+        (Scope::Transfer, Request::Authorize(Scope::Transfer)),
         (Scope::Transfer, submit(Kind::Payment(bob), 1)),
         (Scope::Transfer, Request::Open(vec![dev.unopened(0)])),
         (Scope::Transfer, Request::Close(alice)),

@@ -1,0 +1,97 @@
+//! A circuit breaker for one shard: it opens when no leader has been heard from for two seconds.
+//!
+//! Orders are not its probes. When the leader has been quiet it sends pings of its own, so an idle
+//! client knows of an outage before its next order comes, and an open breaker closes within one
+//! round of pings of the shard's return.
+//!
+//! Only time spent probing counts toward opening. A client that was itself paused has asked nobody,
+//! and so does not blame the shard.
+
+use std::time::{Duration, Instant};
+
+/// How long a shard may go without a leader that answers. It outlasts a failover several times over.
+const OPEN_AFTER: Duration = Duration::from_secs(2);
+/// How long a leader may be quiet before it is pinged.
+const PROBE_AFTER: Duration = Duration::from_millis(500);
+/// The time between two rounds of pings, while no leader answers.
+const PROBE_GAP: Duration = Duration::from_millis(100);
+
+/// Whom to ping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Probe {
+    Leader,
+    EverySeat,
+}
+
+#[derive(Debug)]
+pub(super) struct Breaker {
+    state: State,
+    next_probe: Instant,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum State {
+    Closed,
+    Probing { since: Instant },
+    Open { since: Instant },
+}
+
+impl Breaker {
+    pub fn new(now: Instant) -> Self {
+        Self { state: State::Closed, next_probe: now + PROBE_AFTER }
+    }
+
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, State::Open { .. })
+    }
+
+    /// For how long its pings have gone without a leader's answer.
+    pub fn probing_for(&self, now: Instant) -> Duration {
+        match self.state {
+            State::Closed => Duration::ZERO,
+            State::Probing { since } | State::Open { since } => now - since,
+        }
+    }
+
+    /// Notes that the leader has answered something.
+    pub fn note_leader(&mut self, now: Instant) {
+        *self = Self::new(now);
+    }
+
+    /// Whom to ping now, if anyone.
+    pub fn poll_probe(&mut self, now: Instant) -> Option<Probe> {
+        if now < self.next_probe {
+            return None;
+        }
+        self.next_probe = now + PROBE_GAP;
+        match self.state {
+            State::Closed => {
+                self.state = State::Probing { since: now };
+                Some(Probe::Leader)
+            }
+            State::Probing { .. } | State::Open { .. } => Some(Probe::EverySeat),
+        }
+    }
+
+    /// Opens if it is time to, and says whether this call did that.
+    pub fn poll_open(&mut self, now: Instant) -> bool {
+        match self.state {
+            State::Probing { since } if now >= opens_at(since) => {
+                self.state = State::Open { since };
+                true
+            }
+            State::Closed | State::Probing { .. } | State::Open { .. } => false,
+        }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        match self.state {
+            State::Probing { since } => self.next_probe.min(opens_at(since)),
+            State::Closed | State::Open { .. } => self.next_probe,
+        }
+    }
+}
+
+fn opens_at(probing_since: Instant) -> Instant {
+    probing_since + (OPEN_AFTER - PROBE_AFTER)
+}
