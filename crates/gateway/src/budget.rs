@@ -1,7 +1,8 @@
 //! The memory that large requests and answers may hold, all together.
 //!
 //! A connection has one request in flight, so the limit on connections bounds the small ones. They
-//! are not charged, and so no flood of large ones can keep a single transfer out.
+//! are not charged, and so no flood of large ones can keep a single transfer out. Callers
+//! with different rights have different budgets, so that nobody can use up what is meant for others.
 
 use std::sync::Arc;
 
@@ -9,21 +10,38 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::api::{Code, Problem};
 
-const BUDGET_BYTES: usize = 64 << 20;
-
-/// Part of the budget, which returns when it is dropped.
+/// Part of a budget, which returns when it is dropped.
 pub type Charge = OwnedSemaphorePermit;
+
+pub struct Budgets {
+    /// For batches and bulk openings, with their bodies and answers.
+    pub writes: Budget,
+    /// For the answers to reads.
+    pub reads: Budget,
+    /// For the answers that need no token.
+    pub public: Budget,
+}
+
+impl Budgets {
+    pub fn new() -> Self {
+        Self {
+            writes: Budget::new(64 << 20),
+            reads: Budget::new(16 << 20),
+            public: Budget::new(16 << 20),
+        }
+    }
+}
 
 pub struct Budget(Arc<Semaphore>);
 
 impl Budget {
-    pub fn new() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+    fn new(bytes: usize) -> Self {
+        Self(Arc::new(Semaphore::new(bytes)))
     }
 
     pub fn charge(&self, bytes: usize) -> Result<Charge, Problem> {
         let busy = "the gateway has too many large requests in flight; try again shortly";
-        let charge = self.0.clone().try_acquire_many_owned(bytes.min(BUDGET_BYTES + 1) as u32);
+        let charge = self.0.clone().try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX));
         charge.map_err(|_| Problem::new(Code::Overloaded, busy))
     }
 }

@@ -19,9 +19,10 @@ use tower_service::Service;
 use crate::{
     Gateway,
     api::{Code, Effect, Problem},
-    budget::Charge,
+    budget::{Budget, Charge},
     extract::turned_away,
-    origin, strangers,
+    origin,
+    routes::RouteClass,
 };
 
 /// Room for the largest batch, with the longest keys and numbers.
@@ -64,20 +65,20 @@ impl Door {
         let (parts, body) = request.into_parts();
         let body = self.admit(&parts, body).await.map_err(|why| turned_away(&parts.method, why))?;
         let effect = (!parts.method.is_safe()).then_some(Effect::Unknown);
+        let budget = self.budget_for_answer(&parts);
         let request = Request::from_parts(parts, Body::from(body.bytes));
         let Ok(response) = self.router.clone().call(request).await;
         drop(body.charge);
-        self.charge_if_large(response).await.map_err(|full| Problem { effect, ..full })
+        charge_if_large(budget, response).await.map_err(|full| Problem { effect, ..full })
     }
 
-    async fn charge_if_large(&self, response: Response) -> Result<Response, Problem> {
-        if response.body().size_hint().exact().is_none_or(|size| size <= SMALL_ANSWER_BYTES) {
-            return Ok(response);
+    fn budget_for_answer(&self, parts: &Parts) -> &Budget {
+        let budgets = &self.gateway.budgets;
+        match RouteClass::of(parts.uri.path()) {
+            RouteClass::Public => &budgets.public,
+            RouteClass::Protected | RouteClass::Stream if parts.method.is_safe() => &budgets.reads,
+            RouteClass::Protected | RouteClass::Stream => &budgets.writes,
         }
-        let (parts, body) = response.into_parts();
-        let bytes = body.collect().await.expect("a body of known size is in memory").to_bytes();
-        let charge = Some(self.gateway.budget.charge(bytes.len())?);
-        Ok(Response::from_parts(parts, Bytes::from_owner(Charged { bytes, charge }).into()))
     }
 
     async fn admit(&self, parts: &Parts, mut body: Incoming) -> Result<Charged<Vec<u8>>, Problem> {
@@ -93,6 +94,7 @@ impl Door {
 
     async fn read(&self, parts: &Parts, body: &mut Incoming) -> Result<Charged<Vec<u8>>, Problem> {
         self.check_origin(parts)?;
+        let Gateway { client, transfer_tokens, budgets, .. } = &*self.gateway;
         let mut read = Charged::<Vec<u8>>::default();
         while let Some(frame) = body.frame().await {
             let frame = frame.map_err(|error| Problem::new(Code::BodyIncomplete, error))?;
@@ -102,11 +104,12 @@ impl Door {
                 return Err(Problem::new(Code::BodyTooLarge, "a body is at most 4 MiB; split it"));
             }
             match &mut read.charge {
-                Some(charge) => charge.merge(self.gateway.budget.charge(data.len())?),
+                Some(charge) => charge.merge(budgets.writes.charge(data.len())?),
                 None if size <= SMALL_BODY_BYTES => {}
                 None => {
-                    strangers::refuse(&self.gateway, &parts.headers).await?;
-                    read.charge = Some(self.gateway.budget.charge(size)?);
+                    // Only batches and bulk openings need a large body, and both need this scope.
+                    transfer_tokens.check(client, &parts.headers).await?;
+                    read.charge = Some(budgets.writes.charge(size)?);
                 }
             }
             read.bytes.extend_from_slice(data);
@@ -124,4 +127,14 @@ impl Door {
         };
         Err(Problem::new(Code::ForeignOrigin, detail))
     }
+}
+
+async fn charge_if_large(budget: &Budget, response: Response) -> Result<Response, Problem> {
+    if response.body().size_hint().exact().is_none_or(|size| size <= SMALL_ANSWER_BYTES) {
+        return Ok(response);
+    }
+    let (parts, body) = response.into_parts();
+    let bytes = body.collect().await.expect("a body of known size is in memory").to_bytes();
+    let charge = Some(budget.charge(bytes.len())?);
+    Ok(Response::from_parts(parts, Bytes::from_owner(Charged { bytes, charge }).into()))
 }

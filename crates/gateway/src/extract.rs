@@ -14,8 +14,7 @@ use tollgate_wire::Token;
 
 use crate::{
     Gateway,
-    api::{Code, Problem},
-    strangers,
+    api::{Code, Effect, Problem},
 };
 
 /// Far longer than any real token. It is passed on, so it must not be allowed to fill a frame.
@@ -36,14 +35,14 @@ impl FromRequestParts<Arc<Gateway>> for Caller {
     }
 }
 
-/// A [`Caller`] whose token is known to be genuine, and who may therefore spend the budget.
+/// A [`Caller`] who is known to have the `transfer` scope, and so may spend the budget for writes.
 pub struct KnownCaller(pub Client);
 
 impl FromRequestParts<Arc<Gateway>> for KnownCaller {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, state: &Arc<Gateway>) -> Result<Self, Problem> {
-        let known = strangers::refuse(state, &parts.headers).await;
+        let known = state.transfer_tokens.check(&state.client, &parts.headers).await;
         known.map_err(|why| turned_away(&parts.method, why))?;
         Ok(Self(Caller::from_request_parts(parts, state).await?.0))
     }
@@ -68,7 +67,14 @@ pub fn bearer(headers: &HeaderMap) -> Result<Token, Problem> {
 /// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as
 /// news of the transfer that it asked about.
 pub fn turned_away(method: &Method, problem: Problem) -> Problem {
-    if method.is_safe() { problem } else { problem.without_effect() }
+    if method.is_safe() {
+        problem
+    } else if problem.code == Code::Unavailable {
+        // As whenever no leader is reached, since the same request may have been sent before.
+        Problem { effect: Some(Effect::Unknown), ..problem }
+    } else {
+        problem.without_effect()
+    }
 }
 
 /// The body's bytes, which the door has already read and limited.

@@ -129,7 +129,10 @@ impl Follower {
                 Err(problem) if !problem.is_transient() => {
                     return (Vec::new(), News::Refused(problem));
                 }
-                Err(_) if self.stalled => tokio::time::sleep(RETRY_PAUSE).await,
+                Err(_) if self.stalled => {
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    self.client.until_reachable(self.shard).await;
+                }
                 Err(_) => {
                     self.stalled = true;
                     return (Vec::new(), News::Stalled);

@@ -6,6 +6,7 @@
 
 pub mod api;
 mod budget;
+mod connections;
 mod cursor;
 mod door;
 mod extract;
@@ -18,20 +19,22 @@ mod listener;
 mod metrics;
 mod origin;
 mod routes;
-mod strangers;
 mod survey;
+mod tokens;
 
-use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
+use tollgate_ledger::Tier;
 use tollgate_wire::{Cluster, tls::SecretsDir};
 
 use crate::{
-    budget::Budget, door::Door, feed::Feeds, metrics::Meters, strangers::KnownTokens,
-    survey::Surveyor,
+    budget::Budgets, door::Door, feed::Feeds, metrics::Meters, survey::Surveyor,
+    tokens::TransferTokens,
 };
 
 /// How long a request may take. It outlasts a failover several times over.
@@ -44,6 +47,8 @@ pub struct Options {
     pub cluster: Cluster,
     /// Where to listen.
     pub listen: SocketAddr,
+    /// The most connections that it keeps. Beyond that, a new one displaces the least useful.
+    pub connections_max: NonZeroU32,
     /// The machine that it runs on: whose certificate it shows, and whose replicas its metrics
     /// tell of. With none, the first machine's certificate and every replica.
     pub machine: Option<String>,
@@ -65,8 +70,10 @@ struct Gateway {
     everywhere: Surveyor,
     nearby: Surveyor,
     meters: Meters,
-    budget: Budget,
-    known_tokens: KnownTokens,
+    budgets: Budgets,
+    transfer_tokens: TransferTokens,
+    /// Places for lookups that wait long. They may hold a fifth of the connections.
+    long_polls: Semaphore,
     feeds: Feeds,
     stopping: CancellationToken,
 }
@@ -77,8 +84,15 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
     let (tls, ca_pem) = options.tls()?.unzip();
     let Options { cluster, listen, machine, dev_control, .. } = options;
     let is_dev = cluster.dev;
-    let client_options =
-        tollgate_client::Options { ca_pem, deadline: DEADLINE, ..Default::default() };
+    let connections_max = listener::connections_allowed(options.connections_max);
+    let client_options = tollgate_client::Options {
+        ca_pem,
+        deadline: DEADLINE,
+        circuit_breaker: true,
+        // It follows a transfer only so that a revert is committed and told.
+        follow_until: Tier::Fast,
+        ..Default::default()
+    };
     let gateway = Arc::new(Gateway {
         is_open: cluster.root_token_hash.is_none(),
         is_dev,
@@ -86,8 +100,9 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         everywhere: Surveyor::new(None),
         nearby: Surveyor::new(machine),
         meters: Meters::new(),
-        budget: Budget::new(),
-        known_tokens: KnownTokens::default(),
+        budgets: Budgets::new(),
+        transfer_tokens: TransferTokens::default(),
+        long_polls: Semaphore::new(connections_max / 5),
         feeds: Feeds::new(),
         stopping: CancellationToken::new(),
     });
@@ -101,7 +116,7 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         shutdown.await;
         gateway.stopping.cancel();
     };
-    tokio::join!(stop, listener::serve(listener, tls, door, &gateway.stopping));
+    tokio::join!(stop, listener::serve(listener, connections_max, tls, door, &gateway.stopping));
     Ok(())
 }
 

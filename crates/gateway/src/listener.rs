@@ -1,8 +1,16 @@
 //! Connections: accepting them, bounding them, and letting them finish.
 
-use std::{convert::Infallible, io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    num::NonZeroU32,
+    os::fd::AsFd,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
-use hyper::{server::conn::http1, service::service_fn};
+use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use socket2::SockRef;
 use tokio::{
@@ -15,10 +23,12 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tollgate_wire::tcp;
 
-use crate::door::Door;
+use crate::{
+    connections::{Connections, Slot},
+    door::Door,
+    routes::RouteClass,
+};
 
-/// Further connections wait in the kernel's backlog.
-const CONNECTIONS_MAX: usize = 10_000;
 const BACKLOG: u32 = 4_096;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// From the end of one request until the next one's head is whole, so also the idle time.
@@ -30,10 +40,22 @@ const UNREAD_TIME_MAX: Duration = Duration::from_secs(30);
 const BUFFER_BYTES_MAX: usize = 64 << 10;
 /// Longer than a transfer's deadline, so that none that was accepted goes unanswered.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(6);
+/// How long a connection that is evicted may take to finish its request.
+const EVICTION_GRACE: Duration = Duration::from_secs(1);
+
+/// How many connections there are descriptors for, up to `wanted`. Raises the process's limit as
+/// far as it must and may.
+pub fn connections_allowed(wanted: NonZeroU32) -> usize {
+    // The other half is for connections that are closing, and for those to replicas.
+    let wanted = u64::from(wanted.get());
+    let allowed = rlimit::increase_nofile_limit(2 * wanted).map_or(wanted, |limit| limit / 2);
+    if allowed < wanted {
+        tracing::warn!(allowed, wanted, "the limit on open files allows fewer connections");
+    }
+    allowed.clamp(1, wanted) as usize
+}
 
 pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    // Connections to replicas need descriptors too. With too few, accepting waits and says so.
-    let _ = rlimit::increase_nofile_limit(2 * CONNECTIONS_MAX as u64);
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     // A connection's first timeout is fixed by its handshake, before it can be tuned itself.
@@ -45,19 +67,25 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 /// Serves until `stopping`, and then until the requests in flight are answered.
 pub async fn serve(
     listener: TcpListener,
+    connections_max: usize,
     tls: Option<TlsAcceptor>,
     door: Arc<Door>,
     stopping: &CancellationToken,
 ) {
-    let mut connections = JoinSet::new();
+    let (mut tasks, mut connections) = (JoinSet::new(), Connections::new(connections_max));
+    // The rest is room for those that were evicted and are finishing a request.
+    let tasks_max = connections_max + connections_max.div_ceil(4);
     loop {
         tokio::select! {
             () = stopping.cancelled() => break,
-            Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < CONNECTIONS_MAX => match accepted {
+            Some(ended) = tasks.join_next_with_id() => {
+                connections.remove(ended.map_or_else(|panic| panic.id(), |(id, ())| id));
+            }
+            accepted = listener.accept(), if tasks.len() < tasks_max => match accepted {
                 Ok((stream, _)) => {
-                    let stopping = stopping.child_token();
-                    connections.spawn(connection(stream, tls.clone(), door.clone(), stopping));
+                    let slot = Slot::new(Instant::now(), stopping.child_token());
+                    let task = connection(stream, tls.clone(), door.clone(), slot.clone());
+                    connections.insert(tasks.spawn(task).id(), slot);
                 }
                 Err(error) => {
                     // Out of descriptors, most likely, which trying again at once will not cure.
@@ -68,25 +96,20 @@ pub async fn serve(
         }
     }
     drop(listener);
-    let drained = async { while connections.join_next().await.is_some() {} };
+    let drained = async { while tasks.join_next().await.is_some() {} };
     if timeout(DRAIN_TIME_MAX, drained).await.is_err() {
-        tracing::warn!(connections = connections.len(), "closing connections that are still busy");
+        tracing::warn!(connections = tasks.len(), "closing connections that are still busy");
     }
 }
 
-async fn connection(
-    stream: TcpStream,
-    tls: Option<TlsAcceptor>,
-    door: Arc<Door>,
-    stopping: CancellationToken,
-) {
+async fn connection(stream: TcpStream, tls: Option<TlsAcceptor>, door: Arc<Door>, slot: Arc<Slot>) {
     if let Err(error) = tune(&stream) {
         return tracing::debug!(%error, "a connection was lost at once");
     }
-    let Some(tls) = tls else { return converse(stream, &door, &stopping).await };
+    let Some(tls) = tls else { return converse(stream, &door, &slot).await };
     let handshake = timeout(HANDSHAKE_TIME_MAX, tls.accept(stream));
-    if let Some(Ok(Ok(stream))) = stopping.run_until_cancelled(handshake).await {
-        converse(stream, &door, &stopping).await;
+    if let Some(Ok(Ok(stream))) = slot.closing.run_until_cancelled(handshake).await {
+        converse(stream, &door, &slot).await;
     }
 }
 
@@ -100,20 +123,24 @@ fn tune(socket: &impl AsFd) -> io::Result<()> {
     socket.set_keepalive(false)
 }
 
-async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    door: &Door,
-    stopping: &CancellationToken,
-) {
-    let service = service_fn(|request| async { Ok::<_, Infallible>(door.handle(request).await) });
+async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, door: &Door, slot: &Slot) {
+    let service = service_fn(|request: Request<Incoming>| async {
+        let route = RouteClass::of(request.uri().path());
+        let response = door.handle(request).await;
+        if response.status().is_success() {
+            slot.note_success(Instant::now(), route);
+        }
+        Ok::<_, Infallible>(response)
+    });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEAD_TIME_MAX)
         .max_buf_size(BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(stream), service);
     let mut connection = std::pin::pin!(connection);
-    if stopping.run_until_cancelled(connection.as_mut()).await.is_none() {
+    if slot.closing.run_until_cancelled(connection.as_mut()).await.is_none() {
         connection.as_mut().graceful_shutdown();
-        _ = connection.await;
+        let is_stopping = door.gateway.stopping.is_cancelled();
+        _ = timeout(if is_stopping { DRAIN_TIME_MAX } else { EVICTION_GRACE }, connection).await;
     }
 }

@@ -38,6 +38,29 @@ use crate::{
 )]
 struct Document;
 
+/// What it says of a caller that a request for some path succeeds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RouteClass {
+    /// Nothing, since the path needs no token.
+    Public,
+    /// The caller has a genuine token.
+    Protected,
+    /// So it has, and its connection now carries an event stream.
+    Stream,
+}
+
+impl RouteClass {
+    pub fn of(path: &str) -> Self {
+        match path {
+            "/v1/cluster" => Self::Public,
+            "/v1/events" => Self::Stream,
+            "/metrics" => Self::Protected,
+            _ if path.starts_with("/v1/") => Self::Protected,
+            _ => Self::Public,
+        }
+    }
+}
+
 /// The whole API. It takes faults only if there is a dev `supervisor` to pass them to.
 pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> Router {
     let mut api = OpenApiRouter::with_openapi(Document::openapi())
@@ -78,7 +101,7 @@ fn finish(mut document: openapi::OpenApi) -> Bytes {
     document.components.get_or_insert_default().add_security_scheme("token", bearer);
     let errors = [
         ("4XX", "It was refused. A 429 has `Retry-After`"),
-        ("503", "A shard did not answer in time. Has `Retry-After`"),
+        ("503", "A shard cannot be reached, or did not answer in time. Has `Retry-After`"),
     ];
     let paths = document.paths.paths.values_mut();
     let operations = paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.delete]);

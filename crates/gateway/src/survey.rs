@@ -19,10 +19,13 @@ use futures::{
 };
 use tokio::sync::Mutex;
 use tollgate_client::Client;
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{Scope, ShardId};
 use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Seat, Settings};
 
-use crate::api::{Checkpoint, Code, Problem};
+use crate::{
+    api::{Checkpoint, Code, Problem},
+    tokens,
+};
 
 /// How long a survey is shown.
 const FRESH: Duration = Duration::from_millis(400);
@@ -83,9 +86,7 @@ impl Surveyor {
     /// A recent survey, if `caller` may read.
     pub async fn survey(&self, caller: &Client) -> Result<Arc<Survey>, Problem> {
         let caller = caller.with_deadline(REPLICA_WAIT);
-        if caller.cluster().root_token_hash.is_some() {
-            self.check_token(&caller).await?;
-        }
+        self.check_token(&caller).await?;
         // Held throughout, so that however many ask, one survey is under way.
         let mut latest = self.latest.lock().await;
         if let Some(survey) = latest.as_ref().filter(|survey| survey.finished.elapsed() < FRESH) {
@@ -97,17 +98,17 @@ impl Surveyor {
 
     /// Asks a leader, since it knows of the latest revocation. But status matters most when there
     /// is none, so then any replica's word will do.
-    pub async fn check_token(&self, caller: &Client) -> Result<(), Problem> {
-        let caller = caller.with_deadline(REPLICA_WAIT);
+    async fn check_token(&self, caller: &Client) -> Result<(), Problem> {
+        match tokens::authorize(caller, Scope::Read).await {
+            Err(problem) if problem.is_transient() => {}
+            verdict => return verdict,
+        }
         let verdict = |reply: Result<Reply, tollgate_client::Error>| {
             Some(reply.map(drop).map_err(Problem::from))
                 .filter(|verdict| !verdict.as_ref().is_err_and(Problem::is_transient))
         };
         let cluster = caller.cluster();
         let (first, nodes) = (self.take_turn(&cluster), cluster.nodes().collect::<Vec<_>>());
-        if let Some(verdict) = verdict(caller.ask(first.shard, Request::Status).await) {
-            return verdict;
-        }
         let spread = nodes
             .iter()
             .cycle()

@@ -2,6 +2,7 @@
 
 use std::{
     net::{IpAddr, SocketAddr},
+    num::NonZeroU32,
     path::PathBuf,
 };
 
@@ -21,6 +22,14 @@ pub struct Args {
     /// Where to listen [default: the machine's gateway port]
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
+    /// The most connections that it keeps. Beyond that, a new one displaces the least useful
+    #[arg(
+        long,
+        env = "TOLLGATE_GATEWAY_CONNECTIONS_MAX",
+        default_value = "10000",
+        value_name = "N"
+    )]
+    connections_max: NonZeroU32,
     /// The folder of certificates, if the cluster has TLS
     #[arg(long, value_name = "DIR")]
     secrets: Option<PathBuf>,
@@ -44,7 +53,7 @@ fn usual_threads() -> u16 {
 }
 
 pub async fn run(args: Args) -> Result<Exit> {
-    let Args { machine: name, secrets, insecure, dev_control, .. } = args;
+    let Args { machine: name, connections_max, secrets, insecure, dev_control, .. } = args;
     args.logging.start();
     let stop = signals::stop()?;
     let cluster = read_cluster(&args.cluster)?;
@@ -52,8 +61,15 @@ pub async fn run(args: Args) -> Result<Exit> {
     let ip: IpAddr = listen_ip(machine);
     let listen = args.listen.unwrap_or((ip, machine.gateway_port).into());
     let machine = Some(name);
-    let options =
-        tollgate_gateway::Options { cluster, machine, listen, secrets, insecure, dev_control };
+    let options = tollgate_gateway::Options {
+        cluster,
+        machine,
+        listen,
+        connections_max,
+        secrets,
+        insecure,
+        dev_control,
+    };
     tollgate_gateway::run(options, stop).await?;
     Ok(Exit::Done)
 }

@@ -68,7 +68,7 @@ pub enum Code {
     FundsPending,
     /// The gateway or a shard has too much to do.
     Overloaded,
-    /// A shard did not answer in time.
+    /// A shard cannot be reached, or did not answer in time.
     Unavailable,
 }
 

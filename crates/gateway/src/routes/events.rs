@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize, de::value::StrDeserializer};
 use serde_json::json;
 use tokio::{sync::OwnedSemaphorePermit, time::Interval};
 use tollgate_client::Client;
-use tollgate_ledger::{Fact, ShardId, WalletId};
+use tollgate_ledger::{Fact, Scope, ShardId, WalletId};
 use tollgate_wire::{Cursor, FeedItem};
 use utoipa::IntoParams;
 
@@ -32,6 +32,7 @@ use crate::{
     cursor::{START, StreamCursor},
     extract::{Caller, Query},
     feed::{self, News},
+    tokens,
 };
 
 /// How often the cursor is repeated, which also shows that the stream is alive.
@@ -78,6 +79,7 @@ pub async fn events(
     let resumed =
         resumed.map(|text| parse_cursor(text, &cluster.id, shards.clone())).transpose()?;
 
+    tokens::authorize(&client, Scope::Read).await?;
     let room = gateway.feeds.reserve(shards.len())?;
     let starts = starts(&client, shards.clone(), resumed.as_ref(), from_start).await?;
     let events = starts.iter().map(|start| start.event).collect();
@@ -97,8 +99,13 @@ pub async fn events(
         _room: room,
     };
     let messages = reader.into_stream().take_until(gateway.stopping.clone().cancelled_owned());
-    // Proxies that buffer would hold a revert back.
-    Ok(([(header::HeaderName::from_static("x-accel-buffering"), "no")], Sse::new(messages)))
+    let headers = [
+        // Proxies that buffer would hold a revert back.
+        (header::HeaderName::from_static("x-accel-buffering"), "no"),
+        // A stream's connection is the last to be evicted, so it must not outlive the stream.
+        (header::CONNECTION, "close"),
+    ];
+    Ok((headers, Sse::new(messages)))
 }
 
 impl Subscription {

@@ -8,13 +8,14 @@ use std::{
 use axum::{Json, extract::State};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tollgate_client::Client;
-use tollgate_ledger::{Tier, Transfer, TransferId};
+use tokio::time::timeout_at;
+use tollgate_client::{self as client, Client, ErrorKind, Handle};
+use tollgate_ledger::{ShardId, Tier, Transfer, TransferId};
 use tollgate_wire::{BATCH_MAX, Refusal, Ticket, after_flaw};
 use utoipa::IntoParams;
 
 use crate::{
-    Gateway,
+    DEADLINE, Gateway,
     api::{
         Batch, BatchResult, BatchResults, Code, Effect, IssueRequest, Outcome, Problem,
         RedemptionRequest, Text, TierName, TransferRequest,
@@ -28,6 +29,8 @@ use crate::{
 const PAYMENT_BYTES: usize = 512;
 const WAIT_MS_DEFAULT: u64 = 8_000;
 const WAIT_MS_MAX: u64 = 60_000;
+/// How long a lookup may wait without one of the places for long polls.
+const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// For the present status, once a wait has run out.
 const LAST_LOOK: Duration = Duration::from_secs(1);
 
@@ -67,8 +70,11 @@ pub async fn batch(
 ) -> Result<Json<BatchResults>, Problem> {
     header.refuse_for_batch()?;
     let items = split(&json)?;
-    let _charge =
-        gateway.budget.charge(items.len() * PAYMENT_BYTES).map_err(Problem::without_effect)?;
+    let _charge = gateway
+        .budgets
+        .writes
+        .charge(items.len() * PAYMENT_BYTES)
+        .map_err(Problem::without_effect)?;
     let mut sent = Vec::with_capacity(items.len());
     for item in items {
         let request = decode_object(item.get().as_bytes());
@@ -164,7 +170,7 @@ fn pay(
     client: &Client,
     mut request: TransferRequest,
     header: IdempotencyKey,
-) -> Result<impl Future<Output = Result<Outcome, Problem>> + use<>, Problem> {
+) -> Result<impl Future<Output = Result<Outcome, Problem>>, Problem> {
     let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
     let downgrade = request.downgrade.unwrap_or(true);
     let after = request.after.take();
@@ -179,16 +185,79 @@ fn submit(
     tier: Tier,
     downgrade: bool,
     after: Option<Vec<Text<TransferId>>>,
-) -> impl Future<Output = Result<Outcome, Problem>> + use<> {
+) -> impl Future<Output = Result<Outcome, Problem>> {
     let id = transfer.id.clone();
+    let wait = Wait::of(client, &transfer, tier);
     let after: Vec<_> = after.into_iter().flatten().map(|id| id.0).collect();
     let sent = match transfer.flaw().or_else(|| after_flaw(&after)) {
         Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
-        None => Ok(client.submit_after(transfer, tier, downgrade, after)),
+        None => Ok(client.submit_after(transfer, wait.tier(), downgrade, after)),
     };
     async move {
-        let acknowledged = sent?.acknowledged().await;
+        let acknowledged = wait.until_over(client, sent?).await;
         acknowledged.map(Outcome::from).map_err(|error| Problem::of_transfer(id, error))
+    }
+}
+
+/// What a transfer's answer waits for. It never waits for a shard that is known to be unreachable,
+/// since it would hold a connection, or a whole batch, for nothing.
+#[derive(Clone, Copy)]
+enum Wait {
+    /// The payer's shard alone, at this tier.
+    Payer(Tier),
+    /// The credit on the payee's shard, for as long as that is reachable.
+    Credit(ShardId),
+    /// Only the debit, although safe was asked for, because the payee's shard is unreachable.
+    Escrow(ShardId),
+}
+
+impl Wait {
+    fn of(client: &Client, transfer: &Transfer, tier: Tier) -> Self {
+        let payee = transfer.payee().filter(|_| tier == Tier::Safe);
+        match payee.map(|payee| client.shard_of(payee)) {
+            None => Self::Payer(tier),
+            Some(shard) if shard == client.shard_of(transfer.id.wallet) => Self::Payer(tier),
+            Some(shard) if client.is_reachable(shard) => Self::Credit(shard),
+            Some(shard) => Self::Escrow(shard),
+        }
+    }
+
+    /// The tier to ask the payer's shard for.
+    fn tier(self) -> Tier {
+        match self {
+            Self::Payer(tier) => tier,
+            Self::Credit(_) => Tier::Safe,
+            Self::Escrow(_) => Tier::Fast,
+        }
+    }
+
+    async fn until_over(
+        self,
+        client: &Client,
+        sent: Handle,
+    ) -> Result<client::Outcome, client::Error> {
+        let unreachable = |shard, progress| {
+            let why = format!(
+                "the payee's shard {shard} cannot be reached, and the payment {progress}; ask \
+                 again under the same ID"
+            );
+            client::Error { kind: ErrorKind::Unreachable(why), effect: client::Effect::Unknown }
+        };
+        match self {
+            Self::Payer(_) => sent.acknowledged().await,
+            Self::Credit(shard) => tokio::select! {
+                biased;
+                acknowledged = sent.acknowledged() => acknowledged,
+                () = client.until_unreachable(shard) => Err(unreachable(shard, "may be in escrow")),
+            },
+            Self::Escrow(shard) => {
+                let outcome = sent.acknowledged().await?;
+                if !outcome.status.satisfies(Tier::Safe) {
+                    return Err(unreachable(shard, "is in escrow"));
+                }
+                Ok(client::Outcome { tier: Tier::Safe, ..outcome })
+            }
+        }
     }
 }
 
@@ -217,6 +286,7 @@ pub struct Lookup {
     responses((status = 200, description = "Its status", body = Outcome,
         headers(("Tollgate-Leader" = String, description = "The gateway beside the shard's leader")))))]
 pub async fn lookup(
+    State(gateway): State<Arc<Gateway>>,
     Caller(client): Caller,
     Path(Text(id)): Path<Text<TransferId>>,
     Query(query): Query<Lookup>,
@@ -228,14 +298,35 @@ pub async fn lookup(
         let detail = format_args!("timeout_ms is from 1 to {WAIT_MS_MAX}");
         return Err(Problem::new(Code::InvalidInput, detail));
     }
+    let end = Instant::now() + Duration::from_millis(timeout_ms);
+    let time_left = || end.saturating_duration_since(Instant::now());
     let look = async |wait, deadline| {
-        let found = client.with_deadline(deadline).lookup(id.clone(), ticket.clone(), wait).await;
-        found.map(|outcome| Hinted::new(&client, id.wallet, outcome.into())).map_err(Problem::from)
+        client.with_deadline(deadline).lookup(id.clone(), ticket.clone(), wait).await
     };
-    match look(wait, Duration::from_millis(timeout_ms)).await {
-        Err(problem) if problem.is_transient() => look(Tier::Instant, LAST_LOOK).await,
-        answer => answer,
+
+    let waits = wait != Tier::Instant;
+    let mut found = look(wait, time_left().min(if waits { SHORT_WAIT } else { DEADLINE })).await;
+    if waits
+        && is_unanswered(&found)
+        && let Ok(_place) = gateway.long_polls.try_acquire()
+    {
+        let shard = client.shard_of(id.wallet);
+        while is_unanswered(&found) && !time_left().is_zero() {
+            _ = timeout_at(end.into(), client.until_reachable(shard)).await;
+            // In slices, so that a caller who hangs up leaves nothing waiting for a minute.
+            found = look(wait, time_left().min(DEADLINE)).await;
+        }
     }
+    let outcome = match found.map_err(Problem::from) {
+        Err(problem) if problem.is_transient() => look(Tier::Instant, LAST_LOOK).await?,
+        found => found?,
+    };
+    Ok(Hinted::new(&client, id.wallet, outcome.into()))
+}
+
+fn is_unanswered(found: &Result<client::Outcome, client::Error>) -> bool {
+    let kind = found.as_ref().err().map(|error| &error.kind);
+    matches!(kind, Some(ErrorKind::Deadline | ErrorKind::Unreachable(_)))
 }
 
 fn ticket_for(id: &TransferId, text: &str) -> Result<Ticket, Problem> {

@@ -37,7 +37,8 @@ pub async fn open(
 ) -> Result<Json<Opened>, Problem> {
     let wallets = named(&request).map_err(Problem::without_effect)?;
     let count = wallets.len();
-    let _charge = gateway.budget.charge(count * WALLET_BYTES).map_err(Problem::without_effect)?;
+    let _charge =
+        gateway.budgets.writes.charge(count * WALLET_BYTES).map_err(Problem::without_effect)?;
     match client.open(wallets).await?.as_slice() {
         [] => Ok(Json(Opened { id: request.id, count })),
         closed => {

@@ -5,6 +5,7 @@ use serde_json::json;
 use tokio::{io::AsyncWriteExt, net::TcpStream};
 use tokio_rustls::TlsConnector;
 use tollgate_ledger::{Grant, Scope};
+use tollgate_local::Action;
 use tollgate_wire::{Token, tls};
 
 use super::Http;
@@ -67,6 +68,52 @@ async fn a_caller_without_a_genuine_token_cannot_spend_the_budget() {
     let junk = guesser.post("/v1/transfers/batch", json!(vec![1; 2_000])).await;
     assert_eq!(junk.problem(401, "unauthenticated")["effect"], "none");
     guesser.post("/v1/wallets", &large).await.problem(401, "unauthenticated");
+}
+
+/// A caller whose token has only this scope.
+async fn caller_with(dev: &Dev, scope: Scope) -> Http {
+    let token = Token::from(scope.name());
+    let grant = Grant { token: token.hash(), name: scope.name().into(), scopes: vec![scope] };
+    dev.client.grant(grant).await.unwrap();
+    Http::new(dev).with("authorization", format!("Bearer {}", token.expose()))
+}
+
+/// Only the gateway ever reads junk. So an answer about the junk shows that it was let in, and was
+/// charged to the budget.
+#[tokio::test]
+async fn the_budget_is_spent_only_once_a_leader_has_vouched_for_the_transfer_scope() {
+    let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
+    let (payer, reader) =
+        (caller_with(&dev, Scope::Transfer).await, caller_with(&dev, Scope::Read).await);
+    let (batch, large) = (json!([1]), "x".repeat(1 << 20));
+    payer.post("/v1/transfers/batch", &batch).await.ok();
+    payer.post("/v1/transfers", &large).await.problem(400, "malformed_json");
+    reader.post("/v1/transfers/batch", &batch).await.problem(403, "forbidden");
+    reader.post("/v1/transfers", &large).await.problem(403, "forbidden");
+
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+    let guesser = Http::new(&dev).with("authorization", "Bearer guess");
+    guesser.once("POST /v1/transfers/batch", &batch).await.problem(503, "unavailable");
+    guesser.once("POST /v1/transfers", &large).await.problem(503, "unavailable");
+}
+
+#[tokio::test]
+async fn only_a_token_that_may_read_competes_for_the_places_of_streams() {
+    let dev = Dev::start_with(16, 1, |config| config.secure = true).await;
+    let (reader, payer) =
+        (caller_with(&dev, Scope::Read).await, caller_with(&dev, Scope::Transfer).await);
+    let guesser = Http::new(&dev).with("authorization", "Bearer guess");
+    let _all_but_one = join_all((1..2_048 / 16).map(|_| reader.events(""))).await;
+
+    // Whoever held the last place for a moment would have the others refused as overloaded.
+    dev.fault(Action::PauseLeader, 5).await.unwrap();
+    let intrude = async |_| {
+        guesser.get("/v1/events").await.problem(401, "unauthenticated");
+        payer.get("/v1/events").await.problem(403, "forbidden");
+    };
+    let (_, _last) = tokio::join!(join_all((0..20).map(intrude)), reader.events(""));
+    intrude(0).await;
+    reader.get("/v1/events").await.problem(429, "overloaded");
 }
 
 #[tokio::test]

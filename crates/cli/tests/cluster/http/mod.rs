@@ -5,6 +5,7 @@ mod bad_input;
 mod events;
 mod keys;
 mod operations;
+mod outage;
 mod retention;
 mod transfers;
 

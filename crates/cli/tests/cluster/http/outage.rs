@@ -1,0 +1,112 @@
+//! While one shard is down, what waits for it takes nothing that the others need.
+
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tollgate_ledger::WalletId;
+use tollgate_local::Action;
+use tollgate_wire::{Fault, Request};
+
+use super::{Http, has};
+use crate::harness::{Daemon, Dev, until};
+
+fn payment(key: &str, from: WalletId, to: WalletId, tier: &str) -> Value {
+    json!({"key": key, "from": from, "to": to, "amount": 10, "tier": tier})
+}
+
+/// Asserts that this is a 503 for the reason given, and so not for a deadline that ran out.
+#[track_caller]
+fn assert_unavailable(problem: &Value, reason: &str) {
+    has(problem, json!({"status": 503, "code": "unavailable", "effect": "unknown"}));
+    assert!(problem["detail"].as_str().unwrap().contains(reason), "{problem}");
+}
+
+#[tokio::test]
+async fn a_dead_shard_is_not_waited_for_and_payments_to_it_enter_escrow() {
+    let dev = Dev::start(2, 1).await;
+    let http = Http::new(&dev);
+    let (alice, bob, carol) =
+        (dev.wallet(0, 100).await, dev.wallet(1, 100).await, dev.wallet(0, 0).await);
+    http.pay("before", alice, bob, 10, "safe").await;
+
+    // It closes no connection. These two are under way when the gateway gives up on it.
+    dev.fault(Action::PauseLeader, 1).await.unwrap();
+    let pay = |from, to| http.once("POST /v1/transfers", payment("early", from, to, "safe"));
+    let (from_it, to_it) = tokio::join!(pay(bob, alice), pay(alice, bob));
+    assert_unavailable(&from_it.problem(503, "unavailable"), "shard 1 has no leader that answers");
+    assert_unavailable(&to_it.problem(503, "unavailable"), "the payee's shard 1 cannot be reached");
+
+    let batch = json!([
+        payment("from", bob, alice, "instant"),
+        payment("to", alice, bob, "safe"),
+        payment("fast", alice, bob, "fast"),
+        payment("before", alice, bob, "safe"),
+        payment("apart", alice, carol, "safe"),
+    ]);
+    let results = http.post("/v1/transfers/batch", &batch).await.ok()["results"].take();
+    assert_unavailable(&results[0], "shard 1 has no leader that answers");
+    assert_unavailable(&results[1], "the payment is in escrow");
+    has(&results[2], json!({"status": "debited"}));
+    has(&results[3], json!({"status": "completed", "tier": "safe"}));
+    has(&results[4], json!({"status": "completed"}));
+    assert_eq!(dev.finals([alice, carol]).await, [50, 10]);
+
+    dev.fault(Action::Heal, 1).await.unwrap();
+    has(&http.pay("to", alice, bob, 10, "safe").await, json!({"status": "completed"}));
+    // What was refused at once was never sent.
+    http.get(&format!("/v1/transfers/{bob}:from")).await.problem(404, "not_found");
+}
+
+#[tokio::test]
+async fn a_revert_is_told_after_an_outage_in_which_the_gateway_gave_up_on_all_else() {
+    let dev = Dev::start(1, 3).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    let mut events = http.events(&format!("wallet={alice}")).await;
+    let leader = dev.leader(0).await.unwrap();
+    dev.strand_leader(0).await;
+    let lost = http.pay("k", alice, bob, 80, "instant").await;
+    // The others' elections stay on hold.
+    dev.kill(leader).await;
+    events.next("stalled").await;
+    let read = http.once(&format!("GET /v1/wallets/{alice}"), "").await.problem(503, "unavailable");
+    assert!(read["detail"].as_str().unwrap().contains("no leader that answers"), "{read}");
+
+    for node in dev.cluster().nodes().filter(|&node| node != leader) {
+        dev.client.ask_node(node, Request::Fault(Fault::Heal)).await.unwrap();
+    }
+    has(&events.next("reverted").await, json!({"id": lost["id"], "reason": "leader_lost"}));
+}
+
+#[tokio::test]
+async fn neither_idle_connections_nor_waiting_lookups_keep_a_payment_out() {
+    const CONNECTIONS: usize = 20;
+    const LONG_POLLS: usize = CONNECTIONS / 5;
+    let dev = Dev::start(2, 1).await;
+    let (alice, bob, carol) =
+        (dev.wallet(0, 100).await, dev.wallet(1, 100).await, dev.wallet(0, 0).await);
+    dev.gateway().unwrap().kill().await;
+    let line = format!("gateway --machine local --connections-max {CONNECTIONS}");
+    let _gateway = Daemon::start(dev.command(&line));
+    let http = Http::new(&dev);
+    until(async || http.request("GET /healthz").send().await, Result::is_ok).await.unwrap();
+    http.pay("k", bob, alice, 10, "safe").await;
+    let mut events = http.events(&format!("wallet={carol}")).await;
+
+    // Only a few lookups are left waiting for the shard, and those get their answer.
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+    let lookup = format!("GET /v1/transfers/{bob}:k?wait=safe&timeout_ms=60000");
+    let mut lookups: FuturesUnordered<_> =
+        (0..3 * LONG_POLLS).map(|_| http.once(&lookup, "")).collect();
+    for _ in 0..2 * LONG_POLLS {
+        lookups.next().await.unwrap().problem(503, "unavailable");
+    }
+    dev.fault(Action::Heal, 1).await.unwrap();
+    while let Some(answer) = lookups.next().await {
+        assert_eq!(answer.ok()["status"], "completed");
+    }
+
+    let connect = async |_| TcpStream::connect(("127.0.0.1", dev.port())).await.unwrap();
+    let _idle = join_all((0..5 * CONNECTIONS).map(connect)).await;
+    Http::new(&dev).pay("k", alice, carol, 10, "safe").await;
+    events.next("credited").await;
+}

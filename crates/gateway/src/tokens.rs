@@ -1,0 +1,95 @@
+//! Checking a caller's token before the gateway sets anything aside for that caller.
+//!
+//! Only a shard's leader can tell a token from a guess, so one is asked first. This grants nothing:
+//! replicas still check every request, and refuse a revoked token at once.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Mutex, MutexGuard,
+        atomic::{AtomicU16, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use axum::http::HeaderMap;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
+use tollgate_client::Client;
+use tollgate_ledger::{Scope, TokenHash};
+use tollgate_wire::Request;
+
+use crate::{
+    api::{Code, Problem},
+    extract::bearer,
+};
+
+/// How long a leader's yes is relied on. It spares a stream of batches a round trip each.
+const REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// How long one shard has to answer before the next is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(100);
+
+/// The tokens that were lately found to have the `transfer` scope, and when. The cluster's limit on
+/// tokens bounds it.
+#[derive(Default)]
+pub struct TransferTokens(Mutex<HashMap<TokenHash, Instant>>);
+
+impl TransferTokens {
+    /// Fails unless the request's token has the `transfer` scope, or had it moments ago.
+    pub async fn check(&self, client: &Client, headers: &HeaderMap) -> Result<(), Problem> {
+        if !has_tokens(client) {
+            return Ok(());
+        }
+        let token = bearer(headers)?;
+        let hash = token.hash();
+        if self.lock().get(&hash).is_some_and(|checked| checked.elapsed() < REMEMBERED_FOR) {
+            return Ok(());
+        }
+        authorize(&client.with_token(Some(token)), Scope::Transfer).await?;
+        let mut tokens = self.lock();
+        tokens.retain(|_, checked| checked.elapsed() < REMEMBERED_FOR);
+        tokens.insert(hash, Instant::now());
+        Ok(())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, HashMap<TokenHash, Instant>> {
+        self.0.lock().expect("nothing panics with it")
+    }
+}
+
+/// Fails unless some shard's leader says that the caller's token has `scope`.
+///
+/// If no leader can be asked, the answer is `unavailable`. Refusing then costs a real caller
+/// nothing, because no leader could have served the request either.
+pub async fn authorize(caller: &Client, scope: Scope) -> Result<(), Problem> {
+    /// Spreads the questions over the shards.
+    static TURN: AtomicU16 = AtomicU16::new(0);
+
+    if !has_tokens(caller) {
+        return Ok(());
+    }
+    let first = TURN.fetch_add(1, Ordering::Relaxed) % caller.shard_count();
+    let shards = (first..caller.shard_count()).chain(0..first);
+    let mut shards = shards.filter(|&shard| caller.is_reachable(shard));
+    let verdict = async {
+        let mut asked = FuturesUnordered::new();
+        loop {
+            asked.extend(shards.next().map(|shard| caller.ask(shard, Request::Authorize(scope))));
+            let Ok(reply) = timeout(HEDGE_AFTER, asked.next()).await else { continue };
+            match reply?.map_err(Problem::from) {
+                Err(problem) if problem.is_transient() => {}
+                verdict => return Some(verdict.map(drop)),
+            }
+        }
+    };
+    timeout(caller.deadline(), verdict).await.ok().flatten().unwrap_or_else(|| {
+        Err(Problem::new(
+            Code::Unavailable,
+            "no shard's leader could be reached to check the token",
+        ))
+    })
+}
+
+fn has_tokens(client: &Client) -> bool {
+    client.cluster().root_token_hash.is_some()
+}
