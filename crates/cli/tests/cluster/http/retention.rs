@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tollgate_client::new_key;
-use tollgate_ledger::Tier;
+use tollgate_ledger::{Tier, WalletId};
 use tollgate_wire::Node;
 use uuid::Builder;
 
@@ -28,6 +28,19 @@ async fn assert_expired(http: &Http, first: &Value) {
     );
     http.get(&format!("/v1/transfers/{id}")).await.problem(410, "expired");
     http.get(&format!("/v1/transfers/{id}?ticket={ticket}")).await.problem(410, "expired");
+}
+
+/// Every page of a wallet's history, unless the next one was forgotten before it could be read.
+async fn whole_history(http: &Http, wallet: WalletId) -> Option<Vec<Value>> {
+    let first_page = format!("/v1/wallets/{wallet}/history?limit=100");
+    let (mut next, mut events) = (Some(first_page.clone()), Vec::new());
+    while let Some(path) = next {
+        let answer = http.get(&path).await;
+        let page = (answer.status != 410).then(|| answer.ok())?;
+        events.extend_from_slice(page["events"].as_array().unwrap());
+        next = page["next"].as_str().map(|cursor| format!("{first_page}&cursor={cursor}"));
+    }
+    Some(events)
 }
 
 #[tokio::test]
@@ -66,6 +79,13 @@ async fn what_is_forgotten_is_refused_also_after_a_repair_and_a_restore() {
     dev.caught_up(ABSENTEE).await;
     until(async || dev.leader(0).await.ok(), |&leader| leader == Some(ABSENTEE)).await;
     assert_expired(&http, &first).await;
+    let history = async || {
+        dev.pay(alice, bob, 1, Tier::Safe).await;
+        whole_history(&http, alice).await.unwrap_or_default()
+    };
+    for event in until(history, |events| !events.is_empty()).await {
+        assert!(event["kind"] == "payment" && event["number"].as_u64() > Some(40), "{event}");
+    }
     http.get(&format!("/v1/wallets/{alice}/history?cursor=2")).await.problem(410, "cursor_expired");
 
     let kept = TempDir::new().unwrap();
