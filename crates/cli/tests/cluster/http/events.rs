@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 use tollgate_ledger::Tier;
 use tollgate_local::Action;
+use tollgate_wire::{Node, ReplicaStatus};
 
 use super::{Events, Http, has};
 use crate::harness::{Dev, Load, patiently, payment, until};
@@ -173,6 +174,49 @@ async fn a_shard_that_is_away_stops_no_other_and_loses_nothing() {
 
     dev.fault(Action::Heal, 1).await.unwrap();
     has(&events.next("credited").await, json!({"key": "far", "shard": 1}));
+}
+
+/// Nobody can say where such a shard's feed ends, so the stream may start early but never late.
+#[tokio::test]
+async fn a_stream_that_is_opened_on_a_leaderless_shard_skips_nothing() {
+    let dev = Dev::start(3, 3).await;
+    let (http, alice) = (Http::new(&dev), dev.wallet(0, 100).await);
+    let payees = [dev.wallet(1, 1).await, dev.wallet(2, 1).await];
+    let leaders = dev.client.leaders().await.unwrap();
+    // One shard has a replica left to ask, and the other has none.
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+    for seat in 0..3 {
+        dev.kill(Node { shard: 2, seat }).await;
+    }
+    let live = http.events("").await;
+    let cursor = live.last_id.clone();
+
+    // These are credited the moment that the shards are back, before any reader can have asked.
+    for payee in payees {
+        dev.pay(alice, payee, 10, Tier::Fast).await;
+    }
+    dev.fault(Action::Heal, 1).await.unwrap();
+    for seat in 0..3 {
+        dev.resume(Node { shard: 2, seat }).await;
+    }
+    patiently(assert_none_skipped(live, &leaders)).await;
+    let resumed = http.events(&format!("cursor={cursor}")).await;
+    patiently(assert_none_skipped(resumed, &leaders)).await;
+}
+
+/// Reads until shards 1 and 2 have each credited a payment, and asserts that no event is missing
+/// after the last one that the shard's leader had `before`.
+async fn assert_none_skipped(mut events: Events, before: &[ReplicaStatus]) {
+    let mut seen: Vec<_> = before.iter().map(|leader| leader.last_event).collect();
+    let mut uncredited = vec![1, 2];
+    while !uncredited.is_empty() {
+        let event = events.message().await.expect("the stream has ended");
+        let Some(number) = event["number"].as_u64() else { continue };
+        let shard = event["shard"].as_u64().unwrap() as usize;
+        assert!(number <= seen[shard] + 1, "{event} follows number {}", seen[shard]);
+        seen[shard] = number.max(seen[shard]);
+        uncredited.retain(|&each| each != shard || event["type"] != "credited");
+    }
 }
 
 #[tokio::test]
