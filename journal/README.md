@@ -37,6 +37,9 @@ in the repository.
 | **Around the ledger** | |
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
+| [idempotency-key](idempotency-key.md) | No money moves without exactly one key, and nothing makes a key up for the caller |
+| [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |
+| [false-tokens](false-tokens.md) | A leader vouches for a token's scope before the gateway sets anything aside for it |
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
 | [live-settings](live-settings.md) | Caps change through each shard's log, and status asks the leaders what they enforce |
 | [saying-why](saying-why.md) | A replica says why it is not serving; founding judges a folder by its contents; an unreadable entry stops its replica |
