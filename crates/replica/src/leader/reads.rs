@@ -181,21 +181,3 @@ impl Leader {
         Ok(None)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use tollgate_wire::BATCH_MAX;
-
-    use super::*;
-
-    #[test]
-    fn bulk_reads_leave_room_for_a_single_one() {
-        let (mut reads, caller) = (Reads::default(), Caller { session: 1, request: 1 });
-        let mut read = |count| {
-            let wallets = vec![WalletId::new(1).unwrap(); count];
-            reads.defer(Instant::now(), Read::Request(caller, Request::Balances(wallets)))
-        };
-        while read(BATCH_MAX).is_ok() {}
-        assert_eq!(read(1), Ok(()));
-    }
-}

@@ -97,6 +97,18 @@ fn a_leader_that_wakes_from_a_pause_cuts_no_overdue_lot() {
     });
 }
 
+#[test]
+fn bulk_reads_leave_room_for_a_single_one() {
+    lead(&Op::Cut(1), |leader, cx| {
+        let mut read = |count| {
+            let wallets = vec![WalletId::new(2).unwrap(); count];
+            leader.serve(cx, Caller { session: 0, request: 0 }, Request::Balances(wallets))
+        };
+        while read(BATCH_MAX).is_ok() {}
+        assert_eq!(read(1), Ok(()));
+    });
+}
+
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
 fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
     let shard = Shard { seats: vec![Placement { machine: "m".into(), port: 1, generation: 0 }] };
