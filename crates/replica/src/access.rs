@@ -6,6 +6,18 @@ use tollgate_wire::{Refusal, Token};
 
 use crate::Session;
 
+/// Tells one valid token from another, so that a replica can be shared fairly among them. The default
+/// stands for all who have none, which on a cluster without tokens is everybody.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TokenId(u64);
+
+impl TokenId {
+    /// The ID of the token with this hash.
+    pub fn of(hash: &TokenHash) -> Self {
+        Self(u64::from_le_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
+    }
+}
+
 /// Which token each session has shown. Rights are looked up anew for every request, so a
 /// revocation takes effect as soon as it is applied.
 pub(crate) struct Access {
@@ -31,13 +43,20 @@ impl Access {
         self.check(books, session, Some(Scope::Transfer)) != Err(Refusal::Unauthenticated)
     }
 
+    /// The session's token, if the cluster has tokens and that one has any rights.
+    pub fn valid_token(&self, books: &Books, session: Session) -> Option<TokenId> {
+        let token = self.tokens.get(&session).filter(|_| self.root.is_some())?;
+        self.is_known(books, session).then(|| TokenId::of(token))
+    }
+
+    /// Gives the token that lets a session make a request with this need.
     pub fn check(
         &self,
         books: &Books,
         session: Session,
         need: Option<Scope>,
-    ) -> Result<(), Refusal> {
-        let (Some(root), Some(need)) = (&self.root, need) else { return Ok(()) };
+    ) -> Result<TokenId, Refusal> {
+        let (Some(root), Some(need)) = (&self.root, need) else { return Ok(TokenId::default()) };
         let token = self.tokens.get(&session).ok_or(Refusal::Unauthenticated)?;
         let scopes = match books.grants().get(token) {
             Some(grant) => grant.scopes.as_slice(),
@@ -46,9 +65,9 @@ impl Access {
         };
         match scopes {
             [] => Err(Refusal::Unauthenticated),
-            _ if scopes.contains(&need) => Ok(()),
+            _ if scopes.contains(&need) => Ok(TokenId::of(token)),
             // An audit or a move has to look at what it works on.
-            _ if need == Scope::Read && scopes.contains(&Scope::Admin) => Ok(()),
+            _ if need == Scope::Read && scopes.contains(&Scope::Admin) => Ok(TokenId::of(token)),
             _ => Err(Refusal::Forbidden(need)),
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tollgate_ledger::{Archive, Scope};
 use tollgate_wire::{Call, Fault, Refusal, Reply, Request};
 
-use crate::{Caller, Replica, Session};
+use crate::{Caller, Replica, Session, TokenId};
 
 const HOLD_MAX_MS: u64 = 3_600_000;
 
@@ -18,7 +18,7 @@ impl<A: Archive> Replica<A> {
             Call::Hurry(_) if !self.access.is_known(self.books(), session) => {}
             Call::Hurry(to) => self.leader.iter_mut().for_each(|leader| leader.hurry(now, to)),
             Call::Request(request, body) => {
-                let caller = Caller { session, request };
+                let caller = Caller { session, request, token: TokenId::default() };
                 if let Some(result) = self.serve(now, caller, body).transpose() {
                     self.state.out.answer(caller, result);
                 }
@@ -35,6 +35,11 @@ impl<A: Archive> Replica<A> {
             _ => None,
         });
         self.books().anticipate(transfers, self.archive());
+    }
+
+    /// The token that a client has last shown, if it is valid.
+    pub fn valid_token(&self, session: Session) -> Option<TokenId> {
+        self.access.valid_token(self.books(), session)
     }
 
     /// Forgets a client. What it has asked for goes on, and the answers are dropped.
@@ -67,7 +72,8 @@ impl<A: Archive> Replica<A> {
             Request::Checkpoint(number) if number <= self.books().checkpoint() => Some(Scope::Read),
             _ => request.scope(),
         };
-        self.access.check(self.books(), caller.session, scope)?;
+        let token = self.access.check(self.books(), caller.session, scope)?;
+        let caller = Caller { token, ..caller };
         Ok(Some(match request {
             Request::Ping => Reply::Leadership(self.leadership()),
             Request::Authorize(_) => Reply::Done,

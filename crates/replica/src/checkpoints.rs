@@ -83,9 +83,11 @@ impl Checkpoints {
         if let Some(cut) = self.cuts.iter().find(|cut| covers(cut.after, cut.of.number)) {
             return Some(Ok(Cut { number, ..cut.of.clone() }));
         }
-        let summing =
-            self.surveys.iter().any(|each| covers(each.after, each.of.books().checkpoint()));
-        (!summing).then_some(Err(Refusal::CheckpointGone(books.checkpoint())))
+        (!self.is_summing(number)).then_some(Err(Refusal::CheckpointGone(books.checkpoint())))
+    }
+
+    pub fn is_summing(&self, number: u64) -> bool {
+        self.surveys.iter().any(|it| it.after < number && number <= it.of.books().checkpoint())
     }
 
     /// Some pages of the books as they were at a checkpoint.

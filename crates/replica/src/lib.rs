@@ -10,6 +10,7 @@
 mod access;
 mod calls;
 mod checkpoints;
+mod fair_queue;
 mod gossip;
 mod leader;
 mod loans;
@@ -27,7 +28,7 @@ use tollgate_consensus::{Position, Recovered, Write};
 use tollgate_ledger::{Archive, Books};
 use tollgate_wire::{Cluster, Counters, Node, Refusal, Reply, Response};
 
-pub use self::{message::PeerMessage, replica::Replica};
+pub use self::{access::TokenId, fair_queue::FairQueue, message::PeerMessage, replica::Replica};
 
 /// A client's connection. Numbers are never reused.
 pub type Session = u64;
@@ -100,11 +101,12 @@ impl Output {
     }
 }
 
-/// Where a request's responses go.
+/// Where a request's responses go, and whose share of the leader it uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Caller {
     session: Session,
     request: u64,
+    token: TokenId,
 }
 
 /// What the parts of a replica may see and touch during one step.

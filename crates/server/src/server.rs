@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use tollgate_ledger::ANTICIPATED_MAX;
 use tollgate_replica::{Haste, Output, PeerMessage, Replica};
 use tollgate_storage::{DiskArchive, Folder};
-use tollgate_wire::Node;
+use tollgate_wire::{Call, Node};
 use tracing::{info, warn};
 
 use crate::{
@@ -100,6 +100,7 @@ impl Server {
         let mut arrivals = self.network.receive(now);
         // The process may have been paused meanwhile, and a leader must not think that it was not.
         let now = Instant::now();
+        let mut tokens = Vec::new();
         for count in 0..arrivals.len() {
             if count % ANTICIPATED_MAX == 0 {
                 let next = arrivals.as_slice().iter().take(ANTICIPATED_MAX);
@@ -120,11 +121,17 @@ impl Server {
                     if is_dev {
                         self.faults.handle_call(session, &call);
                     }
+                    let shows_token = matches!(call, Call::Token(_));
                     self.replica.handle_call(now, session, call);
+                    if shows_token && let Some(token) = self.replica.valid_token(session) {
+                        tokens.push((session, token));
+                    }
                 }
                 Incoming::ClientGone(session) => self.replica.handle_session_closed(session),
             }
         }
+        drop(arrivals);
+        tokens.into_iter().for_each(|(session, token)| self.network.note_token(session, token));
         Ok(())
     }
 

@@ -30,7 +30,7 @@ pub use self::{
     admit::{Mode, Obstacle, Verdict},
     allowance::{Inlets, Outlet},
     caps::{Cap, Caps},
-    purse::{Pending, View},
+    purse::{DEPENDS_ON_MAX, Pending, View},
 };
 use self::{
     lots::{Held, Lot, LotId},

@@ -16,7 +16,7 @@ use tollgate_ledger::{Amount, Books, Transfer, TransferId, WalletId};
 use crate::{Speculation, lots::LotId};
 
 /// The most transfers named in one `depends_on`.
-pub(crate) const DEPENDS_ON_MAX: usize = 64;
+pub const DEPENDS_ON_MAX: usize = 64;
 /// Room for this many purses and credits is never given back.
 const ROOM_KEPT: usize = 256;
 
@@ -177,8 +177,9 @@ pub struct View {
 }
 
 impl Speculation {
-    /// How a wallet whose final balance is `balance` looks from here.
-    pub fn view(&self, id: WalletId, balance: Amount) -> View {
+    /// How a wallet whose final balance is `balance` looks from here, naming at most
+    /// `depends_on_max` of the transfers behind its pending value.
+    pub fn view(&self, id: WalletId, balance: Amount, depends_on_max: usize) -> View {
         let Some(purse) = self.purses.get(id) else { return View::default() };
         let unpromised = purse.unpromised(balance);
         let proposed = purse.ahead() - purse.reserved - unpromised;
@@ -190,7 +191,7 @@ impl Speculation {
             depends_on: credits
                 .map(|credit| &credit.id)
                 .chain(lots)
-                .take(DEPENDS_ON_MAX)
+                .take(depends_on_max)
                 .cloned()
                 .collect(),
         }

@@ -80,7 +80,7 @@ fn a_deposed_leader_survives_being_paid_the_money_that_it_thinks_it_has() {
         let mode = Mode { instant: false, patient: false };
         speculation.submit(now, &books, &payment("2:c", "4", most), mode);
         speculation.submit(now, &books, &payment("4:c", "2", most), mode);
-        speculation.view("2".parse().unwrap(), Amount(most));
+        speculation.view("2".parse().unwrap(), Amount(most), 1);
     }
 }
 

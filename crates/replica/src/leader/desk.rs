@@ -14,10 +14,17 @@ use tollgate_ledger::{Kind, Op, Reason, Status, Tier, Transfer, TransferId};
 use tollgate_speculation::Cap;
 use tollgate_wire::{Answer, Refusal, Reply, Seal, Ticket};
 
-use super::{Leader, PATIENCE, check_wallets, reads::Read, waiting::Submission};
+use super::{
+    FOLLOW_UP_BYTES, Leader, PATIENCE,
+    budgets::{Class, Permit},
+    check_wallets,
+    reads::Read,
+    scheduler::Task,
+    waiting::Submission,
+};
 use crate::{Caller, Context, Haste};
 
-/// The most clients waiting for transfers.
+/// The most clients waiting for transfers. Lookups have a budget that keeps them to a sixth of it.
 const WATCHERS_MAX: usize = 200_000;
 /// How long an acknowledged transfer is followed before its client is told to ask again.
 const FOLLOW_UP: Duration = Duration::from_secs(10);
@@ -48,6 +55,8 @@ pub(super) struct Watcher {
     pub claim: Claim,
     /// Whether it has had its first answer. Only senders stay after that.
     told: bool,
+    /// Held by all but a transfer's first sender, for as long as they wait.
+    _permit: Option<Box<Permit>>,
 }
 
 /// What a client says the ID stands for.
@@ -62,7 +71,11 @@ pub(super) enum Claim {
 
 impl Watcher {
     pub fn new(now: Instant, caller: Caller, wait: Tier, claim: Claim) -> Self {
-        Self { caller, since: now, wait, downgraded: None, claim, told: false }
+        Self { caller, since: now, wait, downgraded: None, claim, told: false, _permit: None }
+    }
+
+    pub fn with_permit(self, permit: Permit) -> Self {
+        Self { _permit: Some(Box::new(permit)), ..self }
     }
 
     /// Tells what it is waiting to hear of this, if anything. Says whether it waits for more.
@@ -194,9 +207,14 @@ impl Leader {
         if self.desk.files.contains_key(&transfer.id) || cx.books.knows(&transfer.id, cx.archive) {
             let id = transfer.id.clone();
             let claim = Claim::Resender(Box::new(transfer), downgrade);
-            // Refusing a resend as overloaded would suggest that the transfer did not happen.
-            let inquiry = self.inquire(cx, id, Watcher::new(cx.now, caller, tier, claim));
-            return inquiry.map_err(|_| Refusal::Undecided);
+            let mut watcher = Watcher::new(cx.now, caller, tier, claim);
+            if !tell_if_terminal(cx, &id, &mut watcher) {
+                let permit = self.budgets.admit(caller, Class::FollowUp, FOLLOW_UP_BYTES);
+                // Refusing a resend as overloaded would suggest that the transfer did not happen.
+                let permit = permit.map_err(|_| Refusal::Undecided)?;
+                self.reads.defer(cx.now, Read::Client(permit, Task::Inquiry(id, watcher)));
+            }
+            return Ok(());
         }
         self.check_key(cx.books, &transfer.id)?;
         if self.is_overloaded(cx) {
@@ -210,7 +228,7 @@ impl Leader {
     pub(super) fn lookup(
         &mut self,
         cx: &mut Context,
-        caller: Caller,
+        permit: Permit,
         id: TransferId,
         ticket: Option<Box<Ticket>>,
         wait: Tier,
@@ -219,14 +237,18 @@ impl Leader {
         let claim = match ticket {
             Some(ticket) if ticket.transfer.id == id && ticket.is_genuine(&self.secret) => {
                 if cx.books.is_superseded(&ticket.transfer, cx.archive) {
-                    return self.supersede(cx, caller, ticket.transfer);
+                    return self.supersede(cx, permit.caller, ticket.transfer);
                 }
                 Claim::Ticket(ticket)
             }
             Some(_) => return Err(Refusal::ForgedTicket),
             None => Claim::None,
         };
-        self.inquire(cx, id, Watcher::new(cx.now, caller, wait, claim))
+        let mut watcher = Watcher::new(cx.now, permit.caller, wait, claim);
+        if !tell_if_terminal(cx, &id, &mut watcher) {
+            self.reads.defer(cx.now, Read::Client(permit, Task::Inquiry(id, watcher)));
+        }
+        Ok(())
     }
 
     /// Answers a ticket whose ID a later request has decided. Its revert becomes an event first, so
@@ -248,23 +270,6 @@ impl Leader {
             self.rounds.hurry();
         }
         Err(Refusal::Undecided)
-    }
-
-    /// Answers at once if the answer can never change, and otherwise after a barrier.
-    fn inquire(
-        &mut self,
-        cx: &mut Context,
-        id: TransferId,
-        mut watcher: Watcher,
-    ) -> Result<(), Refusal> {
-        match cx.books.outcome(&id, cx.archive) {
-            Some((transfer, status, _)) if status.is_terminal() => {
-                watcher.tell(cx, &transfer, &status.into());
-                Ok(())
-            }
-            _ if self.desk.is_full() => Err(Refusal::Overloaded),
-            _ => self.reads.defer(cx.now, Read::Transfer(id, watcher)),
-        }
     }
 
     /// Goes on with an inquiry, now that this is known to have been the leader when it was made.
@@ -378,6 +383,17 @@ impl Leader {
             }
             _ => unreachable!("{op:?} undoes nothing"),
         }
+    }
+}
+
+/// Answers at once if the answer can never change, and says whether it did. Any other needs a barrier.
+fn tell_if_terminal(cx: &mut Context, id: &TransferId, watcher: &mut Watcher) -> bool {
+    match cx.books.outcome(id, cx.archive) {
+        Some((transfer, status, _)) if status.is_terminal() => {
+            watcher.tell(cx, &transfer, &status.into());
+            true
+        }
+        _ => false,
     }
 }
 

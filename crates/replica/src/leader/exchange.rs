@@ -425,7 +425,7 @@ impl Leader {
     /// The two ends of a channel disagree. A deposed leader sees the same, so make sure first.
     fn suspect(&mut self, now: Instant, peer: ShardId) {
         self.links.change(peer, |link| link.distrust());
-        self.reads.defer(now, Read::Suspicion(peer)).expect("suspicions are never turned away");
+        self.reads.defer(now, Read::Suspicion(peer));
     }
 
     pub(super) fn halt(&mut self, peer: ShardId) {

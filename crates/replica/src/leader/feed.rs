@@ -10,35 +10,50 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Fact, Term, Transfer, WalletId};
+use tollgate_ledger::{Books, Fact, Term, Transfer, WalletId};
 use tollgate_wire::{Cursor, Feed, FeedItem, Notice, Refusal, Reply};
 
+use super::{
+    budgets::Permit,
+    scheduler::{Cost, ITEM_COST},
+};
 use crate::{Caller, Context};
 
-const READERS_MAX: usize = 4_096;
 const NOTICES_MAX: usize = 32_768;
-/// The most events looked at for one answer. A step ends once it has looked at half as many.
+/// The most events looked at in one step, and the most items in an answer.
 const PAGE_EVENTS: usize = 2_048;
-const STEP_EVENTS: usize = PAGE_EVENTS / 2;
 /// How long a request waits for something to happen.
 const LINGER: Duration = Duration::from_secs(1);
 /// The least time between two rounds of answers, so that they come in batches.
 const SERVE_PAUSE: Duration = Duration::from_millis(5);
-/// The same after a step that could not do all there was.
-const STEP_PAUSE: Duration = Duration::from_micros(250);
 /// How long after the last request notices are still kept.
 const NOTICES_LIFE: Duration = Duration::from_secs(5);
 
-struct Reader {
-    caller: Caller,
+pub(super) struct Reader {
     cursor: Cursor,
     wallet: Option<WalletId>,
     items_max: usize,
     until: Instant,
+    /// How many times readers had been dismissed when it came.
+    dismissals: u64,
+}
+
+impl Reader {
+    /// Whether waiting could not make its answer any larger.
+    pub fn is_a_page_behind(&self, books: &Books) -> bool {
+        books.last_event().saturating_sub(self.cursor.event) >= self.items_max as u64
+    }
+
+    pub fn is_at_end(&self, books: &Books) -> bool {
+        self.cursor.event >= books.last_event()
+    }
 }
 
 pub(super) struct Feeds {
-    readers: VecDeque<Reader>,
+    /// The readers that wait for news, and when the first of them has waited long enough.
+    parked: Vec<(Permit, Reader)>,
+    parked_until: Option<Instant>,
+    dismissals: u64,
     /// With the number of the last event before each.
     notices: VecDeque<(u64, Notice, Transfer)>,
     /// The number of the last notice, and of the last event when notices were last gathered.
@@ -53,7 +68,9 @@ pub(super) struct Feeds {
 impl Feeds {
     pub fn new(now: Instant) -> Self {
         Self {
-            readers: VecDeque::new(),
+            parked: Vec::new(),
+            parked_until: None,
+            dismissals: 0,
             notices: VecDeque::new(),
             last_notice: 0,
             last_event: 0,
@@ -63,6 +80,7 @@ impl Feeds {
         }
     }
 
+    /// Gives the reader for a request, unless that has been answered at once.
     pub fn open(
         &mut self,
         cx: &mut Context,
@@ -71,41 +89,47 @@ impl Feeds {
         after: Option<Cursor>,
         wallet: Option<WalletId>,
         limit: u16,
-    ) -> Result<(), Refusal> {
+    ) -> Option<Reader> {
         self.asked_at = cx.now;
         let Some(mut cursor) = after else {
             let cursor = Cursor { event: cx.books.last_event(), notice: (term, self.last_notice) };
             cx.out.answer(caller, Ok(Reply::Feed(Feed { items: Vec::new(), cursor })));
-            return Ok(());
+            return None;
         };
-        if self.readers.len() >= READERS_MAX {
-            return Err(Refusal::Overloaded);
-        }
         if cursor.notice.0 != term {
             // An older notice could show as pending what the reader has seen end.
             let older = self.notices.partition_point(|(after, ..)| *after < cursor.event);
             cursor.notice = (term, self.dropped_notices() + older as u64);
         }
-        let (items_max, until) = (limit.max(1).into(), cx.now + LINGER);
-        self.readers.push_back(Reader { caller, cursor, wallet, items_max, until });
+        let (items_max, until) = (usize::from(limit).clamp(1, PAGE_EVENTS), cx.now + LINGER);
+        Some(Reader { cursor, wallet, items_max, until, dismissals: self.dismissals })
+    }
+
+    /// Keeps a new reader for the next round of answers.
+    pub fn enter(&mut self, permit: Permit, reader: Reader) {
         self.fresh = true;
-        Ok(())
+        self.park(permit, reader);
     }
 
-    /// Answers every reader now, with nothing, so that each must show its token again.
-    pub fn dismiss(&mut self, cx: &mut Context) {
-        for Reader { caller, cursor, .. } in self.readers.drain(..) {
-            cx.out.answer(caller, Ok(Reply::Feed(Feed { items: Vec::new(), cursor })));
-        }
+    /// Keeps a reader that has seen everything, until there is more or its time is up.
+    pub fn park(&mut self, permit: Permit, reader: Reader) {
+        self.parked_until = Some(self.parked_until.map_or(reader.until, |it| it.min(reader.until)));
+        self.parked.push((permit, reader));
     }
 
-    /// Takes speculation's new notices, and answers the readers that have something to get.
+    /// Has every reader answered with nothing, so that each must show its token again.
+    pub fn dismiss(&mut self) {
+        self.dismissals += 1;
+        self.fresh = true;
+    }
+
+    /// Takes speculation's new notices, and gives the readers that are due a [step](Self::step).
     pub fn poll(
         &mut self,
         cx: &mut Context,
         first_event: u64,
         notices: &mut Option<Vec<(Notice, Transfer)>>,
-    ) {
+    ) -> Vec<(Permit, Reader)> {
         // They are placed before this step's events, which may already follow from them.
         for (notice, transfer) in notices.iter_mut().flat_map(|notices| notices.drain(..)) {
             if self.notices.len() == NOTICES_MAX {
@@ -122,36 +146,30 @@ impl Feeds {
             // This number stands for all those that will not be gathered.
             self.last_notice += 1;
         }
-        if self.next_wake().is_some_and(|due| due <= cx.now) {
-            self.serve(cx, first_event);
+        if self.next_wake().is_none_or(|due| cx.now < due) {
+            return Vec::new();
         }
+        let is_due = |(_, reader): &mut (Permit, Reader)| self.fresh || reader.until <= cx.now;
+        let due = self.parked.extract_if(.., is_due).collect();
+        self.parked_until = self.parked.iter().map(|(_, reader)| reader.until).min();
+        self.serve_from = cx.now + SERVE_PAUSE;
+        self.fresh = false;
+        due
     }
 
-    fn serve(&mut self, cx: &mut Context, first_event: u64) {
-        self.fresh = false;
-        let mut budget = STEP_EVENTS;
-        let mut unserved = VecDeque::new();
-        while budget > 0
-            && let Some(mut reader) = self.readers.pop_front()
-        {
-            let items = match self.page(cx, first_event, &mut reader, &mut budget) {
-                Ok(items) => items,
-                Err(refusal) => {
-                    cx.out.answer(reader.caller, Err(refusal));
-                    continue;
-                }
-            };
-            self.fresh |= reader.cursor.event < cx.books.last_event();
-            if items.is_empty() && cx.now < reader.until {
-                unserved.push_back(reader);
-            } else {
-                cx.out
-                    .answer(reader.caller, Ok(Reply::Feed(Feed { items, cursor: reader.cursor })));
-            }
-        }
-        self.serve_from = cx.now + if budget == 0 { STEP_PAUSE } else { SERVE_PAUSE };
-        self.fresh |= !self.readers.is_empty();
-        self.readers.append(&mut unserved);
+    /// Looks at a reader's next page. Gives its answer, if it has found something or its time is up.
+    pub fn step(
+        &self,
+        cx: &Context,
+        first_event: u64,
+        reader: &mut Reader,
+        cost: &mut Cost,
+    ) -> Result<Option<Reply>, Refusal> {
+        let is_dismissed = reader.dismissals < self.dismissals;
+        let items =
+            if is_dismissed { Vec::new() } else { self.page(cx, first_event, reader, cost)? };
+        let is_over = is_dismissed || !items.is_empty() || reader.until <= cx.now;
+        Ok(is_over.then_some(Reply::Feed(Feed { items, cursor: reader.cursor })))
     }
 
     /// Moves a reader's cursor on by a page, and returns what it passed that concerns the reader.
@@ -160,7 +178,7 @@ impl Feeds {
         cx: &Context,
         first_event: u64,
         reader: &mut Reader,
-        budget: &mut usize,
+        cost: &mut Cost,
     ) -> Result<Vec<FeedItem>, Refusal> {
         let &mut Reader { ref mut cursor, wallet, items_max, .. } = reader;
         let end = cx.books.last_event();
@@ -177,7 +195,7 @@ impl Feeds {
         let missing = end.saturating_sub(cursor.event).min(looks as u64) as usize;
         let events =
             if missing > 0 { cx.archive.read(cursor.event + 1, missing) } else { Vec::new() };
-        *budget = budget.saturating_sub(events.len());
+        let (events_seen, first_notice) = (events.len(), cursor.notice.1);
         for event in events {
             self.take_notices(cursor, wallet, items_max, &mut items);
             if items.len() == items_max {
@@ -190,6 +208,8 @@ impl Feeds {
             }
         }
         self.take_notices(cursor, wallet, items_max, &mut items);
+        let notices_seen = cursor.notice.1.saturating_sub(first_notice).min(NOTICES_MAX as u64);
+        *cost += ITEM_COST * (events_seen + notices_seen as usize);
         Ok(items)
     }
 
@@ -231,12 +251,11 @@ impl Feeds {
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        let oldest = self.readers.front()?;
-        let earliest = self.serve_from;
-        Some(if self.fresh { earliest } else { oldest.until.max(earliest) })
+        let (until, earliest) = (self.parked_until?, self.serve_from);
+        Some(if self.fresh { earliest } else { until.max(earliest) })
     }
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
-        self.readers.into_iter().map(|reader| reader.caller)
+        self.parked.into_iter().map(|(permit, _)| permit.caller)
     }
 }

@@ -9,13 +9,17 @@
 //! | `strain` | how unevenly those rounds go, which shows a slow machine |
 //! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
 //! | `exchange` | what travels on those streams: receipts, offers and reports |
+//! | `budgets` | the memory that each class of request may hold |
 //! | `reads` | answers that must first prove that this is still the leader |
-//! | `history` | pages of a wallet's events, gathered a few in each step |
+//! | `scheduler` | how much reading a turn may do, and whose |
+//! | `balances`, `history` | wallets and their events, gathered a few in each step |
 //! | `feed` | events and notices for those who watch |
 //! | `pending_cuts` | the pending value at each checkpoint, and the debits behind it |
 //! | `retention` | moving the horizon, and turning away the IDs beyond it |
 //! | `handover` | leaving office without reverting anything |
 
+mod balances;
+mod budgets;
 mod desk;
 mod exchange;
 mod feed;
@@ -28,6 +32,7 @@ mod reads;
 mod retention;
 mod roll;
 mod rounds;
+mod scheduler;
 mod strain;
 #[cfg(test)]
 mod tests;
@@ -47,8 +52,20 @@ use tollgate_wire::{
 
 pub(crate) use self::link::LinkMessage;
 use self::{
-    desk::Desk, exchange::Peer, feed::Feeds, handover::Handover, history::Histories, links::Links,
-    pending_cuts::PendingCuts, reads::Reads, retention::Retention, roll::Roll, rounds::Rounds,
+    balances::BalancesRead,
+    budgets::{Budgets, Class, Permit},
+    desk::Desk,
+    exchange::Peer,
+    feed::Feeds,
+    handover::Handover,
+    history::HistoryRead,
+    links::Links,
+    pending_cuts::PendingCuts,
+    reads::{Read, Reads},
+    retention::Retention,
+    roll::Roll,
+    rounds::Rounds,
+    scheduler::{Scheduler, Task},
     waiting::Waiting,
 };
 use crate::{Caller, Context, Output, checkpoints::Checkpoints};
@@ -59,8 +76,10 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const ABSENT_AFTER_WAITS: u32 = 4;
 /// How often the slow timers are looked at.
 const TICK: Duration = Duration::from_millis(250);
-/// The most requests that wait for a checkpoint, or for an op other than a transfer.
-const ERRANDS_MAX: usize = 1_024;
+/// What a wallet that is being opened takes: in the request, the op, the log and the set of such.
+const OPENING_BYTES: usize = 64;
+/// What a ticket or a resent transfer takes, with the longest keys.
+const FOLLOW_UP_BYTES: usize = 256;
 /// How far above the latest a checkpoint's number may be, so that numbers cannot be used up.
 const CHECKPOINT_LEAP_MAX: u64 = 1 << 20;
 const GRANTS_MAX: usize = 10_000;
@@ -81,18 +100,19 @@ pub(crate) struct Leader {
     /// By shard.
     peers: Vec<Peer>,
     inlets: Inlets,
+    budgets: Budgets,
     reads: Reads,
-    histories: Histories,
+    scheduler: Scheduler,
     feeds: Feeds,
     handover: Handover,
     retention: Retention,
     /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
     /// for if it is an `Open`.
-    errands: VecDeque<(Caller, Vec<WalletId>)>,
+    errands: VecDeque<(Permit, Vec<WalletId>)>,
     /// The last checkpoint proposed, when that was, and who waits for which.
     checkpoint: u64,
     checkpoint_at: Instant,
-    auditors: Vec<(Caller, u64)>,
+    auditors: Vec<(Permit, u64)>,
     pending_cuts: PendingCuts,
     /// The wall clock at some instant, to tell the age of receipts.
     clock: (Instant, u64),
@@ -126,8 +146,9 @@ impl Leader {
             links: Links::new(now, term, seats, books, settings),
             peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),
             inlets: Inlets::new(settings.caps.incoming, books.shards()),
+            budgets: Budgets::default(),
             reads: Reads::default(),
-            histories: Histories::default(),
+            scheduler: Scheduler::new(),
             feeds: Feeds::new(now),
             handover: Handover::new(seat, seats),
             retention,
@@ -183,15 +204,43 @@ impl Leader {
                 cx.counters.refused += u64::from(result.is_err());
                 result
             }
-            Request::Lookup { id, ticket, wait } => self.lookup(cx, caller, id, ticket, wait),
+            Request::Lookup { ticket: Some(_), .. } => {
+                let permit = self.budgets.admit(caller, Class::FollowUp, FOLLOW_UP_BYTES)?;
+                self.scheduler.add(permit, Task::Request(request));
+                Ok(())
+            }
+            Request::Lookup { ticket: None, .. } => {
+                let permit = self.budgets.admit(caller, Class::Lookup, 0)?;
+                self.scheduler.add(permit, Task::Request(request));
+                Ok(())
+            }
+            Request::Balances(ref wallets) => {
+                check_wallets(cx.books, wallets)?;
+                let class = if wallets.len() == 1 { Class::Balance } else { Class::Balances };
+                let bytes = BalancesRead::bytes(wallets.len());
+                self.read(cx.now, caller, class, bytes, request)
+            }
+            Request::History { wallet, limit, .. } => {
+                check_wallets(cx.books, &[wallet])?;
+                self.read(cx.now, caller, Class::History, HistoryRead::bytes(limit), request)
+            }
+            Request::Lots | Request::Grants => self.read(cx.now, caller, Class::Audit, 0, request),
+            Request::Close(wallet) => {
+                check_wallets(cx.books, &[wallet])?;
+                self.read(cx.now, caller, Class::Wallets, 0, request)
+            }
             Request::Open(wallets) => {
                 check_wallets(cx.books, &wallets)?;
-                self.check_errand(cx)?;
+                if self.is_overloaded(cx) {
+                    return Err(Refusal::Overloaded);
+                }
+                let bytes = wallets.len() * OPENING_BYTES;
+                let permit = self.budgets.admit(caller, Class::Wallets, bytes)?;
                 let wallets_max = self.settings.wallets_max;
                 if !self.speculation.open(cx.books, wallets.clone(), wallets_max) {
                     return Err(Refusal::WalletLimit(wallets_max));
                 }
-                self.begin_errand(caller, wallets);
+                self.begin_errand(permit, wallets);
                 Ok(())
             }
             Request::Grant(grant) => {
@@ -200,20 +249,15 @@ impl Leader {
                 if !room || grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > 4 {
                     return Err(Refusal::Invalid("too many tokens, or too long a name".into()));
                 }
-                self.check_errand(cx)?;
-                self.begin_errand(caller, Vec::new());
+                let permit = self.budgets.admit(caller, Class::Admin, 0)?;
+                self.begin_errand(permit, Vec::new());
                 self.propose(Op::Grant(grant));
                 Ok(())
             }
             Request::Set(changes) => {
                 check_overrides(&self.settings, &changes).map_err(Refusal::Invalid)?;
-                // Not `begin_errand`, which turns requests away from a shard that is overloaded:
-                // that is just when an operator needs this one.
-                if self.errands.len() >= 2 * ERRANDS_MAX {
-                    return Err(Refusal::Overloaded);
-                }
-                self.errands.push_back((caller, Vec::new()));
-                self.rounds.hurry();
+                let permit = self.budgets.admit(caller, Class::Admin, 0)?;
+                self.begin_errand(permit, Vec::new());
                 self.propose(Op::Set(changes));
                 Ok(())
             }
@@ -222,11 +266,10 @@ impl Leader {
                     return Err(Refusal::Invalid(
                         "checkpoints are numbered in order, from 1".into(),
                     ));
-                } else if self.auditors.len() >= ERRANDS_MAX {
-                    return Err(Refusal::Overloaded);
                 }
+                let permit = self.budgets.admit(caller, Class::Audit, 0)?;
                 self.cut(cx, number);
-                self.auditors.push((caller, number));
+                self.auditors.push((permit, number));
                 Ok(())
             }
             Request::Feed { after, wallet, limit } => {
@@ -236,7 +279,14 @@ impl Leader {
                 if after.is_some_and(|cursor| oldest.contains(&cursor.event)) {
                     self.hold_horizon(cx.now);
                 }
-                self.feeds.open(cx, caller, self.term, after, wallet, limit)?;
+                let permit = self.budgets.admit(caller, Class::Feed, 0)?;
+                match self.feeds.open(cx, caller, self.term, after, wallet, limit) {
+                    Some(reader) if reader.is_a_page_behind(cx.books) => {
+                        self.scheduler.add(permit, Task::Feed(reader));
+                    }
+                    Some(reader) => self.feeds.enter(permit, reader),
+                    None => {}
+                }
                 self.speculation.effects.notices.get_or_insert_default();
                 Ok(())
             }
@@ -245,18 +295,33 @@ impl Leader {
                 cx.out.answer(caller, Ok(Reply::Done));
                 Ok(())
             }
-            request => self.read(cx, caller, request),
+            Request::Pages { .. }
+            | Request::Ping
+            | Request::Status
+            | Request::Authorize(_)
+            | Request::Describe
+            | Request::Reconfigure(_)
+            | Request::TrustDisk
+            | Request::Fault(_) => unreachable!("the replica answers {request:?} itself"),
         }
     }
 
-    fn check_errand(&self, cx: &Context) -> Result<(), Refusal> {
-        let is_full = self.errands.len() >= ERRANDS_MAX || self.is_overloaded(cx);
-        if is_full { Err(Refusal::Overloaded) } else { Ok(()) }
+    /// Admits a request that holds so many bytes, and serves it once a barrier has passed.
+    fn read(
+        &mut self,
+        now: Instant,
+        caller: Caller,
+        class: Class,
+        bytes: usize,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        let permit = self.budgets.admit(caller, class, bytes)?;
+        self.reads.defer(now, Read::Client(permit, Task::Request(request)));
+        Ok(())
     }
 
-    fn begin_errand(&mut self, caller: Caller, wallets: Vec<WalletId>) {
-        self.rounds.weigh(wallets.len());
-        self.errands.push_back((caller, wallets));
+    fn begin_errand(&mut self, permit: Permit, wallets: Vec<WalletId>) {
+        self.errands.push_back((permit, wallets));
         self.rounds.hurry();
     }
 
@@ -311,14 +376,13 @@ impl Leader {
             Op::Reject(..) | Op::Revert(..) => self.undone(cx, op),
             Op::Credit { source, receipt, .. } => self.credited(cx, *source, receipt),
             Op::Open(_) | Op::Close(_) | Op::Grant(_) | Op::Set(_) => {
-                let (caller, mut wallets) = self.errands.pop_front().expect("it was asked for");
-                self.rounds.unweigh(wallets.len());
+                let (permit, mut wallets) = self.errands.pop_front().expect("it was asked for");
                 wallets.retain(|&id| cx.books.wallet(id).is_some_and(|wallet| wallet.closed));
                 let opened = matches!(op, Op::Open(_));
                 let reply = if opened { Reply::Opened { closed: wallets } } else { Reply::Done };
-                cx.out.answer(caller, Ok(reply));
+                cx.out.answer(permit.caller, Ok(reply));
                 if let Op::Grant(_) = op {
-                    self.feeds.dismiss(cx);
+                    self.feeds.dismiss();
                 }
             }
             // Whoever showed its ticket is asking again.
@@ -342,17 +406,7 @@ impl Leader {
         if cx.now >= self.tick_at {
             self.tick(cx);
         }
-        self.auditors.retain(|&(caller, number)| {
-            let passed = number <= cx.books.checkpoint();
-            let Some(cut) = checkpoints.cut(cx.books, number).filter(|_| passed) else {
-                return true;
-            };
-            let pending = self.pending_cuts.get(number).cloned().map(Box::new);
-            cx.out.answer(caller, cut.map(|cut| Reply::Cut(Box::new(cut), pending)));
-            false
-        });
-        self.histories.poll(cx);
-        self.feeds.poll(cx, self.first_event, &mut self.speculation.effects.notices);
+        self.serve_reads(cx, checkpoints);
         self.flush_links(cx);
 
         let ops = &mut self.speculation.effects.ops;
@@ -365,6 +419,7 @@ impl Leader {
         self.desk.expire(cx);
         self.speculation.trim();
         self.reads.expire(cx);
+        self.budgets.trim();
         self.tend_peers(cx);
         self.tend_horizon(cx);
         if self.rounds.strain.poll(cx.now) {
@@ -384,7 +439,7 @@ impl Leader {
             self.waiting.next_wake(),
             self.rounds.next_wake(&self.speculation.effects.ops),
             self.links.next_wake(),
-            self.histories.is_busy().then_some(self.clock.0),
+            (!self.scheduler.is_idle()).then_some(self.clock.0),
             self.feeds.next_wake(),
         ];
         timers.into_iter().flatten().fold(self.tick_at, Instant::min)
@@ -395,10 +450,10 @@ impl Leader {
         let callers = (self.desk.into_callers().into_iter())
             .chain(self.waiting.into_callers())
             .chain(self.reads.into_callers())
-            .chain(self.histories.into_callers())
+            .chain(self.scheduler.into_callers())
             .chain(self.feeds.into_callers())
-            .chain(self.errands.into_iter().map(|(caller, _)| caller))
-            .chain(self.auditors.into_iter().map(|(caller, _)| caller));
+            .chain(self.errands.into_iter().map(|(permit, _)| permit.caller))
+            .chain(self.auditors.into_iter().map(|(permit, _)| permit.caller));
         callers.for_each(|caller| out.answer(caller, Err(Refusal::Deposed(successor))));
     }
 

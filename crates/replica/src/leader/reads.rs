@@ -1,28 +1,29 @@
-//! Answers that must first prove that this is still the leader.
+//! Answers that must first prove that this is still the leader, and the steps that give them.
 //!
 //! Each waits for a barrier that was asked for after it arrived. One barrier serves all that
-//! arrived meanwhile, so reads cost rounds and not packets each.
+//! arrived meanwhile, so reads cost rounds and not packets each. A read whose barrier has passed
+//! goes to the [scheduler](super::scheduler).
 
 use std::{collections::VecDeque, time::Instant};
 
+use postcard::ser_flavors::Size;
 use tollgate_consensus::Consensus;
-use tollgate_ledger::{ShardId, TransferId, WalletId};
-use tollgate_wire::{Balance, Refusal, Reply, Request};
+use tollgate_ledger::{ShardId, WalletId};
+use tollgate_wire::{Refusal, Reply, Request, Response};
 
-use super::{Leader, PATIENCE, check_wallets, desk::Watcher};
-use crate::{Caller, Context};
+use super::{
+    Leader, PATIENCE,
+    balances::BalancesRead,
+    budgets::Permit,
+    history::HistoryRead,
+    scheduler::{Cost, ITEM_COST, LOOKUP_COST, Task},
+};
+use crate::{Caller, Context, checkpoints::Checkpoints};
 
-/// The most reads that wait, each wallet of a bulk read counting as one.
-const READS_MAX: usize = 100_000;
-/// Further room that only single reads may take, so that a flood of bulk ones cannot keep them out.
-const SINGLE_READS_RESERVED: usize = READS_MAX / 4;
 const BARRIERS_IN_FLIGHT_MAX: u64 = 2;
-/// The most events in a page of history.
-const HISTORY_PAGE_MAX: u16 = 256;
 
 pub(super) enum Read {
-    Request(Caller, Request),
-    Transfer(TransferId, Watcher),
+    Client(Permit, Task),
     /// The channel with this peer looks broken, as it also would to a deposed leader.
     Suspicion(ShardId),
 }
@@ -30,18 +31,8 @@ pub(super) enum Read {
 impl Read {
     fn caller(&self) -> Option<Caller> {
         match self {
-            Self::Request(caller, _) => Some(*caller),
-            Self::Transfer(_, watcher) => Some(watcher.caller),
+            Self::Client(permit, _) => Some(permit.caller),
             Self::Suspicion(_) => None,
-        }
-    }
-
-    fn weight(&self) -> usize {
-        match self {
-            Self::Request(_, Request::Balances(wallets)) => wallets.len().max(1),
-            Self::Request(_, Request::History { limit, .. }) => 16 * usize::from(*limit).max(1),
-            Self::Request(_, Request::Lots | Request::Grants) => READS_MAX / 64,
-            _ => 1,
         }
     }
 }
@@ -50,25 +41,17 @@ impl Read {
 pub(super) struct Reads {
     /// With the barrier that each needs, and when it arrived.
     queue: VecDeque<(u64, Instant, Read)>,
-    weight: usize,
     asked: u64,
     passed: u64,
 }
 
 impl Reads {
-    pub fn defer(&mut self, now: Instant, read: Read) -> Result<(), Refusal> {
-        let limit = READS_MAX + if read.weight() == 1 { SINGLE_READS_RESERVED } else { 0 };
-        if self.weight >= limit && read.caller().is_some() {
-            return Err(Refusal::Overloaded);
-        }
-        self.weight += read.weight();
+    pub fn defer(&mut self, now: Instant, read: Read) {
         self.queue.push_back((self.asked + 1, now, read));
-        Ok(())
     }
 
     fn pop_if(&mut self, ready: impl Fn(u64, Instant) -> bool) -> Option<Read> {
         let (.., read) = self.queue.pop_front_if(|(barrier, since, _)| ready(*barrier, *since))?;
-        self.weight -= read.weight();
         Some(read)
     }
 
@@ -95,77 +78,105 @@ impl Reads {
 }
 
 impl Leader {
-    pub(super) fn read(
-        &mut self,
-        cx: &Context,
-        caller: Caller,
-        mut request: Request,
-    ) -> Result<(), Refusal> {
-        match &mut request {
-            Request::Balances(wallets) => check_wallets(cx.books, wallets)?,
-            Request::Close(wallet) => check_wallets(cx.books, &[*wallet])?,
-            Request::History { wallet, limit, .. } => {
-                check_wallets(cx.books, &[*wallet])?;
-                *limit = HISTORY_PAGE_MAX.min(*limit);
-            }
-            _ => {}
-        }
-        self.reads.defer(cx.now, Read::Request(caller, request))
-    }
-
     pub fn handle_barrier(&mut self, cx: &mut Context, passed: u64) {
         self.stirred = Some(cx.now);
         self.reads.passed = passed;
         while let Some(read) = self.reads.pop_if(|barrier, _| barrier <= passed) {
             match read {
-                Read::Transfer(id, watcher) => self.answer_inquiry(cx, id, watcher),
+                Read::Client(permit, task) => self.scheduler.add(permit, task),
                 Read::Suspicion(peer) => self.halt(peer),
-                Read::Request(caller, request) => {
-                    if let Some(result) = self.answer_read(cx, caller, request).transpose() {
-                        cx.out.answer(caller, result);
-                    }
-                }
             }
         }
     }
 
-    fn answer_read(
-        &mut self,
-        cx: &Context,
-        caller: Caller,
-        request: Request,
-    ) -> Result<Option<Reply>, Refusal> {
-        Ok(Some(match request {
-            Request::Balances(wallets) => {
-                Reply::Balances(wallets.into_iter().map(|id| self.balance(cx, id)).collect())
+    /// Schedules the readers whose wait is over, and takes one turn's steps. Each step is charged
+    /// for what it looked at, and for the size of its answers.
+    pub(super) fn serve_reads(&mut self, cx: &mut Context, checkpoints: &Checkpoints) {
+        let is_summed = |number| number <= cx.books.checkpoint() && !checkpoints.is_summing(number);
+        for (permit, number) in self.auditors.extract_if(.., |(_, number)| is_summed(*number)) {
+            self.scheduler.add(permit, Task::Request(Request::Checkpoint(number)));
+        }
+        let notices = &mut self.speculation.effects.notices;
+        for (permit, reader) in self.feeds.poll(cx, self.first_event, notices) {
+            self.scheduler.add(permit, Task::Feed(reader));
+        }
+
+        self.scheduler.begin_turn();
+        while let Some((permit, task)) = self.scheduler.next() {
+            let (caller, answered, mut cost) = (permit.caller, cx.out.clients.len(), 0);
+            if let Some(result) = self.step(cx, checkpoints, permit, task, &mut cost).transpose() {
+                cx.out.answer(caller, result);
             }
-            Request::History { wallet, from, limit } => {
-                return self.histories.begin(cx, (caller, wallet), from, limit).map(|()| None);
-            }
-            Request::Lots => Reply::Lots(self.lots(cx.now)),
-            Request::Grants => Reply::Grants(cx.books.grants().values().cloned().collect()),
-            Request::Close(id) => return self.close(cx, caller, id),
-            other => unreachable!("{other:?} is not a read"),
-        }))
+            let answers = cx.out.clients[answered..].iter();
+            cost += answers.map(|(_, response, _)| encoded_bytes(response)).sum::<usize>();
+            self.scheduler.charge(cost);
+        }
     }
 
-    fn balance(&self, cx: &Context, id: WalletId) -> Option<Balance> {
-        let wallet = cx.books.wallet(id)?;
-        let view = self.speculation.view(id, wallet.balance);
-        Some(Balance {
-            r#final: wallet.balance,
-            reserved: view.reserved,
-            pending: view.pending.face_value(),
-            depends_on: view.depends_on,
-            closed: wallet.closed,
-        })
+    /// Takes one step of a read. Gives its answer, unless it has been handed on.
+    fn step(
+        &mut self,
+        cx: &mut Context,
+        checkpoints: &Checkpoints,
+        permit: Permit,
+        task: Task,
+        cost: &mut Cost,
+    ) -> Result<Option<Reply>, Refusal> {
+        let (reply, task) = match task {
+            Task::Request(Request::Balances(wallets)) => {
+                let task = Task::Balances(BalancesRead::new(wallets));
+                return self.step(cx, checkpoints, permit, task, cost);
+            }
+            Task::Request(Request::History { wallet, from, limit }) => {
+                (None, Task::History(HistoryRead::new(cx.books, wallet, from, limit)?))
+            }
+            Task::Request(Request::Lookup { id, ticket, wait }) => {
+                *cost += LOOKUP_COST;
+                return self.lookup(cx, permit, id, ticket, wait).map(|()| None);
+            }
+            Task::Request(Request::Checkpoint(number)) => {
+                let cut = checkpoints.cut(cx.books, number).expect("it has been summed")?;
+                let pending = self.pending_cuts.get(number).cloned().map(Box::new);
+                return Ok(Some(Reply::Cut(Box::new(cut), pending)));
+            }
+            Task::Request(Request::Close(id)) => return self.close(cx, permit, id, cost),
+            Task::Request(Request::Lots) => return Ok(Some(Reply::Lots(self.lots(cx.now)))),
+            Task::Request(Request::Grants) => {
+                return Ok(Some(Reply::Grants(cx.books.grants().values().cloned().collect())));
+            }
+            Task::Request(other) => unreachable!("{other:?} is not a read"),
+            Task::Inquiry(id, watcher) => {
+                *cost += LOOKUP_COST;
+                self.answer_inquiry(cx, id, watcher.with_permit(permit));
+                return Ok(None);
+            }
+            Task::Balances(mut read) => {
+                (read.step(cx.books, &self.speculation, cost), Task::Balances(read))
+            }
+            Task::History(mut read) => {
+                (read.step(cx.books, cx.archive, cost)?, Task::History(read))
+            }
+            Task::Feed(mut reader) => {
+                let reply = self.feeds.step(cx, self.first_event, &mut reader, cost)?;
+                if reply.is_none() && reader.is_at_end(cx.books) {
+                    self.feeds.park(permit, reader);
+                    return Ok(None);
+                }
+                (reply, Task::Feed(reader))
+            }
+        };
+        if reply.is_none() {
+            self.scheduler.resume(permit, task);
+        }
+        Ok(reply)
     }
 
     fn close(
         &mut self,
         cx: &Context,
-        caller: Caller,
+        permit: Permit,
         id: WalletId,
+        cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         if cx.books.wallet(id).ok_or(Refusal::NotFound)?.closed {
             return Ok(Some(Reply::Done));
@@ -173,11 +184,20 @@ impl Leader {
         if self.speculation.is_closing(id) {
             return Err(Refusal::Undecided);
         }
-        self.check_errand(cx)?;
+        if self.is_overloaded(cx) {
+            return Err(Refusal::Overloaded);
+        }
+        // All of escrow is searched for a refund that could still come back to the wallet.
+        let receipts = (0..cx.books.shards()).map(|peer| cx.books.channel(peer).outbox.len());
+        *cost += ITEM_COST * receipts.sum::<usize>();
         if !self.speculation.close(cx.books, id) {
             return Err(Refusal::NotEmpty);
         }
-        self.begin_errand(caller, Vec::new());
+        self.begin_errand(permit, Vec::new());
         Ok(None)
     }
+}
+
+fn encoded_bytes(response: &Response) -> usize {
+    postcard::serialize_with_flavor(response, Size::default()).expect("counting cannot fail")
 }

@@ -18,7 +18,7 @@ use crate::Context;
 
 /// The most ops in one entry, which is applied in one step.
 const ROUND_OPS_MAX: usize = 2_048;
-/// The most uncommitted ops and wallets being opened, beyond which clients are turned away.
+/// The most uncommitted ops, beyond which clients are turned away.
 const BACKLOG_MAX: usize = 65_536;
 /// A round that took longer says more about a stall than about the path.
 const LATENCY_MAX: Duration = Duration::from_millis(100);
@@ -58,15 +58,6 @@ impl Rounds {
     /// Somebody is waiting for an op that has been queued.
     pub fn hurry(&mut self) {
         self.awaited = true;
-    }
-
-    /// Counts work that is larger than the op that carries it.
-    pub fn weigh(&mut self, weight: usize) {
-        self.backlog += weight;
-    }
-
-    pub fn unweigh(&mut self, weight: usize) {
-        self.backlog -= weight;
     }
 
     pub fn is_full(&self, queued: &[Op]) -> bool {

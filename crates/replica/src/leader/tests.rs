@@ -6,7 +6,11 @@ use tollgate_speculation::{News, Offer};
 use tollgate_wire::{Call, Cluster, Counters, FeedItem, Node, Placement, Shard, Token};
 
 use super::*;
-use crate::{Boot, Replica};
+use crate::{Boot, Replica, TokenId};
+
+fn caller(request: u64) -> Caller {
+    Caller { session: 0, request, token: TokenId::default() }
+}
 
 /// Runs `test` on a new leader of shard 0 of two, whose books have applied `op`.
 fn lead(op: &Op, test: impl FnOnce(&mut Leader, &mut Context)) {
@@ -34,7 +38,7 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
         for request in 0..=waiting::WAITING_MAX as u64 {
             let (id, payee) = (format!("2:{request}").parse().unwrap(), "1".parse().unwrap());
             let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
-            leader.submit(cx, Caller { session: 0, request }, transfer, Tier::Safe, false).unwrap();
+            leader.submit(cx, caller(request), transfer, Tier::Safe, false).unwrap();
         }
         let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::Overloaded)]);
@@ -48,7 +52,7 @@ fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
     lead(&Op::Open(ids(&[2, 4])), |leader, cx| {
         let mut open = |wallets_max, numbers| {
             leader.settings.wallets_max = wallets_max;
-            leader.serve(cx, Caller { session: 0, request: 0 }, Request::Open(ids(numbers)))
+            leader.serve(cx, caller(0), Request::Open(ids(numbers)))
         };
         assert_eq!(open(4, &[6, 8, 10]), Err(Refusal::WalletLimit(4)));
         assert_eq!(open(4, &[2, 8, 8, 12]), Ok(()));
@@ -61,13 +65,14 @@ fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
 #[test]
 fn a_reader_that_was_away_while_no_notices_were_kept_is_told_so() {
     lead(&Op::Cut(1), |leader, cx| {
+        let checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1, cx.now);
         let mut read = |after, away| {
             cx.now += away;
-            leader.feeds.poll(cx, 1, &mut leader.speculation.effects.notices);
+            leader.serve_reads(cx, &checkpoints);
             let request = Request::Feed { after, wallet: None, limit: 10 };
-            leader.serve(cx, Caller { session: 0, request: 0 }, request).unwrap();
+            leader.serve(cx, caller(0), request).unwrap();
             cx.now += Duration::from_secs(1);
-            leader.feeds.poll(cx, 1, &mut leader.speculation.effects.notices);
+            leader.serve_reads(cx, &checkpoints);
             match cx.out.clients.pop().map(|(_, response, _)| response.result) {
                 Some(Ok(Reply::Feed(feed))) => feed,
                 other => panic!("a feed gave {other:?}"),
@@ -102,7 +107,7 @@ fn bulk_reads_leave_room_for_a_single_one() {
     lead(&Op::Cut(1), |leader, cx| {
         let mut read = |count| {
             let wallets = vec![WalletId::new(2).unwrap(); count];
-            leader.serve(cx, Caller { session: 0, request: 0 }, Request::Balances(wallets))
+            leader.serve(cx, caller(0), Request::Balances(wallets))
         };
         while read(BATCH_MAX).is_ok() {}
         assert_eq!(read(1), Ok(()));

@@ -9,14 +9,15 @@ use std::{
     time::Instant,
 };
 
-use super::{Id, connection::Connection};
+use tollgate_replica::FairQueue;
+
+use super::{Id, connection::Connection, owner::Owner};
 
 /// The queues may name connections that have closed since; `wakes` never does.
-#[derive(Default)]
 pub struct Agenda {
     pub peers_to_read: VecDeque<Id>,
-    /// Strangers too.
-    pub clients_to_read: VecDeque<Id>,
+    /// Strangers too. Their owners take turns.
+    pub clients_to_read: FairQueue<Owner, (), Id>,
     pub to_write: VecDeque<Id>,
     pub wakes: BTreeSet<(Instant, Id)>,
     /// All that is buffered for or from clients and strangers.
@@ -36,6 +37,17 @@ pub struct Filed {
 }
 
 impl Agenda {
+    pub fn new() -> Self {
+        Self {
+            peers_to_read: VecDeque::new(),
+            clients_to_read: FairQueue::new(0),
+            to_write: VecDeque::new(),
+            wakes: BTreeSet::new(),
+            client_bytes: 0,
+            peer_bytes: 0,
+        }
+    }
+
     pub fn has_reads(&self) -> bool {
         !(self.peers_to_read.is_empty() && self.clients_to_read.is_empty())
     }
@@ -54,8 +66,11 @@ impl Agenda {
         let has_input = connection.has_frames || connection.stream.is_readable();
         let to_read = old.to_read || (has_input && !connection.is_paused());
         if to_read && !old.to_read {
-            let queue = if is_peer { &mut self.peers_to_read } else { &mut self.clients_to_read };
-            queue.push_back(id);
+            if is_peer {
+                self.peers_to_read.push_back(id);
+            } else {
+                self.clients_to_read.push_back(connection.owner, (), id);
+            }
         }
         let (peer_bytes, client_bytes) =
             if is_peer { (unsent, 0) } else { (0, unsent + connection.input.len()) };

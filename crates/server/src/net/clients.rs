@@ -1,19 +1,22 @@
 //! Reads calls and writes responses, so that no client can starve another or fill the memory.
 //!
-//! Clients take turns, and each turn's work is bounded. One that does not read its responses is
+//! The [owners](super::owner) of connections take turns, and each turn's work is bounded. One that does not read its responses is
 //! not read from, which pushes back through its own socket; if they pile up even so, it is dropped.
 //! That loses nothing, since every request is safe to send again.
 
 use std::time::{Duration, Instant};
 
+use tollgate_replica::TokenId;
 use tollgate_wire::{Call, Reply, Response, frame::CALL_BYTES_MAX};
 
 use super::{
     Hangup, Id, Incoming, Message, Network,
-    connection::Party,
+    connection::{Connection, Party},
     limits::{
-        self, CLIENT_BYTES_MAX, CLIENT_WORK_PER_TURN, CLIENTS_BYTES_MAX, HANDSHAKE_WORK, READ_WORK,
+        self, CLIENT_BYTES_MAX, CLIENT_WORK_PER_TURN, CLIENTS_BYTES_MAX, HANDSHAKE_WORK,
+        NEWCOMERS_ONE_IN, READ_WORK,
     },
+    owner,
 };
 
 impl<M: Message> Network<M> {
@@ -35,26 +38,41 @@ impl<M: Message> Network<M> {
         }
     }
 
-    /// Finds room for one more. Neither those who have shown no valid token, nor spares, can keep
-    /// others out.
+    /// Takes note that a client has shown a valid token.
+    pub fn note_token(&mut self, id: Id, token: TokenId) {
+        self.connections.entry(id).and_modify(|client| client.owner = client.owner.with(token));
+    }
+
+    /// Finds room for one more.
     pub(super) fn add_client(
         &mut self,
         now: Instant,
         id: Id,
         name: Option<u128>,
     ) -> Result<Party, String> {
-        let party = Party::Client { known: false };
         if self.clients >= self.clients_max {
-            let unknown = self.connections.iter().filter(|(_, each)| each.party == party);
-            let spare = || self.connections.values().find_map(|each| each.spare);
-            let weakest = unknown.map(|(id, _)| *id).min().or_else(spare).ok_or_else(|| {
+            let weakest = self.weakest_client().ok_or_else(|| {
                 format!("this replica has {} clients already; share connections", self.clients)
             })?;
             self.close(now, weakest, Hangup::Displaced);
         }
         self.connection(id).name = name;
         self.clients += 1;
-        Ok(party)
+        Ok(Party::Client { known: false })
+    }
+
+    /// Who gives way to a newcomer: one that has shown no valid token, a spare, or a connection of
+    /// the owner who has most. A few without a token are spared, since every newcomer starts so.
+    fn weakest_client(&self) -> Option<Id> {
+        let is_unknown = |it: &Connection| it.party == Party::Client { known: false };
+        let unknown = || self.connections.iter().filter(|(_, it)| is_unknown(it));
+        let oldest_unknown = unknown().map(|(id, _)| *id).min();
+        if oldest_unknown.is_some() && unknown().count() >= self.clients_max / NEWCOMERS_ONE_IN {
+            return oldest_unknown;
+        }
+        let spare = self.connections.values().find_map(|it| it.spare);
+        let greediest = || owner::heaviest(&self.connections, |it| it.owner.has_token().into());
+        spare.or_else(greediest).or(oldest_unknown)
     }
 
     /// One turn of a client, a spare or a stranger. Returns the work that it brought.
@@ -85,11 +103,11 @@ impl<M: Message> Network<M> {
         Ok(work)
     }
 
-    /// Drops the clients who hold the most memory, for as long as all together hold too much.
+    /// Drops clients of the owner who holds the most memory, for as long as all together hold too much.
     pub(super) fn shed(&mut self, now: Instant) {
         while self.agenda.client_bytes > CLIENTS_BYTES_MAX {
-            let largest = self.connections.iter().max_by_key(|(_, each)| each.filed.client_bytes);
-            self.close(now, *largest.expect("somebody holds it").0, Hangup::Slow);
+            let largest = owner::heaviest(&self.connections, |it| it.filed.client_bytes);
+            self.close(now, largest.expect("somebody holds it"), Hangup::Slow);
         }
     }
 }

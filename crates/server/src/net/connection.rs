@@ -9,7 +9,7 @@ use std::{
 use serde::Serialize;
 use tollgate_wire::{Buffer, Node, spare::Turns};
 
-use super::{Hangup, Id, agenda::Filed, limits::CLIENT_PAUSE_BYTES, stream::Stream};
+use super::{Hangup, Id, agenda::Filed, limits::CLIENT_PAUSE_BYTES, owner::Owner, stream::Stream};
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +39,7 @@ pub struct Connection {
     pub stream: Stream,
     pub address: SocketAddr,
     pub party: Party,
+    pub owner: Owner,
     pub input: Buffer,
     pub output: Buffer,
     /// Whether `input` may hold a whole frame, left there when its turn ended.
@@ -63,6 +64,7 @@ impl Connection {
             stream,
             address,
             party,
+            owner: Owner::default(),
             input: Buffer::default(),
             output: Buffer::default(),
             has_frames: false,

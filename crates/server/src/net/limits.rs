@@ -18,6 +18,8 @@ pub const LISTEN_BACKLOG: i32 = 4096;
 
 /// Clients, if there are descriptors enough.
 const CLIENTS_MAX: usize = 2048;
+/// One in this many of those places is kept for clients that have yet to show a valid token.
+pub const NEWCOMERS_ONE_IN: usize = 8;
 /// Descriptors left for the log, the archive and the like.
 const FILES_RESERVED: usize = 512;
 /// With this much unsent, a client is not read from.
@@ -26,7 +28,7 @@ pub const CLIENT_PAUSE_BYTES: usize = 1 << 20;
 pub const CLIENT_BYTES_MAX: usize = 16 << 20;
 /// With this much unread, what its spare brings is ignored.
 pub const PATCHED_BYTES_MAX: usize = 64 << 10;
-/// All that clients and strangers have in buffers. Beyond it, whoever has most is dropped.
+/// All that clients and strangers have in buffers. Beyond it, the owner with most loses a connection.
 pub const CLIENTS_BYTES_MAX: usize = 64 << 20;
 
 /// With this much unsent, further messages to a peer are lost.
@@ -54,16 +56,17 @@ pub const HANDSHAKE_WORK: usize = 128;
 /// Complaints logged in a second. Anyone who can reach the port can cause one.
 pub const COMPLAINTS_PER_S: u32 = 10;
 
-/// Roughly what a call of so many `bytes` costs, in time or in memory. Bytes alone would not do: a
-/// request of seven can have an answer of a megabyte.
+/// Roughly what it costs to take a call of so many `bytes`. Bytes alone would not do: a request of
+/// seven can be answered at once with kilobytes. Reads are only queued when they are taken, and the
+/// replica then has budgets of its own for them.
 pub fn work(call: &Call, bytes: usize) -> usize {
     let Call::Request(_, request) = call else { return 1 + bytes / 256 };
     let answer = match request {
         Request::Submit { .. } | Request::Lookup { .. } | Request::Close(_) => 1,
         Request::Ping | Request::Authorize(_) => 1,
+        Request::Feed { .. } | Request::History { .. } => 1,
         Request::Open(wallets) | Request::Balances(wallets) => 1 + wallets.len() / 8,
-        Request::Feed { .. } | Request::History { .. } | Request::Status => 32,
-        _ => 256,
+        _ => CLIENT_WORK_PER_TURN,
     };
     answer + bytes / 256
 }

@@ -13,6 +13,7 @@ mod greeting;
 mod hangup;
 mod limits;
 mod listener;
+mod owner;
 mod peers;
 mod resolver;
 mod spares;
@@ -131,7 +132,7 @@ impl<M: Message> Network<M> {
             strangers: BTreeSet::new(),
             routes: HashMap::default(),
             clients: 0,
-            agenda: Agenda::default(),
+            agenda: Agenda::new(),
             incoming: Vec::new(),
             complaints: Complaints::new(now),
         };
@@ -194,7 +195,7 @@ impl<M: Message> Network<M> {
         }
         let mut work = 0;
         for _ in 0..self.agenda.clients_to_read.len() {
-            let id = self.agenda.clients_to_read.pop_front().expect("it was counted");
+            let id = self.agenda.clients_to_read.pop().expect("it was counted");
             work += self.read(now, id, |network| network.read_client(now, id)).unwrap_or(0);
             if work >= CLIENTS_WORK_PER_TURN {
                 break;

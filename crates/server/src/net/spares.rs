@@ -18,6 +18,8 @@ impl<M: Message> Network<M> {
             .filter(|(_, main)| main.spare.is_none() && !is_crowded)
             .ok_or("there is no room for a spare, or no client that it could belong to")?;
         connection.spare = Some(id);
+        let owner = connection.owner;
+        self.connection(id).owner = owner;
         self.clients += 1;
         Ok(Party::Spare(main))
     }

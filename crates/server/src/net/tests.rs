@@ -6,6 +6,7 @@ use std::{
 };
 
 use tempfile::TempDir;
+use tollgate_replica::TokenId;
 use tollgate_wire::{
     Machine, Placement, Refusal, Reply, Request, Response, Shard,
     frame::{self, Hello, VERSION, Welcome},
@@ -103,6 +104,16 @@ impl Shardlet {
         };
         self.run_until(|all| all.received[0].iter().any(|each| call(each).is_some()));
         (socket, self.received[0].iter().find_map(call).unwrap())
+    }
+
+    /// A client that has shown these valid tokens, and has been answered.
+    fn client_with(&mut self, tokens: &[u8]) -> (TcpStream, Id) {
+        let (socket, id) = self.client();
+        for &token in tokens {
+            self.networks[0].note_token(id, TokenId::of(&[token; 32]));
+        }
+        self.respond(id, Ok(Reply::Done), Duration::ZERO);
+        (socket, id)
     }
 
     fn respond(&mut self, id: Id, result: Result<Reply, Refusal>, patience: Duration) {
@@ -318,6 +329,55 @@ fn a_flood_takes_its_turn() {
         calls += all.received[0].drain(..).count();
         calls == 4 * CLIENT_WORK_PER_TURN
     });
+}
+
+#[test]
+fn a_token_gets_no_more_turns_by_opening_many_connections() {
+    let mut all = Shardlet::open();
+    let mut flooders: Vec<_> = (0..40).map(|_| all.client_with(&[1])).collect();
+    // A gateway, which has carried the flooder's token too.
+    let (mut gateway, id) = all.client_with(&[1, 2]);
+    for (flooder, _) in &mut flooders {
+        flooder.write_all(&framed(&ping()).repeat(8 * CLIENT_WORK_PER_TURN)).unwrap();
+    }
+    all.run_until(|all| all.networks[0].agenda.clients_to_read.len() == flooders.len());
+    gateway.write_all(&framed(&ping())).unwrap();
+    while !all.networks[0].connections[&id].filed.to_read {
+        all.networks[0].wait(Instant::now()).unwrap();
+    }
+    all.received[0].clear();
+    all.turn(0);
+    assert!(all.received[0].contains(&Incoming::Call(id, ping())));
+}
+
+#[test]
+fn a_token_that_has_taken_every_place_gives_way_to_newcomers() {
+    let mut all = Shardlet::open();
+    all.networks[0].clients_max = 2 * NEWCOMERS_ONE_IN;
+    let (_modest, modest) = all.client_with(&[2]);
+    let _greedy: Vec<_> = (1..2 * NEWCOMERS_ONE_IN).map(|_| all.client_with(&[1])).collect();
+    let (_newcomer, newcomer) = all.client();
+    let _greedier: Vec<_> = (0..5).map(|_| all.client_with(&[1])).collect();
+    assert!([modest, newcomer].iter().all(|id| all.networks[0].connections.contains_key(id)));
+
+    // Those who show no token soon displace only each other.
+    let _anonymous: Vec<_> = (0..10).map(|_| all.client()).collect();
+    let with_token = all.networks[0].connections.values().filter(|it| it.owner.has_token());
+    assert_eq!(with_token.count(), 2 * NEWCOMERS_ONE_IN - 2);
+}
+
+#[test]
+fn a_token_that_fills_the_buffers_by_many_connections_loses_those_and_not_a_larger_one() {
+    let mut all = Shardlet::open();
+    let (_reader, reader) = all.client_with(&[2]);
+    let hoarders: Vec<_> = (0..16).map(|_| all.client_with(&[1])).collect();
+    (0..10).for_each(|_| all.respond(reader, megabyte(), PATIENCE));
+    for (_, hoarder) in &hoarders {
+        (0..4).for_each(|_| all.respond(*hoarder, megabyte(), PATIENCE));
+    }
+    all.networks[0].shed(Instant::now());
+    assert!(all.networks[0].clients <= hoarders.len());
+    assert!(all.networks[0].connections.contains_key(&reader));
 }
 
 #[test]

@@ -1,0 +1,162 @@
+//! Admission control: the memory that requests other than new payments may hold while they wait.
+//!
+//! Each class of request has a budget of bytes, so no class can crowd out another, or payments.
+//! Within a class the limit is a dynamic threshold: a request is admitted only if what its token and
+//! its connection already hold there would fit once more in what is free. So one connection gets a
+//! third of a budget at most, one token gets half, and there is always room for the next caller.
+//!
+//! An admitted request carries a [`Permit`] wherever it waits, and dropping that frees its bytes.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
+
+use foldhash::HashMap;
+use tollgate_wire::Refusal;
+
+use crate::{Caller, Session, TokenId};
+
+/// What any request is taken to hold, besides its own data.
+const REQUEST_BYTES: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Class {
+    /// A read of one wallet.
+    Balance,
+    /// A read of several.
+    Balances,
+    History,
+    Feed,
+    /// A lookup without a ticket.
+    Lookup,
+    /// A payer's question about its own transfer: a ticket or a resend. Reverts are heard this way.
+    FollowUp,
+    /// Opening or closing wallets.
+    Wallets,
+    /// A checkpoint, or a list of the lots or of the tokens.
+    Audit,
+    /// An operator's change, such as revoking the token behind a flood.
+    Admin,
+}
+
+impl Class {
+    fn budget_bytes(self) -> usize {
+        match self {
+            Self::FollowUp => 64 << 20,
+            Self::Balance | Self::Balances => 32 << 20,
+            Self::History => 16 << 20,
+            // Lookups that wait for one transfer are all answered in the turn that decides it.
+            Self::Lookup | Self::Wallets => 8 << 20,
+            // Every reader of the feed is looked at whenever there is news.
+            Self::Feed => 3 << 20,
+            Self::Audit | Self::Admin => 1 << 20,
+        }
+    }
+}
+
+/// Who holds bytes within a class.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Holder {
+    Everybody,
+    Token(TokenId),
+    Connection(TokenId, Session),
+}
+
+/// The bytes that a holder has, which are also those of the holder above it.
+struct Account {
+    bytes: AtomicUsize,
+    parent: Option<Arc<Account>>,
+}
+
+impl Account {
+    fn and_parents(&self) -> impl Iterator<Item = &AtomicUsize> {
+        std::iter::successors(Some(self), |account| account.parent.as_deref()).map(|it| &it.bytes)
+    }
+}
+
+/// A request that has been admitted, and has not had its last answer.
+pub(super) struct Permit {
+    pub caller: Caller,
+    pub class: Class,
+    bytes: usize,
+    account: Arc<Account>,
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.account.and_parents().for_each(|held| _ = held.fetch_sub(self.bytes, Relaxed));
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Budgets {
+    accounts: HashMap<(Class, Holder), Arc<Account>>,
+}
+
+impl Budgets {
+    /// Admits a request whose data, with what it gathers for its answer, takes up to `data_bytes`.
+    pub fn admit(
+        &mut self,
+        caller: Caller,
+        class: Class,
+        data_bytes: usize,
+    ) -> Result<Permit, Refusal> {
+        let bytes = REQUEST_BYTES + data_bytes;
+        let account = self.account(class, Holder::Connection(caller.token, caller.session));
+        let held: usize = account.and_parents().map(|held| held.load(Relaxed)).sum();
+        if held + bytes > class.budget_bytes() {
+            return Err(Refusal::Overloaded);
+        }
+        account.and_parents().for_each(|held| _ = held.fetch_add(bytes, Relaxed));
+        Ok(Permit { caller, class, bytes, account })
+    }
+
+    /// Forgets the accounts that hold nothing.
+    pub fn trim(&mut self) {
+        self.accounts.retain(|_, account| account.bytes.load(Relaxed) > 0);
+    }
+
+    fn account(&mut self, class: Class, holder: Holder) -> Arc<Account> {
+        if let Some(account) = self.accounts.get(&(class, holder)) {
+            return account.clone();
+        }
+        let parent = match holder {
+            Holder::Everybody => None,
+            Holder::Token(_) => Some(self.account(class, Holder::Everybody)),
+            Holder::Connection(token, _) => Some(self.account(class, Holder::Token(token))),
+        };
+        let account = Arc::new(Account { bytes: AtomicUsize::new(0), parent });
+        self.accounts.insert((class, holder), account.clone());
+        account
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// All the permits that one connection can get.
+    fn exhaust(budgets: &mut Budgets, token: u8, session: Session) -> Vec<Permit> {
+        let caller = Caller { session, request: 0, token: TokenId::of(&[token; 32]) };
+        std::iter::from_fn(|| budgets.admit(caller, Class::Feed, 0).ok()).collect()
+    }
+
+    #[test]
+    fn a_connection_gets_a_third_and_a_token_half_until_they_let_go() {
+        let (mut budgets, all) = (Budgets::default(), Class::Feed.budget_bytes() / REQUEST_BYTES);
+        let mut held = exhaust(&mut budgets, 1, 0);
+        assert_eq!(held.len(), all / 3);
+        for session in 1..100 {
+            held.extend(exhaust(&mut budgets, 1, session));
+            budgets.trim();
+        }
+        assert_eq!(held.len(), all / 2);
+        assert_eq!(exhaust(&mut budgets, 2, 0).len(), all / 6);
+
+        drop(held);
+        assert_eq!(exhaust(&mut budgets, 1, 0).len(), all / 3);
+        budgets.trim();
+        assert!(budgets.accounts.is_empty());
+    }
+}
