@@ -1,7 +1,8 @@
 //! One running replica: consensus, the state that it applies, and its writes on their way to disk.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Consensus, Message, Output, Role, Seat, Write};
 
@@ -13,6 +14,8 @@ pub struct Process {
     pub state: State,
     /// Each with the time at which it will have been synced.
     pub unsynced: VecDeque<(Instant, Write)>,
+    /// When the last sync that has been scheduled keeps the disk busy.
+    last_sync: Range<Instant>,
     pub inbox: Vec<(Seat, Message)>,
     pub paused_until: Instant,
     pub wake: Instant,
@@ -33,6 +36,7 @@ impl Process {
             incarnation,
             state,
             unsynced: VecDeque::new(),
+            last_sync: now..now,
             inbox: Vec::new(),
             paused_until: now,
             wake: now,
@@ -49,6 +53,15 @@ impl Process {
         let sync = self.unsynced.front().map(|(at, _)| *at);
         let fetch = self.fetching.map(|(at, _)| at);
         [sync, fetch].into_iter().flatten().fold(self.wake, Instant::min).max(self.paused_until)
+    }
+
+    /// When the disk will be done with a write that is issued now.
+    pub fn schedule_sync(&mut self, now: Instant, sync_time: Duration) -> Instant {
+        if self.last_sync.start <= now {
+            let start = self.last_sync.end.max(now);
+            self.last_sync = start..start + sync_time;
+        }
+        self.last_sync.end
     }
 
     pub fn barrier(&mut self, oracle: &Oracle) {

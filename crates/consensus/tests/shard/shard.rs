@@ -25,6 +25,8 @@ pub struct Machine {
     pub routes: Vec<Id>,
     /// Added to each of its syncs.
     pub slowness: Duration,
+    /// How long each sync keeps its disk busy. Writes that arrive meanwhile share the next sync.
+    pub sync_time: Duration,
     pub sent: u64,
     pub received: u64,
     pub syncs: u64,
@@ -252,7 +254,7 @@ impl Shard {
         self.now - start
     }
 
-    fn describe(&self) -> String {
+    pub fn describe(&self) -> String {
         let line = |(id, machine): (Id, &Machine)| {
             let Some(Process { consensus, state, .. }) = &machine.process else {
                 return format!("{id}: down\n");
@@ -328,7 +330,9 @@ impl Shard {
             process.wake = now + Duration::from_micros(1);
         }
         for write in out.writes {
-            let done = now + self.rng.random_range(self.weather.sync.clone()) + machine.slowness;
+            let done = process.schedule_sync(now, machine.sync_time)
+                + self.rng.random_range(self.weather.sync.clone())
+                + machine.slowness;
             process.unsynced.push_back((done, write));
         }
         if let Some(seat) = out.need_snapshot {
@@ -384,7 +388,17 @@ impl Shard {
 
 impl Machine {
     fn new(config: Config, drive: Drive, routes: Vec<Id>) -> Self {
-        let slowness = Duration::ZERO;
-        Self { config, drive, process: None, routes, slowness, sent: 0, received: 0, syncs: 0 }
+        let (slowness, sync_time) = (Duration::ZERO, Duration::ZERO);
+        Self {
+            config,
+            drive,
+            process: None,
+            routes,
+            slowness,
+            sync_time,
+            sent: 0,
+            received: 0,
+            syncs: 0,
+        }
     }
 }

@@ -1,0 +1,122 @@
+//! Disks that take a second or more for each sync. All times are simulated.
+
+use std::time::Duration;
+
+use tollgate_consensus::{Config, Role};
+
+use crate::ms;
+use crate::shard::{Id, Shard};
+
+const ALL: [Id; 5] = [0, 1, 2, 3, 4];
+
+fn five(seed: u64) -> Shard {
+    Shard::found(seed, Config::new(0, 5))
+}
+
+fn slow_down(shard: &mut Shard, ids: &[Id], sync_time: Duration) {
+    ids.iter().for_each(|&id| shard.machines[id].sync_time = sync_time);
+}
+
+/// Proposes a hundred times a second, at whoever leads.
+fn load(shard: &mut Shard, time: Duration) {
+    let end = shard.now + time;
+    while shard.now < end {
+        shard.leader().and_then(|id| shard.propose(id));
+        shard.run(ms(10));
+    }
+}
+
+/// The first commit comes within `limit`, and whoever makes it keeps leading under load.
+#[track_caller]
+fn elects_and_keeps_a_leader(shard: &mut Shard, limit: Duration) {
+    assert!(shard.try_commit(limit).is_some(), "no commit in {limit:?}\n{}", shard.describe());
+    let terms = shard.oracle.leaders.len();
+    load(shard, 2 * limit);
+    assert_eq!(shard.oracle.leaders.len(), terms);
+}
+
+#[test]
+fn a_cold_start_and_a_failover_take_a_few_syncs_however_slow_they_are() {
+    for (seed, sync_time) in (0..).zip([300, 700, 1000, 1000, 1000, 2000, 5000, 30_000].map(ms)) {
+        let mut shard = Shard::format(seed, Config::new(0, 5));
+        slow_down(&mut shard, &ALL, sync_time);
+        shard.start_all();
+        elects_and_keeps_a_leader(&mut shard, ms(1000) + 5 * sync_time);
+        shard.crash(shard.leader().unwrap());
+        elects_and_keeps_a_leader(&mut shard, ms(1000) + 5 * sync_time);
+    }
+}
+
+#[test]
+fn a_bare_majority_returns_from_a_power_cut_with_any_of_its_disks_slow() {
+    for slow in [&[2][..], &[3], &[2, 3], &[3, 4], &[2, 3, 4]] {
+        let mut shard = five(1);
+        load(&mut shard, ms(100));
+        ALL.into_iter().for_each(|id| shard.crash(id));
+        slow_down(&mut shard, slow, ms(1000));
+        (2..5).for_each(|id| shard.start(id));
+        elects_and_keeps_a_leader(&mut shard, ms(8000));
+    }
+}
+
+#[test]
+fn disks_that_all_turn_slow_under_load_cause_no_election() {
+    for sync_time in [1000, 3000].map(ms) {
+        let mut shard = five(1);
+        load(&mut shard, ms(100));
+        slow_down(&mut shard, &ALL, sync_time);
+        load(&mut shard, ms(30_000));
+        assert_eq!(shard.oracle.leaders.len(), 1);
+    }
+}
+
+#[test]
+fn nor_does_a_restart_that_every_slow_disk_must_record() {
+    let mut shard = five(1);
+    slow_down(&mut shard, &ALL, ms(1000));
+    for _ in 0..5 {
+        shard.crash(4);
+        shard.start(4);
+        load(&mut shard, ms(6000));
+    }
+    assert_eq!(shard.oracle.leaders.len(), 1);
+}
+
+/// A follower of the real server may sync on the thread that answers, until it finds its disk slow.
+#[test]
+fn nor_do_followers_that_fall_silent_for_their_first_slow_sync() {
+    let mut shard = five(1);
+    shard.propose(0);
+    (1..5).for_each(|id| shard.pause(id, ms(1000)));
+    load(&mut shard, ms(5000));
+    assert_eq!(shard.oracle.leaders.len(), 1);
+}
+
+#[test]
+fn a_slow_leader_gives_way_to_quick_followers_and_is_not_offered_its_place_back() {
+    let mut shard = five(1);
+    slow_down(&mut shard, &[0], ms(1000));
+    load(&mut shard, ms(5000));
+    let leader = shard.leader().unwrap();
+    shard.run(ms(3000));
+    assert_eq!((shard.role(0), shard.oracle.leaders.len()), (Some(Role::Follower), 2));
+    assert_eq!(shard.process(leader).consensus.jitter(0), None);
+
+    slow_down(&mut shard, &[0], ms(0));
+    load(&mut shard, ms(100));
+    assert!(shard.process(leader).consensus.jitter(0).is_some());
+}
+
+/// Each of its attempts costs the others a sync, and it is always ready before they are.
+#[test]
+fn a_quick_candidate_that_keeps_crashing_does_not_keep_the_slow_ones_out() {
+    let mut shard = Shard::format(1, Config::new(0, 5));
+    slow_down(&mut shard, &[1, 2, 3, 4], ms(1000));
+    shard.start_all();
+    for _ in 0..20 {
+        load(&mut shard, ms(500));
+        shard.crash(0);
+        shard.start(0);
+    }
+    assert!(shard.oracle.committed() > 0, "{}", shard.describe());
+}
