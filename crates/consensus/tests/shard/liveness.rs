@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tollgate_consensus::{Disk, Limits, Role};
+use tollgate_consensus::{Disk, Role};
 
 use crate::disk::Drive;
 use crate::ms;
@@ -74,7 +74,7 @@ impl Siege {
         good.truncate(usize::from(config.seats / 2 + 1));
         let load = *[0.02, 0.5].choose(&mut shard.rng).unwrap();
         let mut siege = Self { shard, habits: Vec::new(), load };
-        siege.use_usual_limits();
+        siege.end_pauses_and_stalls();
         siege.leave_a_tail(&good);
         let slowest = *[0, 0, 100, 400, 700, 1000, 1000].choose(&mut siege.shard.rng).unwrap();
         let is_power_cut = siege.shard.rng.random_bool(0.3);
@@ -90,18 +90,14 @@ impl Siege {
         Some(siege)
     }
 
-    /// The tiny limits of the faults before would make catching up take a sync for each entry.
-    fn use_usual_limits(&mut self) {
-        let shard = &mut self.shard;
-        shard.limits = Limits { tail_bytes: shard.limits.tail_bytes, ..Limits::default() };
-        for machine in &mut shard.machines {
+    fn end_pauses_and_stalls(&mut self) {
+        let now = self.shard.now;
+        for machine in &mut self.shard.machines {
             machine.slowness = ms(0);
-            machine.process = machine.process.take().map(|mut process| {
-                process.consensus = process.consensus.with_limits(shard.limits);
-                process.paused_until = shard.now;
-                process.unsynced.iter_mut().for_each(|(at, _)| *at = shard.now);
-                process
-            });
+            if let Some(process) = &mut machine.process {
+                process.paused_until = now;
+                process.unsynced.iter_mut().for_each(|(synced_at, _)| *synced_at = now);
+            }
         }
     }
 

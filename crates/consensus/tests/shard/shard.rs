@@ -330,9 +330,11 @@ impl Shard {
             process.wake = now + Duration::from_micros(1);
         }
         for write in out.writes {
-            let done = process.schedule_sync(now, machine.sync_time)
-                + self.rng.random_range(self.weather.sync.clone())
-                + machine.slowness;
+            let usual = self.rng.random_range(self.weather.sync.clone());
+            let done = match machine.sync_time {
+                Duration::ZERO => now + usual,
+                sync_time => process.schedule_sync(now, sync_time + usual),
+            } + machine.slowness;
             process.unsynced.push_back((done, write));
         }
         if let Some(seat) = out.need_snapshot {
