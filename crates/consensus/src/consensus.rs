@@ -10,8 +10,9 @@ use bytes::Bytes;
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
 
-use crate::election::Election;
+use crate::election::{Election, Tally};
 use crate::leadership::Leadership;
+use crate::log_fetch::LogFetch;
 use crate::message::Recalls;
 use crate::node::Node;
 use crate::outbox::Outbox;
@@ -58,6 +59,12 @@ pub struct Consensus {
     roster: Roster,
     rejoin: Rejoin,
     election: Election,
+    /// What we have been granted in the term that we stand in, and for the next.
+    votes: Option<Tally>,
+    pre_votes: Option<Tally>,
+    log_fetch: LogFetch,
+    /// The write that counts this start, until it is on disk.
+    boot_write: Option<u64>,
     /// The generation of the process that we last followed. Its seat may have moved on since.
     followed: u32,
     leadership: Option<Leadership>,
@@ -96,6 +103,10 @@ impl Consensus {
             roster: Roster::new(&config, &recovered, incarnation),
             rejoin: Rejoin::new(recovered.doubt()),
             election: Election::new(&config, incarnation, now),
+            votes: None,
+            pre_votes: None,
+            log_fetch: LogFetch::new(&config),
+            boot_write: None,
             followed: 0,
             leadership: None,
             outbox: Outbox::default(),
@@ -125,6 +136,7 @@ impl Consensus {
     pub fn role(&self) -> Role {
         match self.node.state() {
             _ if self.mute().is_some() => Role::Mute,
+            _ if self.pre_votes.is_some() && self.leader().is_none() => Role::Candidate,
             StateRole::Follower => Role::Follower,
             _ if self.leadership.is_some() => Role::Leader,
             _ => Role::Candidate,
@@ -221,7 +233,8 @@ impl Consensus {
         self.leadership.as_ref().is_some_and(|lead| lead.is_caught_up(self.now, &self.node, seat))
     }
 
-    /// If `seat` [is caught up](Self::is_caught_up), how much the time of its answers varies.
+    /// How much the time of the answers from `seat` varies, if it [is caught up](Self::is_caught_up)
+    /// and its disk is quick enough for it to be worth handing over to.
     pub fn jitter(&self, seat: Seat) -> Option<Duration> {
         self.leadership.as_ref().filter(|_| self.is_caught_up(seat))?.jitter(seat)
     }
@@ -230,7 +243,7 @@ impl Consensus {
     pub fn retire(&mut self) {
         self.retired = true;
         if self.leadership.is_none() {
-            self.node.step_down();
+            self.step_down();
         }
     }
 
@@ -281,10 +294,7 @@ impl Consensus {
         for (seat, holder) in (0..self.config.seats).zip(holders) {
             if self.roster.raise(seat, holder) && seat != self.config.seat {
                 self.forget(seat);
-                if self.leadership.is_none() {
-                    // The votes so far may include that of the process just replaced.
-                    self.node.step_down();
-                }
+                self.votes.iter_mut().for_each(|votes| votes.forget(seat));
             }
         }
         self.check_own_seat();
@@ -340,8 +350,7 @@ impl Consensus {
     /// Falls silent for good. Nothing that is queued may leave.
     fn halt(&mut self, why: Mute) {
         self.rejoin.halt(why);
-        self.node.step_down();
-        self.leadership = None;
+        self.step_down();
         self.outbox = Outbox::default();
         self.reports_due = BySeat::default();
     }

@@ -1,27 +1,35 @@
-//! When to stand for election. Nothing here bears on safety.
+//! When to stand for election, and whose pre-vote to grant. Only the leader lease bears on safety.
 //!
 //! Followers notice a dead leader at nearly the same moment, so random timeouts alone often
 //! collide. Here they take turns by seat, counted from the leader's, with a little jitter. Whoever
-//! backs another's trial ballot holds back, but only once, so that a candidate who cannot win does
-//! not keep out one who can.
+//! backs another's pre-vote holds back, but only once, so that a candidate who cannot win does not
+//! keep out one who can.
+//!
+//! **No timer runs while a vote is on its way to disk.** Until it is there, and for as long as the
+//! count could then take, a voter neither stands nor grants a pre-vote. A candidate whose time is up
+//! asks for pre-votes but goes on counting votes. So a term is abandoned only when a majority has
+//! finished voting in it, and an election takes one sync however slow the disks are.
 //!
 //! With a bare majority left, every vote is needed. So a candidate asks again soon, and of two who
-//! have split a ballot, the one with the better claim does not wait for it to time out. Whoever has
-//! just voted backs no trial until the count could be in: it would depose the winner, and then lose.
+//! have split a ballot, the one with the better claim does not wait for it to time out.
+//!
+//! A candidate that crashes or is cut off again and again may always be the first to ask. So one
+//! that had our vote and committed nothing must wait until the others have had their turns.
 
 use std::time::{Duration, Instant};
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::message::Canvass;
+use crate::message::Ballot;
+use crate::record::BySeat;
 use crate::{Config, Seat};
 
-/// Real ballots that come to nothing stretch the wait up to this many times, for slow disks.
-const MAX_BACKOFF: u32 = 4;
-/// How often a canvass is sent again, and how many times that could be in one timeout.
+/// How often a request for votes is sent again, and how many times that could be in one timeout.
 const REPEATS: u32 = 6;
 const REPEATS_PER_TIMEOUT: u32 = 20;
+/// For how many timeouts the others go ahead of a candidate that has failed us.
+const PENALTY_TIMEOUTS: u32 = 3;
 
 pub(crate) struct Election {
     seat: Seat,
@@ -30,15 +38,27 @@ pub(crate) struct Election {
     rng: SmallRng,
     due: Instant,
     loyal_until: Instant,
+    stalled_until: Instant,
     held_until: Instant,
-    /// Our latest canvass, when to send it again, and how many more times.
-    repeat: Option<(Canvass, Instant, u32)>,
-    /// How many real ballots there have been without a leader, and the term of the last.
-    ballots: u32,
-    ballot_term: u64,
-    counting_until: Instant,
+    /// When to ask for votes again, and how many more times.
+    repeat: Option<(Instant, u32)>,
+    phase: Phase,
+    /// When a leader was last heard, or our last vote reached the disk.
+    quiet_since: Instant,
+    /// The seats that have had our vote since the last commit.
+    unproven: BySeat<bool>,
     yielded: bool,
     overslept: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// We have not voted since a leader was last heard.
+    Idle,
+    /// Our vote is on its way to disk.
+    Voting,
+    /// It has left, or we have stepped down, and no leader has been heard since.
+    Counting,
 }
 
 impl Election {
@@ -50,22 +70,25 @@ impl Election {
             rng: SmallRng::seed_from_u64(seed),
             due: now,
             loyal_until: now,
+            stalled_until: now,
             held_until: now,
             repeat: None,
-            ballots: 0,
-            ballot_term: 0,
-            counting_until: now,
+            phase: Phase::Idle,
+            quiet_since: now,
+            unproven: BySeat::default(),
             yielded: false,
             overslept: false,
         }
     }
 
-    pub fn due(&self) -> Instant {
-        self.due.max(self.held_until)
+    /// When to stand. One whose disk `is_busy` would be slow to lead, and lets the others go first.
+    fn due(&self, is_busy: bool) -> Instant {
+        (self.due + self.timeout * u32::from(is_busy)).max(self.held_until)
     }
 
-    pub fn next_wake(&self) -> Instant {
-        self.repeat.map_or(self.due(), |(_, at, _)| at.min(self.due()))
+    pub fn next_wake(&self, may_stand: bool, is_busy: bool) -> Option<Instant> {
+        let turn = (may_stand && !self.is_voting()).then(|| self.due(is_busy));
+        turn.into_iter().chain(self.repeat.map(|(at, _)| at)).min()
     }
 
     /// For how long after hearing from a leader a follower backs nobody else. It is short of the
@@ -92,7 +115,7 @@ impl Election {
 
     /// The preferred seat stands at once, and the others leave it time to win.
     pub fn joined(&mut self, now: Instant) {
-        if !self.is_loyal(now) {
+        if !self.is_loyal(now) && self.phase == Phase::Idle {
             let wait = self.timeout + self.turn_after(0);
             self.due = if self.seat == 0 { now } else { now + wait };
         }
@@ -101,7 +124,13 @@ impl Election {
     pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
         self.due = now + self.timeout + self.turn_after(leader);
         self.loyal_until = now + self.loyalty();
-        (self.ballots, self.yielded, self.overslept) = (0, false, false);
+        (self.phase, self.quiet_since) = (Phase::Idle, now);
+        (self.yielded, self.overslept) = (false, false);
+    }
+
+    /// The leader is heard, but commits nothing. That neither renews its lease nor delays our turn.
+    pub fn heard_stalled_leader(&mut self, now: Instant) {
+        (self.quiet_since, self.stalled_until) = (now, now + self.timeout);
     }
 
     pub fn lost_leader(&mut self, now: Instant, leader: Seat) {
@@ -109,38 +138,71 @@ impl Election {
         self.loyal_until = now;
     }
 
-    /// A real ballot is under way, ours or one that we voted in, or we have just stepped down.
-    pub fn await_outcome(&mut self, now: Instant, term: u64) {
-        if std::mem::replace(&mut self.ballot_term, term) < term || self.ballots == 0 {
-            self.ballots = (self.ballots + 1).min(MAX_BACKOFF);
-            self.due = now + self.percent(100, 150) * self.ballots;
-            self.counting_until = now + self.timeout * 3 / 20 * self.ballots;
-        }
+    /// We have voted for `candidate`, who may be ourselves.
+    pub fn voted(&mut self, candidate: Seat) {
+        self.phase = Phase::Voting;
+        self.unproven[usize::from(candidate)] = true;
     }
 
-    pub fn is_counting(&self, now: Instant) -> bool {
-        self.ballots > 0 && now < self.counting_until
+    pub fn is_voting(&self) -> bool {
+        self.phase == Phase::Voting
+    }
+
+    /// Our vote has reached the disk, or we have just stepped down.
+    pub fn await_outcome(&mut self, now: Instant) {
+        (self.phase, self.quiet_since) = (Phase::Counting, now);
+        self.due = now + self.percent(100, 150);
+    }
+
+    /// The present term has committed an entry.
+    pub fn note_commit(&mut self) {
+        self.unproven = BySeat::default();
+    }
+
+    /// Two stand in one term, so it is not the fault of our `candidate` if it loses.
+    pub fn note_split(&mut self, candidate: Seat) {
+        self.unproven[usize::from(candidate)] = false;
+    }
+
+    /// Whether the leader is still heard, so that if we stand, it is because it commits nothing.
+    pub fn is_leader_heard(&self, now: Instant) -> bool {
+        now < self.stalled_until
+    }
+
+    /// Whether every seat has had its turn with no leader heard, and no vote of ours is under way.
+    pub fn is_leaderless(&self, now: Instant) -> bool {
+        !self.is_voting() && now >= self.quiet_since + 2 * self.timeout
+    }
+
+    /// Whether to consider a pre-vote. One granted during a count would depose the winner.
+    pub fn hears_pre_vote(&self, now: Instant, from: Seat) -> bool {
+        let wait = match self.phase {
+            Phase::Voting => return false,
+            _ if self.unproven[usize::from(from)] => self.timeout * PENALTY_TIMEOUTS,
+            Phase::Counting => self.timeout * 3 / 20,
+            Phase::Idle => Duration::ZERO,
+        };
+        now >= self.quiet_since + wait
     }
 
     /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.
     pub fn contest(&mut self, now: Instant) {
-        self.due = self.due.min(now + self.percent(15, 20) * self.ballots);
+        self.due = self.due.min(now + self.percent(15, 20));
     }
 
-    pub fn sent(&mut self, now: Instant, canvass: Canvass) {
-        self.repeat = Some((canvass, now + self.timeout / REPEATS_PER_TIMEOUT, REPEATS));
+    pub fn sent_requests(&mut self, now: Instant) {
+        self.repeat = Some((now + self.timeout / REPEATS_PER_TIMEOUT, REPEATS));
     }
 
-    /// The canvass to send again, if one is due. It may have been lost, or have found a voter loyal.
-    pub fn take_repeat(&mut self, now: Instant, is_standing: bool) -> Option<Canvass> {
+    /// Whether to send our requests again. They may have been lost, or have found a voter loyal.
+    pub fn take_repeat(&mut self, now: Instant, is_standing: bool) -> bool {
         self.repeat.take_if(|_| !is_standing);
-        let (canvass, _, left) = self.repeat.take_if(|(_, at, _)| now >= *at)?;
-        let next = now + self.timeout / REPEATS_PER_TIMEOUT;
-        self.repeat = (left > 1).then_some((canvass, next, left - 1));
-        Some(canvass)
+        let Some((_, left)) = self.repeat.take_if(|(at, _)| now >= *at) else { return false };
+        self.repeat = (left > 1).then(|| (now + self.timeout / REPEATS_PER_TIMEOUT, left - 1));
+        true
     }
 
-    /// Lets another's trial ballot run its course. Returns false if we did so the last time.
+    /// Lets another's pre-vote run its course. Returns false if we did so the last time.
     pub fn try_yield(&mut self, now: Instant) -> bool {
         let yields = !std::mem::replace(&mut self.yielded, true);
         if yields {
@@ -151,18 +213,18 @@ impl Election {
 
     /// One with a worse log than ours has found the leader gone, so our turn need not wait.
     pub fn outrank(&mut self, now: Instant) {
-        if self.ballots == 0 && !self.yielded {
+        if self.phase == Phase::Idle && !self.yielded {
             self.due = self.due.min(now + self.percent(0, 4));
         }
     }
 
-    /// Whether to hold a trial ballot now. If so, the next is scheduled.
-    pub fn take_turn(&mut self, now: Instant) -> bool {
-        if now < self.due() {
+    /// Whether to ask for pre-votes now. If so, the next turn is scheduled.
+    pub fn take_turn(&mut self, now: Instant, is_busy: bool) -> bool {
+        if self.is_voting() || now < self.due(is_busy) {
             return false;
         }
         // After a pause the silence was our own, and the leader's messages may lie unread.
-        self.overslept = !self.overslept && now > self.due() + self.timeout / 2;
+        self.overslept = !self.overslept && now > self.due(is_busy) + self.timeout / 2;
         self.yielded = false;
         self.due = now + self.percent(30, 50);
         !self.overslept
@@ -176,5 +238,36 @@ impl Election {
     /// A random share of the timeout.
     fn percent(&mut self, low: u32, high: u32) -> Duration {
         self.timeout * self.rng.random_range(low * 100..high * 100) / 10_000
+    }
+}
+
+/// One request for votes or pre-votes, and the peers that have granted it.
+pub(crate) struct Tally {
+    pub term: u64,
+    pub kind: Ballot,
+    granted: BySeat<bool>,
+}
+
+impl Tally {
+    pub fn new(term: u64, kind: Ballot) -> Self {
+        Self { term, kind, granted: BySeat::default() }
+    }
+
+    pub fn grant(&mut self, seat: Seat) {
+        self.granted[usize::from(seat)] = true;
+    }
+
+    /// Another process holds `seat` now, and what the last one granted no longer counts.
+    pub fn forget(&mut self, seat: Seat) {
+        self.granted[usize::from(seat)] = false;
+    }
+
+    pub fn has(&self, seat: Seat) -> bool {
+        self.granted[usize::from(seat)]
+    }
+
+    /// Whether they make a majority with ourselves.
+    pub fn is_won(&self, config: &Config) -> bool {
+        1 + config.peers().filter(|&seat| self.has(seat)).count() >= config.majority()
     }
 }

@@ -89,8 +89,15 @@ impl Follower {
         self.latency.map_or(config.heartbeat, |(mean, _)| mean)
     }
 
-    pub fn jitter(&self) -> Duration {
-        self.latency.map_or(Duration::ZERO, |(_, spread)| spread)
+    /// Gives none if it takes about an election timeout to sync, which is the most that is measured.
+    pub fn jitter(&self, config: &Config) -> Option<Duration> {
+        let (mean, spread) = self.latency.unwrap_or_default();
+        (mean < config.election_timeout * 9 / 10).then_some(spread)
+    }
+
+    /// Whether it has been sent entries that it has not answered for, on a connection that is whole.
+    pub fn is_syncing(&self, node: &Node) -> bool {
+        node.progress(self.seat).state == ProgressState::Replicate && !self.flights.is_empty()
     }
 
     /// When the follower will be late, unless it answers first.
@@ -194,6 +201,7 @@ impl Follower {
             entries: Vec::new(),
             commit: node.commit(),
             recalls: 0,
+            stall: None,
             known: None,
         }
     }

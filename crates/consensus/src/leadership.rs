@@ -6,6 +6,10 @@
 //!
 //! A barrier is Raft's ReadIndex. Every append carries a round number that its answer echoes, so
 //! under load a barrier costs no packet of its own, and under loss the heartbeats retry it.
+//!
+//! A leader that is held up cannot tell whether another would do better, for it knows nothing of
+//! the seats that it does not reach. So it goes on leading, but gives up its lease and says for how
+//! long it has been *stalled*. Followers with quicker disks then elect another, if they are a majority.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -25,6 +29,13 @@ const MAX_BARRIERS: usize = 1024;
 /// Once in this many heartbeats' time, an append also tells how far each seat has got.
 const GOSSIP_HEARTBEATS: u32 = 4;
 
+/// In election timeouts: how long a follower may be silent, and how long if it has entries to sync,
+/// since it may do that on the thread that answers.
+const SILENCE_TIMEOUTS: u32 = 2;
+const SYNCING_SILENCE_TIMEOUTS: u32 = 6;
+/// How long the leader may wait for a commit, or for its own disk, before it counts as stalled.
+const STALL_TIMEOUTS: u32 = 4;
+
 pub(crate) struct Leadership {
     config: Config,
     limits: Limits,
@@ -35,8 +46,11 @@ pub(crate) struct Leadership {
     barriers: VecDeque<Barrier>,
     handover: Option<Handover>,
     recalls: Recalls,
-    /// When the last handover was given up. Only what was sent since has told of that.
-    recalled_at: Option<Instant>,
+    /// The followers were last released, by a handover or a stall, before this time. Only what was
+    /// sent since has bound them again.
+    released_until: Option<Instant>,
+    /// The last entry that is committed and synced here, and since when we have waited for the next.
+    awaited: Option<(u64, Instant)>,
     /// Silence from before this moment is not held against the followers.
     listening_since: Instant,
     fed_at: Instant,
@@ -65,7 +79,8 @@ impl Leadership {
             barriers: VecDeque::new(),
             handover: None,
             recalls: 0,
-            recalled_at: None,
+            released_until: None,
+            awaited: None,
             listening_since: now,
             fed_at: now,
         }
@@ -154,7 +169,7 @@ impl Leadership {
     /// The latest time after which a majority is known to have been loyal. A handover releases them.
     pub fn followed_at(&self) -> Option<Instant> {
         let times = (self.followers.iter().filter_map(|follower| follower.followed_at))
-            .filter(|&at| self.handover.is_none() && Some(at) >= self.recalled_at);
+            .filter(|&at| self.handover.is_none() && Some(at) >= self.released_until);
         times.filter(|&at| self.is_majority(|follower| follower.followed_at >= Some(at))).max()
     }
 
@@ -170,7 +185,7 @@ impl Leadership {
     }
 
     pub fn jitter(&self, seat: Seat) -> Option<Duration> {
-        self.followers.iter().find(|follower| follower.seat == seat).map(Follower::jitter)
+        self.followers.iter().find(|follower| follower.seat == seat)?.jitter(&self.config)
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -190,19 +205,38 @@ impl Leadership {
         }
     }
 
-    /// Whether to step down: a majority has long been silent, or our own disk holds the shard up.
+    /// Whether to step down, because a majority has long been silent.
     pub fn is_failing(&mut self, now: Instant, node: &Node) -> bool {
-        let timeout = self.config.election_timeout;
-        if now > self.fed_at + timeout {
+        if now > self.fed_at + self.config.election_timeout {
             // We were paused, and their answers may lie unread.
             self.listening_since = now;
         }
-        let recent =
-            |at: Instant, timeouts| now < at.max(self.listening_since) + timeout * timeouts;
-        let heard = self
-            .is_majority(|follower| recent(follower.heard_at.unwrap_or(self.listening_since), 2));
-        let stalled = node.writer.waiting_since().is_some_and(|since| !recent(since, 4));
-        !heard || (stalled && node.commit() > node.synced().index)
+        !self.hears_majority(now, |follower| match follower.is_syncing(node) {
+            true => SYNCING_SILENCE_TIMEOUTS,
+            false => SILENCE_TIMEOUTS,
+        })
+    }
+
+    fn hears_majority(&self, now: Instant, timeouts: impl Fn(&Follower) -> u32) -> bool {
+        self.is_majority(|follower| {
+            let since =
+                follower.heard_at.map_or(self.listening_since, |at| at.max(self.listening_since));
+            now < since + self.config.election_timeout * timeouts(follower)
+        })
+    }
+
+    /// For how long we have been held up, if that is too long. With no majority heard, it is for ever.
+    fn measure_stall(&mut self, now: Instant, node: &Node) -> Option<Duration> {
+        let (reached, last) = (node.reached().index, node.log().last().index);
+        self.awaited.take_if(|(index, _)| *index < reached);
+        self.awaited = self.awaited.or((reached < last).then_some((reached, now)));
+        if !self.hears_majority(now, |_| SILENCE_TIMEOUTS) {
+            return Some(Duration::MAX);
+        }
+        let since =
+            self.awaited.map(|(_, since)| since).into_iter().chain(node.writer.waiting_since());
+        let stall = now - since.min()?.max(self.listening_since);
+        (stall > self.config.election_timeout * STALL_TIMEOUTS).then_some(stall)
     }
 
     /// Sends whatever is due.
@@ -210,7 +244,11 @@ impl Leadership {
         self.round += 1;
         self.fed_at = now;
         if self.handover.take_if(|handover| now >= handover.until).is_some() {
-            (self.recalls, self.recalled_at) = (self.recalls + 1, Some(now));
+            (self.recalls, self.released_until) = (self.recalls + 1, Some(now));
+        }
+        let stall = self.measure_stall(now, node);
+        if stall.is_some() {
+            self.released_until = Some(now + Duration::from_nanos(1));
         }
         self.choose_eager(now, node);
         let Self { round, limits, recalls, .. } = *self;
@@ -225,7 +263,7 @@ impl Leadership {
             let batch_due = now >= follower.sent_at + self.config.lazy_feed;
             let due = beat || batch_due || follower.eager || !follower.is_streaming(node);
             let mut send = |follower: &mut Follower, mut append: Append| {
-                append.recalls = recalls;
+                (append.recalls, append.stall) = (recalls, stall);
                 if follower.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
                     follower.gossiped_at = Some(now);
                     append.known = Some(Box::new(*roster.known()));

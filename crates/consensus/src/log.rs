@@ -54,6 +54,13 @@ impl Log {
         }
     }
 
+    /// The last of our positions that a log which ends at `theirs` could also hold.
+    pub fn last_match(&self, theirs: Position) -> Option<Position> {
+        let could_match = |ours: &Position| ours.index <= theirs.index && ours.term <= theirs.term;
+        let count = self.entries.partition_point(|entry| could_match(&entry.position));
+        self.position(self.base.index + count as u64).filter(could_match)
+    }
+
     /// The entries after `after` and up to `through`: the first, and more while `bytes` last.
     pub fn read(&self, after: u64, through: u64, bytes: usize) -> impl Iterator<Item = &Entry> {
         let mut taken = 0;

@@ -3,6 +3,8 @@
 //! These are our own types and not the `raft` crate's, so its protobuf parser never sees the
 //! network, and a peer cannot utter the kinds of message that the crate expects only from itself.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::record::{BySeat, Doubt, Holder, Known};
@@ -36,6 +38,7 @@ impl Message {
     pub fn entries(&self) -> &[Entry] {
         match &self.body {
             Body::Append(append) => &append.entries,
+            Body::LogChunk(chunk) => &chunk.entries,
             _ => &[],
         }
     }
@@ -53,6 +56,23 @@ pub(crate) enum Body {
         recalls: Recalls,
     },
     Report(Box<Report>),
+    /// The sender has no leader, and asks for what follows `after` in the receiver's better log.
+    FetchLog {
+        after: Position,
+    },
+    LogChunk(LogChunk),
+}
+
+/// The answer to [`Body::FetchLog`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LogChunk {
+    /// As in the request.
+    pub after: Position,
+    /// The position just before `entries`. It is earlier than `after` if the logs have parted.
+    pub previous: Position,
+    pub entries: Vec<Entry>,
+    /// Where the sender's whole log ends.
+    pub last: Position,
 }
 
 /// Entries from the leader. With none, it is the heartbeat, and shows up any earlier loss.
@@ -67,6 +87,8 @@ pub(crate) struct Append {
     pub entries: Vec<Entry>,
     pub commit: u64,
     pub recalls: Recalls,
+    /// For how long the leader has been held up, if that is so long that it claims no lease.
+    pub stall: Option<Duration>,
     /// Now and then, how far each seat has got: followers do not hear from each other.
     pub known: Option<Box<BySeat<Known>>>,
 }
@@ -130,12 +152,26 @@ pub(crate) struct Report {
     pub known: BySeat<Known>,
 }
 
+impl Report {
+    /// The last position in the sender's log that it knows to be committed.
+    pub fn last_committed(&self) -> Position {
+        self.known.iter().map(|seat| seat.reached).max().unwrap_or_default().min(self.last)
+    }
+}
+
 impl Body {
     /// Whether some honest replica could have sent it. `raft` panics on much that none could.
     pub fn is_well_formed(&self) -> bool {
         let is_term = |term: u64| (1..MAX_COUNTER).contains(&term);
         match self {
-            Self::Append(append) => is_term(append.term) && append.is_consecutive(),
+            Self::Append(append) => {
+                is_term(append.term)
+                    && is_consecutive(append.previous, &append.entries, append.term)
+            }
+            Self::LogChunk(LogChunk { previous, entries, last, .. }) => {
+                is_term(last.term) && is_consecutive(*previous, entries, last.term)
+            }
+            Self::FetchLog { .. } => true,
             Self::Ack(Ack { term, .. })
             | Self::Canvass(Canvass { term, .. })
             | Self::Vote(Vote { term, .. })
@@ -145,14 +181,12 @@ impl Body {
     }
 }
 
-impl Append {
-    fn is_consecutive(&self) -> bool {
-        let follows = |before: Position, entry: &Entry| {
-            let Position { term, index } = entry.position;
-            (index == before.index + 1 && term >= before.term.max(1)).then_some(entry.position)
-        };
-        self.previous.index < MAX_COUNTER
-            && (self.entries.iter().try_fold(self.previous, follows))
-                .is_some_and(|last| last.term <= self.term)
-    }
+/// Whether `entries` could follow `previous` in the log of the leader of `term`.
+fn is_consecutive(previous: Position, entries: &[Entry], term: u64) -> bool {
+    let follows = |before: Position, entry: &Entry| {
+        let Position { term, index } = entry.position;
+        (index == before.index + 1 && term >= before.term.max(1)).then_some(entry.position)
+    };
+    previous.index < MAX_COUNTER
+        && entries.iter().try_fold(previous, follows).is_some_and(|last| last.term <= term)
 }

@@ -1,4 +1,4 @@
-//! The `raft` crate behind our own types: it elects, matches logs and commits.
+//! The `raft` crate behind our own types: it grants votes, matches logs and commits.
 //!
 //! It is never ticked, because its timers count calls and draw on a global generator. New entries
 //! move out of its unstable buffer at once, into the [`Log`] and the [`Writer`], so the log in
@@ -6,16 +6,18 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
-use raft::{CAMPAIGN_PRE_ELECTION, CAMPAIGN_TRANSFER, Progress, Raft, StateRole};
+use raft::{Progress, Raft, StateRole};
 
 use crate::log::{Log, to_raft};
-use crate::message::{Append, Ballot, Canvass, Outcome, Recalls, Vote};
+use crate::message::{Append, Canvass, LogChunk, Outcome, Vote};
 use crate::writer::Writer;
 use crate::{Config, Entry, Limits, Position, Recovered, Seat};
 
 pub(crate) struct Node {
     raft: Raft<Log>,
     pub writer: Writer,
+    /// The write that holds our latest vote.
+    vote_write: u64,
 }
 
 /// `raft` keeps 0 for "nobody".
@@ -35,25 +37,21 @@ impl Node {
     pub fn new(config: &Config, recovered: Recovered) -> Self {
         let snapshot = recovered.snapshot;
         let (term, vote) = recovered.standing.as_ref().map_or((0, None), |s| (s.term, s.vote));
-        let mut writer = Writer::default();
+        let mut writer = Writer::new(recovered.standing.as_ref());
         let (entries, commit) = recovered.into_log().unwrap_or_else(|| {
             writer.reset(snapshot);
             Default::default()
         });
         // `batch_append` must stay off: under loss it commits different entries at one index.
-        let settings = raft::Config {
-            pre_vote: true,
-            check_quorum: true,
-            skip_bcast_commit: true,
-            ..raft::Config::new(id(config.seat))
-        };
+        let settings =
+            raft::Config { skip_bcast_commit: true, ..raft::Config::new(id(config.seat)) };
         let log = Log::new(config.seats, snapshot, entries);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&settings, log, &logger).expect("the settings are constant");
         raft.term = term;
         raft.vote = vote.map_or(raft::INVALID_ID, id);
         raft.raft_log.commit_to(commit);
-        let mut node = Self { raft, writer };
+        let mut node = Self { raft, writer, vote_write: 0 };
         node.observe(snapshot.term.max(node.log().last().term));
         node
     }
@@ -132,40 +130,43 @@ impl Node {
         }
     }
 
-    /// The log must be synced: `raft` panics on winning with one that is not.
-    pub fn campaign(&mut self, handover: Option<Recalls>) -> Vec<(Seat, Canvass)> {
-        self.raft.campaign(handover.map_or(CAMPAIGN_PRE_ELECTION, |_| CAMPAIGN_TRANSFER));
-        self.take_ballots(handover.map_or(Ballot::Real, Ballot::Handover))
+    pub fn forget_leader(&mut self) {
+        self.raft.leader_id = raft::INVALID_ID;
     }
 
-    /// A `loyal` replica has heard from its leader lately, and ignores those who would depose it.
-    pub fn handle_canvass(&mut self, from: Seat, canvass: Canvass, loyal: bool) -> Option<Vote> {
-        self.raft.election_elapsed = if loyal { 0 } else { self.raft.election_timeout() };
-        let kind = match canvass.kind {
-            Ballot::Trial => MessageType::MsgRequestPreVote,
-            Ballot::Real | Ballot::Handover(_) => MessageType::MsgRequestVote,
-        };
-        let mut request = message(kind, from, canvass.term);
-        (request.log_term, request.index) = (canvass.last.term, canvass.last.index);
-        if let Ballot::Handover(_) = canvass.kind {
-            request.context = Bytes::from_static(CAMPAIGN_TRANSFER);
+    /// Moves on to the next term, and votes for ourselves.
+    pub fn become_candidate(&mut self) {
+        self.raft.become_candidate();
+        self.vote_write = self.writer.next();
+    }
+
+    pub fn is_vote_synced(&self) -> bool {
+        self.writer.synced() >= self.vote_write
+    }
+
+    pub fn is_log_synced(&self) -> bool {
+        self.synced() == self.log().last()
+    }
+
+    /// A majority has voted for us. The log must be synced: `raft` panics otherwise.
+    pub fn win(&mut self) {
+        self.raft.become_leader();
+        self.take_entries();
+    }
+
+    /// Gives no answer to a request from an earlier term.
+    pub fn handle_vote_request(&mut self, from: Seat, request: Canvass) -> Option<Vote> {
+        let before = (self.term(), self.vote());
+        self.step(eraftpb::Message {
+            log_term: request.last.term,
+            index: request.last.index,
+            ..message(MessageType::MsgRequestVote, from, request.term)
+        });
+        let answer = self.raft.msgs.pop()?;
+        if !answer.reject && before != (self.term(), self.vote()) {
+            self.vote_write = self.writer.next();
         }
-        self.step(request);
-        let trial = canvass.kind == Ballot::Trial;
-        self.raft.msgs.pop().map(|answer| Vote {
-            term: answer.term,
-            trial,
-            granted: !answer.reject,
-        })
-    }
-
-    pub fn handle_vote(&mut self, from: Seat, vote: Vote) -> Vec<(Seat, Canvass)> {
-        let kind = match vote.trial {
-            true => MessageType::MsgRequestPreVoteResponse,
-            false => MessageType::MsgRequestVoteResponse,
-        };
-        self.step(eraftpb::Message { reject: !vote.granted, ..message(kind, from, vote.term) });
-        self.take_ballots(Ballot::Real)
+        Some(Vote { term: answer.term, trial: false, granted: !answer.reject })
     }
 
     /// Whether the log holds `position`, or a snapshot may have covered it. Terms never fall along
@@ -177,10 +178,9 @@ impl Node {
     }
 
     /// Whether the sender's log differs from ours in an entry that we know to be committed.
-    pub fn contradicts(&self, append: &Append) -> bool {
-        let entries = append.entries.iter().map(|entry| entry.position);
-        std::iter::once(append.previous)
-            .chain(entries)
+    pub fn contradicts(&self, previous: Position, entries: &[Entry]) -> bool {
+        std::iter::once(previous)
+            .chain(entries.iter().map(|entry| entry.position))
             .take_while(|position| position.index <= self.commit())
             .any(|position| !self.holds(position))
     }
@@ -208,6 +208,20 @@ impl Node {
             true => Outcome::Refused { index: answer.index, hint },
             false => Outcome::Synced(answer.index.min(vouched)),
         }
+    }
+
+    /// Whether putting `entries` in the log would replace any that it holds.
+    pub fn would_replace(&self, entries: &[Entry]) -> bool {
+        let differs = |new: Position| self.log().position(new.index).is_some_and(|old| old != new);
+        entries.iter().any(|entry| differs(entry.position))
+    }
+
+    /// Takes entries from a peer's better log. They must not contradict what is committed.
+    pub fn copy_entries(&mut self, chunk: LogChunk) {
+        self.observe(chunk.last.term);
+        let entries = Vec::from_iter(chunk.entries.into_iter().map(to_raft));
+        self.raft.raft_log.maybe_append(chunk.previous.index, chunk.previous.term, 0, &entries);
+        self.take_entries();
     }
 
     /// Takes a follower's answer in the term that we lead.
@@ -276,27 +290,13 @@ impl Node {
         }
         log.stable_entries(index, term);
     }
-
-    /// The requests for votes among what `raft` wants to send. Appends are sent by `follower`.
-    fn take_ballots(&mut self, real: Ballot) -> Vec<(Seat, Canvass)> {
-        self.take_entries();
-        let canvass = |request: eraftpb::Message| {
-            let kind = match request.msg_type {
-                MessageType::MsgRequestPreVote => Ballot::Trial,
-                MessageType::MsgRequestVote => real,
-                _ => return None,
-            };
-            let last = Position { term: request.log_term, index: request.index };
-            Some((seat(request.to)?, Canvass { term: request.term, kind, last }))
-        };
-        self.raft.msgs.drain(..).filter_map(canvass).collect()
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Disk;
+    use crate::message::Ballot;
 
     #[test]
     fn a_spent_vote_is_refused_in_its_term_and_no_other() {
@@ -304,9 +304,7 @@ mod tests {
         let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Lost, last));
         node.spend_vote(7);
         let granted = [7, 8].map(|term| {
-            node.handle_canvass(1, Canvass { term, kind: Ballot::Real, last }, false)
-                .unwrap()
-                .granted
+            node.handle_vote_request(1, Canvass { term, kind: Ballot::Real, last }).unwrap().granted
         });
         assert_eq!(granted, [false, true]);
     }

@@ -1,5 +1,8 @@
 //! Holds each message until what it promises is on disk.
 //!
+//! Nothing else waits, or a slow disk would look like a dead replica. Only a vote, an answer that
+//! vouches for new entries, and a report's word that a seat has changed hands are promises.
+//!
 //! Of the messages of one kind that wait for the same write and go to the same seat, only one is
 //! kept. That saves packets, and bounds the queue by the writes in flight when a disk stalls.
 
@@ -13,8 +16,8 @@ use crate::writer::Writer;
 #[derive(Clone, Copy)]
 pub(crate) enum After {
     Nothing,
-    /// The term, the vote and the holders of seats.
-    Promises,
+    /// Who holds each seat.
+    Holders,
     Everything,
 }
 
@@ -44,15 +47,17 @@ impl Outbox {
     /// Emits all that may leave. The writer must just have been flushed.
     pub fn release(&mut self, writer: &Writer, mut emit: impl FnMut(Seat, Body)) {
         for (after, to, body) in self.fresh.drain(..) {
-            match after {
-                After::Nothing => emit(to, body),
-                After::Promises => {
-                    park(&mut self.parked, Parked { write: writer.promised(), to, body })
+            let write = match after {
+                // Of the answers to several appends, one is enough.
+                After::Nothing if matches!(body, Body::Ack(_)) => 0,
+                After::Nothing => {
+                    emit(to, body);
+                    continue;
                 }
-                After::Everything => {
-                    park(&mut self.parked, Parked { write: writer.issued(), to, body })
-                }
-            }
+                After::Holders => writer.holders_write(),
+                After::Everything => writer.issued(),
+            };
+            park(&mut self.parked, Parked { write, to, body });
         }
         let mut free = Vec::new();
         for parked in self.parked.extract_if(.., |parked| parked.write <= writer.synced()) {

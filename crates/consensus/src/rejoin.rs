@@ -26,6 +26,7 @@
 //!
 //! A floor from reports may be one replica's uncommitted tail, out of reach for ever if that replica
 //! dies. So it is worked out again and again, and the lowest stands: each is enough by itself.
+//! If that replica lives but cannot lead, the others copy its tail (see `log_fetch`).
 
 use std::time::Instant;
 
@@ -95,6 +96,8 @@ pub(crate) struct Rejoin {
     doubt: Doubt,
     reports: BySeat<Option<(Instant, Box<Report>)>>,
     majority_since: Option<Instant>,
+    /// The peers that report a better log than ours, and do not send it when asked.
+    unresponsive: BySeat<bool>,
     overridden: bool,
     /// The latest commit that another shard has told of, and whether it has kept us from a floor.
     witnessed: Position,
@@ -108,6 +111,7 @@ impl Rejoin {
             doubt,
             reports: BySeat::default(),
             majority_since: None,
+            unresponsive: BySeat::default(),
             overridden: false,
             witnessed: Position::default(),
             refuted: false,
@@ -180,6 +184,10 @@ impl Rejoin {
         if self.is_under_way() {
             self.reports[usize::from(from)] = Some((now, report));
         }
+    }
+
+    pub fn note_unresponsive(&mut self, unresponsive: BySeat<bool>) {
+        self.unresponsive = unresponsive;
     }
 
     pub fn forget(&mut self, seat: Seat) {
@@ -281,10 +289,20 @@ impl Rejoin {
 
     fn by_trust(&mut self, now: Instant, config: &Config) -> Option<Position> {
         let recent = || {
-            let reports = self.reports.iter().flatten();
-            reports.filter(|(at, _)| is_recent(*at, now, config))
+            let reports = self.reports.iter().zip(self.unresponsive);
+            reports.filter_map(|(report, is_unresponsive)| {
+                let (_, report) = report.as_ref().filter(|(at, _)| is_recent(*at, now, config))?;
+                Some((&**report, is_unresponsive))
+            })
         };
-        let highest = recent().map(|(_, report)| report.last).max();
+        // An unresponsive peer is left out like one that is cut off, if the rest are a majority.
+        let can_spare = 1 + recent().filter(|(_, it)| !it).count() >= config.majority();
+        let required =
+            |(report, is_unresponsive): (&Report, bool)| match is_unresponsive && can_spare {
+                true => report.last_committed(),
+                false => report.last,
+            };
+        let highest = recent().map(required).max();
         if recent().count() + 1 < config.majority() {
             self.majority_since = None;
             return None;

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use crate::record::{BySeat, Holder};
 use crate::{Entry, Position, Record, Standing, Write};
 
 /// How often a standing that holds no new promise rides along with entries.
@@ -19,9 +20,15 @@ pub(crate) struct Writer {
     synced: u64,
     /// The standing last written, and when.
     standing: Option<(Standing, Instant)>,
-    /// The last write whose standing held a new promise.
-    promised: u64,
+    /// The holders of seats as last written, and the write that first held them.
+    holders: (BySeat<Holder>, u64),
     commit: u64,
+    /// When the disk began the sync that it is busy with.
+    busy_since: Option<Instant>,
+    /// When its last sync ended, and how long that took.
+    last_sync: Option<(Instant, Duration)>,
+    /// A sync has been reported, and the time is not known until the next flush.
+    has_synced: bool,
 }
 
 struct Unsynced {
@@ -31,6 +38,11 @@ struct Unsynced {
 }
 
 impl Writer {
+    /// Goes on from the standing that is on disk.
+    pub fn new(standing: Option<&Standing>) -> Self {
+        Self { holders: (standing.map(holders).unwrap_or_default(), 0), ..Self::default() }
+    }
+
     pub fn put(&mut self, entry: Entry) {
         // Only a replaced entry lowers anything, and the newest write reaches furthest.
         if self.unsynced.back().is_some_and(|write| write.index >= entry.position.index) {
@@ -58,6 +70,7 @@ impl Writer {
         last: u64,
         commit: u64,
     ) -> Option<Write> {
+        self.time_syncs(now);
         let (promises, stale) = self.standing.as_ref().map_or((true, true), |(written, at)| {
             (promises_more(&standing, written), now >= *at + STANDING_EVERY)
         });
@@ -65,8 +78,9 @@ impl Writer {
             return None;
         }
         self.issued += 1;
-        if promises {
-            self.promised = self.issued;
+        self.busy_since.get_or_insert(now);
+        if holders(&standing) != self.holders.0 {
+            self.holders = (holders(&standing), self.issued);
         }
         let mut records = std::mem::take(&mut self.records);
         if promises || stale {
@@ -82,11 +96,25 @@ impl Writer {
         Some(Write { number: self.issued, records })
     }
 
+    fn time_syncs(&mut self, now: Instant) {
+        if std::mem::take(&mut self.has_synced) {
+            self.last_sync = self.busy_since.map(|since| (now, now - since));
+            self.busy_since = (!self.unsynced.is_empty()).then_some(now);
+        }
+    }
+
+    /// How long a sync takes here, by the one under way and by the last if it ended `within` that.
+    pub fn sync_time(&self, now: Instant, within: Duration) -> Duration {
+        let last = self.last_sync.filter(|(ended, _)| now - *ended <= within).map(|(_, took)| took);
+        last.max(self.busy_since.map(|since| now - since)).unwrap_or_default()
+    }
+
     /// Returns the index up to which the log is now durable, if the sync is news.
     pub fn handle_synced(&mut self, number: u64) -> Option<u64> {
         assert!(number <= self.issued, "write {number} was never issued");
         let count = number.saturating_sub(self.synced);
         self.synced += count;
+        self.has_synced |= count > 0;
         self.unsynced.drain(..count as usize).next_back().map(|write| write.index)
     }
 
@@ -98,8 +126,13 @@ impl Writer {
         self.synced
     }
 
-    pub fn promised(&self) -> u64 {
-        self.promised
+    /// The number of the write that will hold whatever changes now.
+    pub fn next(&self) -> u64 {
+        self.issued + 1
+    }
+
+    pub fn holders_write(&self) -> u64 {
+        self.holders.1
     }
 
     pub fn is_idle(&self) -> bool {
@@ -110,6 +143,10 @@ impl Writer {
     pub fn waiting_since(&self) -> Option<Instant> {
         self.unsynced.front().map(|write| write.issued_at)
     }
+}
+
+fn holders(standing: &Standing) -> BySeat<Holder> {
+    standing.seats.map(|seat| seat.holder)
 }
 
 fn promises_more(new: &Standing, old: &Standing) -> bool {

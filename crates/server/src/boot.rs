@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, atomic::AtomicBool},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -48,6 +48,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let (revision, port) = (cluster.revision, cluster.address(node).map(|(_, port)| port));
     info!(port, tls = tls.is_some(), revision, ?disk, snapshot = snapshot.index, "listening");
 
+    let slow_sync = Duration::from_millis(cluster.settings.election_timeout_ms) / 3;
     let mut entropy = [0; 32];
     getrandom::fill(&mut entropy).map_err(|error| anyhow!("no random numbers: {error}"))?;
     let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
@@ -56,7 +57,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
         replica: Replica::new(boot, archive, Instant::now()),
         output: Default::default(),
         network,
-        log: LogWriter::new(log, waker.clone())?,
+        log: LogWriter::new(log, slow_sync, waker.clone())?,
         snapshots: SnapshotWriter::new(snapshots, waker)?,
         folder,
         revisions,

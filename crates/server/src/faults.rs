@@ -11,7 +11,7 @@ use tracing::warn;
 
 use crate::log_writer::LogWriter;
 
-/// A follower waits for its disk on the main thread, and must get round to hearing `Heal`.
+/// A follower waits for its first slow sync on the main thread, and must get round to hearing `Heal`.
 const SLOWNESS_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

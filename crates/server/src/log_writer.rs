@@ -4,6 +4,9 @@
 //! saves two wake-ups a round. A leader must keep answering, so its writes go to a second thread,
 //! which syncs all that are waiting at once. Order holds across the switch because the main thread
 //! writes only when the other has reported everything that it was given.
+//!
+//! A follower that waits for a slow disk looks dead to its peers. So the main thread writes only
+//! while the disk is known to be quick.
 
 use std::{
     io, iter,
@@ -12,7 +15,7 @@ use std::{
         mpsc::{self, Receiver, SyncSender, TryRecvError},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use mio::Waker;
@@ -21,6 +24,9 @@ use tollgate_consensus::Write;
 /// Writes waiting for the thread. Its followers let a leader commit without its own disk, so they
 /// can pile up; at this many the main thread waits too, and the shard elects another leader.
 const QUEUED_MAX: usize = 1024;
+
+/// For how long after a slow sync the disk is expected to be slow again.
+const SLOW_SPELL: Duration = Duration::from_secs(60);
 
 /// A log that is on disk when `append` returns.
 pub trait Log: Send + 'static {
@@ -47,11 +53,20 @@ struct Disk {
     log: Mutex<Box<dyn Log>>,
     /// A fault of dev clusters.
     slowness: Mutex<Duration>,
+    /// A sync that takes this long is slow.
+    slow_sync: Duration,
+    /// From when the disk counts as quick. Nothing is known before its first sync.
+    quick_from: Mutex<Option<Instant>>,
 }
 
 impl LogWriter {
-    pub fn new(log: impl Log, waker: Arc<Waker>) -> io::Result<Self> {
-        let disk = Arc::new(Disk { log: Mutex::new(Box::new(log)), slowness: Mutex::default() });
+    pub fn new(log: impl Log, slow_sync: Duration, waker: Arc<Waker>) -> io::Result<Self> {
+        let disk = Arc::new(Disk {
+            log: Mutex::new(Box::new(log)),
+            slowness: Mutex::default(),
+            slow_sync,
+            quick_from: Mutex::default(),
+        });
         let (queue, queued) = mpsc::sync_channel(QUEUED_MAX);
         let (report, results) = mpsc::channel();
         let shared = disk.clone();
@@ -73,7 +88,7 @@ impl LogWriter {
         let Some(last) = writes.last() else { return Ok(None) };
         let is_idle = self.given == self.synced;
         self.given = last.number;
-        if can_wait && is_idle {
+        if can_wait && is_idle && self.disk.is_quick() {
             self.synced = self.disk.append(writes)?;
             writes.clear();
             return Ok(Some(self.synced));
@@ -99,10 +114,19 @@ impl LogWriter {
 
 impl Disk {
     fn append(&self, writes: &[Write]) -> io::Result<u64> {
+        let start = Instant::now();
         let slowness = *self.slowness.lock().expect("no holder panics");
         thread::sleep(slowness);
         self.log.lock().map_err(|_| gone())?.append(writes)?;
+        let end = Instant::now();
+        let spell_end = if end - start < self.slow_sync { start } else { end + SLOW_SPELL };
+        let mut quick_from = self.quick_from.lock().expect("no holder panics");
+        *quick_from = quick_from.max(Some(spell_end));
         Ok(writes.last().expect("there is one").number)
+    }
+
+    fn is_quick(&self) -> bool {
+        self.quick_from.lock().expect("no holder panics").is_some_and(|from| from <= Instant::now())
     }
 }
 
@@ -140,7 +164,7 @@ mod tests {
         let ((tell, appended), (finish, script)) = (mpsc::channel(), mpsc::channel());
         let poll = Poll::new().unwrap();
         let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
-        let mut writer = LogWriter::new(Scripted(tell, script), waker).unwrap();
+        let mut writer = LogWriter::new(Scripted(tell, script), Duration::MAX, waker).unwrap();
 
         assert_eq!(write(&mut writer, 1, false), None);
         assert_eq!(appended.recv(), Ok((1, true)));
@@ -154,5 +178,18 @@ mod tests {
         finish.send(Err(io::ErrorKind::StorageFull.into())).unwrap();
         write(&mut writer, 4, false);
         assert!(next_synced(&mut writer).is_err());
+    }
+
+    #[test]
+    fn a_follower_does_not_wait_for_a_disk_that_is_untried_or_has_been_slow() {
+        let ((tell, _appended), (finish, script)) = (mpsc::channel(), mpsc::channel());
+        let poll = Poll::new().unwrap();
+        let waker = Arc::new(Waker::new(poll.registry(), Token(0)).unwrap());
+        let mut writer = LogWriter::new(Scripted(tell, script), Duration::ZERO, waker).unwrap();
+        for number in 1..=2 {
+            finish.send(Ok(())).unwrap();
+            assert_eq!(write(&mut writer, number, true), None);
+            assert_eq!(next_synced(&mut writer).unwrap(), number);
+        }
     }
 }

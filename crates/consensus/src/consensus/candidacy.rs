@@ -1,11 +1,18 @@
-//! Standing for election, and taking or leaving office as that turns out.
+//! Standing for election, voting, and taking or leaving office as that turns out.
+//!
+//! Votes are counted here, and `raft` hears of them only when they have won. So asking for
+//! pre-votes does not end a candidacy, and a vote that was slow to reach its disk still counts.
+//!
+//! A candidate asks for votes while its own is being synced, so that the two syncs overlap. It
+//! wins only once its own is on disk, and with it every entry that it claimed to have.
 
 use raft::StateRole;
 
 use super::Consensus;
 use crate::Seat;
+use crate::election::Tally;
 use crate::leadership::Leadership;
-use crate::message::{Body, Canvass, Recalls};
+use crate::message::{Ballot, Body, Canvass, Vote};
 use crate::outbox::After;
 
 impl Consensus {
@@ -13,50 +20,151 @@ impl Consensus {
         self.mute().is_none() && !self.retired
     }
 
-    /// One whose disk is behind would only win to hold the shard up.
     pub(super) fn may_stand(&self) -> bool {
-        self.is_willing() && self.leadership.is_none() && self.node.writer.is_idle()
+        self.is_willing() && self.leadership.is_none()
     }
 
-    pub(super) fn stand(&mut self, handover: Option<Recalls>) {
-        let term = self.term();
-        let canvasses = self.node.campaign(handover);
-        self.canvass(term, canvasses);
-    }
-
-    /// Follows up a step in our own candidacy, taken in `term`.
-    pub(super) fn canvass(&mut self, term: u64, canvasses: Vec<(Seat, Canvass)>) {
-        if self.term() > term {
-            self.election.await_outcome(self.now, self.term());
+    /// Runs the election's timers, and acts on whatever has been won.
+    pub(super) fn advance_election(&mut self) {
+        let (now, term) = (self.now, self.term());
+        let is_candidate = self.node.state() == StateRole::Candidate;
+        self.votes.take_if(|votes| votes.term != term || !is_candidate);
+        self.pre_votes.take_if(|pre_votes| pre_votes.term != term + 1);
+        if self.election.is_voting() && self.node.is_vote_synced() {
+            self.election.await_outcome(now);
         }
-        for (to, canvass) in canvasses {
-            self.outbox.send(After::Everything, to, Body::Canvass(canvass));
-            self.election.sent(self.now, canvass);
+        if self.node.reached().term == term {
+            self.election.note_commit();
+        }
+        if self.may_stand() && self.election.take_turn(now, !self.node.writer.is_idle()) {
+            self.pre_votes = Some(Tally::new(term + 1, Ballot::Trial));
+            if !self.election.is_leader_heard(now) {
+                self.node.forget_leader();
+            }
+            self.request_votes();
+            self.election.sent_requests(now);
+        }
+        self.count_votes();
+        if self.election.take_repeat(now, self.votes.is_some() || self.pre_votes.is_some()) {
+            self.request_votes();
+        }
+    }
+
+    fn count_votes(&mut self) {
+        let is_synced = self.node.is_vote_synced() && self.node.is_log_synced();
+        if self.votes.take_if(|votes| is_synced && votes.is_won(&self.config)).is_some() {
+            self.node.win();
+            self.pre_votes = None;
+        } else if self.pre_votes.as_ref().is_some_and(|pre_votes| pre_votes.is_won(&self.config)) {
+            self.stand(Ballot::Real);
         }
         self.track_leadership();
     }
 
-    pub(super) fn repeat_canvass(&mut self) {
-        let is_standing =
-            matches!(self.node.state(), StateRole::PreCandidate | StateRole::Candidate);
-        if let Some(canvass) = self.election.take_repeat(self.now, is_standing) {
-            for to in self.config.peers() {
-                self.outbox.send(After::Everything, to, Body::Canvass(canvass));
+    /// Begins the next term as its candidate.
+    pub(super) fn stand(&mut self, kind: Ballot) {
+        self.node.become_candidate();
+        self.election.voted(self.config.seat);
+        (self.votes, self.pre_votes) = (Some(Tally::new(self.term(), kind)), None);
+        self.request_votes();
+        self.election.sent_requests(self.now);
+    }
+
+    /// Stops leading or standing.
+    pub(super) fn step_down(&mut self) {
+        self.node.step_down();
+        (self.votes, self.pre_votes) = (None, None);
+        self.track_leadership();
+    }
+
+    /// Asks every peer for whatever it has not yet granted.
+    fn request_votes(&mut self) {
+        for tally in self.votes.iter().chain(&self.pre_votes) {
+            let request =
+                Canvass { term: tally.term, kind: tally.kind, last: self.node.log().last() };
+            for to in self.config.peers().filter(|&seat| !tally.has(seat)) {
+                self.outbox.send(After::Nothing, to, Body::Canvass(request));
             }
+        }
+    }
+
+    pub(super) fn handle_canvass(&mut self, from: Seat, canvass: Canvass) {
+        self.log_fetch.note_log(self.now, from, canvass.last);
+        // The leader lease rests on this. Only the leader itself can release us from it.
+        let is_loyal = self.leadership.is_some() || self.election.is_loyal(self.now);
+        let is_released = match canvass.kind {
+            Ballot::Handover(recalls) => (canvass.term - 1, recalls) >= self.recalled,
+            Ballot::Trial | Ballot::Real => false,
+        };
+        if (is_loyal && !is_released) || !self.rejoin.may_vote_for(canvass.last) {
+            return;
+        }
+        let their_claim_is_better =
+            (canvass.last, self.config.seat) > (self.node.log().last(), from);
+        match canvass.kind {
+            Ballot::Trial => self.answer_pre_vote(from, canvass, their_claim_is_better),
+            Ballot::Real | Ballot::Handover(_) => {
+                self.answer_vote(from, canvass, their_claim_is_better)
+            }
+        }
+    }
+
+    fn answer_pre_vote(&mut self, from: Seat, request: Canvass, their_claim_is_better: bool) {
+        if !self.election.hears_pre_vote(self.now, from) {
+            return;
+        }
+        let is_outranked = request.last < self.node.log().last();
+        let granted = request.term > self.term() && !is_outranked;
+        let term = if granted { request.term } else { self.term() };
+        self.outbox.send(After::Nothing, from, Body::Vote(Vote { term, trial: true, granted }));
+        // Of two whose pre-votes cross, the one with the worse claim withdraws.
+        let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
+        if is_outranked {
+            self.election.outrank(self.now);
+        } else if gives_way && self.election.try_yield(self.now) {
+            self.pre_votes = None;
+        }
+    }
+
+    fn answer_vote(&mut self, from: Seat, request: Canvass, their_claim_is_better: bool) {
+        let before = (self.term(), self.node.vote());
+        let Some(vote) = self.node.handle_vote_request(from, request) else { return };
+        self.outbox.send(After::Everything, from, Body::Vote(vote));
+        match self.node.vote() {
+            _ if vote.granted && before == (vote.term, Some(from)) => {}
+            _ if vote.granted => {
+                self.election.voted(from);
+                self.pre_votes = None;
+            }
+            Some(candidate) => {
+                self.election.note_split(candidate);
+                if self.node.state() == StateRole::Candidate && !their_claim_is_better {
+                    self.election.contest(self.now);
+                }
+            }
+            None => {}
+        }
+    }
+
+    pub(super) fn handle_vote(&mut self, from: Seat, vote: Vote) {
+        if !vote.granted {
+            return self.node.observe(vote.term);
+        }
+        let tally = if vote.trial { &mut self.pre_votes } else { &mut self.votes };
+        if let Some(tally) = tally.as_mut().filter(|tally| tally.term == vote.term) {
+            tally.grant(from);
         }
     }
 
     /// Begins or ends a leadership, to match what `raft` has decided.
     pub(super) fn track_leadership(&mut self) {
-        // A single seat wins before its vote is on disk, and after a crash would lead the term again.
-        let durable = self.config.seats > 1 || self.node.synced().term == self.term();
-        let leads = self.node.state() == StateRole::Leader && durable;
+        let leads = self.node.state() == StateRole::Leader;
         if leads && self.leadership.is_none() {
             self.leadership =
                 Some(Leadership::new(self.now, &self.config, self.limits, &mut self.node));
             self.election.heard_leader(self.now, self.config.seat);
         } else if !leads && self.leadership.take().is_some() {
-            self.election.await_outcome(self.now, self.term());
+            self.election.await_outcome(self.now);
         }
     }
 }

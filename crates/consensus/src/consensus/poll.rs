@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use raft::StateRole;
+
 use super::{Ask, Consensus, Output};
 use crate::message::{Body, Report};
 use crate::outbox::{After, Outbox};
@@ -18,10 +20,10 @@ impl Consensus {
         if self.rejoin.is_under_way() {
             self.advance_rejoin();
         }
-        if self.may_stand() && self.election.take_turn(now) {
-            self.stand(None);
+        self.advance_election();
+        if self.may_fetch_log() {
+            self.log_fetch.poll(now, self.node.log().last(), &mut self.outbox);
         }
-        self.repeat_canvass();
         self.note_progress();
         self.lead();
         self.send_reports();
@@ -35,12 +37,21 @@ impl Consensus {
             _ if self.applied < self.node.reached().index => Some(self.now),
             Some(leadership) => leadership.next_wake(&self.node),
             None if self.rejoin.is_under_way() => Some(self.greet_at),
-            None => self.may_stand().then(|| self.election.next_wake()),
+            None => self.election.next_wake(self.may_stand(), !self.node.writer.is_idle()),
         };
         timer.unwrap_or(self.now + IDLE_WAKE)
     }
 
+    /// A replica without a floor must leave its log as it is, for that is the evidence against it.
+    pub(super) fn may_fetch_log(&self) -> bool {
+        self.node.state() == StateRole::Follower
+            && self.election.is_leaderless(self.now)
+            && !self.rejoin.needs_floor()
+            && !self.rejoin.is_halted()
+    }
+
     fn advance_rejoin(&mut self) {
+        self.rejoin.note_unresponsive(self.log_fetch.unresponsive(self.now));
         let last = self.node.log().last();
         if let Some(floor) = self.rejoin.find_floor(self.now, &self.config, &self.roster, last) {
             if self.rejoin.must_claim() && !self.roster.has_claimed() {
@@ -50,6 +61,7 @@ impl Consensus {
             } else if let Some(term) = self.rejoin.take_floor(floor) {
                 self.node.spend_vote(term);
                 self.roster.count_boot();
+                self.boot_write = Some(self.node.writer.next());
             }
         }
         if self.rejoin.try_join(self.node.synced()) {
@@ -64,8 +76,7 @@ impl Consensus {
     fn lead(&mut self) {
         let Some(leadership) = &mut self.leadership else { return };
         if leadership.is_failing(self.now, &self.node) && !self.election.is_held(self.now) {
-            self.node.step_down();
-            return self.track_leadership();
+            return self.step_down();
         }
         leadership.feed(self.now, &mut self.node, &self.roster, &mut self.outbox);
         while let Some(seat) = self.leadership.as_mut().and_then(|l| l.take_admitted(&self.node)) {
@@ -90,8 +101,14 @@ impl Consensus {
     }
 
     fn send_reports(&mut self) {
+        if self.boot_write.take_if(|write| *write <= self.node.writer.synced()).is_some() {
+            self.config.peers().for_each(|seat| self.owe_report(seat, Ask::No));
+        }
         for seat in self.config.peers() {
             let Some(ask) = self.reports_due[usize::from(seat)].take() else { continue };
+            let mut known = *self.roster.known();
+            // If peers knew of a start that a crash then lost, they would take our disk for old.
+            known[usize::from(self.config.seat)].boots -= u64::from(self.boot_write.is_some());
             let report = Report {
                 asking: ask == Ask::Yes,
                 needs_floor: self.rejoin.needs_floor(),
@@ -100,9 +117,9 @@ impl Consensus {
                 last: self.node.log().last(),
                 doubt: self.rejoin.doubt(),
                 met: *self.roster.met(),
-                known: *self.roster.known(),
+                known,
             };
-            self.outbox.send(After::Everything, seat, Body::Report(Box::new(report)));
+            self.outbox.send(After::Holders, seat, Body::Report(Box::new(report)));
         }
     }
 

@@ -1,12 +1,18 @@
 //! What a replica does with each message from a peer.
 
+use std::time::Duration;
+
 use raft::StateRole;
 
 use super::{Ask, Consensus, Instant};
-use crate::message::{Ack, Append, Ballot, Body, Canvass, Outcome, Recalls, Report, Vote};
+use crate::message::{Ack, Append, Ballot, Body, LogChunk, Outcome, Recalls, Report};
 use crate::outbox::After;
 use crate::record::{BySeat, Known};
-use crate::{Message, Mute, Seat};
+use crate::{Message, Mute, Position, Seat, log_fetch};
+
+/// A stalled leader is given this many times as long as a sync takes here. Its entry may have had
+/// to wait for one sync, and then needed another.
+const STALL_SYNCS: u32 = 3;
 
 impl Consensus {
     /// Takes a message from the process in seat `from`.
@@ -34,7 +40,9 @@ impl Consensus {
         }
         match message.body {
             Body::Report(report) => self.handle_report(from, report),
+            Body::FetchLog { after } => self.handle_fetch_log(from, after),
             _ if self.rejoin.needs_floor() => {}
+            Body::LogChunk(chunk) => self.handle_log_chunk(from, chunk),
             Body::Append(append) => self.handle_append(from, append),
             Body::Ack(ack) => self.handle_ack(from, ack),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass),
@@ -69,6 +77,7 @@ impl Consensus {
                 }
             }
         }
+        self.log_fetch.note_log(self.now, from, report.last);
         self.rejoin.note_report(self.now, from, report);
     }
 
@@ -81,14 +90,14 @@ impl Consensus {
     fn handle_append(&mut self, from: Seat, append: Append) {
         if append.term < self.term() {
             // Our term tells it that it has been deposed.
-            return self.acknowledge(After::Promises, from, 0, Outcome::Synced(0));
+            return self.acknowledge(After::Nothing, from, 0, Outcome::Synced(0));
         }
-        if self.node.contradicts(&append) {
+        if self.node.contradicts(append.previous, &append.entries) {
             return self.halt(Mute::Diverged);
         }
         self.node.follow(append.term, from);
         self.track_leadership();
-        self.election.heard_leader(self.now, from);
+        self.hear_leader(from, append.stall);
         self.followed = self.roster.holder_of(from).generation;
         self.recalled = self.recalled.max((append.term, append.recalls));
         if let Some(known) = &append.known {
@@ -97,7 +106,7 @@ impl Consensus {
         let round = append.round;
         if append.oldest && !self.node.holds(append.previous) {
             self.need_snapshot = Some(from);
-            return self.acknowledge(After::Promises, from, round, Outcome::Synced(0));
+            return self.acknowledge(After::Nothing, from, round, Outcome::Synced(0));
         }
         let pressing =
             append.entries.is_empty() || self.now > self.acked_at + 2 * self.config.heartbeat;
@@ -108,10 +117,22 @@ impl Consensus {
                 self.acknowledge(After::Everything, from, round, outcome);
                 if pressing {
                     // A slow disk must not look like a dead replica, nor hold up reads.
-                    self.acknowledge(After::Promises, from, round, Outcome::Synced(synced));
+                    self.acknowledge(After::Nothing, from, round, Outcome::Synced(synced));
                 }
             }
-            _ => self.acknowledge(After::Promises, from, round, outcome),
+            _ => self.acknowledge(After::Nothing, from, round, outcome),
+        }
+    }
+
+    /// A leader that is held up by far more than our own disk explains may be replaced. Its disk is
+    /// stuck, or it reaches too few good ones. If all disks are as slow, nobody would do better.
+    fn hear_leader(&mut self, leader: Seat, stall: Option<Duration>) {
+        self.log_fetch.cancel();
+        if stall.is_some_and(|it| it / STALL_SYNCS > self.node.writer.sync_time(self.now, it)) {
+            self.election.heard_stalled_leader(self.now);
+        } else {
+            self.election.heard_leader(self.now, leader);
+            self.pre_votes = None;
         }
     }
 
@@ -128,60 +149,29 @@ impl Consensus {
         }
     }
 
-    fn handle_canvass(&mut self, from: Seat, mut canvass: Canvass) {
-        let is_early = canvass.kind == Ballot::Trial && self.election.is_counting(self.now);
-        if is_early || !self.rejoin.may_vote_for(canvass.last) {
+    fn handle_fetch_log(&mut self, from: Seat, after: Position) {
+        if let Some(chunk) = log_fetch::serve(&self.node, after, self.limits.append_bytes) {
+            self.outbox.send(After::Holders, from, Body::LogChunk(chunk));
+        }
+    }
+
+    fn handle_log_chunk(&mut self, from: Seat, chunk: LogChunk) {
+        if !self.may_fetch_log() || !self.log_fetch.accept(self.now, from, &chunk, &self.node) {
             return;
         }
-        if matches!(canvass.kind, Ballot::Handover(it) if (canvass.term - 1, it) < self.recalled) {
-            canvass.kind = Ballot::Real;
+        let (followed_term, _) = self.recalled;
+        if followed_term == self.term() && self.node.would_replace(&chunk.entries) {
+            // That term's leader believes that we hold all that we have acknowledged.
+            self.node.observe(followed_term + 1);
         }
-        let loyal = self.leadership.is_some() || self.election.is_loyal(self.now);
-        let Some(vote) = self.node.handle_canvass(from, canvass, loyal) else { return };
-        let after = if vote.trial { After::Promises } else { After::Everything };
-        self.outbox.send(after, from, Body::Vote(vote));
-        let last = self.node.log().last();
-        let their_claim_is_better = (canvass.last, self.config.seat) > (last, from);
-        let is_rival = self.node.state() == StateRole::Candidate && canvass.term == self.term();
-        match (canvass.kind, vote.granted) {
-            (Ballot::Trial, true) => self.back_trial(their_claim_is_better),
-            (Ballot::Trial, false) if canvass.last < last && !loyal => {
-                self.election.outrank(self.now)
-            }
-            (_, true) => self.election.await_outcome(self.now, self.term()),
-            (Ballot::Real, false) if is_rival && !their_claim_is_better => {
-                self.election.contest(self.now)
-            }
-            (_, false) => {}
-        }
-    }
-
-    /// Of two whose trial ballots cross, the one with the worse claim withdraws.
-    fn back_trial(&mut self, their_claim_is_better: bool) {
-        let gives_way = match self.node.state() {
-            StateRole::Follower => true,
-            StateRole::PreCandidate => their_claim_is_better,
-            StateRole::Candidate | StateRole::Leader => false,
-        };
-        if gives_way && self.election.try_yield(self.now) {
-            self.node.step_down();
-        }
-    }
-
-    fn handle_vote(&mut self, from: Seat, vote: Vote) {
-        // No honest vote can come before our log is synced, since our canvass waited for that.
-        if self.node.synced() == self.node.log().last() {
-            let term = self.term();
-            let canvasses = self.node.handle_vote(from, vote);
-            self.canvass(term, canvasses);
-        }
+        self.node.copy_entries(chunk);
     }
 
     fn handle_take_over(&mut self, from: Seat, term: u64, recalls: Recalls) {
         let from_leader = (term, Some(from)) == (self.term(), self.leader());
         let stands = from_leader && (term, recalls) >= self.recalled;
         if stands && self.is_willing() && !self.election.is_held(self.now) {
-            self.stand(Some(recalls));
+            self.stand(Ballot::Handover(recalls));
         }
     }
 }
