@@ -47,7 +47,8 @@ pub(crate) struct Election {
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
     unproven: BySeat<bool>,
-    yielded: bool,
+    /// The seats that we have held back for since the last vote or leader.
+    yielded: BySeat<bool>,
     overslept: bool,
 }
 
@@ -76,7 +77,7 @@ impl Election {
             phase: Phase::Idle,
             quiet_since: now,
             unproven: BySeat::default(),
-            yielded: false,
+            yielded: BySeat::default(),
             overslept: false,
         }
     }
@@ -125,7 +126,7 @@ impl Election {
         self.due = now + self.timeout + self.turn_after(leader);
         self.loyal_until = now + self.loyalty();
         (self.phase, self.quiet_since) = (Phase::Idle, now);
-        (self.yielded, self.overslept) = (false, false);
+        (self.yielded, self.overslept) = (BySeat::default(), false);
     }
 
     /// The leader is heard, but commits nothing. That neither renews its lease nor delays our turn.
@@ -148,10 +149,16 @@ impl Election {
         self.phase == Phase::Voting
     }
 
+    /// Whether we have voted or stepped down, and have heard no leader since.
+    pub fn is_counting(&self) -> bool {
+        self.phase == Phase::Counting
+    }
+
     /// Our vote has reached the disk, or we have just stepped down.
     pub fn await_outcome(&mut self, now: Instant) {
         (self.phase, self.quiet_since) = (Phase::Counting, now);
         self.due = now + self.percent(100, 150);
+        self.yielded = BySeat::default();
     }
 
     /// The present term has committed an entry.
@@ -202,9 +209,9 @@ impl Election {
         true
     }
 
-    /// Lets another's pre-vote run its course. Returns false if we did so the last time.
-    pub fn try_yield(&mut self, now: Instant) -> bool {
-        let yields = !std::mem::replace(&mut self.yielded, true);
+    /// Lets the pre-vote of `seat` run its course. Returns false if it has had that chance.
+    pub fn try_yield(&mut self, now: Instant, seat: Seat) -> bool {
+        let yields = !std::mem::replace(&mut self.yielded[usize::from(seat)], true);
         if yields {
             self.due = self.due.max(now + self.percent(50, 80));
         }
@@ -213,7 +220,7 @@ impl Election {
 
     /// One with a worse log than ours has found the leader gone, so our turn need not wait.
     pub fn outrank(&mut self, now: Instant) {
-        if self.phase == Phase::Idle && !self.yielded {
+        if self.phase == Phase::Idle && !self.yielded.contains(&true) {
             self.due = self.due.min(now + self.percent(0, 4));
         }
     }
@@ -225,7 +232,6 @@ impl Election {
         }
         // After a pause the silence was our own, and the leader's messages may lie unread.
         self.overslept = !self.overslept && now > self.due(is_busy) + self.timeout / 2;
-        self.yielded = false;
         self.due = now + self.percent(30, 50);
         !self.overslept
     }

@@ -49,6 +49,7 @@ pub(crate) enum Body {
     Append(Append),
     Ack(Ack),
     Canvass(Canvass),
+    PreVote(PreVote),
     Vote(Vote),
     /// The leader of `term` asks the receiver to stand at once.
     TakeOver {
@@ -129,9 +130,17 @@ pub(crate) enum Ballot {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PreVote {
+    /// The term that was asked for if it is granted, and otherwise the sender's own.
+    pub term: u64,
+    pub granted: bool,
+    /// The sender has synced since it started, so it has shown that it can get a vote to disk.
+    pub has_synced: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Vote {
     pub term: u64,
-    pub trial: bool,
     pub granted: bool,
 }
 
@@ -174,6 +183,7 @@ impl Body {
             Self::FetchLog { .. } => true,
             Self::Ack(Ack { term, .. })
             | Self::Canvass(Canvass { term, .. })
+            | Self::PreVote(PreVote { term, .. })
             | Self::Vote(Vote { term, .. })
             | Self::TakeOver { term, .. } => is_term(*term),
             Self::Report(report) => report.term < MAX_COUNTER,

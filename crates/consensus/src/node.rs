@@ -166,7 +166,7 @@ impl Node {
         if !answer.reject && before != (self.term(), self.vote()) {
             self.vote_write = self.writer.next();
         }
-        Some(Vote { term: answer.term, trial: false, granted: !answer.reject })
+        Some(Vote { term: answer.term, granted: !answer.reject })
     }
 
     /// Whether the log holds `position`, or a snapshot may have covered it. Terms never fall along

@@ -12,7 +12,7 @@ use super::Consensus;
 use crate::Seat;
 use crate::election::Tally;
 use crate::leadership::Leadership;
-use crate::message::{Ballot, Body, Canvass, Vote};
+use crate::message::{Ballot, Body, Canvass, PreVote, Vote};
 use crate::outbox::After;
 
 impl Consensus {
@@ -116,12 +116,13 @@ impl Consensus {
         let is_outranked = request.last < self.node.log().last();
         let granted = request.term > self.term() && !is_outranked;
         let term = if granted { request.term } else { self.term() };
-        self.outbox.send(After::Nothing, from, Body::Vote(Vote { term, trial: true, granted }));
+        let answer = PreVote { term, granted, has_synced: self.boot_write.is_none() };
+        self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
         let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
         if is_outranked {
             self.election.outrank(self.now);
-        } else if gives_way && self.election.try_yield(self.now) {
+        } else if gives_way && self.election.try_yield(self.now, from) {
             self.pre_votes = None;
         }
     }
@@ -146,12 +147,22 @@ impl Consensus {
         }
     }
 
-    pub(super) fn handle_vote(&mut self, from: Seat, vote: Vote) {
-        if !vote.granted {
-            return self.node.observe(vote.term);
+    pub(super) fn handle_pre_vote(&mut self, from: Seat, pre_vote: PreVote) {
+        if !pre_vote.granted {
+            return self.node.observe(pre_vote.term);
         }
-        let tally = if vote.trial { &mut self.pre_votes } else { &mut self.votes };
-        if let Some(tally) = tally.as_mut().filter(|tally| tally.term == vote.term) {
+        // One that keeps crashing has always forgotten that it was voting, and would help us to
+        // abandon every term before the slow votes were in.
+        let counts = pre_vote.has_synced || !self.election.is_counting();
+        if let Some(tally) = self.pre_votes.as_mut().filter(|it| counts && it.term == pre_vote.term)
+        {
+            tally.grant(from);
+        }
+    }
+
+    pub(super) fn handle_vote(&mut self, from: Seat, vote: Vote) {
+        self.node.observe(vote.term);
+        if let Some(tally) = self.votes.as_mut().filter(|it| vote.granted && it.term == vote.term) {
             tally.grant(from);
         }
     }

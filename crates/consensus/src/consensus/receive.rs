@@ -46,6 +46,7 @@ impl Consensus {
             Body::Append(append) => self.handle_append(from, append),
             Body::Ack(ack) => self.handle_ack(from, ack),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass),
+            Body::PreVote(pre_vote) => self.handle_pre_vote(from, pre_vote),
             Body::Vote(vote) => self.handle_vote(from, vote),
             Body::TakeOver { term, recalls } => self.handle_take_over(from, term, recalls),
         }
