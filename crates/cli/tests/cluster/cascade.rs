@@ -3,9 +3,9 @@
 use tollgate_client::Handle;
 use tollgate_ledger::{Reason, Status, Tier, TransferId, WalletId};
 use tollgate_local::Action;
-use tollgate_wire::{FeedItem, Notice};
+use tollgate_wire::{FeedItem, Notice, Refusal};
 
-use crate::harness::{Dev, patiently};
+use crate::harness::{Dev, patiently, payment};
 
 /// Alice's leader is cut off. She pays Bob, who pays Carol out of that, who pays Dave.
 struct Chain {
@@ -72,8 +72,9 @@ async fn a_lost_leader_reverts_the_whole_chain_and_every_client_is_told() {
 async fn a_leader_that_comes_back_in_time_completes_the_whole_chain() {
     let dev = Dev::start(4, 3).await;
     let Chain { wallets, payments } = Chain::build(&dev).await;
-    let (safe, _) = dev.pay(wallets[3], wallets[1], 10, Tier::Safe).await;
-    assert_eq!(safe.status, Status::Rejected(Reason::InsufficientFunds), "dave's 30 are not final");
+    let safe = dev.client.submit(payment(wallets[3], wallets[1], 10), Tier::Safe, false);
+    let refused = safe.acknowledged().await.unwrap_err();
+    assert_eq!(refused.refusal(), Some(&Refusal::FundsPending), "dave's 30 are not final");
 
     dev.fault(Action::Heal, 0).await.unwrap();
 

@@ -6,7 +6,7 @@ stories! {
         isolate leader of alice
         pay alice bob 80 instant   => tentative
         pay bob carol 50 instant   => tentative, depends on alice:1
-        pay bob dave 10 safe       => rejected, insufficient_funds
+        pay bob dave 10 safe       => refused, FundsPending
         elect another leader of alice
         status bob:1               => reverted, because of alice:1
         balances                   => alice 100, bob 0, carol 0, dave 0
