@@ -47,7 +47,7 @@ stories! {
         send erin bob 70 fast as 1
         elect another leader of alice
         wait 2000ms
-        ticket erin:1                  => reverted, superseded
+        ticket erin:1                  => reverted, because of alice:1
     "
     both_payees_of_a_reused_key_hear_the_end_of_their_own_payment: "
         fund alice 100
