@@ -44,6 +44,7 @@ fn the_refund_of_a_receipt_that_was_never_sent_is_not_proposed() {
 fn a_receipt_for_less_than_its_offer_reverts_what_spent_the_offer() {
     let ((books, mut speculation), now) = (shard(), Instant::now());
     let attempt = Attempt { term: 1, number: 1 };
+    speculation.outlet_mut(1).allow(Amount(100));
     speculation.show(
         now,
         &books,
@@ -54,7 +55,7 @@ fn a_receipt_for_less_than_its_offer_reverts_what_spent_the_offer() {
         now,
         &books,
         &payment("2:b", "4", 50),
-        Mode { instant: true, patient: false },
+        Mode { instant: true, ..Mode::default() },
     );
 
     let receipt = first_receipt(payment("1:a", "2", 5), Some(attempt), None);
@@ -77,7 +78,7 @@ fn a_deposed_leader_survives_being_paid_the_money_that_it_thinks_it_has() {
         let again =
             Receipt { head: first.head.then(&again, None), transfer: again, ..first.clone() };
         speculation.receive(now, &books, (1, 1), again).unwrap();
-        let mode = Mode { instant: false, patient: false };
+        let mode = Mode::default();
         speculation.submit(now, &books, &payment("2:c", "4", most), mode);
         speculation.submit(now, &books, &payment("4:c", "2", most), mode);
         speculation.view("2".parse().unwrap(), Amount(most), 1);

@@ -35,10 +35,13 @@ fn there_is_no_checkpoint_after_the_last_number() {
 #[test]
 fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
-        for request in 0..=waiting::WAITING_MAX as u64 {
+        for request in 0..100_000 {
             let (id, payee) = (format!("2:{request}").parse().unwrap(), "1".parse().unwrap());
             let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
-            leader.submit(cx, caller(request), transfer, Tier::Safe, false).unwrap();
+            leader.submit(cx, caller(request), transfer, Tier::Safe, false, Vec::new()).unwrap();
+            if !cx.out.clients.is_empty() {
+                break;
+            }
         }
         let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::Overloaded)]);
