@@ -29,6 +29,11 @@ impl Amount {
         self.0.checked_add(other.0).map(Self)
     }
 
+    /// The sum, or the largest amount if it overflows.
+    pub fn saturating_add(self, other: Self) -> Self {
+        Self(self.0.saturating_add(other.0))
+    }
+
     /// The difference, unless `other` is larger.
     pub fn checked_sub(self, other: Self) -> Option<Self> {
         self.0.checked_sub(other.0).map(Self)

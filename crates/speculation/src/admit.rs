@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_ledger::{Amount, Attempt, Books, Kind, Op, Reason, ShardId, Transfer, TransferId};
+use tollgate_ledger::{
+    Amount, Attempt, Books, Kind, Op, Reason, ShardId, Transfer, TransferId, WalletId,
+};
 
 use crate::{
     Cap, News, Notice, Offer, Pending, Speculation, Standing,
@@ -10,13 +12,15 @@ use crate::{
     purse::{DEPENDS_ON_MAX, Purse},
 };
 
-/// How a transfer wants to be decided.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How a transfer is to be decided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Mode {
     /// Whether it may spend pending value, and be acknowledged before it commits.
     pub instant: bool,
-    /// Whether a shortfall is a reason to wait rather than to reject.
-    pub patient: bool,
+    /// Money that is on its way to the payer, and is not shown as pending value.
+    pub coming: Amount,
+    /// The most that it may take, if earlier transfers are waiting for the payer's money.
+    pub unclaimed: Option<Amount>,
 }
 
 /// What became of a transfer that was submitted.
@@ -24,8 +28,11 @@ pub struct Mode {
 pub enum Verdict {
     /// Accepted as instant, on the strength of these other uncommitted transfers.
     Tentative(Vec<TransferId>),
-    /// Its debit or its rejection has been proposed.
-    Proposed,
+    /// Its debit has been proposed.
+    Posted,
+    /// Its rejection has been proposed. That is never for lack of funds, which takes the word of
+    /// the other shards.
+    Rejected,
     /// It cannot go instant. Nothing has changed.
     Capped(Cap),
     /// It cannot be decided now. Nothing has changed.
@@ -37,7 +44,8 @@ pub enum Verdict {
 pub enum Obstacle {
     /// The payer has too little, unless word of more is on its way.
     Shortfall,
-    /// Only pending value would cover it.
+    /// Only money that is not final yet would cover it, or money that an earlier transfer is
+    /// waiting for. This never becomes a rejection.
     PendingFunds,
     /// Only what held debits have reserved would cover it. This never becomes a rejection.
     ReservedFunds,
@@ -66,7 +74,7 @@ impl Speculation {
             Funding::Blocked(obstacle) => return Verdict::Blocked(obstacle),
             Funding::Rejected(reason) => {
                 self.effects.ops.push(Op::Reject(transfer.clone(), reason));
-                return Verdict::Proposed;
+                return Verdict::Rejected;
             }
         };
         let peer = transfer.payee().and_then(|payee| books.remote(payee));
@@ -82,7 +90,7 @@ impl Speculation {
             self.outlet_mut(peer).accepted(now, None);
         }
         self.post(now, books, transfer, None);
-        Verdict::Proposed
+        Verdict::Posted
     }
 
     fn funding(&self, books: &Books, transfer: &Transfer, mode: Mode) -> Funding {
@@ -112,12 +120,13 @@ impl Speculation {
         let firm = amount.min(ahead - reserved);
         let covered_by_lots = |firm| amount.beyond(firm) <= pending.face_value();
         if firm == amount || mode.instant && covered_by_lots(firm) {
-            Funding::Firm(firm)
+            match mode.unclaimed {
+                Some(unclaimed) if amount > unclaimed => Funding::Blocked(Obstacle::PendingFunds),
+                Some(_) | None => Funding::Firm(firm),
+            }
         } else if amount <= ahead || mode.instant && covered_by_lots(ahead) {
             Funding::Blocked(Obstacle::ReservedFunds)
-        } else if !mode.patient {
-            Funding::Rejected(Reason::InsufficientFunds)
-        } else if covered_by_lots(ahead) {
+        } else if covered_by_lots(ahead.saturating_add(mode.coming)) {
             Funding::Blocked(Obstacle::PendingFunds)
         } else {
             Funding::Blocked(Obstacle::Shortfall)
@@ -137,8 +146,9 @@ impl Speculation {
             return Verdict::Capped(cap);
         }
         let purse = self.purses.get(transfer.id.wallet);
-        let draws =
-            purse.map_or_else(Draws::new, |purse| self.draws(purse, transfer.amount - firm));
+        let Some(draws) = self.draws(now, books, purse, transfer.amount - firm) else {
+            return Verdict::Capped(Cap::Age);
+        };
         let leaned_on = purse.filter(|purse| purse.unpromised(balance(books, transfer)) < firm);
         let credits = || leaned_on.into_iter().flat_map(|purse| self.purses.credits(purse));
         let depths = draws.iter().map(|(lot, _)| self.lots[lot].depth);
@@ -192,14 +202,32 @@ impl Speculation {
         }
     }
 
-    /// Picks lots to cover `short`, which they are known to do.
-    fn draws(&self, purse: &Purse, mut short: Amount) -> Draws {
-        let draws = purse.lots.iter().map_while(|&lot| {
+    /// Picks lots to cover `short`, unless that takes some which are unlikely to become final.
+    fn draws(
+        &self,
+        now: Instant,
+        books: &Books,
+        purse: Option<&Purse>,
+        mut short: Amount,
+    ) -> Option<Draws> {
+        let mut draws = Draws::new();
+        let mut sound = (purse.into_iter().flat_map(|purse| &purse.lots))
+            .filter(|&&lot| self.is_sound(now, books, lot));
+        while !short.is_zero() {
+            let lot = *sound.next()?;
             let part = short.min(self.lots[&lot].unspent.face_value());
             short -= part;
-            (!part.is_zero()).then_some((lot, Pending(part)))
-        });
-        draws.collect()
+            draws.push((lot, Pending(part)));
+        }
+        Some(draws)
+    }
+
+    /// What a wallet could spend at the instant tier, caps aside.
+    pub fn available(&self, books: &Books, id: WalletId) -> Amount {
+        match self.purses.get(id) {
+            Some(purse) => (purse.ahead() - purse.reserved).saturating_add(purse.pending.0),
+            None => books.wallet(id).map_or(Amount::ZERO, |wallet| wallet.balance),
+        }
     }
 }
 

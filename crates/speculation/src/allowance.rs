@@ -13,7 +13,7 @@ use tollgate_ledger::{Amount, Attempt, Channel, Receipt, Refund, ShardId};
 
 use crate::Offer;
 
-/// For how long an offer is made again on each new link. That starts its lot's timeout again, and a
+/// For how long an offer is shown again on each new link. That starts its lot's timeout again, and a
 /// deposed leader would otherwise keep a dead debit on show for as long as links keep opening.
 const OFFER_FRESH: Duration = Duration::from_millis(500);
 
@@ -55,10 +55,9 @@ impl Outlet {
         self.offers.values().map(|(offer, _)| offer)
     }
 
-    /// Those of their offers that are still worth making again.
-    pub fn fresh_offers(&self, now: Instant) -> Vec<Offer> {
-        let fresh = self.offers.values().filter(|(_, made_at)| now < *made_at + OFFER_FRESH);
-        fresh.map(|(offer, _)| offer.clone()).collect()
+    /// The same, each with whether it is fresh enough to be shown again.
+    pub fn offers(&self, now: Instant) -> impl Iterator<Item = (Offer, bool)> {
+        (self.offers.values()).map(move |(offer, at)| (offer.clone(), now < *at + OFFER_FRESH))
     }
 
     /// Takes the peer's report, which frees window and allowance.
@@ -72,6 +71,11 @@ impl Outlet {
     /// Takes the peer's word on the allowance. Without a live link it is zero.
     pub fn allow(&mut self, allowance: Amount) {
         self.allowance = allowance;
+    }
+
+    /// Whether there is a live link to the peer, which is when there is an allowance.
+    pub(crate) fn is_linked(&self) -> bool {
+        !self.allowance.is_zero()
     }
 
     /// The larger allowance to ask for, if this one is running out.

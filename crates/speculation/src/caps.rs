@@ -13,7 +13,8 @@ pub struct Caps {
     pub total: Amount,
     /// The most such transfers.
     pub count: u32,
-    /// Nothing more goes instant once a proposed debit has waited this long to commit.
+    /// Nothing more goes instant once a proposed debit has waited this long to commit, and pending
+    /// value that is older than this is not spent.
     pub age_ms: u64,
     /// The longest chain of transfers, each spending the pending value of the one before.
     pub depth: u8,
@@ -58,7 +59,8 @@ pub enum Cap {
     Total,
     /// [`Caps::count`].
     Count,
-    /// [`Caps::age_ms`], or the leader has had no word from a majority for too long.
+    /// [`Caps::age_ms`], or the leader has had no word from a majority for too long, or the
+    /// pending value that it needs is from a shard to which there is no live link.
     Age,
     /// [`Caps::depth`].
     Depth,

@@ -13,6 +13,7 @@ mod allowance;
 mod caps;
 mod lots;
 mod purse;
+mod unshown;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -35,6 +36,7 @@ pub use self::{
 use self::{
     lots::{Held, Lot, LotId},
     purse::Purses,
+    unshown::Unshown,
 };
 
 /// The speculative receipt: word of an instant debit that has not committed.
@@ -138,6 +140,7 @@ pub struct Speculation {
     lots: BTreeMap<LotId, Lot>,
     /// Lots from other shards in the order shown. Those that are gone are skipped.
     shown: VecDeque<(Instant, LotId)>,
+    unshown: Unshown,
     /// By attempt number.
     held: HashMap<u64, Held>,
     /// Held debits that have lost a lot, and the transfer that was behind it.
@@ -169,6 +172,7 @@ impl Speculation {
             proposed_at: VecDeque::new(),
             lots: BTreeMap::new(),
             shown: VecDeque::new(),
+            unshown: Unshown::default(),
             held: HashMap::default(),
             doomed: VecDeque::new(),
             revert_at: None,
@@ -272,6 +276,7 @@ impl Speculation {
         *received = receipt.head;
 
         let lot = receipt.attempt.map(|attempt| LotId { source, attempt });
+        lot.inspect(|&lot| self.unshown.remove(lot));
         let payable = self.standing(books, wallet) == Standing::Open;
         if payable {
             self.purses.credit(books, wallet, &receipt.transfer, 0);

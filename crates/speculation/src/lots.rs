@@ -7,15 +7,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Amount, Attempt, Books, Op, Reason, ShardId, Transfer, TransferId, WalletId,
+    Amount, Attempt, Books, Op, Reason, ShardId, Term, Transfer, TransferId, WalletId,
 };
 
-use crate::{News, Notice, Offer, Pending, Speculation, Standing};
+use crate::{News, Notice, Offer, Pending, Speculation, Standing, purse::DEPENDS_ON_MAX};
 
 /// The most expiries in one step.
 const EXPIRY_STEP_MAX: usize = 512;
@@ -30,6 +31,14 @@ const REVERT_STEP_SHARE: usize = 128;
 pub(crate) struct LotId {
     pub source: ShardId,
     pub attempt: Attempt,
+}
+
+impl LotId {
+    pub fn all_from(source: ShardId) -> RangeInclusive<Self> {
+        let first = Attempt { term: 0, number: 0 };
+        let last = Attempt { term: Term::MAX, number: u64::MAX };
+        Self { source, attempt: first }..=Self { source, attempt: last }
+    }
 }
 
 #[derive(Debug)]
@@ -68,6 +77,23 @@ impl Speculation {
         self.lots.iter().map(|(id, lot)| (&lot.transfer, id.attempt, lot.since, lot.unspent))
     }
 
+    /// The transfers behind a wallet's unspent lots, or some of them if there are very many.
+    pub fn lots_of(&self, wallet: WalletId) -> Vec<TransferId> {
+        let lots = self.purses.get(wallet).into_iter().flat_map(|purse| &purse.lots);
+        lots.take(DEPENDS_ON_MAX).map(|lot| self.lots[lot].transfer.id.clone()).collect()
+    }
+
+    /// What each other shard has offered to a wallet, and is not shown.
+    pub fn unshown(&self, wallet: WalletId) -> impl Iterator<Item = (ShardId, Amount)> {
+        self.unshown.of(wallet)
+    }
+
+    /// Whether a lot is likely to become final. What spends any other would most likely be reverted.
+    pub(crate) fn is_sound(&self, now: Instant, books: &Books, id: LotId) -> bool {
+        now - self.lots[&id].since <= Duration::from_millis(self.limits.caps.age_ms)
+            && (id.source == books.shard() || self.outlet(id.source).is_linked())
+    }
+
     /// How many debits are held.
     pub fn held_count(&self) -> usize {
         self.held.len()
@@ -100,13 +126,25 @@ impl Speculation {
         {
             self.exposure.incoming += amount;
             self.shown.push_back((now, id));
+            self.unshown.remove(id);
             self.add_lot(now, books, source, offer);
+        } else {
+            self.expect(source, &offer);
+        }
+    }
+
+    /// Takes note of an offer from `source` without showing it, unless it is shown already.
+    pub fn expect(&mut self, source: ShardId, offer: &Offer) {
+        let id = LotId { source, attempt: offer.attempt };
+        if !self.lots.contains_key(&id) {
+            self.unshown.insert(id, &offer.transfer);
         }
     }
 
     /// Withdraws the lot of an attempt that will never commit. Says whether there was one.
     pub fn withdraw(&mut self, books: &Books, source: ShardId, attempt: Attempt) -> bool {
         let id = LotId { source, attempt };
+        self.unshown.remove(id);
         self.lots.contains_key(&id).then(|| self.withdraw_lot(books, id)).is_some()
     }
 
@@ -116,10 +154,10 @@ impl Speculation {
     /// be withdrawn, and its spenders reverted for nothing.
     pub fn align(&mut self, books: &Books, source: ShardId, live: Vec<Attempt>) -> usize {
         let live = BTreeSet::from_iter(live);
-        let first = LotId { source, attempt: Attempt { term: 0, number: 0 } };
-        let theirs =
-            self.lots.range(first..).map(|(&id, _)| id).take_while(|id| id.source == source);
-        let dead: Vec<LotId> = theirs.filter(|id| !live.contains(&id.attempt)).collect();
+        let is_dead = |id: &LotId| !live.contains(&id.attempt);
+        self.unshown.remove_dead(source, is_dead);
+        let theirs = self.lots.range(LotId::all_from(source)).map(|(&id, _)| id);
+        let dead: Vec<LotId> = theirs.filter(is_dead).collect();
         dead.iter().for_each(|&id| self.withdraw_lot(books, id));
         dead.len()
     }
@@ -133,6 +171,7 @@ impl Speculation {
                 if now < since + self.limits.pending_timeout || expired == EXPIRY_STEP_MAX {
                     break;
                 }
+                self.unshown.insert(id, &self.lots[&id].transfer);
                 self.withdraw_lot(books, id);
                 expired += 1;
             }

@@ -1,9 +1,10 @@
-//! Admission control: the memory that requests other than new payments may hold while they wait.
+//! Admission control: the memory that requests may hold while they wait.
 //!
 //! Each class of request has a budget of bytes, so no class can crowd out another, or payments.
 //! Within a class the limit is a dynamic threshold: a request is admitted only if what its token and
 //! its connection already hold there would fit once more in what is free. So one connection gets a
 //! third of a budget at most, one token gets half, and there is always room for the next caller.
+//! Payments that wait are shared out by wallet too, so one wallet gets a quarter at most.
 //!
 //! An admitted request carries a [`Permit`] wherever it waits, and dropping that frees its bytes.
 
@@ -13,6 +14,7 @@ use std::sync::{
 };
 
 use foldhash::HashMap;
+use tollgate_ledger::WalletId;
 use tollgate_wire::Refusal;
 
 use crate::{Caller, Session, TokenId};
@@ -38,6 +40,14 @@ pub(super) enum Class {
     Audit,
     /// An operator's change, such as revoking the token behind a flood.
     Admin,
+    /// A payment that waits for pending or reserved money which would cover it.
+    FundedPayment,
+    /// One that is short, and names its funding.
+    PaymentAfterFunding,
+    /// One that is short, and will most likely be rejected.
+    UnfundedPayment,
+    /// One that has its money, and waits for a window or a cap.
+    ThrottledPayment,
 }
 
 impl Class {
@@ -45,6 +55,10 @@ impl Class {
         match self {
             Self::FollowUp => 64 << 20,
             Self::Balance | Self::Balances => 32 << 20,
+            // One wallet can have a whole batch waiting.
+            Self::FundedPayment | Self::PaymentAfterFunding => 40 << 20,
+            Self::UnfundedPayment => 32 << 20,
+            Self::ThrottledPayment => 8 << 20,
             Self::History => 16 << 20,
             // Lookups that wait for one transfer are all answered in the turn that decides it.
             Self::Lookup | Self::Wallets => 8 << 20,
@@ -61,6 +75,7 @@ enum Holder {
     Everybody,
     Token(TokenId),
     Connection(TokenId, Session),
+    Wallet(TokenId, Session, WalletId),
 }
 
 /// The bytes that a holder has, which are also those of the holder above it.
@@ -102,8 +117,17 @@ impl Budgets {
         class: Class,
         data_bytes: usize,
     ) -> Result<Permit, Refusal> {
+        self.charge(caller, Holder::Connection(caller.token, caller.session), class, data_bytes)
+    }
+
+    /// The same for a payment from `wallet`, which must leave room for the caller's other wallets.
+    pub fn admit_payment(&mut self, caller: Caller, wallet: WalletId, class: Class, data_bytes: usize) -> Result<Permit, Refusal> {
+        self.charge(caller, Holder::Wallet(caller.token, caller.session, wallet), class, data_bytes)
+    }
+
+    fn charge(&mut self, caller: Caller, holder: Holder, class: Class, data_bytes: usize) -> Result<Permit, Refusal> {
         let bytes = REQUEST_BYTES + data_bytes;
-        let account = self.account(class, Holder::Connection(caller.token, caller.session));
+        let account = self.account(class, holder);
         let held: usize = account.and_parents().map(|held| held.load(Relaxed)).sum();
         if held + bytes > class.budget_bytes() {
             return Err(Refusal::Overloaded);
@@ -125,6 +149,7 @@ impl Budgets {
             Holder::Everybody => None,
             Holder::Token(_) => Some(self.account(class, Holder::Everybody)),
             Holder::Connection(token, _) => Some(self.account(class, Holder::Token(token))),
+            Holder::Wallet(token, session, _) => Some(self.account(class, Holder::Connection(token, session))),
         };
         let account = Arc::new(Account { bytes: AtomicUsize::new(0), parent });
         self.accounts.insert((class, holder), account.clone());

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, map::Entry};
 use smallvec::SmallVec;
-use tollgate_ledger::{Kind, Op, Reason, Status, Tier, Transfer, TransferId};
+use tollgate_ledger::{Amount, Kind, Op, Reason, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::Cap;
-use tollgate_wire::{Answer, Refusal, Reply, Seal, Ticket};
+use tollgate_wire::{Answer, Refusal, Reply, Seal, Ticket, after_flaw};
 
 use super::{
     FOLLOW_UP_BYTES, Leader, PATIENCE,
@@ -20,7 +20,7 @@ use super::{
     check_wallets,
     reads::Read,
     scheduler::Task,
-    waiting::Submission,
+    waiting::{NAME_BYTES, Submission},
 };
 use crate::{Caller, Context, Haste};
 
@@ -40,6 +40,10 @@ pub(super) struct Desk {
 struct File {
     /// Set while it is tentative: what it depends on.
     tentative: Option<Box<(Transfer, Vec<TransferId>)>>,
+    /// Set while its debit is accepted and uncommitted: whom it pays, and how much.
+    credit: Option<(WalletId, Amount)>,
+    /// Whether a transfer of its payee is waiting for that money.
+    awaited: bool,
     /// Whether the books have its debit.
     debited: bool,
     watchers: SmallVec<[Watcher; 1]>,
@@ -63,8 +67,8 @@ pub(super) struct Watcher {
 pub(super) enum Claim {
     /// It sent the transfer first.
     Sender,
-    /// It sent this under an ID that was already known, and with this choice of downgrade.
-    Resender(Box<Transfer>, bool),
+    /// It sent this under an ID that was already known, with this `downgrade` and `after`.
+    Resender(Box<Transfer>, bool, Box<[TransferId]>),
     Ticket(Box<Ticket>),
     None,
 }
@@ -83,7 +87,7 @@ impl Watcher {
         let mut answer = Answer { downgraded: self.downgraded, ..news.clone() };
         match &self.claim {
             // An uncommitted transfer may yet be lost, and leave the ID to this one.
-            Claim::Resender(other, _) if **other != *transfer => {
+            Claim::Resender(other, ..) if **other != *transfer => {
                 let decided = news.status != Status::Tentative;
                 decided.then(|| cx.out.answer(self.caller, Err(Refusal::Conflict)));
                 return !decided;
@@ -128,38 +132,81 @@ impl Desk {
         self.files.iter().filter(|(_, file)| !file.debited).map(|(id, _)| id)
     }
 
+    /// Whether this ID is taken by a transfer that has not been accepted.
+    fn is_unaccepted(&self, id: &TransferId) -> bool {
+        self.files.get(id).is_some_and(|file| file.credit.is_none() && !file.debited)
+    }
+
     fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut File {
-        let new = || File { tentative: None, debited, watchers: SmallVec::new() };
+        let new = || File {
+            tentative: None,
+            credit: None,
+            awaited: false,
+            debited,
+            watchers: SmallVec::new(),
+        };
         let file = self.files.entry(id).or_insert_with(new);
         self.watchers += usize::from(watcher.is_some());
         file.watchers.extend(watcher);
         file
     }
 
-    /// Takes the ID for a transfer that has been proposed, or must wait.
+    /// Takes the ID for a transfer whose debit has been proposed.
+    pub fn open_posted(&mut self, transfer: Transfer, sender: Watcher) {
+        let credit = transfer.payee().map(|payee| (payee, transfer.amount));
+        self.attach(transfer.id, false, Some(sender)).credit = credit;
+    }
+
+    /// Takes the ID for a transfer that must wait, or whose end has been proposed.
     pub fn open(&mut self, id: TransferId, watcher: Option<Watcher>) {
         self.attach(id, false, watcher);
     }
 
-    /// Gives up the ID of a transfer that waited in vain. Those who joined it must ask again.
-    pub fn abandon(&mut self, cx: &mut Context, id: &TransferId) {
-        for watcher in self.files.swap_remove(id).into_iter().flat_map(|file| file.watchers) {
-            self.watchers -= 1;
-            cx.out.answer(watcher.caller, Err(Refusal::Undecided));
-        }
+    /// Gives up the ID of a transfer that waited in vain, and hands back those who had joined it.
+    pub fn abandon(&mut self, id: &TransferId) -> impl Iterator<Item = Watcher> + use<> {
+        let watchers = self.files.swap_remove(id).map(|file| file.watchers).unwrap_or_default();
+        self.watchers -= watchers.len();
+        watchers.into_iter()
     }
 
-    /// Tells a committed status to those waiting. Says whether one still waits at the safe tier.
+    /// The fundings that are named by the resends which have joined this transfer.
+    pub fn named_by_resends(&self, transfer: &Transfer) -> impl Iterator<Item = &TransferId> {
+        let watchers = self.files.get(&transfer.id).into_iter().flat_map(|file| &file.watchers);
+        watchers.flat_map(move |watcher| match &watcher.claim {
+            Claim::Resender(resent, _, after) if **resent == *transfer => &after[..],
+            Claim::Resender(..) | Claim::Sender | Claim::Ticket(_) | Claim::None => &[],
+        })
+    }
+
+    /// If this transfer is accepted, uncommitted and pays `payee`, notes that its money is awaited.
+    /// Gives the amount that no offer has announced and, the first time, what the transfer rests on.
+    pub fn await_credit(
+        &mut self,
+        id: &TransferId,
+        payee: WalletId,
+    ) -> Option<(Amount, Vec<TransferId>)> {
+        let file = self.files.get_mut(id)?;
+        let (_, amount) = file.credit.filter(|&(to, _)| to == payee)?;
+        let was_awaited = std::mem::replace(&mut file.awaited, true);
+        Some(match file.tentative.as_deref() {
+            Some((_, depends_on)) if !was_awaited => (Amount::ZERO, depends_on.clone()),
+            Some(_) => (Amount::ZERO, Vec::new()),
+            None => (amount, Vec::new()),
+        })
+    }
+
+    /// Tells a committed status to those waiting. Says whether somebody awaits its credit.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
         let Entry::Occupied(mut entry) = self.files.entry(transfer.id.clone()) else {
             return false;
         };
         let (file, news) = (entry.get_mut(), Answer::from(status));
-        (file.tentative, file.debited) = (None, true);
+        (file.tentative, file.credit, file.debited) = (None, None, true);
         self.watchers -= file.watchers.len();
         file.watchers.retain(|watcher| watcher.tell(cx, transfer, &news));
         self.watchers += file.watchers.len();
-        let awaited = file.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
+        let awaited =
+            file.awaited || file.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
         if file.watchers.is_empty() {
             entry.swap_remove();
         }
@@ -200,16 +247,19 @@ impl Leader {
         transfer: Transfer,
         tier: Tier,
         downgrade: bool,
+        after: Vec<TransferId>,
     ) -> Result<(), Refusal> {
-        transfer.flaw().map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
+        let flaw = transfer.flaw().or_else(|| after_flaw(&after));
+        flaw.map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
         check_wallets(cx.books, &[transfer.id.wallet])?;
         let tier = if matches!(transfer.kind, Kind::Payment(_)) { tier } else { Tier::Safe };
         if self.desk.files.contains_key(&transfer.id) || cx.books.knows(&transfer.id, cx.archive) {
             let id = transfer.id.clone();
-            let claim = Claim::Resender(Box::new(transfer), downgrade);
+            let bytes = FOLLOW_UP_BYTES + NAME_BYTES * after.len();
+            let claim = Claim::Resender(Box::new(transfer), downgrade, after.into());
             let mut watcher = Watcher::new(cx.now, caller, tier, claim);
             if !tell_if_terminal(cx, &id, &mut watcher) {
-                let permit = self.budgets.admit(caller, Class::FollowUp, FOLLOW_UP_BYTES);
+                let permit = self.budgets.admit(caller, Class::FollowUp, bytes);
                 // Refusing a resend as overloaded would suggest that the transfer did not happen.
                 let permit = permit.map_err(|_| Refusal::Undecided)?;
                 self.reads.defer(cx.now, Read::Client(permit, Task::Inquiry(id, watcher)));
@@ -221,7 +271,7 @@ impl Leader {
             return Err(Refusal::Overloaded);
         }
         let sender = Watcher::new(cx.now, caller, tier, Claim::Sender);
-        self.admit(cx, Submission { transfer, downgrade, sender });
+        self.admit(cx, Submission { transfer, downgrade, after, sender });
         Ok(())
     }
 
@@ -279,6 +329,18 @@ impl Leader {
         id: TransferId,
         mut watcher: Watcher,
     ) {
+        // A ticket for an ID that is merely waiting is from a lost attempt. Its verdict comes first,
+        // or steady resends could put it off for ever.
+        if let Claim::Ticket(_) = watcher.claim
+            && self.desk.is_unaccepted(&id)
+            && let Some(resend) = self.waiting.remove(cx.now, &id)
+        {
+            let Submission { transfer, downgrade, after, sender } = resend;
+            let claim = Claim::Resender(Box::new(transfer), downgrade, after.into());
+            let joined = self.desk.abandon(&id).chain([Watcher { claim, ..sender }]);
+            self.answer_for_unknown(cx, id.clone(), watcher);
+            return joined.for_each(|watcher| self.answer_inquiry(cx, id.clone(), watcher));
+        }
         if let Some((transfer, status, sequence)) = cx.books.outcome(&id, cx.archive) {
             let status = match sequence.filter(|_| !status.is_terminal()) {
                 Some(sequence) => self.escrow_status(cx.books, &transfer, sequence),
@@ -317,10 +379,11 @@ impl Leader {
                 self.rounds.hurry();
             }
             // What it had joined has been refused since.
-            Claim::Resender(transfer, downgrade) => {
+            Claim::Resender(transfer, downgrade, after) => {
                 let (transfer, downgrade) = (Transfer::clone(transfer), *downgrade);
+                let after = after.to_vec();
                 let sender = Watcher { claim: Claim::Sender, ..watcher };
-                self.admit(cx, Submission { transfer, downgrade, sender });
+                self.admit(cx, Submission { transfer, downgrade, after, sender });
             }
             Claim::None | Claim::Sender => cx.out.answer(watcher.caller, Err(Refusal::NotFound)),
         }
@@ -347,6 +410,7 @@ impl Leader {
         let before = file.watchers.len();
         file.watchers.retain(|watcher| watcher.tell(cx, &transfer, &news));
         let gone = before - file.watchers.len();
+        file.credit = transfer.payee().map(|payee| (payee, transfer.amount));
         file.tentative = Some(Box::new((transfer, news.depends_on)));
         self.desk.watchers -= gone;
 

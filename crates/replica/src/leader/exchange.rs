@@ -1,4 +1,5 @@
-//! What travels between leaders: receipts, offers and reports, and also roll calls and strain.
+//! What travels between leaders: receipts, offers and reports, and also questions about money
+//! that may be on its way, and strain.
 //!
 //! A link opens with every unreported receipt, then the list of live offers, then a report. That
 //! order is the whole recovery protocol: the receipts promote the lots whose debits committed, the
@@ -16,7 +17,14 @@ use tollgate_ledger::{
 use tollgate_speculation::{News, Offer};
 use tollgate_wire::{Node, Seat};
 
-use super::{Leader, LinkMessage, link::Frame, links::Priority, reads::Read, roll::RollCall};
+use super::{
+    Leader, LinkMessage,
+    link::Frame,
+    links::Priority,
+    queries::{FundingQuery, Unconfirmed},
+    reads::Read,
+    roll::RollCall,
+};
 use crate::{Context, message::Body};
 
 /// How long a link may owe us an answer before it is probed, and a probe before it is given up.
@@ -33,6 +41,8 @@ pub(super) enum Item {
     /// With whether a client is waiting for its credit.
     Receipt(Receipt, bool),
     Offer(Offer),
+    /// An offer that is still live, but too old to be shown as pending value again.
+    StaleOffer(Offer),
     Withdrawal(Attempt),
     /// The attempts of all live offers. Any other lot from this shard is dead.
     Offers(Vec<Attempt>),
@@ -46,6 +56,10 @@ pub(super) enum Item {
     /// The roll call, and its answer: all that I had acknowledged when I heard it has gone before.
     RollCall(RollCall),
     Present(RollCall),
+    /// A query about one transfer, and its reply. If the transfer may still arrive, the reply has
+    /// the part of its amount that no offer has announced.
+    FundingQuery(FundingQuery),
+    FundingReply(FundingQuery, Option<Amount>),
     /// The sender's strain. It only ever rides along.
     Strain(Option<Duration>),
 }
@@ -69,6 +83,7 @@ pub(super) struct Peer {
     strain: Option<(Duration, Seat)>,
     /// The peer's reports that cover a refund which has not committed here.
     reports: VecDeque<Report>,
+    unconfirmed: Unconfirmed,
     /// The number of our latest link that the peer has answered.
     answered: u64,
     /// When the peer was last heard to make progress, and when it was probed since.
@@ -92,6 +107,7 @@ impl Peer {
             strain_owed: false,
             strain: None,
             reports: VecDeque::new(),
+            unconfirmed: Unconfirmed::default(),
             answered: 0,
             heard_at: now,
             probed_at: None,
@@ -198,12 +214,16 @@ impl Leader {
     fn open_link(&mut self, cx: &mut Context, peer: ShardId) {
         let outlet = self.speculation.outlet(peer);
         let (reported, live) = (outlet.reported(), outlet.live_attempts());
-        let fresh = outlet.fresh_offers(cx.now).into_iter().map(Item::Offer);
+        let item =
+            |(offer, fresh)| if fresh { Item::Offer(offer) } else { Item::StaleOffer(offer) };
+        let offers: Vec<_> = outlet.offers(cx.now).map(item).collect();
         let state = self.peer(peer);
         (state.queued, state.heard_at, state.probed_at) = (reported, cx.now, None);
+        // They may be from an earlier leader, whose times would mislead this one.
+        state.unconfirmed.clear();
         self.send_receipts(cx, peer, Priority::Awaited);
         self.links.send(cx.now, peer, Priority::Awaited, [Item::Offers(live)]);
-        self.links.send(cx.now, peer, Priority::Awaited, fresh);
+        self.links.send(cx.now, peer, Priority::Awaited, offers);
         self.answer_probe(cx.now, peer);
         self.call_roll(cx.now, peer);
     }
@@ -283,6 +303,7 @@ impl Leader {
         // What the sender did after its cut must come after ours.
         self.cut(cx, frame.checkpoint);
         let (now, books) = (cx.now, cx.books);
+        let last_query = self.peer(peer).unconfirmed.last();
         for item in frame.items {
             match item {
                 Item::Receipt(receipt, awaited) => {
@@ -290,11 +311,19 @@ impl Leader {
                         self.peer(peer).awaited = receipt.head.sequence;
                         self.rounds.hurry();
                     }
+                    self.waiting.note_payment(now, &receipt.transfer.id, receipt.beneficiary());
                     if self.speculation.receive(now, books, (peer, frame.term), receipt).is_err() {
                         return self.suspect(now, peer);
                     }
                 }
-                Item::Offer(offer) => self.speculation.show(now, books, peer, offer),
+                Item::Offer(offer) => {
+                    self.waiting.note_payment(now, &offer.transfer.id, offer.transfer.payee());
+                    self.speculation.show(now, books, peer, offer);
+                }
+                Item::StaleOffer(offer) => {
+                    self.waiting.note_payment(now, &offer.transfer.id, offer.transfer.payee());
+                    self.speculation.expect(peer, &offer);
+                }
                 Item::Withdrawal(attempt) => {
                     let withdrawn = self.speculation.withdraw(books, peer, attempt);
                     cx.counters.lots_withdrawn += u64::from(withdrawn);
@@ -321,13 +350,41 @@ impl Leader {
                 }
                 Item::RollCall(_) => {}
                 Item::Present(call) => self.roll.take_answer(now, peer, call),
+                Item::FundingQuery(query) => self.answer_query(cx, peer, query, false),
+                Item::FundingReply(query, coming) => {
+                    // It may have brought along a receipt that somebody is waiting for.
+                    self.rounds.hurry();
+                    self.waiting.take_reply(now, &query, coming);
+                }
                 Item::Strain(strain) => {
                     self.peer(peer).strain = strain.zip(Some(self.links.link(peer).seat));
                 }
             }
         }
+        let through = self.peer(peer).unconfirmed.last();
+        if through > last_query {
+            self.reads.defer(now, Read::Queries(peer, through));
+        }
         let incoming = self.speculation.exposure().incoming;
         cx.counters.incoming_peak = cx.counters.incoming_peak.max(incoming);
+    }
+
+    /// The reply leaves at once, and takes the transfer's offer or receipt along.
+    fn answer_query(&mut self, cx: &Context, peer: ShardId, query: FundingQuery, confirmed: bool) {
+        let coming = self.await_funding(cx.now, &query);
+        self.send_queries(cx);
+        if coming.is_none() && query.confirm && !confirmed {
+            return self.peer(peer).unconfirmed.push(query);
+        }
+        self.queue_news(cx.now);
+        self.links.send(cx.now, peer, Priority::Awaited, [Item::FundingReply(query, coming)]);
+    }
+
+    /// A barrier has passed that was asked for after `peer`'s queries through this number arrived.
+    pub(super) fn confirm_queries(&mut self, cx: &Context, peer: ShardId, through: u64) {
+        while let Some(query) = self.peer(peer).unconfirmed.pop(through) {
+            self.answer_query(cx, peer, query, true);
+        }
     }
 
     fn take_report(&mut self, cx: &mut Context, peer: ShardId, report: Report) {

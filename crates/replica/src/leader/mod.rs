@@ -3,8 +3,10 @@
 //! | module | its one idea |
 //! |---|---|
 //! | `desk` | transfers under way, and who is waiting to hear of each |
-//! | `waiting` | transfers that cannot be decided yet |
+//! | `admission` | the way of a new transfer, until it is accepted, rejected or refused |
+//! | `waiting` | transfers that cannot be decided yet, in order within each wallet |
 //! | `roll` | evidence that no money is on its way to one that lacks it |
+//! | `queries` | the same evidence about one transfer that is named in `after` |
 //! | `rounds` | when proposed ops become a log entry |
 //! | `strain` | how unevenly those rounds go, which shows a slow machine |
 //! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
@@ -18,6 +20,7 @@
 //! | `retention` | moving the horizon, and turning away the IDs beyond it |
 //! | `handover` | leaving office without reverting anything |
 
+mod admission;
 mod balances;
 mod budgets;
 mod desk;
@@ -28,6 +31,7 @@ mod history;
 mod link;
 mod links;
 mod pending_cuts;
+mod queries;
 mod reads;
 mod retention;
 mod roll;
@@ -47,7 +51,7 @@ use tollgate_consensus::Consensus;
 use tollgate_ledger::{Amount, Batch, Books, Op, ShardId, Term, WalletId};
 use tollgate_speculation::{Inlets, Limits, Speculation};
 use tollgate_wire::{
-    BATCH_MAX, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings, after_flaw,
+    BATCH_MAX, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings,
 };
 
 pub(crate) use self::link::LinkMessage;
@@ -140,7 +144,7 @@ impl Leader {
             first_event: books.last_event(),
             speculation,
             desk: Desk::default(),
-            waiting: Waiting::new(now),
+            waiting: Waiting::new(now, books.shards()),
             roll: Roll::new(now, (books.shard(), books.shards()), funds_wait * ABSENT_AFTER_WAITS),
             rounds: Rounds::new(now, settings),
             links: Links::new(now, term, seats, books, settings),
@@ -199,8 +203,7 @@ impl Leader {
     ) -> Result<(), Refusal> {
         match request {
             Request::Submit { transfer, tier, downgrade, after } => {
-                after_flaw(&after).map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
-                let result = self.submit(cx, caller, transfer, tier, downgrade);
+                let result = self.submit(cx, caller, transfer, tier, downgrade, after);
                 cx.counters.refused += u64::from(result.is_err());
                 result
             }
@@ -402,7 +405,7 @@ impl Leader {
     ) -> bool {
         (self.clock, self.stirred) = ((cx.now, wall_ms), None);
         self.unwind(cx);
-        self.retry_waiting(cx);
+        self.review_waiting(cx);
         if cx.now >= self.tick_at {
             self.tick(cx);
         }

@@ -26,13 +26,15 @@ pub(super) enum Read {
     Client(Permit, Task),
     /// The channel with this peer looks broken, as it also would to a deposed leader.
     Suspicion(ShardId),
+    /// This peer's queries through this number are to be confirmed.
+    Queries(ShardId, u64),
 }
 
 impl Read {
     fn caller(&self) -> Option<Caller> {
         match self {
             Self::Client(permit, _) => Some(permit.caller),
-            Self::Suspicion(_) => None,
+            Self::Suspicion(_) | Self::Queries(..) => None,
         }
     }
 }
@@ -85,6 +87,7 @@ impl Leader {
             match read {
                 Read::Client(permit, task) => self.scheduler.add(permit, task),
                 Read::Suspicion(peer) => self.halt(peer),
+                Read::Queries(peer, through) => self.confirm_queries(cx, peer, through),
             }
         }
     }
@@ -190,7 +193,7 @@ impl Leader {
         // All of escrow is searched for a refund that could still come back to the wallet.
         let receipts = (0..cx.books.shards()).map(|peer| cx.books.channel(peer).outbox.len());
         *cost += ITEM_COST * receipts.sum::<usize>();
-        if !self.speculation.close(cx.books, id) {
+        if self.waiting.has_line(id) || !self.speculation.close(cx.books, id) {
             return Err(Refusal::NotEmpty);
         }
         self.begin_errand(permit, Vec::new());

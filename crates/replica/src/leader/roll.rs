@@ -45,6 +45,12 @@ struct Member {
     silent_since: Option<Instant>,
 }
 
+impl Member {
+    fn is_absent(&self, now: Instant, patience: Duration) -> bool {
+        self.silent_since.is_some_and(|since| now >= since + patience)
+    }
+}
+
 impl Roll {
     pub fn new(now: Instant, (own, shards): (ShardId, u16), patience: Duration) -> Self {
         let member = || Member { called: now, answered: now, silent_since: Some(now) };
@@ -71,18 +77,21 @@ impl Roll {
         self.answered.is_none_or(|answered| time < answered)
     }
 
-    /// Asks for a call that will cover `time`, and says when to look again.
-    pub fn want(&mut self, now: Instant, time: Instant) -> Instant {
-        self.wanted = self.wanted.max(Some(time));
-        self.next_call.max(now + PAUSE_MIN)
+    /// Whether a shard has been silent for so long that nobody waits for it.
+    pub fn is_absent(&self, now: Instant, shard: ShardId) -> bool {
+        self.members[usize::from(shard)].as_ref().is_some_and(|it| it.is_absent(now, self.patience))
     }
 
-    /// Works out who is absent by now, and forgets what was wanted: it may be needed no longer.
+    /// Asks for a call that will cover `time`.
+    pub fn want(&mut self, time: Instant) {
+        self.wanted = self.wanted.max(Some(time));
+    }
+
+    /// Works out who is absent by now, and forgets what was wanted if that is covered.
     pub fn review(&mut self, now: Instant) {
-        let is_present = |it: &&Member| it.silent_since.is_none_or(|at| now < at + self.patience);
-        self.answered =
-            self.members.iter().flatten().filter(is_present).map(|it| it.answered).min();
-        self.wanted = None;
+        let present = self.members.iter().flatten().filter(|it| !it.is_absent(now, self.patience));
+        self.answered = present.map(|it| it.answered).min();
+        self.wanted = self.wanted.filter(|&time| !self.covers(time));
     }
 
     /// The shards to call now, of those that `can_call`.
@@ -139,7 +148,7 @@ mod tests {
         for step in 1..=100_000 {
             let now = start + Duration::from_micros(100) * step;
             roll.review(now);
-            roll.want(now, now - Duration::from_micros(1));
+            roll.want(now - Duration::from_micros(1));
             for peer in roll.poll(now, |_| true) {
                 let call = roll.call(now, peer);
                 roll.take_answer(now, peer, call);

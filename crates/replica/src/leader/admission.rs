@@ -1,0 +1,202 @@
+//! The way of a new transfer: it is tried against the money that earlier ones have not claimed, and
+//! then it is accepted, rejected, refused, or left to [wait](super::waiting).
+
+use std::time::{Duration, Instant};
+
+use tollgate_ledger::{Amount, Books, Op, Reason, Tier, TransferId, WalletId};
+use tollgate_speculation::{Cap, Mode, Obstacle, Verdict};
+use tollgate_wire::Refusal;
+
+use super::{
+    Leader,
+    exchange::Item,
+    links::Priority,
+    queries::FundingQuery,
+    waiting::{Course, Delay, Submission, Waiter},
+};
+use crate::Context;
+
+/// Once a poll has visited this many waiting transfers, it leaves the other lines to the next.
+const REVIEW_STEP_MAX: usize = 1_024;
+
+/// The end of a transfer's admission.
+enum Decision {
+    /// Accepted as instant, on the strength of these other uncommitted transfers.
+    Tentative(Vec<TransferId>),
+    /// Its debit has been proposed.
+    Posted,
+    /// Its rejection has been proposed.
+    Rejected,
+    Refused(Refusal),
+}
+
+impl Leader {
+    /// Decides a transfer, refuses it, or makes it wait.
+    pub(super) fn admit(&mut self, cx: &mut Context, mut submission: Submission) {
+        let delay = match self.try_to_decide(cx, &mut submission) {
+            Ok(decision) => return self.conclude(cx, submission, decision),
+            Err(delay) => delay,
+        };
+        let (id, (class, bytes)) = (&submission.transfer.id, submission.needs(delay));
+        match self.budgets.admit_payment(submission.sender.caller, id.wallet, class, bytes) {
+            Ok(permit) => {
+                self.desk.open(id.clone(), None);
+                self.waiting.join(cx.now, submission, permit);
+            }
+            Err(refusal) => self.conclude(cx, submission, Decision::Refused(refusal)),
+        }
+    }
+
+    fn try_to_decide(
+        &mut self,
+        cx: &mut Context,
+        Submission { transfer, downgrade, sender, .. }: &mut Submission,
+    ) -> Result<Decision, Delay> {
+        let mut mode = self.mode(cx.now, cx.books, transfer.id.wallet);
+        loop {
+            mode.instant = sender.wait == Tier::Instant;
+            let held = self.speculation.held_count();
+            return match self.speculation.submit(cx.now, cx.books, transfer, mode) {
+                Verdict::Tentative(depends_on) => {
+                    cx.counters.held += (self.speculation.held_count() - held) as u64;
+                    Ok(Decision::Tentative(depends_on))
+                }
+                Verdict::Posted => Ok(Decision::Posted),
+                Verdict::Rejected => Ok(Decision::Rejected),
+                Verdict::Capped(cap) if *downgrade => {
+                    (sender.wait, sender.downgraded) = (Tier::Fast, Some(cap));
+                    cx.counters.downgraded[cap as usize] += 1;
+                    continue;
+                }
+                Verdict::Capped(cap @ (Cap::Handover | Cap::Allowance)) => Err(Delay::Capped(cap)),
+                Verdict::Capped(cap) => Ok(Decision::Refused(Refusal::Capped(cap))),
+                // A shard that is out of reach frees no room within the wait.
+                Verdict::Blocked(Obstacle::Window)
+                    if transfer.payee().is_some_and(|payee| self.is_absent(cx, payee)) =>
+                {
+                    Ok(Decision::Refused(Refusal::WindowFull))
+                }
+                Verdict::Blocked(obstacle) => Err(Delay::Blocked(obstacle)),
+            };
+        }
+    }
+
+    fn is_absent(&self, cx: &Context, wallet: WalletId) -> bool {
+        self.roll.is_absent(cx.now, wallet.shard(cx.books.shards()))
+    }
+
+    /// What the transfers that wait in `wallet`'s line mean for the one behind them.
+    fn mode(&mut self, now: Instant, books: &Books, wallet: WalletId) -> Mode {
+        if !self.waiting.has_line(wallet) {
+            return Mode::default();
+        }
+        let unshown = self.speculation.unshown(wallet);
+        let unshown = unshown.filter(|&(source, _)| !self.roll.is_absent(now, source));
+        let coming =
+            unshown.fold(self.waiting.coming(wallet), |sum, (_, more)| sum.saturating_add(more));
+        let expected = self.speculation.available(books, wallet).saturating_add(coming);
+        Mode { coming, unclaimed: Some(self.waiting.unclaimed(wallet, expected)), instant: false }
+    }
+
+    fn conclude(&mut self, cx: &mut Context, submission: Submission, decision: Decision) {
+        let transfer = &submission.transfer;
+        if matches!(decision, Decision::Tentative(_) | Decision::Posted) {
+            self.waiting.note_payment(cx.now, &transfer.id, transfer.payee());
+        }
+        match decision {
+            Decision::Tentative(depends_on) => self.acknowledge(cx, submission, depends_on),
+            Decision::Posted => {
+                self.rounds.hurry();
+                self.desk.open_posted(submission.transfer, submission.sender);
+            }
+            Decision::Rejected => {
+                self.rounds.hurry();
+                self.desk.open(submission.transfer.id, Some(submission.sender));
+            }
+            Decision::Refused(refusal) => {
+                cx.counters.refused += 1;
+                cx.out.answer(submission.sender.caller, Err(refusal));
+                // The ID is free again. A resend that had joined now has a turn of its own.
+                for watcher in self.desk.abandon(&transfer.id) {
+                    self.answer_inquiry(cx, transfer.id.clone(), watcher);
+                }
+            }
+        }
+    }
+
+    /// Tries again the waiting transfers that are due, and asks other shards what they need to know.
+    pub(super) fn review_waiting(&mut self, cx: &mut Context) {
+        if self.waiting.next_wake().is_none_or(|due| cx.now < due) {
+            return;
+        }
+        self.roll.review(cx.now);
+        let mut visited = 0;
+        while visited < REVIEW_STEP_MAX
+            && let Some((wallet, waiters)) = self.waiting.begin_review(cx.now)
+        {
+            visited += waiters.len();
+            waiters.into_iter().for_each(|waiter| self.review(cx, waiter));
+            self.waiting.end_review(wallet);
+            if self.waiting.has_line(wallet) {
+                self.waiting.hurry_lots(cx.now, wallet, self.speculation.lots_of(wallet));
+            }
+        }
+        self.send_queries(cx);
+        let links = &self.links;
+        for peer in self.roll.poll(cx.now, |peer| links.link(peer).is_open()) {
+            self.call_roll(cx.now, peer);
+        }
+    }
+
+    fn review(&mut self, cx: &mut Context, mut waiter: Waiter) {
+        if !waiter.is_due(cx.now) {
+            return self.waiting.keep(waiter);
+        }
+        let wait = Duration::from_millis(self.settings.funds_wait_ms);
+        let decision = match self.try_to_decide(cx, &mut waiter.submission) {
+            Ok(decision) => decision,
+            Err(delay) => {
+                match self.waiting.course(cx.now, &mut waiter, delay, wait, &mut self.roll) {
+                    Course::Wait => return self.waiting.keep(waiter),
+                    Course::Refuse(refusal) => Decision::Refused(refusal),
+                    Course::Reject => self.decline(&waiter.submission),
+                }
+            }
+        };
+        let submission = self.waiting.leave(waiter);
+        self.conclude(cx, submission, decision);
+    }
+
+    /// Rejects a transfer for lack of funds, unless a resend names a funding that nobody has asked
+    /// about. That resend is tried in its place.
+    fn decline(&mut self, Submission { transfer, after, .. }: &Submission) -> Decision {
+        if self.desk.named_by_resends(transfer).any(|id| !after.contains(id)) {
+            return Decision::Refused(Refusal::FundsPending);
+        }
+        self.propose(Op::Reject(transfer.clone(), Reason::InsufficientFunds));
+        Decision::Rejected
+    }
+
+    /// Sends the queries for other shards, and answers those for this one.
+    pub(super) fn send_queries(&mut self, cx: &Context) {
+        while let Some(query) = self.waiting.poll_query() {
+            if let Some(peer) = cx.books.remote(query.id.wallet) {
+                self.links.send(cx.now, peer, Priority::Awaited, [Item::FundingQuery(query)]);
+            } else {
+                // Its payee has counted the amount since it was accepted. A "no" needs no barrier,
+                // because a rejection commits only if this is still the leader.
+                let coming = self.await_funding(cx.now, &query).map(|_| Amount::ZERO);
+                self.waiting.take_reply(cx.now, &query, coming);
+            }
+        }
+    }
+
+    /// If the transfer in a query may still arrive, hurries it and all that it rests on, and gives
+    /// the part of its amount that no offer has announced.
+    pub(super) fn await_funding(&mut self, now: Instant, query: &FundingQuery) -> Option<Amount> {
+        let (unannounced, rests_on) = self.desk.await_credit(&query.id, query.payee)?;
+        self.rounds.hurry();
+        rests_on.into_iter().for_each(|id| self.waiting.hurry(now, id, query.id.wallet));
+        Some(unannounced)
+    }
+}
