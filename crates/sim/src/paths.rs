@@ -27,6 +27,8 @@ pub enum Path {
     Conflict,
     WindowFull,
     FundsReserved,
+    FundsPending,
+    RejectedDespiteAfter,
     WalletClosed,
     WalletLimit,
     CheckpointWithEscrow,

@@ -151,6 +151,7 @@ fn mix(dice: &mut Dice, duration: Micros) -> Mix {
         gap: duration / dice.within(40..200) * burst,
         burst,
         onward: dice.pick(&[0.0, 0.4, 0.7, 0.85]),
+        naming: dice.pick(&[0.0, 0.3, 0.9]),
         downgrade: dice.pick(&[0.3, 0.9, 1.0]),
         deadline: dice.pick(&[300 * MS, SECOND, 3 * SECOND]),
         follows_feeds: dice.chance(0.4),

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Archive, Event, Fact, Kind, Reason, ShardId, Status, Step, Tier, Transfer, WalletId,
+    Archive, Event, Fact, Kind, Reason, ShardId, Status, Step, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_replica::Session;
 use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Request, Response};
@@ -24,6 +24,12 @@ pub struct Question {
 impl Question {
     pub fn new(asked: Tick, request: &Request) -> Self {
         Self { asked, request: request.clone(), answered: false }
+    }
+
+    /// The transfer that it sent and what that named, if it is a submission.
+    pub fn submission(&self) -> Option<(&Transfer, &[TransferId])> {
+        let Request::Submit { transfer, after, .. } = &self.request else { return None };
+        Some((transfer, after))
     }
 }
 
@@ -95,6 +101,7 @@ impl Oracle {
     }
 
     fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
+        question.submission().inspect(|(transfer, _)| self.funding.refused(&transfer.id));
         match (refusal, &question.request) {
             (Refusal::Conflict, Request::Submit { transfer, .. }) => {
                 let taken =
@@ -110,6 +117,7 @@ impl Oracle {
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
+            (Refusal::FundsPending, _) => self.paths.hit(Path::FundsPending),
             (Refusal::Capped(cap), _) => self.paths.hit(Counted::Capped(*cap)),
             (_, request) => {
                 let baseless = matches!(refusal, Refusal::ForgedTicket | Refusal::Invalid(_));

@@ -1,44 +1,169 @@
-//! A transfer must not be rejected for want of money whose debit was acknowledged before it was sent.
+//! A rejection for lack of funds must not be the result of slow news, or of a later payment.
+//!
+//! | rule | judged in |
+//! |---|---|
+//! | It counts every debit to its wallet that was acknowledged before it was sent | gentle runs |
+//! | It counts the pending value that its leader showed all the while | all runs |
+//! | It comes after the credit of every live funding that it named | all runs |
+//! | A payment that was covered when it arrived, after all earlier ones, is not rejected | gentle runs |
 
 use foldhash::HashMap;
-use tollgate_ledger::{ShardId, Transfer, TransferId};
-use tollgate_wire::Settings;
+use tollgate_ledger::{Attempt, ShardId, Term, Transfer, TransferId, WalletId};
+use tollgate_wire::{Lot, Settings};
 
 use super::{Check, Oracle, Tick, ensure};
+use crate::paths::Path;
 
-/// When each ID was first sent, and when a client first heard that it was debited.
 #[derive(Default)]
 pub struct Funding {
-    sent: HashMap<TransferId, Tick>,
+    /// When each ID was first sent, and what all its sendings have named.
+    sent: HashMap<TransferId, (Tick, Vec<TransferId>)>,
+    /// When a client first heard that it was debited, or was tentative in some term.
     debited: HashMap<TransferId, Tick>,
+    tentative: HashMap<(TransferId, Term), Tick>,
+    /// The lots that each shard's leader shows, by its term.
+    shown: HashMap<(ShardId, Term), Vec<Shown>>,
+    /// The payments that their wallets covered on arrival, and in which term.
+    covered: HashMap<TransferId, Term>,
+    /// By a funding that had not been credited: the rejected transfers that named it.
+    passed_over: HashMap<TransferId, Vec<Transfer>>,
+}
+
+struct Shown {
+    id: TransferId,
+    attempt: Attempt,
+    payee: Option<WalletId>,
+    since: Tick,
+    /// What is unspent of it, and the least that this has ever been.
+    unspent: u64,
+    least: u64,
 }
 
 impl Funding {
-    pub fn sent(&mut self, id: &TransferId, tick: Tick) {
-        self.sent.entry(id.clone()).or_insert(tick);
-    }
-
     pub fn debited(&mut self, id: &TransferId, tick: Tick) {
         self.debited.entry(id.clone()).or_insert(tick);
+    }
+
+    pub fn tentative(&mut self, id: &TransferId, term: Term, tick: Tick) {
+        self.tentative.entry((id.clone(), term)).or_insert(tick);
+    }
+
+    /// A refusal ends a payment's claim to its wallet's money.
+    pub fn refused(&mut self, id: &TransferId) {
+        self.covered.remove(id);
+    }
+
+    pub fn showed(&mut self, leader: (ShardId, Term), lots: &[Lot], tick: Tick) {
+        let shown = self.shown.entry(leader).or_default();
+        let now = lots.iter().map(|Lot { transfer, attempt, unspent, .. }| {
+            let before = shown.iter().find(|it| it.attempt == *attempt && it.id == transfer.id);
+            Shown {
+                id: transfer.id.clone(),
+                attempt: *attempt,
+                payee: transfer.payee(),
+                since: before.map_or(tick, |it| it.since),
+                unspent: unspent.0,
+                least: before.map_or(unspent.0, |it| it.least.min(unspent.0)),
+            }
+        });
+        *shown = now.collect();
+    }
+
+    fn lots(&self, leader: (ShardId, Term), wallet: WalletId) -> impl Iterator<Item = &Shown> {
+        self.shown.get(&leader).into_iter().flatten().filter(move |it| it.payee == Some(wallet))
     }
 }
 
 impl Oracle {
+    /// A replica is about to be given a transfer.
+    pub(super) fn note_submission(&mut self, transfer: &Transfer, after: &[TransferId]) {
+        let (id, first) = (&transfer.id, (self.tick, after.to_vec()));
+        let (_, named) = self.funding.sent.entry(id.clone()).or_insert(first);
+        named.retain(|id| after.contains(id));
+
+        // A named funding can be lost even in a gentle run, after others have been let by on it.
+        if !after.is_empty() {
+            return self.funding.covered.retain(|other, _| other.wallet != id.wallet);
+        }
+        let shard = id.wallet.shard(self.logs.len() as u16);
+        let term = self.logs[usize::from(shard)].last().term;
+        let mut needed = u128::from(transfer.amount.0);
+        for (rival, after) in self.questions.values().filter_map(|it| it.submission()) {
+            if rival.id.wallet == id.wallet && self.truth.fate(&rival.id).is_none() {
+                if rival.id == *id || !after.is_empty() {
+                    return;
+                }
+                needed += u128::from(rival.payer().map_or(0, |_| rival.amount.0));
+            }
+        }
+        let pending = self.funding.lots((shard, term), id.wallet).map(|it| it.unspent);
+        if needed <= self.balance(shard, id.wallet) + pending.map(u128::from).sum::<u128>() {
+            self.funding.covered.insert(id.clone(), term);
+        }
+    }
+
+    /// The leader of this shard and term has committed a rejection for lack of funds.
+    pub(super) fn check_shortfall(
+        &mut self,
+        leader: (ShardId, Term),
+        transfer: &Transfer,
+    ) -> Check {
+        let (id, (shard, term)) = (&transfer.id, leader);
+        let Some((sent, named)) = self.funding.sent.get(id).cloned() else { return Ok(()) };
+
+        let lots = self.funding.lots(leader, id.wallet).filter(|it| it.since < sent);
+        let had =
+            self.balance(shard, id.wallet) + lots.map(|it| u128::from(it.least)).sum::<u128>();
+        let short = had < transfer.amount.0.into();
+        ensure!(short, "rejection", "{transfer:?} had {had} with its pending value");
+
+        let overtaken = self.gentle && self.funding.covered.get(id) == Some(&term);
+        ensure!(!overtaken, "rejection", "a later payment took the money of {transfer:?}");
+
+        for funding in named {
+            self.paths.hit(Path::RejectedDespiteAfter);
+            if self.truth.fate(&funding).is_none_or(|fate| fate.credited_at.is_none()) {
+                self.funding.passed_over.entry(funding).or_default().push(transfer.clone());
+            }
+        }
+        self.check_roll_call(shard, transfer, sent)
+    }
+
     /// A shard that is long silent is rightly passed over, so only a gentle run is judged.
-    pub(super) fn check_shortfall(&self, shard: ShardId, transfer: &Transfer) -> Check {
-        let is_patient = self.settings.funds_wait_ms >= Settings::default().funds_wait_ms;
-        let sent = self.funding.sent.get(&transfer.id).filter(|_| self.gentle && is_patient);
-        let Some(sent) = sent else { return Ok(()) };
+    fn check_roll_call(&self, shard: ShardId, transfer: &Transfer, sent: Tick) -> Check {
+        if !self.gentle || self.settings.funds_wait_ms < Settings::default().funds_wait_ms {
+            return Ok(());
+        }
         let books = self.truth.books(shard);
         for source in 0..books.shards() {
             let received = books.channel(source).received.sequence;
             for escrowed in self.truth.books(source).channel(shard).after(received) {
                 let funding = &escrowed.receipt.transfer;
                 let missed = funding.payee() == transfer.payer()
-                    && self.funding.debited.get(&funding.id).is_some_and(|told| told < sent);
+                    && self.funding.debited.get(&funding.id).is_some_and(|&told| told < sent);
                 ensure!(!missed, "rejection", "{transfer:?} did not wait for {funding:?}");
             }
         }
         Ok(())
+    }
+
+    /// Only when a funding is credited is it known that it was live when it was passed over.
+    pub(super) fn check_passed_over(&self, funding: &Transfer) -> Check {
+        let fate = self.truth.fate_of(funding).filter(|fate| fate.credited_at.is_some());
+        let (Some(fate), Some(rejected)) = (fate, self.funding.passed_over.get(&funding.id)) else {
+            return Ok(());
+        };
+        let told =
+            fate.attempt.and_then(|it| self.funding.tentative.get(&(funding.id.clone(), it.term)));
+        let accepted = told.map_or(fate.decided, |&told| told.min(fate.decided));
+        for transfer in rejected.iter().filter(|it| it.payer() == funding.payee()) {
+            let (sent, _) = self.funding.sent[&transfer.id];
+            ensure!(sent < accepted, "rejection", "{transfer:?} named {funding:?} in vain");
+        }
+        Ok(())
+    }
+
+    fn balance(&self, shard: ShardId, wallet: WalletId) -> u128 {
+        self.truth.books(shard).wallet(wallet).map_or(0, |it| it.balance.0.into())
     }
 }

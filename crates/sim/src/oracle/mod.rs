@@ -144,8 +144,8 @@ impl Oracle {
     /// A replica is about to be given a request.
     pub fn asked(&mut self, caller: (Session, u64), request: &Request) {
         self.tick += 1;
-        if let Request::Submit { transfer, .. } = request {
-            self.funding.sent(&transfer.id, self.tick);
+        if let Request::Submit { transfer, after, .. } = request {
+            self.note_submission(transfer, after);
         }
         if !matches!(request, Request::Ping) {
             self.questions.insert(caller, Question::new(self.tick, request));

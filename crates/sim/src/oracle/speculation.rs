@@ -49,6 +49,10 @@ impl Attempts {
     }
 }
 
+fn is_same(one: &Lot, other: &Lot) -> bool {
+    one.attempt == other.attempt && one.transfer.id == other.transfer.id
+}
+
 impl Oracle {
     /// A leader has said that a transfer is tentative, perhaps not for the first time.
     pub(super) fn check_tentative(
@@ -63,6 +67,7 @@ impl Oracle {
         if self.attempts.find(transfer, term).is_some() {
             return Ok(());
         }
+        self.funding.tentative(&transfer.id, term, self.tick);
         let depends_on = answer.depends_on.clone();
         let attempt = Acknowledged { term, transfer: transfer.clone(), depends_on };
         let depth = self.depth(&attempt);
@@ -107,7 +112,18 @@ impl Oracle {
     fn check_caps(&mut self, host: &Host, now: Instant, new: &Transfer, answer: &Answer) -> Check {
         let (caps, replica) = (self.caps(host), host.replica().expect("it is running"));
         ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
-        let Some(Tenure { exposed, .. }) = &mut self.observed(host).tenure else { return Ok(()) };
+        let (attempts, observed) = (&self.attempts, self.hosts.get_mut(&host.id));
+        let Some(Tenure { exposed, lots, .. }) = observed.and_then(|it| it.tenure.as_mut()) else {
+            return Ok(());
+        };
+        // A lot that is gone by the end of the turn may have been promoted before it was spent.
+        for lot in replica.lots().iter().filter(|it| answer.depends_on.contains(&it.transfer.id)) {
+            let age =
+                lots.iter().find(|(seen, _)| is_same(seen, lot)).map(|(_, since)| now - *since);
+            let is_only = attempts.of(&lot.transfer.id).len() == 1;
+            let stale = is_only && age > Some(Duration::from_millis(caps.age_ms));
+            ensure!(!stale, "P9", "{new:?} spent {lot:?}, which has been pending for {age:?}");
+        }
         exposed.push((new.clone(), answer.depends_on.is_empty().then_some(now)));
         // One that was barred while still exposed would break the books' rules when it commits.
         let (books, archive) = (replica.books(), replica.archive());
@@ -129,12 +145,9 @@ impl Oracle {
         let timeout = Duration::from_millis(self.settings.pending_timeout_ms);
         let (cap, caps) = (self.caps(host).incoming, self.committed_caps(host));
         let (shown, mut tenure) = (replica.lots(), self.observed(host).tenure.take());
-        let same = |one: &Lot, other: &Lot| {
-            one.attempt == other.attempt && one.transfer.id == other.transfer.id
-        };
         if let Some(Tenure { term, lots, .. }) = &mut tenure {
             for (lot, since) in
-                lots.extract_if(.., |(old, _)| !shown.iter().any(|it| same(it, old)))
+                lots.extract_if(.., |(old, _)| !shown.iter().any(|it| is_same(it, old)))
             {
                 if now >= since + timeout {
                     self.attempts.expired.insert((host.node.shard, *term, lot.transfer.id));
@@ -146,12 +159,13 @@ impl Oracle {
         let new = || Tenure { term, caps, exposed: Vec::new(), lots: Vec::new() };
         let mut tenure = tenure.filter(|tenure| tenure.term == term).unwrap_or_else(new);
 
+        self.funding.showed((host.node.shard, term), &shown, self.tick);
         let (mut incoming, mut has_grown) = (Amount::ZERO, false);
         for lot in shown {
             self.check_backing(host, &lot)?;
             let remote = replica.books().remote(lot.transfer.id.wallet).is_some();
             incoming += if remote { lot.transfer.amount } else { Amount::ZERO };
-            match tenure.lots.iter().find(|(old, _)| same(old, &lot)) {
+            match tenure.lots.iter().find(|(old, _)| is_same(old, &lot)) {
                 Some(&(_, since)) => {
                     ensure!(!remote || now < since + timeout, "P2", "{host} still shows {lot:?}");
                 }

@@ -272,12 +272,13 @@ impl Oracle {
         if let Op::Reject(transfer, reason) = op {
             self.truth.check_rejection(shard, transfer, *reason)?;
             if *reason == Reason::InsufficientFunds {
-                self.check_shortfall(shard, transfer)?;
+                self.check_shortfall((shard, at.term), transfer)?;
             }
         }
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         self.apply(shard, at.index, op, at_ms)?;
-        self.note_op(shard, at, op)
+        self.note_op(shard, at, op)?;
+        op.moves().map_or(Ok(()), |transfer| self.check_passed_over(transfer))
     }
 
     fn apply(&mut self, shard: ShardId, index: u64, op: &Op, at_ms: u64) -> Check {

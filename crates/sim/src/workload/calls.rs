@@ -1,7 +1,7 @@
 //! The orders under way, and the history of what came of each, as a load generator would keep it.
 
 use tollgate_client::{Checkpoint, Effect, Error, Outcome, Progress, router::Tag};
-use tollgate_ledger::{Cut, ShardId, Status, Tier, Totals, Transfer, TransferId, WalletId};
+use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, WalletId};
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
 use tollgate_wire::{Cursor, Feed, FeedItem, PendingCut, Refusal, Reply, Request, Ticket};
 
@@ -103,13 +103,26 @@ impl Workload {
         world.order((client, shard), self.tags, request, deadline);
     }
 
-    pub(super) fn send(&mut self, world: &mut World, transfer: Transfer, tier: Tier) {
+    pub(super) fn send(
+        &mut self,
+        world: &mut World,
+        transfer: Transfer,
+        tier: Tier,
+        after: Vec<TransferId>,
+    ) {
         let (call, downgrade) = (self.tags + 1, self.dice.chance(self.mix.downgrade));
-        let sent = Sent { at_us: world.now, call, transfer: transfer.clone(), tier, downgrade };
+        let sent = Sent {
+            at_us: world.now,
+            call,
+            transfer: transfer.clone(),
+            tier,
+            downgrade,
+            after: after.clone(),
+        };
         self.history.push(Record::Sent(sent));
         self.sent.push(transfer.clone());
         let shard = world.shard_of(transfer.id.wallet);
-        let request = Request::Submit { transfer, tier, downgrade, after: Vec::new() };
+        let request = Request::Submit { transfer, tier, downgrade, after };
         self.ask(world, shard, request, Purpose::Submit);
     }
 
@@ -151,11 +164,8 @@ impl Workload {
         if let Progress::Acknowledged(outcome) = &progress {
             call.purpose = Purpose::FollowUp(outcome.transfer.id.clone(), outcome.ticket.clone());
             self.tickets.extend(outcome.ticket.clone());
-            if outcome.status == Status::Tentative && self.dice.chance(self.mix.onward) {
-                let payee = outcome.transfer.payee().expect("only payments go instant");
-                let wait = self.dice.scale(1..8 * world.shape.latency);
-                self.agenda
-                    .add(world.now + wait, Chore::SpendOnward(payee, outcome.transfer.amount));
+            if !outcome.status.is_terminal() && self.dice.chance(self.mix.onward) {
+                self.spend_soon(world, outcome.transfer.clone());
             }
         }
         if progress.is_last() {

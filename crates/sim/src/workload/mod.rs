@@ -27,6 +27,8 @@ const TRANSFERS_MAX: usize = 1_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter)]
 pub enum Act {
     Pay,
+    /// A payment, and its payee's spends of it, which do not wait for the acknowledgment.
+    PayAndSpend,
     /// To a wallet that is about to close, or has.
     PayPasserBy,
     /// From or to one that was never opened.
@@ -50,7 +52,7 @@ impl Act {
         match self {
             Self::Pay => 20,
             Self::Read | Self::Resend | Self::LookUp => 8,
-            Self::PayPasserBy | Self::Reuse | Self::ShowTicket => 4,
+            Self::PayAndSpend | Self::PayPasserBy | Self::Reuse | Self::ShowTicket => 4,
             _ => 2,
         }
     }
@@ -65,8 +67,10 @@ pub struct Mix {
     /// The mean time between two bursts of acts, and how many come at once.
     pub gap: Micros,
     pub burst: u64,
-    /// How likely a payee is to spend a tentative payment at once.
+    /// How likely a payee is to spend a payment as soon as it is acknowledged.
     pub onward: f64,
+    /// How likely such a spend is to name its funding. Other transfers name IDs at random.
+    pub naming: f64,
     pub downgrade: f64,
     pub deadline: Micros,
     pub follows_feeds: bool,
@@ -77,7 +81,7 @@ enum Chore {
     Act,
     /// One more act, by a wallet of this shard.
     Surge(ShardId),
-    SpendOnward(WalletId, Amount),
+    SpendOnward(Transfer),
     Close(WalletId),
     /// Asks again about an acknowledged transfer, for a client that has restarted.
     FollowUp(Tag),
@@ -203,13 +207,17 @@ impl Workload {
                 let first = if shard == 0 { self.shards } else { shard.into() };
                 self.perform(world, wallet(first + place * self.shards));
             }
-            Chore::SpendOnward(payer, received) => {
-                let amount = balance(world, payer) + self.dice.within(1..received.0 + 1);
+            Chore::SpendOnward(funding) => {
+                let payer = funding.payee().expect("only payments are spent onward");
+                let amount = balance(world, payer) + self.dice.within(1..funding.amount.0 + 1);
                 let passing = self.dice.chance(0.05).then(|| self.passer_by(world));
                 let payee =
                     passing.filter(|&id| id != payer).unwrap_or_else(|| self.payee_for(payer));
                 let tier = if self.dice.chance(0.85) { Tier::Instant } else { self.tier() };
-                self.send_new(world, payer, Kind::Payment(payee), amount, tier);
+                let mut after = self.random_ids();
+                after.extend(self.dice.chance(self.mix.naming).then_some(funding.id));
+                let transfer = self.new_transfer(world, payer, Kind::Payment(payee), amount);
+                self.send(world, transfer, tier, after);
             }
             Chore::Close(id) => {
                 self.ask(world, world.shard_of(id), Request::Close(id), Purpose::Errand);
@@ -228,6 +236,12 @@ impl Workload {
                 let payee = self.payee_for(actor);
                 self.send_new(world, actor, Kind::Payment(payee), amount, tier);
             }
+            Act::PayAndSpend => {
+                let kind = Kind::Payment(self.payee_for(actor));
+                let funding = self.new_transfer(world, actor, kind, amount);
+                (0..self.dice.within(1..4)).for_each(|_| self.spend_soon(world, funding.clone()));
+                self.send(world, funding, tier, Vec::new());
+            }
             Act::PayPasserBy => {
                 let payee = self.passer_by(world);
                 self.send_new(world, actor, Kind::Payment(payee), amount.div_ceil(4), tier);
@@ -244,10 +258,18 @@ impl Workload {
                 self.send_new(world, actor, Kind::Issue, amount, tier);
             }
             Act::Redeem => self.send_new(world, actor, Kind::Redemption, amount.div_ceil(4), tier),
-            Act::Resend => self.send(world, recent, tier),
+            Act::Resend => {
+                let after = self.random_ids();
+                self.send(world, recent, tier, after);
+            }
             Act::Reuse => {
                 let kind = Kind::Payment(self.payee_for(recent.id.wallet));
-                self.send(world, Transfer { kind, amount: Amount(amount), ..recent }, tier);
+                self.send(
+                    world,
+                    Transfer { kind, amount: Amount(amount), ..recent },
+                    tier,
+                    Vec::new(),
+                );
             }
             Act::LookUp => {
                 let home = world.shard_of(recent.id.wallet);
@@ -288,15 +310,35 @@ impl Workload {
         amount: u64,
         tier: Tier,
     ) {
+        let (transfer, after) = (self.new_transfer(world, wallet, kind, amount), self.random_ids());
+        self.send(world, transfer, tier, after);
+    }
+
+    fn new_transfer(
+        &mut self,
+        world: &World,
+        wallet: WalletId,
+        kind: Kind,
+        amount: u64,
+    ) -> Transfer {
         let key = match self.dated {
             true => keys::dated(&mut self.dice, world.now),
             false => self.sent.len().to_string().parse().expect("a number is a key"),
         };
-        self.send(
-            world,
-            Transfer { id: TransferId { wallet, key }, kind, amount: Amount(amount) },
-            tier,
-        );
+        Transfer { id: TransferId { wallet, key }, kind, amount: Amount(amount) }
+    }
+
+    fn spend_soon(&mut self, world: &World, funding: Transfer) {
+        let wait = self.dice.scale(1..8 * world.shape.latency);
+        self.agenda.add(world.now + wait, Chore::SpendOnward(funding));
+    }
+
+    /// Now and then, a few recent IDs. Most pay another wallet, and some are waiting themselves.
+    fn random_ids(&mut self) -> Vec<TransferId> {
+        let count =
+            if self.dice.chance(self.mix.naming / 4.0) { self.dice.within(1..4) } else { 0 };
+        let recent = &self.sent[self.sent.len().saturating_sub(RECENT)..];
+        (0..count).filter_map(|_| Some(self.dice.try_pick(recent)?.id)).collect()
     }
 
     /// A wallet that was opened lately, and is closed as soon as it can be.

@@ -95,4 +95,29 @@ stories! {
         pay alice bob 1 instant         => debited, downgraded by allowance
         pay alice carol 1 instant       => tentative
     "
+    pending_value_that_is_too_old_is_not_spent_at_once: "
+        fund alice 100
+        fund bob 10
+        fund carol 1
+        fund dave 100
+        isolate leader of alice
+        pay alice bob 80 instant       => tentative
+        wait 250ms
+        pay bob carol 50 instant only  => refused by age
+        pay bob carol 50 instant       => refused, FundsPending
+        isolate leader of dave
+        pay dave bob 40 instant        => tentative
+        pay bob carol 50 instant       => tentative, depends on dave:1
+    "
+    nor_is_that_of_a_shard_which_is_down: "
+        set caps.age_ms 5000
+        fund alice 100
+        fund bob 10
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant       => tentative
+        kill leader of alice
+        pay bob carol 50 instant only  => refused by age
+        pay bob carol 10 instant       => tentative
+    "
 }

@@ -6,6 +6,8 @@
 //! by `b`. On a quiet wallet the two bounds meet, so the last reads of a history are exact. The
 //! amount issued is treated as one more balance, and audits as reads of it.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use tollgate_ledger::{Kind, WalletId};
 
@@ -156,7 +158,7 @@ impl Balances {
             subject.check_reads(run_of(&self.reads, wallet, |read| read.wallet), stories, verdict);
             subject.check_debits(movements, verdict);
             for story in run_of(&rejected, wallet, |story| story.transfer.id.wallet) {
-                subject.check_rejection(story, verdict);
+                subject.check_rejection(story, stories, verdict);
             }
         }
         let supply = Account::new(run_of(&movements, SUPPLY, |movement| movement.account));
@@ -261,8 +263,16 @@ impl Subject {
         }
     }
 
-    fn check_rejection(&self, story: &Story, verdict: &mut Verdict) {
+    fn check_rejection(&self, story: &Story, stories: &Stories, verdict: &mut Verdict) {
         let (least, _) = self.account.bounds(self.opening, (story.sent_us(), story.terminal_us));
+        // A funding that it named counts from when its debit was known, however late the credit was.
+        let named: BTreeSet<_> = story.after().iter().filter(|id| story.always_named(id)).collect();
+        let on_its_way = named.into_iter().flat_map(|id| stories.named(id)).filter(|funding| {
+            funding.transfer.payee() == Some(self.wallet)
+                && funding.debited_us < story.sent_us()
+                && (story.sent_us()..NEVER).contains(&funding.credited_us)
+        });
+        let least = least + on_its_way.map(|it| i128::from(it.transfer.amount.0)).sum::<i128>();
         if !story.calls.is_empty() && least >= story.transfer.amount.0.into() {
             let detail = format!("{story} was rejected while its payer had at least {least}");
             verdict.add(Rule::FalseRejection, detail);

@@ -44,6 +44,7 @@ pub struct Call {
     pub sent_us: u64,
     pub tier: Tier,
     downgrade: bool,
+    after: Box<[TransferId]>,
     /// The first answer and the last.
     pub acknowledged: Option<Stage>,
     latest: Option<Stage>,
@@ -99,6 +100,16 @@ impl Story {
             && self.transfer.payee().is_some_and(crosses);
         self.transfer.payee() == Some(wallet)
             || (comes_back && self.transfer.payer() == Some(wallet))
+    }
+
+    /// Whether every call of it named `id` as its funding, so that whichever was decided did.
+    pub fn always_named(&self, id: &TransferId) -> bool {
+        self.calls.iter().all(|call| call.after.contains(id))
+    }
+
+    /// What its first call named as its funding.
+    pub fn after(&self) -> &[TransferId] {
+        self.calls.first().map_or(&[], |call| &call.after)
     }
 
     /// Whether every call of it was said to have changed nothing.
@@ -227,6 +238,7 @@ impl Stories {
             sent_us: sent.at_us,
             tier: sent.tier,
             downgrade: sent.downgrade,
+            after: sent.after.into(),
             acknowledged: None,
             latest: None,
             ticket_term: None,

@@ -39,7 +39,8 @@ fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
         ["send", id, to, amount, tier] => {
             *calls += 1;
             let (transfer, downgrade) = (transfer(id, to, amount), option("downgrade").is_none());
-            Record::Sent(Sent { at_us, call: *calls, transfer, tier: word(tier), downgrade })
+            let after = option("after").into_iter().map(|id| id.parse().unwrap()).collect();
+            Record::Sent(Sent { at_us, call: *calls, transfer, tier: word(tier), downgrade, after })
         }
         ["told", call, status] => Record::Told(Told {
             at_us,
@@ -208,6 +209,19 @@ fn a_rejection_needs_a_shortfall() {
     let payroll = "send 1:b 3 50 safe; told 2 rejected reason=insufficient_funds";
     sound(&format!("{PAID}; {payroll}"));
     breaks(Rule::FalseRejection, &format!("{TENTATIVE}; {payroll}; {LOST}"));
+}
+
+#[test]
+fn a_rejection_waits_for_the_funding_that_was_named() {
+    let rent = |amount, after| {
+        format!(
+            "send 1:a 2 80 fast; told 1 debited; send 2:b 3 {amount} safe {after}; \
+             told 2 rejected reason=insufficient_funds; told 1 completed"
+        )
+    };
+    breaks(Rule::FalseRejection, &rent(80, "after=1:a"));
+    sound(&rent(81, "after=1:a"));
+    sound(&rent(80, "after=1:z"));
 }
 
 #[test]

@@ -59,7 +59,7 @@ impl Rule {
             Self::Conflict => "a conflict means that the ID has another payee or amount",
             Self::NoEffect => "an error that claims no effect had none",
             Self::NeverSent => "the cluster speaks only of transfers that were sent",
-            Self::FalseRejection => "a transfer that final funds cover is not rejected for funds",
+            Self::FalseRejection => "a transfer that final or named funds cover is not rejected",
             Self::Feed => "a feed misses no event, repeats none, and is the same for all",
             Self::EscrowResolves => "P10: escrow resolves within 10 s of a majority's return",
             Self::Bounded => "P11: the backlog of escrow stays within its window",

@@ -99,6 +99,9 @@ pub struct Sent {
     pub tier: Tier,
     /// Whether a slower tier would do.
     pub downgrade: bool,
+    /// The transfers that it named as its funding.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "spelling::ids")]
+    pub after: Vec<TransferId>,
 }
 
 /// An answer to a call: first its acknowledgment, and then what became of it.

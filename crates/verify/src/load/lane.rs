@@ -200,7 +200,14 @@ impl Lane {
         let Order { ref transfer, tier, downgrade, .. } = flight.order;
         let tier = if flight.written_off { Tier::Safe } else { tier };
         flight.call = self.rig.recorder.next_call();
-        let sent = Sent { at_us, call: flight.call, transfer: transfer.clone(), tier, downgrade };
+        let sent = Sent {
+            at_us,
+            call: flight.call,
+            transfer: transfer.clone(),
+            tier,
+            downgrade,
+            after: Vec::new(),
+        };
         self.rig.recorder.record(|| Record::Sent(sent.clone()));
         self.via.send(slot, sent);
     }

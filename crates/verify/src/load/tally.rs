@@ -305,7 +305,7 @@ mod tests {
         };
         let failed = Failed { at_us, call: 0, code: ending.into(), no_effect: ending != "timeout" };
         let ending = match ending {
-            "conflict" | "overloaded" | "timeout" => Ending::Failed(&failed),
+            "conflict" | "overloaded" | "funds_pending" | "timeout" => Ending::Failed(&failed),
             _ => Ending::Decided(&first, &outcome, ending == "funded"),
         };
         let mut tally = Tally::new(2);
@@ -321,7 +321,7 @@ mod tests {
     fn only_a_prompt_answer_at_its_tier_that_lasts_is_on_time() {
         assert_eq!(scored(5_000, "completed", None), (1, 1));
         assert_eq!(scored(5_001, "completed", None), (1, 0));
-        for miss in ["downgraded", "reverted", "overloaded", "timeout"] {
+        for miss in ["downgraded", "reverted", "overloaded", "funds_pending", "timeout"] {
             assert_eq!(scored(1, miss, None), (1, 0), "{miss}");
         }
     }

@@ -1,0 +1,203 @@
+//! Spending money that is on its way: `funds_pending`, `after`, and what stops being lazy.
+
+stories! {
+    a_payment_that_pending_value_covers_is_never_rejected: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        pay bob carol 50 safe                    => refused, FundsPending
+        redeem bob 50                            => refused, FundsPending
+        lookup bob:1                             => refused, NotFound
+        pay bob carol 90 safe                    => rejected, insufficient_funds
+        heal
+        pay bob carol 50 safe as 1               => completed
+    "
+    nor_is_one_whose_pending_value_has_timed_out: "
+        set pending_timeout_ms 100
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        wait 200ms
+        balance bob                              => final 1
+        pay bob carol 50 instant                 => refused, FundsPending
+        elect another leader of alice
+        pay bob carol 50 instant as 1            => rejected, insufficient_funds
+    "
+    nor_one_whose_new_leader_was_never_shown_it: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        wait 600ms
+        kill leader of bob
+        wait 500ms
+        balance bob                              => final 1
+        pay bob carol 50 safe                    => refused, FundsPending
+        heal
+        pay bob carol 50 safe as 1               => completed
+    "
+    a_named_funding_is_not_given_up_however_long_its_shard_is_away: "
+        fund alice 100
+        separate alice from bob
+        pay alice bob 80 fast                    => debited
+        stop shard of alice
+        pay bob carol 50 safe after alice:1      => refused, FundsPending
+        wait 9000ms
+        redeem bob 50 after alice:1              => refused, FundsPending
+        pay bob carol 50 safe                    => rejected, insufficient_funds
+        heal
+        wait 3000ms
+        pay bob carol 50 safe as 1 after alice:1 => completed
+    "
+    it_is_waited_for_before_it_has_been_acknowledged: "
+        fund alice 100
+        slow disks of alice by 100ms
+        send alice bob 80 safe
+        pay bob carol 50 safe after alice:1      => completed
+    "
+    a_payment_that_has_its_money_does_not_wait_for_what_it_names: "
+        fund alice 100
+        fund bob 50
+        fund carol 1
+        stop shard of alice
+        send bob carol 50 safe after alice:1
+        heard bob:1                              => completed
+    "
+    one_that_is_short_anyway_is_rejected_once_its_funding_has_arrived: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        isolate leader of alice
+        send alice bob 10 fast
+        pay bob carol 50 safe after alice:1      => refused, FundsPending
+        heal
+        pay bob carol 50 safe as 1 after alice:1 => rejected, insufficient_funds
+    "
+    a_funding_that_is_lost_or_refunded_is_not_waited_for: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice nobody 80 safe                 => refunded, unknown_payee
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        send bob carol 50 safe after alice:1 alice:2
+        elect another leader of alice
+        status alice:2                           => reverted, leader_lost
+        pay bob carol 50 safe as 1 after alice:1 alice:2 => rejected, insufficient_funds
+    "
+    an_id_that_brings_nothing_is_ignored_and_stays_unused: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 100
+        isolate leader of dave
+        pay dave alice 80 instant                => tentative
+        pay alice carol 150 instant              => tentative, depends on dave:1
+        send alice bob 20 safe                   # waits for dave's money
+        send bob carol 50 safe after alice:1 alice:2 alice:3 bob:1 bob:2
+        heard bob:1                              => rejected, insufficient_funds
+        heal
+        pay alice bob 5 safe as 3                => completed
+    "
+    two_payments_that_name_each_other_are_both_rejected: "
+        fund alice 1
+        fund bob 1
+        stall alice towards bob for 100ms
+        send alice bob 50 safe after bob:1
+        send bob alice 50 safe after alice:1
+        status alice:1                           => rejected, insufficient_funds
+        status bob:1                             => rejected, insufficient_funds
+    "
+    a_leader_that_cannot_confirm_its_office_rules_nothing_out: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        isolate leader of alice
+        pay bob carol 50 safe after alice:1      => refused, FundsPending
+    "
+    a_funding_on_the_same_shard_is_waited_for_too: "
+        fund alice 100
+        fund bob 1
+        open erin beside bob
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        pay bob erin 20 instant                  => tentative, depends on alice:1
+        pay erin bob 50 safe after bob:1         => refused, FundsPending
+        heal
+        pay erin bob 20 safe as 1 after bob:1    => completed
+    "
+    a_wait_outlasts_a_change_of_leader_on_either_shard: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        separate alice from bob
+        pay alice bob 80 fast                    => debited
+        send bob carol 50 safe after alice:1
+        stop leader of bob
+        stop leader of alice
+        wait 2000ms
+        heal
+        status bob:1                             => completed
+    "
+    a_resend_that_names_the_funding_saves_the_key: "
+        fund alice 100
+        fund carol 1
+        separate alice from bob
+        pay alice bob 80 fast                    => debited
+        send bob carol 50 safe
+        pay bob carol 50 fast as 1 after alice:1 => refused, FundsPending
+        heal
+        pay bob carol 50 safe as 1 after alice:1 => completed
+    "
+    a_resend_at_another_tier_has_its_turn_after_the_first: "
+        set caps.age_ms 5000
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        send bob carol 50 safe
+        pay bob carol 50 instant as 1            => tentative, depends on alice:1
+    "
+    a_ticket_does_not_wait_behind_a_resend: "
+        set funds_wait_ms 20000
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        pay bob carol 50 instant                 => tentative, depends on alice:1
+        restart the client
+        restart shard of bob
+        wait 2000ms
+        send bob carol 50 safe as 1
+        ticket bob:1                             => reverted, leader_lost
+        heard bob:1                              => reverted, leader_lost
+    "
+    a_wallet_is_not_closed_under_a_waiting_payment: "
+        fund alice 100
+        fund carol 1
+        open bob beside carol
+        slow disks of alice by 100ms
+        pay alice bob 80 instant                 => tentative
+        send bob carol 80 safe
+        close bob                                => refused, NotEmpty
+        status bob:1                             => completed
+    "
+    a_funding_that_is_awaited_stops_being_lazy: "
+        set lazy_round_us 900000
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        fund alice 100
+        pay alice bob 80 instant                 => tentative
+        pay bob carol 70 instant                 => tentative, depends on alice:1
+        send carol dave 60 safe
+        heard carol:1                            => completed
+    "
+}
