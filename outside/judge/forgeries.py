@@ -8,7 +8,7 @@ import pickle
 
 from .history import History
 from .rules import RULES
-from .rules.funding import covered
+from .rules.funding import awaited, covered, credit
 from .rules.outages import returns
 from .rules.reverts import accepted_once, spent
 
@@ -129,6 +129,14 @@ def an_onward_spend_is_rejected_before_the_news_arrives(history, _):
     spend.events[0].body.update(type="rejected", reason="insufficient_funds", debit=None, credit=None)
     for answer in spend.answers:
         answer["body"]["status"] = "rejected"
+
+
+@forges("named_fundings_are_awaited")
+def a_spend_is_rejected_just_before_the_funding_that_it_named(history, _):
+    spend, paid = next((spend, paid) for spend, paid in awaited(history) if len(spend.events) == 1)
+    rejection, credited = spend.events[0].body, credit(paid).body
+    rejection.update(type="rejected", reason="insufficient_funds", debit=None, credit=None)
+    rejection["number"], credited["number"] = sorted([rejection["number"], credited["number"]])
 
 
 @forges("paid_once")

@@ -39,7 +39,7 @@ class Load:
         weights = {
             self.pay: 30, self.chain: 25, self.read: 15, self.sweep: 8, self.repeat: 6, self.race: 3,
             self.conflict: 3, self.overdraw: 3, self.pay_nobody: 2, self.issue_and_redeem: 2,
-            self.exceed_cap: 2, self.batch: 1, self.close: 0.5,
+            self.exceed_cap: 2, self.pay_rent: 4, self.batch: 1, self.close: 0.5,
         }  # fmt: skip
         running, busy, due = set(), Counter(), self.api.record.now()
 
@@ -111,12 +111,23 @@ class Load:
         amount, calls = self.rng.randint(1, 200), []
         for source, target in itertools.pairwise(path):
             tier = "instant" if self.rng.random() < 0.9 else None
-            calls.append(await self.send(self.payment(source, target, amount, tier)))
+            request = self.payment(source, target, amount, tier)
+            if calls and self.rng.random() < 0.5:
+                request["after"] = [calls[-1]["body"]["id"]]
+            calls.append(await self.send(request))
             if calls[-1]["body"].get("status") not in ("tentative", "debited", "completed"):
                 break
             if self.rng.random() < 0.15:
                 await self.api.read(target)
         await asyncio.gather(*map(self.follow, calls))
+
+    async def pay_rent(self, payer):
+        """A salary is spent in full at a committed tier, by a payment that names it among IDs that bring nothing."""
+        wallet, amount = self.rng.choice(self.wallets.poor), self.rng.randint(1, 200)
+        salary = self.payment(payer, wallet, amount, self.rng.choice(["instant", "fast"]))
+        await self.send(salary)
+        after = [transfer_id("payment", salary), f"{self.other(self.wallets.rich, payer)}:never-sent"]
+        await self.send({**self.payment(wallet, payer, amount, self.rng.choice(["fast", "safe"])), "after": after})
 
     async def read(self, payer):
         await self.api.read(self.rng.choice([payer, self.rng.choice(self.wallets.poor)]))

@@ -16,6 +16,8 @@ async def bad_requests(api, load):
     payment = load.payment(payer, payee)
     for change in ({"amount": 1.0}, {"amount": 0}, {"amount": 2**64}, {"key": "a b"}, {"key": "k" * 65}, {"memo": 1}):
         await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {**payment, **change})
+    for after in (["no-wallet"], [f"{payee}:k{n}" for n in range(9)]):
+        await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {**payment, "after": after})
     await probe(api, "input", "invalid_input", "POST", "/v1/transfers", {"from": payer, "to": payee, "amount": 1})
     await probe(api, "input", "invalid_input", "POST", "/v1/transfers", payment, key="another")
     await probe(api, "input", "invalid_input", "POST", "/v1/transfers/batch", [payment], key="another")

@@ -63,7 +63,7 @@ def errors_are_problems(history, check):
         body = call["body"]
         formed = call["type"] == "application/problem+json" and body.get("code") and body.get("status") == call["code"]
         retriable = call["code"] not in (429, 503) or call["retry_after"]
-        effects = ["unknown"] if body.get("code") == "unavailable" else ["none", "unknown"]
+        effects = {"unavailable": ["unknown"], "funds_pending": ["none"]}.get(body.get("code"), ["none", "unknown"])
         check(formed and retriable and (call["line"] != "send" or body.get("effect") in effects), "malformed", call)
 
 

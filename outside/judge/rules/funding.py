@@ -15,6 +15,12 @@ def credit(transfer):
     return next(event for event in transfer.events if event.body["credit"])
 
 
+def names(spend, paid):
+    """Whether every sending that can have decided the spend named this payment in `after`."""
+    deciding = [call for call in spend.sends if call["body"].get("effect") != "none"]
+    return all(paid.id in call["request"].get("after", []) for call in deciding)
+
+
 class Funding:
     """What each wallet that lives on pending value was paid and asked to pay, and when shards were in touch."""
 
@@ -42,15 +48,11 @@ class Funding:
         rivals = [t for at, t in self.debits[spend.payer] if at < decided and t is not spend]
         # One that has come to nothing had let go of the money by the time that this was known.
         final = -sum(t.amount for t in rivals if t.outcome != "reverted" or t.events[0].latest > sent)
-        instant = all(call["request"].get("tier") == "instant" and call["code"] == 200 for call in spend.sends)
-        instant = instant and not any(call["body"]["downgraded"] for call in spend.sends)
-        # Any other gives pending value only so long to become final.
-        may_count = instant or decided - sent < self.wait_s
         news = 0
         for told, paid in self.credits[spend.payer]:
             if credit(paid).latest < sent:
                 final += paid.amount
-            elif told < sent and may_count and self.in_reach(self.history.home(paid), home, sent, decided):
+            elif told < sent and (names(spend, paid) or self.in_reach(self.history.home(paid), home, sent, decided)):
                 news += paid.amount
         return final, final + news
 
@@ -68,3 +70,21 @@ def covered(history):
 def spends_find_their_money(history, check):
     for spend, needed_news in covered(history):
         check(spend.reason != "insufficient_funds", "it had been paid enough", spend, telling=needed_news)
+
+
+def awaited(history):
+    """Each decided spend, with a payment that it named, that stood when it was sent, and that was credited."""
+    for spend in (t for t in history.transfers.values() if t.payer and t.events):
+        for paid in (history.transfers.get(id) for id in spend.sends[0]["request"].get("after", [])):
+            is_funding = paid and paid.payee == spend.payer and paid.outcome == "completed"
+            if is_funding and names(spend, paid) and acknowledged(paid) < spend.sent:
+                yield spend, paid
+
+
+@rule("P8", "spends that named a payment which was not yet known to be credited")
+def named_fundings_are_awaited(history, check):
+    """Both events are on the spender's shard, so their numbers give their order, whatever was out of reach."""
+    for spend, paid in awaited(history):
+        too_soon = spend.reason == "insufficient_funds" and spend.events[0].body["number"] < credit(paid).body["number"]
+        was_in_flight = credit(paid).latest > spend.sent
+        check(not too_soon, "it was rejected before its funding came", spend, paid, telling=was_in_flight)
