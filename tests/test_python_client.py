@@ -112,6 +112,20 @@ def test_a_hint_is_followed_only_to_a_given_gateway_and_only_while_that_answers(
     assert dev.client().wallet(bob).final == 6
 
 
+def test_a_payment_that_names_its_funding_is_tried_again_and_never_rejected(dev):
+    ledger, alice, bob, carol = dev.client(), dev.wallet(0, 100), dev.wallet(1), dev.wallet(2)
+    dev.fault("lose-majority", 1)
+    salary = ledger.transfer(key="salary", payer=alice, payee=bob, amount=80, tier="fast")
+    dev.fault("lose-majority", 0)
+    dev.fault("heal", 1)
+    assert ledger.wallet(bob).final == 0
+    rent = dict(key="rent", payer=bob, payee=carol, amount=50, after=[salary.id])
+    with pytest.raises(TollgateError, match="funds_pending"):
+        dev.client(deadline_s=2).transfer(**rent)
+    dev.fault("heal", 0)
+    assert ledger.transfer(**rent).status == "completed"
+
+
 def test_a_lost_answer_is_asked_for_again_and_pays_once(dev):
     lossy, alice, bob = Lossy(recovers=True), dev.wallet(0, 100), dev.wallet(1)
     outcome = dev.client(transport=lossy).transfer(key="k", payer=alice, payee=bob, amount=10)

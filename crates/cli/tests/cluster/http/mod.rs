@@ -3,6 +3,7 @@
 mod access;
 mod bad_input;
 mod events;
+mod funding;
 mod keys;
 mod operations;
 mod outage;
