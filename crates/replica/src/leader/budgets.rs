@@ -121,11 +121,23 @@ impl Budgets {
     }
 
     /// The same for a payment from `wallet`, which must leave room for the caller's other wallets.
-    pub fn admit_payment(&mut self, caller: Caller, wallet: WalletId, class: Class, data_bytes: usize) -> Result<Permit, Refusal> {
+    pub fn admit_payment(
+        &mut self,
+        caller: Caller,
+        wallet: WalletId,
+        class: Class,
+        data_bytes: usize,
+    ) -> Result<Permit, Refusal> {
         self.charge(caller, Holder::Wallet(caller.token, caller.session, wallet), class, data_bytes)
     }
 
-    fn charge(&mut self, caller: Caller, holder: Holder, class: Class, data_bytes: usize) -> Result<Permit, Refusal> {
+    fn charge(
+        &mut self,
+        caller: Caller,
+        holder: Holder,
+        class: Class,
+        data_bytes: usize,
+    ) -> Result<Permit, Refusal> {
         let bytes = REQUEST_BYTES + data_bytes;
         let account = self.account(class, holder);
         let held: usize = account.and_parents().map(|held| held.load(Relaxed)).sum();
@@ -149,7 +161,9 @@ impl Budgets {
             Holder::Everybody => None,
             Holder::Token(_) => Some(self.account(class, Holder::Everybody)),
             Holder::Connection(token, _) => Some(self.account(class, Holder::Token(token))),
-            Holder::Wallet(token, session, _) => Some(self.account(class, Holder::Connection(token, session))),
+            Holder::Wallet(token, session, _) => {
+                Some(self.account(class, Holder::Connection(token, session)))
+            }
         };
         let account = Arc::new(Account { bytes: AtomicUsize::new(0), parent });
         self.accounts.insert((class, holder), account.clone());

@@ -49,6 +49,42 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     });
 }
 
+/// Sends payments of 1 from these wallets in turn until one is refused, and says how many now wait.
+fn flood(
+    leader: &mut Leader,
+    cx: &mut Context,
+    token: u8,
+    payers: impl IntoIterator<Item = u64>,
+) -> usize {
+    let waits = |(request, payer): &(u64, u64)| {
+        let id = format!("{payer}:{token}-{}-{request}", cx.counters.refused).parse().unwrap();
+        let transfer =
+            Transfer { id, kind: Kind::Payment("1".parse().unwrap()), amount: Amount(1) };
+        let caller = Caller { token: TokenId::of(&[token; 32]), ..caller(*request) };
+        leader.submit(cx, caller, transfer, Tier::Safe, false, Vec::new()).unwrap();
+        cx.out.clients.pop().is_none()
+    };
+    (0..).zip(payers).take_while(waits).count()
+}
+
+#[test]
+fn overdrafts_leave_room_for_other_wallets_for_other_callers_and_for_funded_payments() {
+    let wallets = (1..=50_000).filter_map(|row| WalletId::new(2 * row)).collect();
+    lead(&Op::Open(wallets), |leader, cx| {
+        assert!(flood(leader, cx, 1, [2; 50_000]) >= BATCH_MAX, "a whole batch can be declined");
+        assert_eq!(flood(leader, cx, 1, [4]), 1);
+        assert!(flood(leader, cx, 1, (10..50_000).map(|row| 2 * row)) < 40_000);
+        assert_eq!(flood(leader, cx, 1, [6]), 0);
+        assert_eq!(flood(leader, cx, 2, [6]), 1);
+
+        let (id, payee) = ("1:salary".parse().unwrap(), "8".parse().unwrap());
+        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let offer = Offer { attempt: Attempt { term: 1, number: 1 }, transfer, depth: 1 };
+        leader.speculation.show(cx.now, cx.books, 1, offer);
+        assert_eq!(flood(leader, cx, 1, [8]), 1);
+    });
+}
+
 #[test]
 fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
     let ids = |numbers: &[u64]| numbers.iter().copied().filter_map(WalletId::new).collect();

@@ -32,11 +32,13 @@ use tollgate_ledger::{Amount, Transfer, TransferId, WalletId};
 use tollgate_speculation::{Cap, Obstacle};
 use tollgate_wire::Refusal;
 
-use self::{
-    fundings::Prospect,
-    line::Line,
+use self::{fundings::Prospect, line::Line};
+use super::{
+    budgets::{Class, Permit},
+    desk::Watcher,
+    queries::FundingQuery,
+    roll::Roll,
 };
-use super::{budgets::{Class, Permit}, desk::Watcher, queries::FundingQuery, roll::Roll};
 use crate::Caller;
 
 /// How long a shortfall is given to cure itself before the roll is called. Most offers take less.
@@ -75,7 +77,9 @@ impl Submission {
         let class = match delay {
             Delay::Blocked(Obstacle::Shortfall) if self.after.is_empty() => Class::UnfundedPayment,
             Delay::Blocked(Obstacle::Shortfall) => Class::PaymentAfterFunding,
-            Delay::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds) => Class::FundedPayment,
+            Delay::Blocked(Obstacle::PendingFunds | Obstacle::ReservedFunds) => {
+                Class::FundedPayment
+            }
             Delay::Blocked(Obstacle::Window) | Delay::Capped(_) => Class::ThrottledPayment,
         };
         (class, WAITER_BYTES + NAME_BYTES * self.after.len())
