@@ -2,7 +2,11 @@
 
 use std::ops::Range;
 
-use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use rand::{
+    Rng, SeedableRng,
+    rngs::SmallRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 pub struct Dice(SmallRng);
 
@@ -49,6 +53,10 @@ impl Dice {
 
     pub fn try_pick<T: Clone>(&mut self, choices: &[T]) -> Option<T> {
         choices.choose(&mut self.0).cloned()
+    }
+
+    pub fn shuffle<T>(&mut self, items: &mut [T]) {
+        items.shuffle(&mut self.0);
     }
 
     /// One of `choices`, each as likely as its weight.

@@ -11,7 +11,8 @@
 //! | `plan` | what a seed stands for: shape, settings, workload and faults |
 //! | `workload` | what clients ask, and the history of it for the black-box checker |
 //! | `nemesis` | which fault strikes when, within what the design promises to survive |
-//! | `run` | one seed: trouble, then healing, then the verdicts |
+//! | `liveness` | progress while the faults outside a majority go on |
+//! | `run` | one seed: trouble, then the liveness check, then healing, then the verdicts |
 //! | `paths` | the rare paths, so that a batch can show that it reached them |
 //! | `story` | scenarios in a few words, on the same world and under the same oracle |
 //! | `fuzz` | frames that nobody honest would send |
@@ -19,6 +20,7 @@
 mod agenda;
 mod dice;
 mod fuzz;
+mod liveness;
 mod nemesis;
 mod oracle;
 mod paths;

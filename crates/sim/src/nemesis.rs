@@ -90,6 +90,11 @@ impl Nemesis {
         self.agenda.next_at()
     }
 
+    /// Whether a disk has gone back without a trace, so that no other fault is allowed yet.
+    pub fn has_truce(&self, world: &World) -> bool {
+        self.truce.is_some_and(|host| world.hosts[host].doubtful)
+    }
+
     /// Does what is due, and looks out for delicate moments.
     pub fn act(&mut self, world: &mut World, workload: &mut Workload) {
         for (moment, host) in world.moments.drain(..) {

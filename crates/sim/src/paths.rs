@@ -6,7 +6,7 @@ use strum::{EnumIter, IntoEnumIterator};
 use tollgate_ledger::Reason;
 use tollgate_wire::Cap;
 
-use crate::{nemesis::Fault, world::Moment};
+use crate::{liveness::LastingFault, nemesis::Fault, world::Moment};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
 pub enum Path {
@@ -43,6 +43,7 @@ pub enum Path {
     StoppedByDiskFailure,
     HeirJoined,
     HealedWithBareMajority,
+    SettledThroughRelays,
     GentleRun,
     RestoredWithEscrow,
     ResendExpired,
@@ -70,6 +71,7 @@ pub enum Counted {
     Capped(Cap),
     Fault(Fault),
     FaultDuring(Moment),
+    Lasting(LastingFault),
 }
 
 impl From<Path> for Counted {
@@ -119,4 +121,5 @@ fn all() -> impl Iterator<Item = Counted> {
         .chain(Cap::ALL.map(Counted::Capped))
         .chain(Fault::iter().map(Counted::Fault))
         .chain(Moment::iter().map(Counted::FaultDuring))
+        .chain(LastingFault::iter().map(Counted::Lasting))
 }

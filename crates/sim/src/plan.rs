@@ -30,6 +30,8 @@ pub struct Plan {
     pub pouncing: f64,
     /// Whether its only faults are planned handovers and restarts, which must revert nothing.
     pub gentle: bool,
+    /// Whether the liveness check follows the trouble.
+    pub checks_liveness: bool,
     /// Whether only a bare majority of each shard returns at first.
     pub heals_bare_majority: bool,
     /// Whether it is all done again, on a cluster restored from a checkpoint of the first.
@@ -57,6 +59,7 @@ impl Plan {
             fault_gap: dice.scale(100 * MS..SECOND),
             pouncing: if gentle { 0.0 } else { dice.pick(&[0.0, 0.02, 0.1, 0.3]) },
             gentle,
+            checks_liveness: !gentle && dice.chance(0.7),
             heals_bare_majority: may_lack_minority && dice.chance(0.3),
             restores: dice.chance(0.1),
         };

@@ -12,7 +12,7 @@ use crate::{
     Paths, Violation,
     agenda::{FOREVER, MS, Micros, SECOND},
     dice::Dice,
-    fuzz,
+    fuzz, liveness,
     nemesis::Nemesis,
     paths::Path,
     plan::Plan,
@@ -113,7 +113,11 @@ struct Run {
 impl Run {
     fn live(&mut self, plan: &Plan, dice: &mut Dice) {
         self.start();
-        self.make_trouble(plan, dice.fork());
+        let nemesis = self.make_trouble(plan, dice.fork());
+        if plan.checks_liveness && !nemesis.has_truce(&self.world) {
+            liveness::check(&mut self.world, &mut self.workload, dice.fork());
+        }
+        self.workload.wind_down();
         self.recover(plan, dice);
         self.world.oracle.finish();
     }
@@ -132,6 +136,7 @@ impl Run {
         self.start();
         self.world.set_weather(fuzz::weather(dice), plan.duration);
         self.make_trouble(plan, dice.fork());
+        self.workload.wind_down();
         // What the lies have left in books and logs must not bring anybody down later, either.
         self.world.heal();
         self.pass(2 * SECOND);
@@ -151,15 +156,14 @@ impl Run {
         self.settle("starting", |run| run.restless().or_else(|| run.world.laggard()));
     }
 
-    fn make_trouble(&mut self, plan: &Plan, dice: Dice) {
+    fn make_trouble(&mut self, plan: &Plan, dice: Dice) -> Nemesis {
         if plan.gentle {
             self.world.oracle.paths.hit(Path::GentleRun);
         }
         self.workload.begin(&mut self.world);
         self.nemesis = Some(Nemesis::new(plan, self.world.now, dice));
         self.pass(plan.duration);
-        self.nemesis = None;
-        self.workload.wind_down();
+        self.nemesis.take().expect("it was just set")
     }
 
     fn recover(&mut self, plan: &Plan, dice: &mut Dice) {

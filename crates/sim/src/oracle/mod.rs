@@ -17,11 +17,11 @@ mod retention;
 mod speculation;
 mod truth;
 
-use std::{collections::BTreeMap, fmt, time::Instant};
+use std::{collections::BTreeMap, fmt, ops::RangeInclusive, time::Instant};
 
 use foldhash::HashMap;
 use tollgate_consensus::Write;
-use tollgate_ledger::MemoryArchive;
+use tollgate_ledger::{MemoryArchive, ShardId};
 use tollgate_replica::{Output, Session};
 use tollgate_storage::Opened;
 use tollgate_wire::{Cluster, Node, Request, Settings};
@@ -167,6 +167,12 @@ impl Oracle {
     /// Whether any receipt is unsettled.
     pub fn has_escrow(&self) -> bool {
         self.truth.has_escrow()
+    }
+
+    /// The numbers of the receipts from one shard to another that are committed and not settled.
+    pub fn unsettled(&self, from: ShardId, to: ShardId) -> RangeInclusive<u64> {
+        let channel = self.truth.books(from).channel(to);
+        channel.settled() + 1..=channel.sent.sequence
     }
 
     /// The checks that need the whole run.

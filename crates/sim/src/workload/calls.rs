@@ -5,7 +5,7 @@ use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, WalletId
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
 use tollgate_wire::{Cursor, Feed, FeedItem, PendingCut, Refusal, Reply, Request, Ticket};
 
-use super::{Chore, Workload};
+use super::{Chore, ProbeState, Workload};
 use crate::{
     agenda::{MS, Micros, SECOND},
     world::{News, World, trace},
@@ -33,6 +33,8 @@ pub enum Purpose {
     Feed(Option<Cursor>),
     /// A shard's side of the audit with this index.
     Audit(usize),
+    /// Shows that its shard commits.
+    Probe,
     /// Only the oracle looks at the answer.
     Errand,
 }
@@ -96,7 +98,7 @@ impl Workload {
     ) {
         self.tags += 1;
         let client = self.dice.below(world.shape.clients);
-        let hurried = self.busy && !matches!(purpose, Purpose::Feed(_));
+        let hurried = self.busy && !matches!(purpose, Purpose::Feed(_) | Purpose::Probe);
         self.calls
             .insert(self.tags, Call { client: Some(client), shard, asked_at: world.now, purpose });
         let deadline = if hurried { self.mix.deadline } else { PATIENCE };
@@ -226,6 +228,8 @@ impl Workload {
             (Purpose::Feed(after), Ok(Reply::Feed(feed))) => {
                 self.hear_feed(world, (call.shard, asked_us), after, feed);
             }
+            (Purpose::Probe, Ok(_)) => _ = self.probes.insert(call.shard, ProbeState::Committed),
+            (Purpose::Probe, Err(_)) => _ = self.probes.remove(&call.shard),
             (Purpose::Audit(index), Ok(Reply::Cut(cut, pending))) => {
                 self.hear_cut(world, index, call.shard, (*cut, pending.map(|it| *it)))
             }

@@ -2,6 +2,7 @@
 
 mod calls;
 mod keys;
+mod probes;
 
 use foldhash::HashMap;
 use strum::EnumIter;
@@ -10,7 +11,10 @@ use tollgate_ledger::{Amount, Kind, ShardId, Tier, Transfer, TransferId, WalletI
 use tollgate_verify::history::Record;
 use tollgate_wire::{Request, Ticket};
 
-use self::calls::{Audit, Call, Purpose};
+use self::{
+    calls::{Audit, Call, Purpose},
+    probes::ProbeState,
+};
 use crate::{
     agenda::{Agenda, MS, Micros},
     dice::Dice,
@@ -109,6 +113,7 @@ pub struct Workload {
     tags: Tag,
     calls: HashMap<Tag, Call>,
     audits: Vec<Audit>,
+    probes: HashMap<ShardId, ProbeState>,
 }
 
 impl Workload {
@@ -130,6 +135,7 @@ impl Workload {
             tags: 0,
             calls: HashMap::default(),
             audits: Vec::new(),
+            probes: HashMap::default(),
         }
     }
 
@@ -203,9 +209,8 @@ impl Workload {
                 }
             }
             Chore::Surge(shard) => {
-                let place = self.dice.within(0..self.mix.wallets_per_shard);
-                let first = if shard == 0 { self.shards } else { shard.into() };
-                self.perform(world, wallet(first + place * self.shards));
+                let actor = self.wallet_on(shard);
+                self.perform(world, actor);
             }
             Chore::SpendOnward(funding) => {
                 let payer = funding.payee().expect("only payments are spent onward");

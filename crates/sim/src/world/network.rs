@@ -103,6 +103,15 @@ impl Network {
         self.weather.1 <= now && self.obstacles.iter().all(|obstacle| obstacle.until <= now)
     }
 
+    pub fn is_open(&self, now: Micros, from: usize, to: usize) -> bool {
+        !self.obstacles.iter().any(|it| now < it.until && it.from.has(from) && it.to.has(to))
+    }
+
+    /// When the last frame that is on its way between replicas arrives, leaving out strays.
+    pub fn last_arrival(&self) -> Micros {
+        self.last_arrival.iter().copied().max().unwrap_or(0)
+    }
+
     /// When something sent now on a connection arrives, unless the path is cut.
     pub fn arrival(&mut self, now: Micros, from: usize, to: usize) -> Option<Micros> {
         self.obstacles.retain(|obstacle| now < obstacle.until);

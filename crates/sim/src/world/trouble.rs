@@ -28,6 +28,8 @@ pub enum Stop {
 pub enum Damage {
     Wipe,
     FlipBit,
+    /// The folder is replaced by a copy of itself, which loses nothing but is doubted.
+    Copy,
     /// An older copy of the folder is put back.
     RestoreCopy,
     /// The whole volume goes back in time, without a trace.
@@ -157,6 +159,7 @@ impl World {
         let backup = self.dice.try_pick(host.backups.make_contiguous());
         match (damage, backup) {
             (Damage::FlipBit, _) => _ = host.disk.flip_bit(self.dice.any()),
+            (Damage::Copy, _) => host.disk = host.disk.copy(),
             (Damage::RestoreCopy, Some(backup)) => host.disk = backup.copy(),
             (Damage::RollBack, Some(backup)) => host.disk = backup.image(),
             (Damage::Wipe, _) | (_, None) => host.disk = MemoryDisk::default(),
@@ -189,6 +192,16 @@ impl World {
     /// Whether every seat's holder is well, and the network too.
     pub fn is_calm(&self) -> bool {
         self.network.is_calm(self.now) && self.all_seated().all(|host| host.is_well(self.now))
+    }
+
+    /// Whether no cut lies on the path from one host to another.
+    pub fn reaches(&self, from: HostId, to: HostId) -> bool {
+        self.network.is_open(self.now, from, to)
+    }
+
+    /// When the last frame arrives that later ones must queue behind.
+    pub fn unblocked_at(&self) -> Micros {
+        self.network.last_arrival().max(self.now)
     }
 
     /// Ends all trouble with the network.
