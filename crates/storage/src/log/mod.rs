@@ -160,6 +160,11 @@ impl Log {
     fn rotate(&mut self) -> io::Result<Option<Closed>> {
         let next = match self.next_segment.as_ref().map(Receiver::try_recv) {
             None | Some(Err(TryRecvError::Empty)) => return Ok(None),
+            // That may be long past. If the disk is still full, the present segment cannot grow.
+            Some(Ok(Err(error))) if error.kind() == io::ErrorKind::StorageFull => {
+                self.next_segment = None;
+                return Ok(None);
+            }
             Some(result) => result.map_err(io::Error::other)??,
         };
         self.next_segment = None;

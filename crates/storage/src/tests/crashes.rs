@@ -124,6 +124,21 @@ fn a_log_takes_nothing_after_a_failure() {
 }
 
 #[test]
+fn a_disk_that_was_full_for_a_moment_does_not_stop_the_log_later() {
+    let disk = used_disk(0, 0);
+    let mut log = open(&disk).log;
+    let room = *disk.segment_bytes().start() as usize;
+    // This fits in the present segment, and is enough to have the next one prepared.
+    disk.set_full(true);
+    log.append(&write([entry(1, room * 5 / 8)])).unwrap();
+    disk.set_full(false);
+    (2..10).for_each(|index| log.append(&write([entry(index, room / 2)])).unwrap());
+    drop(log);
+    assert_eq!(log::read(&disk, Position::default()).unwrap().records.len(), 9);
+    assert_eq!(open(&disk).disk, Disk::Intact);
+}
+
+#[test]
 fn snapshots_keep_the_log_short() {
     let names = segments(&used_disk(1, 1_000));
     assert!(log::segment_number(&names[0]) > Some(50) && names.len() < 30, "{names:?}");
