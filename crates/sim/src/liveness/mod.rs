@@ -24,6 +24,7 @@ const GLANCE: Micros = 20 * MS;
 
 /// Runs the check, and leaves the faults for the caller to heal.
 pub fn check(world: &mut World, workload: &mut Workload, mut dice: Dice) {
+    world.stop_the_dying();
     world.heal();
     let cores: Vec<_> =
         (0..world.shape.shards).map(|it| Core::draw(world, it, &mut dice)).collect();

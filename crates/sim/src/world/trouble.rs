@@ -4,7 +4,7 @@ use tollgate_replica::Session;
 use tollgate_storage::MemoryDisk;
 use tollgate_wire::{Call, Fault, Node, Request};
 
-use super::{Ends, HostId, Moment, Weather, World, network::Obstacle, process::Input, trace};
+use super::{Ends, Host, HostId, Moment, Weather, World, network::Obstacle, process::Input, trace};
 use crate::agenda::{MS, Micros, SECOND};
 
 /// How long the server lets a replica drain.
@@ -192,6 +192,16 @@ impl World {
     /// Whether every seat's holder is well, and the network too.
     pub fn is_calm(&self) -> bool {
         self.network.is_calm(self.now) && self.all_seated().all(|host| host.is_well(self.now))
+    }
+
+    /// Stops the processes that are bound to stop soon, after a SIGTERM or an error of their disk.
+    pub fn stop_the_dying(&mut self) {
+        for id in 0..self.hosts.len() {
+            let Host { process, failing, .. } = &self.hosts[id];
+            if process.as_ref().is_some_and(|process| *failing || process.terminating.is_some()) {
+                self.stop(id, Stop::Kill, 0);
+            }
+        }
     }
 
     /// Whether no cut lies on the path from one host to another.
