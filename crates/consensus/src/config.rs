@@ -66,7 +66,7 @@ pub struct Limits {
     pub kept_entries: usize,
     /// In one message.
     pub append_bytes: usize,
-    /// Sent to one follower and not yet acknowledged.
+    /// Sent to one follower and not yet known to have arrived.
     pub flight_bytes: usize,
     /// Handed out as committed by one poll.
     pub apply_bytes: usize,

@@ -12,11 +12,14 @@ use crate::message::{Ack, Append, Outcome};
 use crate::node::Node;
 use crate::{Config, Entry, Limits, Position, Seat};
 
-/// The most appends with entries that one follower may leave unanswered.
+/// The most appends with entries that one follower may leave unsynced, and the most bytes, as a
+/// multiple of those that may be on their way to it.
 const MAX_FLIGHTS: usize = 256;
+const MAX_UNSYNCED_WINDOWS: usize = 8;
 
-/// How many it may at first. The window grows with each answer and halves with each refusal: one
-/// append out of order wastes all behind it, and resending a full window only repeats that.
+/// How many appends may be on their way at first. The window grows with each that arrives and halves
+/// with each refusal: one append out of order wastes all behind it, and resending a full window only
+/// repeats that. It does not wait for syncs, or a slow disk would take dozens of them to catch up.
 const FIRST_FLIGHTS: usize = 8;
 
 /// No follower counts as late sooner than this, however steady it has been: timers are coarse.
@@ -43,8 +46,12 @@ pub(crate) struct Follower {
     /// When we sent the latest message that it has answered. It followed us at some time after that.
     pub followed_at: Option<Instant>,
     willing: bool,
+    /// The appends that it has not synced.
     flights: VecDeque<Flight>,
     flight_bytes: usize,
+    /// How many of those are known to have arrived, and their bytes.
+    arrived: usize,
+    arrived_bytes: usize,
     window: usize,
     /// The round of the oldest unanswered heartbeat, and when it left.
     heartbeat: Option<(u64, Instant)>,
@@ -56,6 +63,7 @@ pub(crate) struct Follower {
 
 struct Flight {
     index: u64,
+    round: u64,
     bytes: usize,
     sent_at: Instant,
 }
@@ -78,6 +86,8 @@ impl Follower {
             willing: false,
             flights: VecDeque::new(),
             flight_bytes: 0,
+            arrived: 0,
+            arrived_bytes: 0,
             window: FIRST_FLIGHTS,
             heartbeat: None,
             latency: None,
@@ -135,8 +145,9 @@ impl Follower {
         let progress = node.progress(self.seat);
         progress.next_idx <= node.log().last().index
             && !progress.paused
-            && self.flights.len() < self.window
-            && self.flight_bytes < limits.flight_bytes
+            && self.flights.len() < MAX_FLIGHTS.min(self.arrived + self.window)
+            && self.flight_bytes - self.arrived_bytes < limits.flight_bytes
+            && self.flight_bytes / MAX_UNSYNCED_WINDOWS < limits.flight_bytes
     }
 
     /// How many bytes to send in one step. One that is in step gets all there is, and one that is
@@ -166,7 +177,7 @@ impl Follower {
         append.entries = entries.cloned().collect();
         let index = append.previous.index + append.entries.len() as u64;
         let bytes = append.entries.iter().map(Entry::weight).sum();
-        self.flights.push_back(Flight { index, bytes, sent_at: now });
+        self.flights.push_back(Flight { index, round, bytes, sent_at: now });
         self.flight_bytes += bytes;
         self.backlogged = index < last;
         *ration = ration.saturating_sub(bytes);
@@ -217,6 +228,7 @@ impl Follower {
 
     fn drop_flights(&mut self) {
         self.flights.clear();
+        (self.arrived, self.arrived_bytes) = (0, 0);
         (self.flight_bytes, self.backlogged) = (0, false);
     }
 
@@ -237,6 +249,7 @@ impl Follower {
             }
             Outcome::Refused { .. } => {}
             Outcome::Synced(index) => {
+                self.note_arrivals(ack.round, index);
                 self.land_flights(now, config, index);
                 if before.0 == ProgressState::Probe {
                     self.end_probe(node, before.1, index);
@@ -254,11 +267,22 @@ impl Follower {
         }
     }
 
+    /// It has synced up to `synced`, and has taken an append of `round`, and so all earlier ones.
+    fn note_arrivals(&mut self, round: u64, synced: u64) {
+        let has_arrived = |flight: &&Flight| flight.round < round || flight.index <= synced;
+        while let Some(flight) = self.flights.get(self.arrived).filter(has_arrived) {
+            self.arrived += 1;
+            self.arrived_bytes += flight.bytes;
+            self.window = (self.window + 1).min(MAX_FLIGHTS);
+        }
+    }
+
     fn land_flights(&mut self, now: Instant, config: &Config, index: u64) {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.index <= index) {
             self.flight_bytes -= flight.bytes;
-            self.window = (self.window + 1).min(MAX_FLIGHTS);
+            self.arrived -= 1;
+            self.arrived_bytes -= flight.bytes;
             newest = Some(flight.sent_at);
         }
         let Some(sent_at) = newest else { return };

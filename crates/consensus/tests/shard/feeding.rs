@@ -119,6 +119,21 @@ fn reordering_does_not_turn_catching_up_into_a_flood() {
     assert!(received < 5000, "{received}");
 }
 
+/// The backlog is a hundred appends, and several times the bytes that may be on their way at once.
+#[test]
+fn a_follower_with_a_slow_disk_takes_a_backlog_in_a_few_syncs() {
+    let mut shard = Shard::format(1, Config::new(0, 5));
+    shard.limits = Limits { append_bytes: 0, flight_bytes: 2000, ..Limits::default() };
+    shard.start_all();
+    shard.commit();
+    shard.cut(&[0], &[4]);
+    let last = (0..100).map(|_| shard.commit()).last().unwrap();
+    shard.machines[4].sync_time = ms(10_000);
+    shard.cuts.clear();
+    shard.run(3 * ms(10_000));
+    assert!(shard.applied(4) >= last, "{} of {last}", shard.applied(4));
+}
+
 #[test]
 fn a_backlog_is_sent_a_little_in_each_step() {
     let mut shard = five();
