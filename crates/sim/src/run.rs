@@ -146,6 +146,8 @@ impl Run {
         let mut header = Header::new(plan.shape.shards, &plan.shape.settings, true);
         // A lot's timeout runs on its host's clock, which may be slow.
         header.pending_timeout_ms = header.pending_timeout_ms * 1_000 / (1_000 - plan.shape.drift);
+        // It starts when the offer arrives. The checker allows half a second for the way there.
+        header.pending_timeout_ms += self.world.longest_delay().saturating_sub(SECOND / 2) / MS;
         let history = [Record::Header(header)].into_iter().chain(self.workload.history.drain(..));
         let first = check(history).violations.into_iter().next()?;
         Some(Violation { rule: first.rule.promise(), detail: first.detail })

@@ -82,6 +82,8 @@ pub struct Network {
     pub obstacles: Vec<Obstacle>,
     /// And until when.
     pub weather: (Weather, Micros),
+    /// The longest that a frame which kept its order has been on its way between replicas.
+    pub longest_delay: Micros,
     /// By sender and receiver: when the last frame arrives.
     last_arrival: Vec<Micros>,
 }
@@ -95,6 +97,7 @@ impl Network {
             dice,
             obstacles: Vec::new(),
             weather: Default::default(),
+            longest_delay: 0,
             last_arrival,
         }
     }
@@ -136,6 +139,7 @@ impl Network {
         } else {
             let last = &mut self.last_arrival[from * ENDS + to];
             *last = arrival.max(*last);
+            self.longest_delay = self.longest_delay.max(*last - now);
             Some(*last)
         };
         [first, self.dice.chance(weather.repeat).then(|| arrival + self.stray())]

@@ -209,6 +209,11 @@ impl World {
         self.network.is_open(self.now, from, to)
     }
 
+    /// The longest that the network has held up a path between two replicas.
+    pub fn longest_delay(&self) -> Micros {
+        self.network.longest_delay
+    }
+
     /// When the last frame arrives that later ones must queue behind.
     pub fn unblocked_at(&self) -> Micros {
         self.network.last_arrival().max(self.now)
