@@ -72,6 +72,7 @@ impl Siege {
         shard.weather = Weather { delay: latency..latency * 6 / 5, loss, ..Weather::CALM };
         good.shuffle(&mut shard.rng);
         good.truncate(usize::from(config.seats / 2 + 1));
+        shard.spared = good.clone();
         let load = *[0.02, 0.5].choose(&mut shard.rng).unwrap();
         let mut siege = Self { shard, habits: Vec::new(), load };
         siege.end_pauses_and_stalls();
@@ -130,7 +131,10 @@ impl Siege {
         shard.machines[id].sync_time = ms(*sync_time.unwrap());
         match shard.rng.random_range(0..10) {
             0..2 => return shard.crash(id),
-            2..4 => shard.restart_with(id, shard.machines[id].drive.copied()),
+            // A copy of a disk that has been replaced would be a twin of one in the majority.
+            2..4 if shard.holders.contains(&id) => {
+                shard.restart_with(id, shard.machines[id].drive.copied())
+            }
             4 if shard.holders.contains(&id) => shard.restart_with(id, Drive::empty(Disk::Lost)),
             _ => shard.start(id),
         }

@@ -60,6 +60,8 @@ pub struct Shard {
     pub limits: Limits,
     /// Pairs between which nothing gets through, from the first to the second.
     pub cuts: BTreeSet<(Id, Id)>,
+    /// Machines that do not crash by chance when they have fetched a snapshot.
+    pub spared: Vec<Id>,
     pub oracle: Oracle,
     pub installs: u64,
     packets: BTreeMap<(Instant, u64), (Id, Id, Message)>,
@@ -83,6 +85,7 @@ impl Shard {
             weather: Weather::CALM,
             limits: Limits::default(),
             cuts: BTreeSet::new(),
+            spared: Vec::new(),
             oracle: Oracle::default(),
             installs: 0,
             packets: BTreeMap::new(),
@@ -306,7 +309,11 @@ impl Shard {
 
     fn step(&mut self, id: Id) {
         let now = self.now;
-        if self.finish_fetch(id) && self.weather.loss > 0.0 && self.rng.random_bool(0.2) {
+        if self.finish_fetch(id)
+            && self.weather.loss > 0.0
+            && !self.spared.contains(&id)
+            && self.rng.random_bool(0.2)
+        {
             // Just between saving the snapshot and the write that follows it.
             self.crash(id);
             return self.start(id);
