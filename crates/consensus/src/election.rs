@@ -13,6 +13,9 @@
 //! With a bare majority left, every vote is needed. So a candidate asks again soon, and of two who
 //! have split a ballot, the one with the better claim does not wait for it to time out.
 //!
+//! A term is worth ending only if the next could do better. So a pre-vote against a term that is
+//! still being counted, or against a stalled leader, counts only if it comes with a quick enough disk.
+//!
 //! A candidate that crashes or is cut off again and again may always be the first to ask. So one
 //! that had our vote and committed nothing must wait until the others have had their turns.
 
@@ -30,6 +33,11 @@ const REPEATS: u32 = 6;
 const REPEATS_PER_TIMEOUT: u32 = 20;
 /// For how many timeouts the others go ahead of a candidate that has failed us.
 const PENALTY_TIMEOUTS: u32 = 3;
+/// After how many timeouts without a leader or a vote an election is not expected to bring one.
+const LEADERLESS_TIMEOUTS: u32 = 4;
+/// A stalled leader is given this many times as long as a sync takes. Its entry may have had to
+/// wait for one sync, and then needed another.
+const STALL_SYNCS: u32 = 3;
 
 pub(crate) struct Election {
     seat: Seat,
@@ -38,17 +46,21 @@ pub(crate) struct Election {
     rng: SmallRng,
     due: Instant,
     loyal_until: Instant,
-    stalled_until: Instant,
+    /// When the leader last said that it was stalled, and for how long, if that was its last word.
+    stall: Option<(Instant, Duration)>,
     held_until: Instant,
     /// When to ask for votes again, and how many more times.
     repeat: Option<(Instant, u32)>,
     phase: Phase,
+    voted_at: Instant,
     /// When a leader was last heard, or our last vote reached the disk.
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
     unproven: BySeat<bool>,
     /// The seats that we have held back for since the last vote or leader.
     yielded: BySeat<bool>,
+    /// The last of them, and until when nobody else gets our pre-vote.
+    backed: Option<(Seat, Instant)>,
     overslept: bool,
 }
 
@@ -71,13 +83,15 @@ impl Election {
             rng: SmallRng::seed_from_u64(seed),
             due: now,
             loyal_until: now,
-            stalled_until: now,
+            stall: None,
             held_until: now,
             repeat: None,
             phase: Phase::Idle,
+            voted_at: now,
             quiet_since: now,
             unproven: BySeat::default(),
             yielded: BySeat::default(),
+            backed: None,
             overslept: false,
         }
     }
@@ -125,13 +139,15 @@ impl Election {
     pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
         self.due = now + self.timeout + self.turn_after(leader);
         self.loyal_until = now + self.loyalty();
-        (self.phase, self.quiet_since) = (Phase::Idle, now);
+        (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
         (self.yielded, self.overslept) = (BySeat::default(), false);
     }
 
-    /// The leader is heard, but commits nothing. That neither renews its lease nor delays our turn.
-    pub fn heard_stalled_leader(&mut self, now: Instant) {
-        (self.quiet_since, self.stalled_until) = (now, now + self.timeout);
+    /// The leader has committed nothing for `stall`. Returns whether to hold that against it, and then
+    /// neither its lease nor our wait is renewed. If our disk is about as slow, we would do no better.
+    pub fn blame_leader(&mut self, now: Instant, stall: Duration, sync_time: Duration) -> bool {
+        (self.quiet_since, self.stall) = (now, Some((now, stall)));
+        sync_time < stall / STALL_SYNCS
     }
 
     pub fn lost_leader(&mut self, now: Instant, leader: Seat) {
@@ -140,18 +156,13 @@ impl Election {
     }
 
     /// We have voted for `candidate`, who may be ourselves.
-    pub fn voted(&mut self, candidate: Seat) {
-        self.phase = Phase::Voting;
+    pub fn voted(&mut self, now: Instant, candidate: Seat) {
+        (self.phase, self.voted_at, self.stall) = (Phase::Voting, now, None);
         self.unproven[usize::from(candidate)] = true;
     }
 
     pub fn is_voting(&self) -> bool {
         self.phase == Phase::Voting
-    }
-
-    /// Whether we have voted or stepped down, and have heard no leader since.
-    pub fn is_counting(&self) -> bool {
-        self.phase == Phase::Counting
     }
 
     /// Our vote has reached the disk, or we have just stepped down.
@@ -173,12 +184,12 @@ impl Election {
 
     /// Whether the leader is still heard, so that if we stand, it is because it commits nothing.
     pub fn is_leader_heard(&self, now: Instant) -> bool {
-        now < self.stalled_until
+        self.stall.is_some_and(|(at, _)| now < at + self.timeout)
     }
 
-    /// Whether every seat has had its turn with no leader heard, and no vote of ours is under way.
+    /// Whether no leader has been heard for long, and no election of ours is under way.
     pub fn is_leaderless(&self, now: Instant) -> bool {
-        !self.is_voting() && now >= self.quiet_since + 2 * self.timeout
+        !self.is_voting() && now >= self.quiet_since + self.timeout * LEADERLESS_TIMEOUTS
     }
 
     /// Whether to consider a pre-vote. One granted during a count would depose the winner.
@@ -186,10 +197,26 @@ impl Election {
         let wait = match self.phase {
             Phase::Voting => return false,
             _ if self.unproven[usize::from(from)] => self.timeout * PENALTY_TIMEOUTS,
-            Phase::Counting => self.timeout * 3 / 20,
+            Phase::Counting => self.count_time(),
             Phase::Idle => Duration::ZERO,
         };
-        now >= self.quiet_since + wait
+        let backs_another = self.backed.is_some_and(|(seat, until)| seat != from && now < until);
+        now >= self.quiet_since + wait && !backs_another
+    }
+
+    /// Whether to count a pre-vote from a peer whose syncs take `sync_time`, if one has ever ended.
+    pub fn counts_pre_vote(&self, now: Instant, sync_time: Option<Duration>) -> bool {
+        let limit = match (self.stall, self.phase) {
+            (Some((_, stall)), _) if self.is_leader_heard(now) => stall / STALL_SYNCS,
+            (_, Phase::Voting | Phase::Counting) => now - self.voted_at,
+            (_, Phase::Idle) => return true,
+        };
+        sync_time.is_some_and(|time| time <= limit)
+    }
+
+    /// How long it takes to hear the outcome of a vote.
+    fn count_time(&self) -> Duration {
+        self.timeout * 3 / 20
     }
 
     /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.
@@ -214,6 +241,9 @@ impl Election {
         let yields = !std::mem::replace(&mut self.yielded[usize::from(seat)], true);
         if yields {
             self.due = self.due.max(now + self.percent(50, 80));
+            // Rivals who have both been waiting for our disk would otherwise split the next term too.
+            self.backed = (self.phase == Phase::Counting || self.is_leader_heard(now))
+                .then(|| (seat, now + self.count_time()));
         }
         yields
     }

@@ -33,8 +33,11 @@ const GOSSIP_HEARTBEATS: u32 = 4;
 /// since it may do that on the thread that answers.
 const SILENCE_TIMEOUTS: u32 = 2;
 const SYNCING_SILENCE_TIMEOUTS: u32 = 6;
-/// How long the leader may wait for a commit, or for its own disk, before it counts as stalled.
-const STALL_TIMEOUTS: u32 = 4;
+/// How long the leader's own disk may hold up entries that the others have committed without it.
+const DISK_STALL_TIMEOUTS: u32 = 4;
+/// How long it may go without a commit for any other reason. That is time for two syncs of a second,
+/// and leaves time for an election within the 10 s that are promised.
+const COMMIT_STALL: Duration = Duration::from_millis(2_500);
 
 pub(crate) struct Leadership {
     config: Config,
@@ -233,10 +236,13 @@ impl Leadership {
         if !self.hears_majority(now, |_| SILENCE_TIMEOUTS) {
             return Some(Duration::MAX);
         }
-        let since =
-            self.awaited.map(|(_, since)| since).into_iter().chain(node.writer.waiting_since());
-        let stall = now - since.min()?.max(self.listening_since);
-        (stall > self.config.election_timeout * STALL_TIMEOUTS).then_some(stall)
+        let disk_limit = self.config.election_timeout * DISK_STALL_TIMEOUTS;
+        let beyond = |since: Option<Instant>, limit| {
+            since.map(|since| now - since.max(self.listening_since)).filter(|it| *it > limit)
+        };
+        let unsynced_since = node.writer.waiting_since().filter(|_| node.commit() > reached);
+        let awaited_since = self.awaited.map(|(_, since)| since);
+        beyond(unsynced_since, disk_limit).max(beyond(awaited_since, COMMIT_STALL.max(disk_limit)))
     }
 
     /// Sends whatever is due.

@@ -127,6 +127,8 @@ pub(crate) enum Ballot {
     Real,
     /// Real, and at the leader's own wish, so loyalty to it is no reason to refuse.
     Handover(Recalls),
+    /// The pre-vote before that, so that an heir who reaches too few does not end the leader's term.
+    HandoverTrial(Recalls),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -134,8 +136,8 @@ pub(crate) struct PreVote {
     /// The term that was asked for if it is granted, and otherwise the sender's own.
     pub term: u64,
     pub granted: bool,
-    /// The sender has synced since it started, so it has shown that it can get a vote to disk.
-    pub has_synced: bool,
+    /// How long the sender's syncs have lately taken, unless it has finished none since it started.
+    pub sync_time: Option<Duration>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

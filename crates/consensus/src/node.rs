@@ -137,6 +137,11 @@ impl Node {
     /// Moves on to the next term, and votes for ourselves.
     pub fn become_candidate(&mut self) {
         self.raft.become_candidate();
+        self.write_vote();
+    }
+
+    fn write_vote(&mut self) {
+        self.writer.restate();
         self.vote_write = self.writer.next();
     }
 
@@ -164,7 +169,7 @@ impl Node {
         });
         let answer = self.raft.msgs.pop()?;
         if !answer.reject && before != (self.term(), self.vote()) {
-            self.vote_write = self.writer.next();
+            self.write_vote();
         }
         Some(Vote { term: answer.term, granted: !answer.reject })
     }

@@ -1,7 +1,8 @@
 //! Gathers records into numbered writes, and knows what each sync has made durable.
 //!
 //! A sync is dear, so only entries and promises cause one. The commit index, and what is known of
-//! other seats' progress, ride along.
+//! other seats' progress, ride along. So does a new term or a count of starts while there is no
+//! leader, since on a slow disk their sync would hold up the vote that is about to follow.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -56,6 +57,11 @@ impl Writer {
         self.records.push(Record::Reset(snapshot));
     }
 
+    /// Makes the next flush write the standing, as if it held a new promise.
+    pub fn restate(&mut self) {
+        self.standing = None;
+    }
+
     fn limit_unsynced(&mut self, index: u64) {
         for write in &mut self.unsynced {
             write.index = write.index.min(index);
@@ -69,12 +75,20 @@ impl Writer {
         standing: Standing,
         last: u64,
         commit: u64,
+        has_leader: bool,
     ) -> Option<Write> {
         self.time_syncs(now);
-        let (promises, stale) = self.standing.as_ref().map_or((true, true), |(written, at)| {
-            (promises_more(&standing, written), now >= *at + STANDING_EVERY)
-        });
-        if !promises && self.records.is_empty() {
+        let (is_urgent, rides_along) =
+            self.standing.as_ref().map_or((true, true), |(written, at)| {
+                let has_changed = promises_more(&standing, written);
+                let is_binding =
+                    (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
+                (
+                    is_binding || (has_changed && has_leader),
+                    has_changed || now >= *at + STANDING_EVERY,
+                )
+            });
+        if !is_urgent && self.records.is_empty() {
             return None;
         }
         self.issued += 1;
@@ -83,7 +97,7 @@ impl Writer {
             self.holders = (holders(&standing), self.issued);
         }
         let mut records = std::mem::take(&mut self.records);
-        if promises || stale {
+        if rides_along {
             // First, so that no crash keeps an entry without the term and holders it came with.
             records.insert(0, Record::Standing(standing.clone()));
             self.standing = Some((standing, now));
@@ -165,7 +179,7 @@ mod tests {
             for index in indexes {
                 writer.put(Entry { position: Position { term, index }, data: Default::default() });
             }
-            writer.flush(Instant::now(), Standing::default(), 3, 0);
+            writer.flush(Instant::now(), Standing::default(), 3, 0, true);
         }
         assert_eq!([writer.handle_synced(1), writer.handle_synced(2)], [Some(1), Some(3)]);
     }

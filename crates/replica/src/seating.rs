@@ -19,6 +19,9 @@ const REVIEW_GAP: Duration = Duration::from_millis(250);
 /// How long the preferred seat must have kept up. After a flight it is longer, and doubles.
 const PROBATION: Duration = Duration::from_secs(5);
 const PROBATION_AFTER_FLIGHT: Duration = Duration::from_secs(120);
+/// Each return that fails doubles the probation, up to this many times. The preferred seat may keep
+/// up with its leader and yet reach too few of the others, and each try holds the shard up.
+const FAILED_RETURNS_MAX: u32 = 6;
 /// How long strain is borne before a first flight. Each flight makes it four times that.
 const ENDURANCE: Duration = Duration::from_secs(1);
 const TURNS: u16 = 11;
@@ -60,6 +63,8 @@ pub(crate) struct Seating {
     jitters: Vec<Option<Duration>>,
     strained_from: Instant,
     probation_from: Instant,
+    /// How often this leader has tried to hand over to the preferred seat in its present term.
+    returns: u32,
 }
 
 impl Seating {
@@ -71,6 +76,7 @@ impl Seating {
             jitters: vec![None; seats.into()],
             strained_from: now,
             probation_from: now,
+            returns: 0,
         }
     }
 
@@ -101,8 +107,9 @@ impl Seating {
         let chosen =
             self.flight(now, view, flights).or_else(|| self.homecoming(now, view, flights))?;
         (self.strained_from, self.probation_from) = (now, now);
-        if let Move::Flee(_, count) = chosen {
-            self.note_flight(now, count);
+        match chosen {
+            Move::Flee(_, count) => self.note_flight(now, count),
+            Move::Return(_) => self.returns = (self.returns + 1).min(FAILED_RETURNS_MAX),
         }
         Some(chosen)
     }
@@ -144,6 +151,7 @@ impl Seating {
         if !is_fit {
             self.probation_from = now;
         }
+        let probation = probation.max(PROBATION * 2u32.pow(self.returns));
         (now >= self.probation_from + probation).then_some(Move::Return(PREFERRED_SEAT))
     }
 
@@ -275,6 +283,13 @@ mod tests {
         let mut scene = Scene { strain: 5, ..Scene::new(0) };
         let waits = std::iter::from_fn(|| scene.next_move()).map(|(_, seconds)| seconds);
         assert_eq!(Vec::from_iter(waits), [1, 4, 16, 64, 256]);
+    }
+
+    #[test]
+    fn a_return_that_keeps_failing_is_tried_less_and_less_often() {
+        let mut scene = Scene::new(1);
+        let waits = [(); 4].map(|()| scene.next_move().map(|(_, seconds)| seconds));
+        assert_eq!(waits, [5, 10, 20, 40].map(Some));
     }
 
     #[test]

@@ -6,6 +6,8 @@
 //! A candidate asks for votes while its own is being synced, so that the two syncs overlap. It
 //! wins only once its own is on disk, and with it every entry that it claimed to have.
 
+use std::time::Duration;
+
 use raft::StateRole;
 
 use super::Consensus;
@@ -15,13 +17,17 @@ use crate::leadership::Leadership;
 use crate::message::{Ballot, Body, Canvass, PreVote, Vote};
 use crate::outbox::After;
 
+/// For how long a slow sync counts against a disk that has been idle since.
+const SYNC_MEMORY: Duration = Duration::from_secs(4);
+
 impl Consensus {
     pub(super) fn is_willing(&self) -> bool {
         self.mute().is_none() && !self.retired
     }
 
+    /// One whose disk has not finished a single sync might never get its own vote counted.
     pub(super) fn may_stand(&self) -> bool {
-        self.is_willing() && self.leadership.is_none()
+        self.is_willing() && self.leadership.is_none() && self.node.writer.synced() > 0
     }
 
     /// Runs the election's timers, and acts on whatever has been won.
@@ -37,12 +43,10 @@ impl Consensus {
             self.election.note_commit();
         }
         if self.may_stand() && self.election.take_turn(now, !self.node.writer.is_idle()) {
-            self.pre_votes = Some(Tally::new(term + 1, Ballot::Trial));
             if !self.election.is_leader_heard(now) {
                 self.node.forget_leader();
             }
-            self.request_votes();
-            self.election.sent_requests(now);
+            self.seek_pre_votes(Ballot::Trial);
         }
         self.count_votes();
         if self.election.take_repeat(now, self.votes.is_some() || self.pre_votes.is_some()) {
@@ -55,16 +59,37 @@ impl Consensus {
         if self.votes.take_if(|votes| is_synced && votes.is_won(&self.config)).is_some() {
             self.node.win();
             self.pre_votes = None;
-        } else if self.pre_votes.as_ref().is_some_and(|pre_votes| pre_votes.is_won(&self.config)) {
-            self.stand(Ballot::Real);
+        } else if let Some(pre_votes) = self.pre_votes.take_if(|it| it.is_won(&self.config)) {
+            self.stand(match pre_votes.kind {
+                Ballot::HandoverTrial(recalls) | Ballot::Handover(recalls) => {
+                    Ballot::Handover(recalls)
+                }
+                Ballot::Trial | Ballot::Real => Ballot::Real,
+            });
         }
         self.track_leadership();
     }
 
+    pub(super) fn seek_pre_votes(&mut self, kind: Ballot) {
+        self.pre_votes = Some(Tally::new(self.term() + 1, kind));
+        self.request_votes();
+        self.election.sent_requests(self.now);
+    }
+
+    /// Whether the leader has released its followers for a ballot of this kind, for `term`.
+    pub(super) fn is_released(&self, term: u64, kind: Ballot) -> bool {
+        match kind {
+            Ballot::HandoverTrial(recalls) | Ballot::Handover(recalls) => {
+                (term - 1, recalls) >= self.recalled
+            }
+            Ballot::Trial | Ballot::Real => false,
+        }
+    }
+
     /// Begins the next term as its candidate.
-    pub(super) fn stand(&mut self, kind: Ballot) {
+    fn stand(&mut self, kind: Ballot) {
         self.node.become_candidate();
-        self.election.voted(self.config.seat);
+        self.election.voted(self.now, self.config.seat);
         (self.votes, self.pre_votes) = (Some(Tally::new(self.term(), kind)), None);
         self.request_votes();
         self.election.sent_requests(self.now);
@@ -92,17 +117,16 @@ impl Consensus {
         self.log_fetch.note_log(self.now, from, canvass.last);
         // The leader lease rests on this. Only the leader itself can release us from it.
         let is_loyal = self.leadership.is_some() || self.election.is_loyal(self.now);
-        let is_released = match canvass.kind {
-            Ballot::Handover(recalls) => (canvass.term - 1, recalls) >= self.recalled,
-            Ballot::Trial | Ballot::Real => false,
-        };
+        let is_released = self.is_released(canvass.term, canvass.kind);
         if (is_loyal && !is_released) || !self.rejoin.may_vote_for(canvass.last) {
             return;
         }
         let their_claim_is_better =
             (canvass.last, self.config.seat) > (self.node.log().last(), from);
         match canvass.kind {
-            Ballot::Trial => self.answer_pre_vote(from, canvass, their_claim_is_better),
+            Ballot::Trial | Ballot::HandoverTrial(_) => {
+                self.answer_pre_vote(from, canvass, their_claim_is_better)
+            }
             Ballot::Real | Ballot::Handover(_) => {
                 self.answer_vote(from, canvass, their_claim_is_better)
             }
@@ -116,7 +140,9 @@ impl Consensus {
         let is_outranked = request.last < self.node.log().last();
         let granted = request.term > self.term() && !is_outranked;
         let term = if granted { request.term } else { self.term() };
-        let answer = PreVote { term, granted, has_synced: self.boot_write.is_none() };
+        let writer = &self.node.writer;
+        let sync_time = (writer.synced() > 0).then(|| writer.sync_time(self.now, SYNC_MEMORY));
+        let answer = PreVote { term, granted, sync_time };
         self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
         let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
@@ -134,7 +160,7 @@ impl Consensus {
         match self.node.vote() {
             _ if vote.granted && before == (vote.term, Some(from)) => {}
             _ if vote.granted => {
-                self.election.voted(from);
+                self.election.voted(self.now, from);
                 self.pre_votes = None;
             }
             Some(candidate) => {
@@ -151,9 +177,7 @@ impl Consensus {
         if !pre_vote.granted {
             return self.node.observe(pre_vote.term);
         }
-        // One that keeps crashing has always forgotten that it was voting, and would help us to
-        // abandon every term before the slow votes were in.
-        let counts = pre_vote.has_synced || !self.election.is_counting();
+        let counts = self.election.counts_pre_vote(self.now, pre_vote.sync_time);
         if let Some(tally) = self.pre_votes.as_mut().filter(|it| counts && it.term == pre_vote.term)
         {
             tally.grant(from);

@@ -10,10 +10,6 @@ use crate::outbox::After;
 use crate::record::{BySeat, Known};
 use crate::{Message, Mute, Position, Seat, log_fetch};
 
-/// A stalled leader is given this many times as long as a sync takes here. Its entry may have had
-/// to wait for one sync, and then needed another.
-const STALL_SYNCS: u32 = 3;
-
 impl Consensus {
     /// Takes a message from the process in seat `from`.
     pub fn handle_message(&mut self, now: Instant, from: Seat, message: Message) {
@@ -98,9 +94,9 @@ impl Consensus {
         }
         self.node.follow(append.term, from);
         self.track_leadership();
-        self.hear_leader(from, append.stall);
         self.followed = self.roster.holder_of(from).generation;
         self.recalled = self.recalled.max((append.term, append.recalls));
+        self.hear_leader(from, append.stall);
         if let Some(known) = &append.known {
             self.learn(known);
         }
@@ -125,15 +121,16 @@ impl Consensus {
         }
     }
 
-    /// A leader that is held up by far more than our own disk explains may be replaced. Its disk is
-    /// stuck, or it reaches too few good ones. If all disks are as slow, nobody would do better.
     fn hear_leader(&mut self, leader: Seat, stall: Option<Duration>) {
         self.log_fetch.cancel();
-        if stall.is_some_and(|it| it / STALL_SYNCS > self.node.writer.sync_time(self.now, it)) {
-            self.election.heard_stalled_leader(self.now);
-        } else {
+        // While we are still syncing what came before its term, it may well be waiting for us.
+        let is_behind = self.node.synced().term < self.term() && !self.node.is_log_synced();
+        let is_blamed = stall.filter(|_| !is_behind).is_some_and(|stall| {
+            self.election.blame_leader(self.now, stall, self.node.writer.sync_time(self.now, stall))
+        });
+        if !is_blamed {
             self.election.heard_leader(self.now, leader);
-            self.pre_votes = None;
+            self.pre_votes = self.pre_votes.take().filter(|it| self.is_released(it.term, it.kind));
         }
     }
 
@@ -171,8 +168,10 @@ impl Consensus {
     fn handle_take_over(&mut self, from: Seat, term: u64, recalls: Recalls) {
         let from_leader = (term, Some(from)) == (self.term(), self.leader());
         let stands = from_leader && (term, recalls) >= self.recalled;
-        if stands && self.is_willing() && !self.election.is_held(self.now) {
-            self.stand(Ballot::Handover(recalls));
+        let is_new =
+            self.pre_votes.as_ref().is_none_or(|it| it.kind != Ballot::HandoverTrial(recalls));
+        if stands && is_new && self.is_willing() && !self.election.is_held(self.now) {
+            self.seek_pre_votes(Ballot::HandoverTrial(recalls));
         }
     }
 }

@@ -78,6 +78,15 @@ fn and_beside_a_leader_that_reaches_only_one_of_them_and_a_stuck_disk() {
     shard.commit();
 }
 
+#[test]
+fn a_handover_to_a_seat_that_reaches_only_the_leader_ends_no_term() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.cut(&[E], &[B, C, D]);
+    shard.act(A, |process, now| process.consensus.hand_over(now, Some(4)));
+    shard.run(ms(2000));
+    assert_eq!((shard.leader(), shard.process(A).consensus.term()), (Some(A), 1));
+}
+
 /// An entry is committed on A, C and E, and none of their disks says so. E dies, A's folder is
 /// copied, and C is rolled back without a trace. So only A has the entry, and A cannot lead.
 fn only_a_copy_holds_a_commit() -> (Shard, u64) {

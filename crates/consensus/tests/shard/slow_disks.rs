@@ -120,3 +120,26 @@ fn a_quick_candidate_that_keeps_crashing_does_not_keep_the_slow_ones_out() {
     }
     assert!(shard.oracle.committed() > 0, "{}", shard.describe());
 }
+
+#[test]
+fn a_slow_leader_stays_if_no_commit_could_do_without_a_slow_disk() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    slow_down(&mut shard, &[0, 2], ms(1000));
+    shard.cut(&[0], &[2]);
+    load(&mut shard, ms(30_000));
+    assert_eq!(shard.process(1).consensus.term(), 1);
+}
+
+#[test]
+fn two_quick_rivals_that_wait_for_one_slow_voter_do_not_split_term_after_term() {
+    for seed in 0..100 {
+        let mut shard = five(seed);
+        shard.weather.delay = ms(15)..ms(18);
+        slow_down(&mut shard, &[3], ms(1000));
+        [0, 1].into_iter().for_each(|id| shard.crash(id));
+        shard.act(3, |process, now| process.consensus.hold_elections(now + ms(60_000)));
+        shard.pause(3, ms(1000));
+        shard.commit();
+        assert!(shard.process(3).consensus.term() <= 3, "seed {seed}");
+    }
+}
