@@ -197,7 +197,7 @@ impl Election {
         let wait = match self.phase {
             Phase::Voting => return false,
             _ if self.unproven[usize::from(from)] => self.timeout * PENALTY_TIMEOUTS,
-            Phase::Counting => self.count_time(),
+            Phase::Counting => self.timeout * 3 / 20,
             Phase::Idle => Duration::ZERO,
         };
         let backs_another = self.backed.is_some_and(|(seat, until)| seat != from && now < until);
@@ -212,11 +212,6 @@ impl Election {
             (_, Phase::Idle) => return true,
         };
         sync_time.is_some_and(|time| time <= limit)
-    }
-
-    /// How long it takes to hear the outcome of a vote.
-    fn count_time(&self) -> Duration {
-        self.timeout * 3 / 20
     }
 
     /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.
@@ -237,13 +232,12 @@ impl Election {
     }
 
     /// Lets the pre-vote of `seat` run its course. Returns false if it has had that chance.
-    pub fn try_yield(&mut self, now: Instant, seat: Seat) -> bool {
+    pub fn try_yield(&mut self, now: Instant, seat: Seat, sync_time: Duration) -> bool {
         let yields = !std::mem::replace(&mut self.yielded[usize::from(seat)], true);
         if yields {
             self.due = self.due.max(now + self.percent(50, 80));
-            // Rivals who have both been waiting for our disk would otherwise split the next term too.
-            self.backed = (self.phase == Phase::Counting || self.is_leader_heard(now))
-                .then(|| (seat, now + self.count_time()));
+            // Rivals who got it at once would split the term, and that costs another sync.
+            self.backed = Some((seat, now + sync_time.min(self.timeout / 2)));
         }
         yields
     }

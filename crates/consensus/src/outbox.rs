@@ -16,7 +16,7 @@ use crate::writer::Writer;
 #[derive(Clone, Copy)]
 pub(crate) enum After {
     Nothing,
-    /// Who holds each seat.
+    /// Who holds our seat, and who holds the receiver's.
     Holders,
     Everything,
 }
@@ -45,7 +45,7 @@ impl Outbox {
     }
 
     /// Emits all that may leave. The writer must just have been flushed.
-    pub fn release(&mut self, writer: &Writer, mut emit: impl FnMut(Seat, Body)) {
+    pub fn release(&mut self, own: Seat, writer: &Writer, mut emit: impl FnMut(Seat, Body)) {
         for (after, to, body) in self.fresh.drain(..) {
             let write = match after {
                 // Of the answers to several appends, one is enough.
@@ -54,7 +54,7 @@ impl Outbox {
                     emit(to, body);
                     continue;
                 }
-                After::Holders => writer.holders_write(),
+                After::Holders => writer.holder_write(own).max(writer.holder_write(to)),
                 After::Everything => writer.issued(),
             };
             park(&mut self.parked, Parked { write, to, body });

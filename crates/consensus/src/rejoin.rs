@@ -295,14 +295,16 @@ impl Rejoin {
                 Some((&**report, is_unresponsive))
             })
         };
-        // An unresponsive peer is left out like one that is cut off, if the rest are a majority.
-        let can_spare = 1 + recent().filter(|(_, it)| !it).count() >= config.majority();
-        let required =
-            |(report, is_unresponsive): (&Report, bool)| match is_unresponsive && can_spare {
-                true => report.last_committed(),
-                false => report.last,
-            };
-        let highest = recent().map(required).max();
+        // An unresponsive peer is left out like one that is cut off, unless a majority needs it.
+        let required = |(report, is_unresponsive): (&Report, bool)| match is_unresponsive {
+            true => report.last_committed(),
+            false => report.last,
+        };
+        let is_majority_within = |&last: &Position| {
+            1 + recent().filter(|(report, _)| report.last <= last).count() >= config.majority()
+        };
+        let needed = recent().map(|(report, _)| report.last).filter(is_majority_within).min();
+        let highest = recent().map(required).max().max(needed);
         if recent().count() + 1 < config.majority() {
             self.majority_since = None;
             return None;

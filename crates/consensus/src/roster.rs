@@ -10,8 +10,8 @@
 //!
 //! 1. Every message carries the latest holder of each seat that its sender knows. The receiver
 //!    adopts them, and discounts what earlier holders have said, before it reads further.
-//! 2. A replica syncs what it has adopted before its next vote, report, or acknowledgment of
-//!    an entry.
+//! 2. A replica syncs what it has adopted before its next vote or acknowledgment of an entry, and
+//!    before it reports to that holder.
 //! 3. A new holder takes part only once it has a floor that was made *after* it was announced:
 //!    an entry committed without its seat, or a report from every peer. Either way, a majority of
 //!    the shard that leaves its seat out has it on disk.

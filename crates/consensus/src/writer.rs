@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::record::{BySeat, Holder};
-use crate::{Entry, Position, Record, Standing, Write};
+use crate::{Entry, Position, Record, Seat, Standing, Write};
 
 /// How often a standing that holds no new promise rides along with entries.
 const STANDING_EVERY: Duration = Duration::from_secs(1);
@@ -21,8 +21,8 @@ pub(crate) struct Writer {
     synced: u64,
     /// The standing last written, and when.
     standing: Option<(Standing, Instant)>,
-    /// The holders of seats as last written, and the write that first held them.
-    holders: (BySeat<Holder>, u64),
+    /// Each seat's holder as last written, and the write that first held it.
+    holders: BySeat<(Holder, u64)>,
     commit: u64,
     /// When the disk began the sync that it is busy with.
     busy_since: Option<Instant>,
@@ -41,7 +41,8 @@ struct Unsynced {
 impl Writer {
     /// Goes on from the standing that is on disk.
     pub fn new(standing: Option<&Standing>) -> Self {
-        Self { holders: (standing.map(holders).unwrap_or_default(), 0), ..Self::default() }
+        let holders = standing.map(holders).unwrap_or_default().map(|holder| (holder, 0));
+        Self { holders, ..Self::default() }
     }
 
     pub fn put(&mut self, entry: Entry) {
@@ -93,8 +94,10 @@ impl Writer {
         }
         self.issued += 1;
         self.busy_since.get_or_insert(now);
-        if holders(&standing) != self.holders.0 {
-            self.holders = (holders(&standing), self.issued);
+        for (written, holder) in self.holders.iter_mut().zip(holders(&standing)) {
+            if written.0 != holder {
+                *written = (holder, self.issued);
+            }
         }
         let mut records = std::mem::take(&mut self.records);
         if rides_along {
@@ -123,6 +126,12 @@ impl Writer {
         last.max(self.busy_since.map(|since| now - since)).unwrap_or_default()
     }
 
+    /// Whether no sync has ever ended, or the one under way has taken twice the last and `slack` more.
+    pub fn seems_stuck(&self, now: Instant, slack: Duration) -> bool {
+        let Some((_, took)) = self.last_sync else { return !self.has_synced };
+        !self.has_synced && self.busy_since.is_some_and(|since| now > since + 2 * took + slack)
+    }
+
     /// Returns the index up to which the log is now durable, if the sync is news.
     pub fn handle_synced(&mut self, number: u64) -> Option<u64> {
         assert!(number <= self.issued, "write {number} was never issued");
@@ -145,8 +154,9 @@ impl Writer {
         self.issued + 1
     }
 
-    pub fn holders_write(&self) -> u64 {
-        self.holders.1
+    /// The write that first held the present holder of `seat`.
+    pub fn holder_write(&self, seat: Seat) -> u64 {
+        self.holders[usize::from(seat)].1
     }
 
     pub fn is_idle(&self) -> bool {

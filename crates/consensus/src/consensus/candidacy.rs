@@ -25,9 +25,10 @@ impl Consensus {
         self.mute().is_none() && !self.retired
     }
 
-    /// One whose disk has not finished a single sync might never get its own vote counted.
+    /// One whose disk is stuck would end the term, and never get its own vote counted.
     pub(super) fn may_stand(&self) -> bool {
-        self.is_willing() && self.leadership.is_none() && self.node.writer.synced() > 0
+        let is_stuck = self.node.writer.seems_stuck(self.now, self.config.election_timeout);
+        self.is_willing() && self.leadership.is_none() && !is_stuck
     }
 
     /// Runs the election's timers, and acts on whatever has been won.
@@ -148,7 +149,9 @@ impl Consensus {
         let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
         if is_outranked {
             self.election.outrank(self.now);
-        } else if gives_way && self.election.try_yield(self.now, from) {
+        } else if gives_way
+            && self.election.try_yield(self.now, from, sync_time.unwrap_or_default())
+        {
             self.pre_votes = None;
         }
     }

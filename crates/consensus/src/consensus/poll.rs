@@ -134,7 +134,7 @@ impl Consensus {
         let (last, commit) = (self.last_index(), self.commit_index());
         let has_leader = self.leader().is_some();
         out.writes.extend(self.node.writer.flush(self.now, standing, last, commit, has_leader));
-        self.outbox.release(&self.node.writer, |to, body| {
+        self.outbox.release(self.config.seat, &self.node.writer, |to, body| {
             if matches!(body, Body::Ack(_)) {
                 self.acked_at = self.now;
             }

@@ -156,3 +156,19 @@ fn a_replica_that_cannot_be_copied_from_still_keeps_what_it_knows_to_be_committe
     shard.start(E);
     shard.commit();
 }
+
+/// B's log ends before every other begins, so it can copy from nobody.
+#[test]
+fn one_that_is_far_behind_does_not_wait_for_a_tail_that_only_it_has_heard_of() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.crash(B);
+    (0..5).for_each(|_| _ = shard.commit());
+    shard.run(ms(100));
+    [A, C, D].into_iter().for_each(|id| shard.snapshot(id));
+    shard.cut(&[A], &[C, D, E]);
+    shard.propose(A);
+    shard.run(ms(10));
+    (A..=E).for_each(|id| shard.crash(id));
+    (A..=D).for_each(|id| shard.start(id));
+    shard.commit();
+}
