@@ -109,16 +109,16 @@ impl Client {
         self.deadline
     }
 
-    /// The latest revision of the cluster file that it has seen.
+    /// The cluster file, with all that it has learnt since.
     pub fn cluster(&self) -> Arc<Cluster> {
         self.dialer.cluster()
     }
 
-    /// Asks `node` for its cluster file, and keeps it if it is later. A client does this by itself
+    /// Asks `node` for its cluster file, and takes what is new. A client does this by itself
     /// only when it loses a connection, which a move elsewhere need not cause.
     pub async fn refresh_cluster(&self, node: Node) {
         if let Ok(Reply::Cluster(cluster)) = self.ask_node(node, Request::Describe).await {
-            self.dialer.learn(*cluster);
+            self.dialer.learn(&cluster);
         }
     }
 

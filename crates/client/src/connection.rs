@@ -24,7 +24,7 @@ const SPARE_RETRY_GAP: Duration = Duration::from_secs(10);
 
 /// What a replica has sent.
 pub(crate) enum Incoming {
-    /// The revision of its cluster file.
+    /// The epoch of its cluster file.
     Welcome(u64),
     Response(Response),
 }
@@ -100,11 +100,11 @@ impl Connection {
             Some(Poll::Ready(Err(_))) => self.spare = None,
         }
         if !self.welcomed {
-            let Some(revision) = pop_welcome(&mut self.main.input)? else {
+            let Some(epoch) = pop_welcome(&mut self.main.input)? else {
                 return Poll::Ready(Ok(()));
             };
             self.welcomed = true;
-            take(Incoming::Welcome(revision));
+            take(Incoming::Welcome(epoch));
         }
         while let Some(response) = self.main.input.pop_frame::<Response>(FRAME_BYTES_MAX)? {
             self.spacing.note_answered(response.request);
@@ -159,7 +159,7 @@ impl Spare {
     }
 }
 
-/// The revision of the replica's cluster file, once its welcome is all there.
+/// The epoch of the replica's cluster file, once its welcome is all there.
 fn pop_welcome(input: &mut Buffer) -> Result<Option<u64>, Loss> {
     let welcome = input.pop_frame::<Welcome>(FRAME_BYTES_MAX).map_err(|_| {
         Loss::Mismatch("it is no replica, or it has TLS and the cluster file does not".into())

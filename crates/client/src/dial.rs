@@ -50,15 +50,14 @@ impl Dialer {
         self.cluster.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Takes a cluster file, if it is a later revision of ours.
-    pub fn learn(&self, theirs: Cluster) {
-        let shape = |cluster: &Cluster| (cluster.shard_count(), cluster.seat_count());
+    /// Takes what is new in a replica's copy of the cluster file.
+    pub fn learn(&self, theirs: &Cluster) {
         let mut ours = self.cluster.write().unwrap_or_else(PoisonError::into_inner);
-        if theirs.check().is_ok()
-            && (&theirs.id, shape(&theirs)) == (&ours.id, shape(&ours))
-            && theirs.revision > ours.revision
-        {
-            *ours = Arc::new(theirs);
+        if theirs.check().is_ok() && ours.is_same_cluster(theirs) {
+            let merged = ours.merged(theirs);
+            if merged != **ours {
+                *ours = Arc::new(merged);
+            }
         }
     }
 
@@ -69,7 +68,7 @@ impl Dialer {
             cluster: Some(cluster.id.clone()),
             to: Some(node),
             from: None,
-            revision: cluster.revision,
+            epoch: cluster.epoch(),
             purpose: Some(purpose),
         };
         let dialing = async move {

@@ -229,12 +229,12 @@ impl Task {
     fn read(&mut self, cx: &mut Context<'_>, now: Instant, seat: Seat) {
         for _ in 0..READS_PER_TURN_MAX {
             let Some(connection) = &mut self.connections[usize::from(seat)] else { return };
-            let mut revision = None;
+            let mut epoch = None;
             let read = connection.poll_read(cx, |incoming| match incoming {
-                Incoming::Welcome(theirs) => revision = Some(theirs),
+                Incoming::Welcome(theirs) => epoch = Some(theirs),
                 Incoming::Response(response) => self.router.handle_response(now, seat, response),
             });
-            if revision.is_some_and(|theirs| theirs > self.dialer.cluster().revision) {
+            if epoch.is_some_and(|theirs| theirs > self.dialer.cluster().epoch()) {
                 self.describe(now, seat);
             }
             match read {
@@ -273,7 +273,7 @@ impl Task {
             Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress, false),
             Action::Reply(tag, result) => match (self.waiters.remove(tag as usize), result) {
                 (Waiter::Reply(sender), result) => _ = sender.send(result),
-                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => self.dialer.learn(*cluster),
+                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => self.dialer.learn(&cluster),
                 _ => {}
             },
         }
@@ -282,12 +282,12 @@ impl Task {
     /// A replica that has been replaced may not know it, and go on answering pings for its seat.
     fn leave_former_holders(&mut self, now: Instant) {
         let before = std::mem::replace(&mut self.cluster, self.dialer.cluster());
-        if before.revision == self.cluster.revision {
+        if Arc::ptr_eq(&before, &self.cluster) {
             return;
         }
         for seat in 0..self.connections.len() as Seat {
             let node = Node { shard: self.shard, seat };
-            if before.placement(node) != self.cluster.placement(node) {
+            if self.cluster.has_moved(node, &before) {
                 self.lose(now, seat, Loss::Broken("its seat has moved".into()));
             }
         }

@@ -68,9 +68,15 @@ async fn serve(mut socket: TcpStream, welcome: Welcome, script: Script) -> std::
     Ok(())
 }
 
+fn with_leader_moved_to(port: u16) -> Cluster {
+    let mut cluster = cluster(&[&[DEAD, 2, 3]]);
+    cluster.move_seat(tollgate_wire::Node { shard: 0, seat: 0 }, "here", port, &[0; 32]);
+    cluster
+}
+
 /// A cluster whose shards' seats are at these ports.
 fn cluster(shards: &[&[u16]]) -> Cluster {
-    let seat = |&port: &u16| Placement { machine: "here".into(), port, generation: 0 };
+    let seat = |&port: &u16| Placement::first("here", port);
     let (name, host, zone) = ("here".into(), "127.0.0.1".into(), "a".into());
     Cluster {
         id: "test".into(),
@@ -78,6 +84,7 @@ fn cluster(shards: &[&[u16]]) -> Cluster {
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        machine_versions: Default::default(),
         settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
         machines: vec![Machine { name, host, zone, gateway_port: 0 }],
         shards: shards
@@ -150,7 +157,7 @@ async fn bulk_reads_are_split_and_put_back_in_order() {
 #[tokio::test]
 async fn a_leader_that_has_moved_is_found() {
     let new_home = replica(Ok(2), 0, completes).await;
-    let moved = Cluster { revision: 2, ..cluster(&[&[new_home, 2, 3]]) };
+    let moved = with_leader_moved_to(new_home);
     let follower = replica(Ok(2), 0, move |_| Ok(Reply::Cluster(moved.clone().into()))).await;
     let client = client(&[&[DEAD, follower, 3]]);
     client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
@@ -160,7 +167,7 @@ async fn a_leader_that_has_moved_is_found() {
 #[tokio::test]
 async fn a_former_holder_of_the_leaders_seat_does_not_keep_the_client() {
     let new_home = replica(Ok(2), 0, completes).await;
-    let moved = Cluster { revision: 2, ..cluster(&[&[new_home, 2, 3]]) };
+    let moved = with_leader_moved_to(new_home);
     let follower = replica(Ok(2), 0, move |_| Ok(Reply::Cluster(moved.clone().into()))).await;
     // It has not heard of the move. It answers every ping, and never leads again.
     let former = replica(Ok(1), 2, completes).await;
@@ -171,7 +178,7 @@ async fn a_former_holder_of_the_leaders_seat_does_not_keep_the_client() {
 #[tokio::test]
 async fn a_move_is_learnt_of_though_no_connection_opens_or_breaks() {
     let new_home = replica(Ok(2), 0, completes).await;
-    let moved = Cluster { revision: 2, ..cluster(&[&[new_home, 2, 3]]) };
+    let moved = with_leader_moved_to(new_home);
     // All three greet the client before the move, and only the last hears of it.
     let former = replica(Ok(1), 2, completes).await;
     let behind = replica(Ok(1), 0, completes).await;

@@ -233,6 +233,7 @@ impl Books {
                 self.credit(*source, *term, receipt, at_ms, archive)?
             }
             Op::Settle(peer, report) => self.settle(*peer, report, archive)?,
+            Op::Move(_) => {}
             Op::Witness(peer, term, index) => {
                 require(*peer < self.shards(), "no such channel")?;
                 self.front.channels[usize::from(*peer)].witness(*term, *index);

@@ -70,6 +70,8 @@ pub enum Op {
     Forget(u64),
     /// Notes that another shard's leader, in this term, had committed its log through this index.
     Witness(ShardId, Term, u64),
+    /// The encoded cluster file, with one of this shard's seats moved. The books ignore it.
+    Move(Box<[u8]>),
     /// Records, once, that a lost transfer is reverted although a later request has decided its ID.
     /// That decision stands.
     Supersede(Transfer),

@@ -19,6 +19,7 @@ pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -
         dev: false,
         root_token_hash: None,
         restored_from: None,
+        machine_versions: Default::default(),
         settings,
         machines,
         shards,

@@ -282,7 +282,7 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
     let gateway_port = if config.port == 0 { ports.free[nodes] } else { config.port };
     let (name, host) = (MACHINE.to_owned(), Ipv4Addr::LOCALHOST.to_string());
     let machines = vec![Machine { zone: name.clone(), name, host, gateway_port }];
-    let seat = |&port: &u16| Placement { machine: MACHINE.into(), port, generation: 0 };
+    let seat = |&port: &u16| Placement::first(MACHINE, port);
     let shards = ports.free[..nodes].chunks(config.replicas.into());
     let shards = shards.map(|ports| Shard { seats: ports.iter().map(seat).collect() }).collect();
     let settings = config.settings.clone();
@@ -298,7 +298,7 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
     check_resumable(config, &saved)?;
     let mut cluster = Cluster { machines, shards, settings, ..saved.clone() };
     cluster.revision += u64::from(cluster != saved);
-    Ok((cluster, ports))
+    Ok((saved.restarted_with(&cluster, MACHINE)?, ports))
 }
 
 fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {

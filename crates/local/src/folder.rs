@@ -1,9 +1,10 @@
 //! A machine's folder.
 //!
 //! ```text
-//! cluster.toml     the latest revision that this machine knows
+//! cluster.toml     all that this machine has learnt of the cluster file
 //! lock             held by the supervisor that uses the folder
 //! logs/            one file for each process
+//! machine          the name of the machine that has run here
 //! replicas/2.0/    the data of shard 2, seat 0
 //! secrets/         on a secure dev cluster: certificates and the root token
 //! ```
@@ -16,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tollgate_wire::{Cluster, Node};
 
 /// Where things are in a machine's folder.
@@ -73,6 +74,31 @@ impl Folder {
         file.exists().then(|| read_cluster(&file)).transpose()
     }
 
+    /// Fails if another machine has run here. Its replicas' data would lie unused beside empty ones.
+    pub(crate) fn check_machine(&self, name: &str) -> Result<()> {
+        let saved = fs::read_to_string(self.machine_file()).unwrap_or_default();
+        let saved = saved.trim_end_matches('\n');
+        ensure!(
+            saved.is_empty() || saved == name,
+            "{} holds the data of machine {saved}, not of {name}; check --machine and --dir",
+            self.0.display(),
+        );
+        Ok(())
+    }
+
+    /// Records which machine runs here.
+    pub(crate) fn save_machine(&self, name: &str) -> Result<()> {
+        let (path, line) = (self.machine_file(), format!("{name}\n"));
+        if fs::read_to_string(&path).is_ok_and(|saved| saved == line) {
+            return Ok(());
+        }
+        write_whole(&path, &line)
+    }
+
+    fn machine_file(&self) -> PathBuf {
+        self.0.join("machine")
+    }
+
     /// Creates the folder, and keeps other supervisors out of it until the result is dropped.
     pub fn lock(&self) -> Result<File> {
         let shown = self.0.display();
@@ -112,10 +138,15 @@ pub fn read_cluster(path: &Path) -> Result<Cluster> {
 
 /// Writes a cluster file so that a crash leaves either the old one or the new.
 pub fn write_cluster(path: &Path, cluster: &Cluster) -> Result<()> {
+    write_whole(path, &cluster.to_string())
+}
+
+fn write_whole(path: &Path, text: &str) -> Result<()> {
     let write = || {
-        let draft = path.with_extension("toml.draft");
+        // Two operators may be writing the same file.
+        let draft = path.with_extension(format!("{}.draft", std::process::id()));
         let mut file = File::create(&draft)?;
-        file.write_all(cluster.to_string().as_bytes())?;
+        file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, path)?;
         File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()

@@ -1,6 +1,6 @@
 //! One machine's share of a cluster: its replicas and its gateway.
 //!
-//! The cluster file says which seats are this machine's. A host follows its revisions as the
+//! The cluster file says which seats are this machine's. A host follows its changes as the
 //! replicas report them, so a seat that is moved here starts, and one that is moved away stops,
 //! without anyone logging in.
 
@@ -21,10 +21,10 @@ use crate::{
     ports::{listen_ip, try_bind},
     process::Recipe,
     supervisor::Supervisor,
-    write_cluster,
+    survey, write_cluster,
 };
 
-/// How often a host asks a replica for the latest revision.
+/// How often a host asks a replica for its cluster file.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What a machine's processes are started with.
@@ -56,18 +56,31 @@ pub struct Host {
 }
 
 impl Host {
-    /// Takes the folder for `cluster`, or for the later revision of it that the folder has seen.
-    /// Nothing runs yet.
-    pub fn open(launch: Launch, cluster: Cluster) -> Result<Self> {
+    /// Takes the folder, and merges `given` with what the folder knows of the cluster. A new folder
+    /// knows nothing, so the replicas that are running are asked instead. Nothing runs yet.
+    pub async fn open(launch: Launch, given: Cluster) -> Result<Self> {
         let lock = launch.folder.lock()?;
-        let cluster = match launch.folder.saved_cluster()? {
-            Some(saved) => latest(&launch.folder, saved, cluster)?,
-            None => cluster,
+        let known = match launch.folder.saved_cluster()? {
+            Some(saved) => Some(saved),
+            None => {
+                let copies = survey::cluster_files(&launch.client(&given)?).await;
+                copies.into_iter().reduce(|all, copy| all.merged(&copy))
+            }
         };
+        let cluster = match known {
+            Some(known) => launch.combine(&known, &given)?,
+            None => given,
+        };
+        launch.folder.check_machine(&launch.machine)?;
         Self::with_lock(launch, cluster, lock)
     }
 
     pub(crate) fn with_lock(launch: Launch, cluster: Cluster, lock: File) -> Result<Self> {
+        ensure!(
+            !cluster.has_removed(&launch.machine),
+            "machine {} has been taken out of the cluster; `tollgate move --to` can add it again",
+            launch.machine,
+        );
         let names: Vec<_> = cluster.machines.iter().map(|each| each.name.as_str()).collect();
         ensure!(
             names.contains(&launch.machine.as_str()),
@@ -89,7 +102,7 @@ impl Host {
         })
     }
 
-    /// The latest revision that this host knows.
+    /// The cluster file, with all that this host has learnt.
     pub fn cluster(&self) -> &Cluster {
         &self.cluster
     }
@@ -157,6 +170,7 @@ impl Host {
     /// Starts each replica that belongs on this machine and that it does not have yet.
     pub async fn start_replicas(&mut self) -> Result<()> {
         write_cluster(&self.folder().cluster_file(), &self.cluster)?;
+        self.folder().save_machine(&self.launch.machine)?;
         for node in nodes_on(&self.cluster, &self.launch.machine) {
             if !self.replicas.contains_key(&node) {
                 let dir = self.folder().replica(&self.cluster, node);
@@ -193,14 +207,19 @@ impl Host {
         self.supervisor.adopt(Recipe { name, binary: binary.clone(), arguments, log })
     }
 
-    /// Follows the cluster's revisions. It returns once this machine has been taken out of it.
+    /// Follows the cluster's changes. It returns once this machine has been taken out of it, and
+    /// fails if the machine has been started at another address.
     pub async fn follow(&mut self) -> Result<()> {
-        let ca_pem = self.launch.secrets.as_ref().map(|dir| SecretsDir::new(dir).ca_pem());
-        let ca_pem = ca_pem.transpose()?;
-        while self.cluster.machine(&self.launch.machine).is_some() {
-            let options = Options { ca_pem: ca_pem.clone(), ..Options::default() };
-            let client = Client::new(self.cluster.clone(), options)?.with_deadline(FOLLOW_INTERVAL);
-            let revised = self.next_revision(&client).await;
+        let name = self.launch.machine.clone();
+        while let Some(machine) = self.cluster.machine(&name) {
+            let revised = self.next_revision(&self.launch.client(&self.cluster)?).await;
+            if let Some(elsewhere) = revised.machine(&name).filter(|it| it.host != machine.host) {
+                bail!(
+                    "machine {name} has since been started at {}, so this is an old copy of it; \
+                     leave it stopped",
+                    elsewhere.host,
+                );
+            }
             // A full disk must not stop the replicas that are running. This is tried again.
             if let Err(error) = self.revise(revised).await {
                 tracing::error!("cannot take up the cluster's new revision: {error:#}");
@@ -217,16 +236,18 @@ impl Host {
         if nodes.len() > self.replicas.len() {
             nodes.retain(|node| !self.replicas.contains_key(node));
         }
-        let is_later = |cluster: &Cluster| {
-            cluster.id == self.cluster.id && cluster.revision > self.cluster.revision
-        };
+        let is_ours =
+            |cluster: &Cluster| cluster.check().is_ok() && self.cluster.is_same_cluster(cluster);
         loop {
             let node = nodes[rand::random_range(0..nodes.len())];
             loop {
                 sleep(FOLLOW_INTERVAL).await;
                 match client.ask_node(node, Request::Describe).await {
-                    Ok(Reply::Cluster(new)) if is_later(&new) && new.check().is_ok() => {
-                        return *new;
+                    Ok(Reply::Cluster(theirs)) if is_ours(&theirs) => {
+                        let merged = self.cluster.merged(&theirs);
+                        if merged != self.cluster {
+                            return merged;
+                        }
                     }
                     Ok(_) => {}
                     Err(_) => break,
@@ -238,13 +259,16 @@ impl Host {
     async fn revise(&mut self, revised: Cluster) -> Result<()> {
         write_cluster(&self.folder().cluster_file(), &revised)?;
         tracing::info!("the cluster file is now at revision {}", revised.revision);
-        let has_moved = |node: &Node| revised.placement(*node) != self.cluster.placement(*node);
+        let has_moved = |node: &Node| revised.has_moved(*node, &self.cluster);
         let moved: Vec<_> = self.replicas.keys().copied().filter(has_moved).collect();
         join_all(moved.iter().map(|node| self.replicas[node].terminate())).await;
         for node in moved {
             self.replicas.remove(&node);
             let data = self.folder().replica(&self.cluster, node);
-            tracing::info!("replica {node} has moved; {} can be deleted", data.display());
+            tracing::info!(
+                "replica {node} has moved; keep {} until `tollgate status` shows that it serves",
+                data.display(),
+            );
         }
         self.cluster = revised;
         self.start_replicas().await
@@ -256,29 +280,38 @@ impl Host {
     }
 }
 
-/// Which of two cluster files to go by: the one that was given, unless the folder knows better.
-fn latest(folder: &Folder, saved: Cluster, given: Cluster) -> Result<Cluster> {
-    ensure!(
-        saved.id == given.id,
-        "{} belongs to cluster {}, and the cluster file is of {}; pass the right --cluster, or \
-         another --dir",
-        folder.path().display(),
-        saved.id,
-        given.id,
-    );
-    if saved.revision > given.revision {
-        tracing::warn!(
-            "the cluster file is at revision {}; going by revision {} in {}",
-            given.revision,
-            saved.revision,
-            folder.cluster_file().display(),
-        );
-        return Ok(saved);
+impl Launch {
+    /// A client without a token, which is enough to ask for the cluster file.
+    fn client(&self, cluster: &Cluster) -> Result<Client> {
+        let ca_pem = self.secrets.as_ref().map(|dir| SecretsDir::new(dir).ca_pem()).transpose()?;
+        let options = Options { ca_pem, ..Options::default() };
+        Ok(Client::new(cluster.clone(), options)?.with_deadline(FOLLOW_INTERVAL))
     }
-    ensure!(
-        saved.revision < given.revision || saved == given,
-        "the cluster file has been edited; raise its revision to {} for that to take effect",
-        saved.revision + 1,
-    );
-    Ok(given)
+
+    /// What to go by when this machine is started with the file `given`, and `known` was before it.
+    fn combine(&self, known: &Cluster, given: &Cluster) -> Result<Cluster> {
+        ensure!(
+            known.id == given.id,
+            "{} belongs to cluster {}, and the cluster file is of {}; pass the right --cluster, or \
+             another --dir",
+            self.folder.path().display(),
+            known.id,
+            given.id,
+        );
+        ensure!(
+            known.digest() != given.digest() || known.settings == given.settings,
+            "the cluster file has been edited; raise its revision to {} for that to take effect",
+            known.revision + 1,
+        );
+        let cluster = known.restarted_with(given, &self.machine)?;
+        let hosts = |file: &Cluster| file.machine(&self.machine).map(|it| it.host.clone());
+        if cluster.settings != given.settings || hosts(&cluster) != hosts(given) {
+            tracing::warn!(
+                "the cluster file is an old copy, so its settings and addresses are ignored; to \
+                 change them, edit a copy of {}, which is up to date",
+                self.folder.cluster_file().display(),
+            );
+        }
+        Ok(cluster)
+    }
 }

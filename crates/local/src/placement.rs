@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use tollgate_wire::{Cluster, Machine, Node, Placement, Shard};
+use tollgate_wire::{Cluster, Machine, Move, Node, Placement, Shard};
 
 /// Places `shards` shards of `replicas` seats. Each host's replicas listen from `base_port` up.
 pub fn place(
@@ -30,11 +30,7 @@ pub fn place(
     for (shard, holders) in table.holders.iter().enumerate() {
         for machine in holders.iter().map(|&holder| &machines[holder]) {
             let port = free_port(machines, &placed, &machine.host, base_port)?;
-            placed[shard].seats.push(Placement {
-                machine: machine.name.clone(),
-                port,
-                generation: 0,
-            });
+            placed[shard].seats.push(Placement::first(machine.name.clone(), port));
         }
     }
     Ok(placed)
@@ -93,16 +89,17 @@ impl Table<'_> {
     }
 }
 
-/// Gives `node`'s seat to a new holder on machine `to`. The caller raises the revision.
-pub fn move_seat(cluster: &mut Cluster, node: Node, to: &str) -> Result<()> {
-    let machine = cluster.machine(to).with_context(|| format!("there is no machine {to}"))?;
-    let old = cluster.placement(node).with_context(|| format!("there is no replica {node}"))?;
-    let ports = cluster.shards.iter().flat_map(|shard| &shard.seats).map(|seat| seat.port);
+/// Plans to give `node`'s seat to machine `to`. It marks the place as taken in `plan`, which is a
+/// scratch copy of the cluster file: only the shard itself can really move the seat.
+pub fn plan_move(plan: &mut Cluster, node: Node, to: &str) -> Result<Move> {
+    let machine = plan.machine(to).with_context(|| format!("there is no machine {to}"))?;
+    let old = plan.placement(node).with_context(|| format!("there is no replica {node}"))?;
+    let ports = plan.shards.iter().flat_map(|shard| &shard.seats).map(|seat| seat.port);
     let base_port = ports.min().expect("a cluster has replicas");
-    let port = free_port(&cluster.machines, &cluster.shards, &machine.host, base_port)?;
-    let new = Placement { machine: to.into(), port, generation: old.generation + 1 };
-    cluster.shards[usize::from(node.shard)].seats[usize::from(node.seat)] = new;
-    Ok(())
+    let port = free_port(&plan.machines, &plan.shards, &machine.host, base_port)?;
+    let order = Move { seat: node.seat, generation: old.generation, machine: to.into(), port };
+    plan.shards[usize::from(node.shard)].seats[usize::from(node.seat)] = Placement::first(to, port);
+    Ok(order)
 }
 
 /// Of `machines`, the one other than its present on which `node` would do the least harm.
@@ -121,8 +118,7 @@ pub fn best_other_machine<'a>(
 
 /// The replicas on one machine.
 pub fn nodes_on(cluster: &Cluster, machine: &str) -> Vec<Node> {
-    let is_there = |node: &Node| cluster.placement(*node).is_some_and(|at| at.machine == machine);
-    cluster.nodes().filter(is_there).collect()
+    cluster.nodes().filter(|&node| cluster.is_on(node, machine)).collect()
 }
 
 /// The machines and zones whose loss would take some shard's majority with it.
@@ -226,7 +222,9 @@ mod tests {
         let (mut cluster, node) = (cluster(6, 3, 8, 5), Node { shard: 3, seat: 2 });
         let to = best_other_machine(&cluster, node, &cluster.machines).unwrap().name.clone();
         assert!(cluster.shards[3].seats.iter().all(|seat| seat.machine != to));
-        move_seat(&mut cluster, node, &to).unwrap();
+        let order = plan_move(&mut cluster.clone(), node, &to).unwrap();
+        cluster.move_seat(node, &order.machine, order.port, &[0; 32]);
+        cluster.check_addresses([node]).unwrap();
         cluster.check().unwrap();
         assert_eq!(cluster.placement(node).unwrap().generation, 1);
     }

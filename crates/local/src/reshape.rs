@@ -1,11 +1,11 @@
-//! Moving seats between machines, by revising the cluster file of a running cluster.
+//! Moving seats between machines, in a running cluster.
 //!
-//! A moved seat is a replica that has lost its disk: the revision fences out its old holder, and
-//! the new one starts empty and catches up before it votes. So safety rests on consensus alone.
-//! What is decided here is only that the shard keeps serving: a seat moves when its new machine
-//! is up and the other seats make a majority without it, and one seat of a shard at a time.
+//! A moved seat is a replica that has lost its disk: the move fences out its old holder, and the
+//! new one starts empty and catches up before it votes. Each shard decides and commits its own
+//! moves, so nothing here bears on safety. This only chooses where seats go, waits until their new
+//! machine is up, and asks for one seat of a shard at a time.
 //!
-//! Each step is a whole revision, so the work can be interrupted anywhere and begun again.
+//! The cluster holds all the progress, so the work can be interrupted anywhere and begun again.
 
 use std::{
     collections::BTreeMap,
@@ -19,17 +19,19 @@ use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
 };
-use tollgate_client::{Client, Effect, Error, Options};
+use tollgate_client::{Client, Error, Options};
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Cluster, Machine, Node, ReplicaStatus, Reply, Request, Role};
+use tollgate_wire::{Cluster, Machine, Move, Node, ReplicaStatus, Reply, Request, Role};
 
-use crate::{Remote, placement, survey, write_cluster};
+use crate::{Folder, Remote, placement, survey, write_cluster};
 
 const ASK_MAX: Duration = Duration::from_secs(2);
 const HANDOVER_MAX: Duration = Duration::from_secs(10);
+/// How long a refused move is asked for again. A leader that is new has yet to hear its followers.
+const REFUSAL_MAX: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
 
-/// An operator's hold on a cluster's shape. There should be one at a time.
+/// One operator's changes to a cluster's shape.
 pub struct Reshaper {
     cluster: Cluster,
     client: Client,
@@ -40,7 +42,7 @@ pub struct Reshaper {
 }
 
 impl Reshaper {
-    /// Finds the latest revision that any replica knows. Progress is told to `say`.
+    /// Gathers all that any replica knows of the cluster file. Progress is told to `say`.
     pub async fn connect(remote: &Remote, say: fn(String)) -> Result<Self> {
         let options = Options { deadline: ASK_MAX, ..remote.options()? };
         let client = remote.connect_with(options.clone()).await?;
@@ -53,14 +55,7 @@ impl Reshaper {
             return Err(most_telling(errors)).context("no replica answers");
         }
         let mut this = Self { cluster, client, options, file: remote.cluster.clone(), say };
-        let latest = this.described().await.into_iter().max_by_key(|cluster| cluster.revision);
-        let latest = latest.context("no replica answers; see `tollgate status`")?;
-        if latest.revision < this.cluster.revision {
-            this.spread(this.cluster.clone()).await?;
-        } else if latest.revision > this.cluster.revision {
-            this.save(&latest)?;
-            this.adopt(latest)?;
-        }
+        this.refresh().await?;
         Ok(this)
     }
 
@@ -80,14 +75,19 @@ impl Reshaper {
     /// Adds a machine, with no seats yet.
     pub async fn add_machine(&mut self, machine: Machine) -> Result<()> {
         let mut next = self.cluster.clone();
-        next.machines.push(machine);
+        next.add_machine(machine);
         self.publish(next).await
     }
 
     /// Removes a machine that has no seats left.
     pub async fn remove_machine(&mut self, name: &str) -> Result<()> {
+        self.refresh().await?;
+        ensure!(
+            placement::nodes_on(&self.cluster, name).is_empty(),
+            "somebody else has moved a seat to {name} meanwhile; run this again"
+        );
         let mut next = self.cluster.clone();
-        next.machines.retain(|machine| machine.name != name);
+        next.remove_machine(name);
         self.publish(next).await
     }
 
@@ -101,31 +101,69 @@ impl Reshaper {
             let round: BTreeMap<ShardId, Node> = nodes.iter().map(|&n| (n.shard, n)).collect();
             nodes.retain(|node| round[&node.shard] != *node);
             let round: Vec<_> = round.into_values().collect();
+            let before = self.cluster.clone();
             self.move_round(&round, to).await?;
             (self.say)("Waiting for them to catch up ...".into());
-            join_all(round.iter().map(|&node| self.caught_up(node))).await;
+            try_join_all(round.iter().map(|&node| self.caught_up(node))).await?;
+            round.into_iter().for_each(|node| self.release_folder(node, &before));
         }
         Ok(())
     }
 
+    /// Says that the folder which `node` had `before` is no longer needed. Its replacement must have
+    /// been seen to catch up.
+    fn release_folder(&self, node: Node, before: &Cluster) {
+        if generation(&self.cluster, node) > generation(before, node) {
+            let folder = Folder::new("").replica(before, node);
+            let machine = &before.machine_of(node).expect("it was checked").name;
+            let folder = folder.display();
+            (self.say)(format!("Replica {node} serves, so {folder} on {machine} can be deleted."));
+        }
+    }
+
     async fn move_round(&mut self, round: &[Node], to: Option<&str>) -> Result<()> {
-        let placed = |node| &self.cluster.placement(node).expect("the caller has checked").machine;
-        let movers: Vec<_> = round.iter().copied().filter(|&n| to != Some(placed(n))).collect();
+        let has_arrived = |node| {
+            to.is_some_and(|to| self.cluster.is_on(node, to))
+                && self.cluster.check_addresses([node]).is_ok()
+        };
+        let movers: Vec<_> = round.iter().copied().filter(|&node| !has_arrived(node)).collect();
         if movers.is_empty() {
             return Ok(());
         }
         let destinations = self.destinations(to).await?;
         try_join_all(movers.iter().map(|&node| self.check_spare(node))).await?;
 
-        let (mut next, mut news) = (self.cluster.clone(), Vec::new());
+        let (mut plan, mut orders) = (self.cluster.clone(), Vec::new());
         for &node in &movers {
-            let to = placement::best_other_machine(&next, node, &destinations);
-            let to = &to.context("no other machine is up")?.name;
-            placement::move_seat(&mut next, node, to)?;
-            news.push(format!("Replica {node} moves from {} to {to}.", placed(node)));
+            let best = || Some(&*placement::best_other_machine(&plan, node, &destinations)?.name);
+            let to = to.or_else(best).context("no other machine is up")?;
+            orders.push((node, placement::plan_move(&mut plan, node, to)?));
         }
-        self.publish(next).await?;
-        news.into_iter().for_each(self.say);
+        let results = join_all(orders.into_iter().map(|(node, it)| self.order(node, it))).await;
+        let before = self.cluster.clone();
+        self.refresh().await?;
+        results.into_iter().collect::<Result<()>>()?;
+        // A leader may have stopped just after it answered, and its successor not yet know.
+        let is_unheard = |now: &Cluster, node| generation(now, node) == generation(&before, node);
+        while movers.iter().any(|&node| is_unheard(&self.cluster, node)) {
+            sleep(POLL).await;
+            self.refresh().await?;
+        }
+        Ok(())
+    }
+
+    /// Has the shard of `node` commit a move.
+    async fn order(&self, node: Node, order: Move) -> Result<()> {
+        self.relieve(node).await;
+        let start = Instant::now();
+        while let Err(error) = self.client.ask(node.shard, Request::Move(order.clone())).await {
+            if start.elapsed() > REFUSAL_MAX {
+                return Err(error).with_context(|| format!("cannot move replica {node}"));
+            }
+            sleep(POLL).await;
+        }
+        let from = &self.cluster.placement(node).expect("the caller has checked").machine;
+        (self.say)(format!("Replica {node} moves from {from} to {}.", order.machine));
         Ok(())
     }
 
@@ -160,7 +198,8 @@ impl Reshaper {
         }
     }
 
-    /// Fails unless the rest of `node`'s shard is a majority that is up and has its data.
+    /// Fails unless the rest of `node`'s shard is a majority that is up and has its data. Its
+    /// leader checks that too, but by then other shards may have moved their seats.
     async fn check_spare(&self, node: Node) -> Result<()> {
         let seats = usize::from(self.cluster.seat_count());
         ensure!(seats > 1, "a shard's only replica cannot move; use `backup` and `restore`");
@@ -174,65 +213,57 @@ impl Reshaper {
     }
 
     /// Waits until `node` has rejoined, and has applied all that its leader had a moment before.
-    async fn caught_up(&self, node: Node) {
+    async fn caught_up(&self, node: Node) -> Result<()> {
         let mut goal = None;
         loop {
+            let clash = "somebody else has moved a replica to the same port; run this again";
+            self.client.cluster().check_addresses([node]).ok().context(clash)?;
             let statuses = self.statuses(node.shard).await;
             let own =
                 statuses.iter().find(|each| each.node == node && each.role != Role::Rejoining);
             if own.zip(goal).is_some_and(|(own, goal)| own.applied_index >= goal) {
-                return;
+                return Ok(());
             }
             goal = survey::leader_among(statuses).map(|leader| leader.applied_index);
             sleep(POLL).await;
         }
     }
 
-    /// Makes `next` the next revision. Replicas that cannot be reached get it from their peers.
-    async fn publish(&mut self, mut next: Cluster) -> Result<()> {
-        next.revision += 1;
-        next.check()?;
-        let rival = |theirs: &Cluster| theirs.revision >= next.revision;
-        ensure!(
-            !self.described().await.iter().any(rival),
-            "somebody else is revising the cluster; let them finish, and run this again"
-        );
-        let moves = |node: &Node| next.placement(*node) != self.cluster.placement(*node);
-        join_all(next.nodes().filter(moves).map(|node| self.relieve(node))).await;
-        self.spread(next).await
+    /// Takes all that any replica knows, and passes it on to those that are behind.
+    async fn refresh(&mut self) -> Result<()> {
+        let copies = self.described().await;
+        let merged =
+            copies.iter().chain([&self.cluster]).cloned().reduce(|all, it| all.merged(&it));
+        let merged = merged.expect("ours is one");
+        if copies.iter().any(|copy| copy.digest() != merged.digest()) {
+            // Whoever misses this hears of it from a peer.
+            self.ask_all(Request::Reconfigure(Box::new(merged.clone()))).await;
+        }
+        self.adopt(merged)
     }
 
-    /// The operator's file is written first. If the news then reaches only a replica that dies, the
-    /// next run finishes this revision, and does not give its number and generations to another.
-    async fn spread(&mut self, next: Cluster) -> Result<()> {
-        self.save(&next)?;
+    /// Spreads a change to the machines. Replicas that cannot be reached get it from their peers.
+    async fn publish(&mut self, next: Cluster) -> Result<()> {
+        next.check()?;
         let replies = self.ask_all(Request::Reconfigure(Box::new(next.clone()))).await;
         if replies.iter().any(Result::is_ok) {
             return self.adopt(next);
         }
-        let errors: Vec<_> = replies.into_iter().filter_map(Result::err).collect();
-        if errors.iter().all(|error| error.effect == Effect::None) {
-            self.save(&self.cluster)?;
-        }
+        let errors = replies.into_iter().filter_map(Result::err);
         Err(most_telling(errors)).context("no replica took the change")
     }
 
-    fn save(&self, cluster: &Cluster) -> Result<()> {
-        self.file.iter().try_for_each(|file| write_cluster(file, cluster))
-    }
-
     fn adopt(&mut self, cluster: Cluster) -> Result<()> {
-        self.client = Client::new(cluster.clone(), self.options.clone())?;
-        self.cluster = cluster;
+        self.file.iter().try_for_each(|file| write_cluster(file, &cluster))?;
+        if cluster != self.cluster {
+            self.client = Client::new(cluster.clone(), self.options.clone())?;
+            self.cluster = cluster;
+        }
         Ok(())
     }
 
     async fn described(&self) -> Vec<Cluster> {
-        let cluster = |reply| match reply {
-            Ok(Reply::Cluster(cluster)) => Some(*cluster),
-            _ => None,
-        };
-        self.ask_all(Request::Describe).await.into_iter().filter_map(cluster).collect()
+        survey::cluster_files(&self.client).await
     }
 
     async fn ask_all(&self, request: Request) -> Vec<Result<Reply, Error>> {
@@ -243,6 +274,10 @@ impl Reshaper {
         let nodes = self.cluster.nodes().filter(|node| node.shard == shard);
         survey::statuses(&self.client, nodes).await
     }
+}
+
+fn generation(cluster: &Cluster, node: Node) -> u32 {
+    cluster.placement(node).expect("it was checked").generation
 }
 
 /// Whether `tollgate up` runs there, which its gateway shows.

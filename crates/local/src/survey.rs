@@ -2,7 +2,7 @@
 
 use futures::future::join_all;
 use tollgate_client::Client;
-use tollgate_wire::{Node, ReplicaStatus, Reply, Request, Role};
+use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role};
 
 /// The statuses of those of `nodes` that answer.
 pub(crate) async fn statuses(
@@ -14,6 +14,16 @@ pub(crate) async fn statuses(
         _ => None,
     };
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
+}
+
+/// The copies of the cluster file that replicas have, from those that answer.
+pub(crate) async fn cluster_files(client: &Client) -> Vec<Cluster> {
+    let ours = client.cluster();
+    let ask = async |node| match client.ask_node(node, Request::Describe).await {
+        Ok(Reply::Cluster(it)) if it.check().is_ok() && ours.is_same_cluster(&it) => Some(*it),
+        _ => None,
+    };
+    join_all(ours.nodes().map(ask)).await.into_iter().flatten().collect()
 }
 
 /// A leader that is cut off may not know that it has been replaced, so the highest term decides.

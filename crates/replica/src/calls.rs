@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tollgate_ledger::{Archive, Scope};
 use tollgate_wire::{Call, Fault, Refusal, Reply, Request};
 
-use crate::{Caller, Replica, Session, TokenId};
+use crate::{Caller, Replica, Session, TokenId, moves};
 
 const HOLD_MAX_MS: u64 = 3_600_000;
 
@@ -86,7 +86,17 @@ impl<A: Archive> Replica<A> {
                 return Err(Refusal::Invalid("this replica is rejoining; ask another".into()));
             }
             Request::Reconfigure(cluster) => {
-                self.reconfigure(now, *cluster).map(|()| Reply::Done)?
+                self.reconfigure(now, &cluster).map(|()| Reply::Done)?
+            }
+            Request::Move(order) => {
+                let secret = self.books().secret().expect("a leader has one");
+                match moves::plan(&order, (self.cluster(), self.node), &self.consensus, secret)? {
+                    None => Reply::Done,
+                    Some(next) => {
+                        let leader = self.leader.as_mut().expect("followers were turned away");
+                        return leader.propose_move(caller, &next).map(|()| None);
+                    }
+                }
             }
             Request::TrustDisk => {
                 tracing::warn!("an operator vouches for this disk");

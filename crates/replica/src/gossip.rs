@@ -1,4 +1,6 @@
-//! Spreading new revisions of the cluster file, so that a replica that was away finds the others.
+//! Spreading what is new in the cluster file, so that a replica that was away finds the others.
+//!
+//! Replicas tell each other a digest of their copies, and exchange and merge those that differ.
 
 use std::time::{Duration, Instant};
 
@@ -11,46 +13,47 @@ const REPLACED_PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Gossip {
     pub cluster: Cluster,
+    digest: u64,
     node: Node,
     turns: usize,
-    /// None while nobody has been told of this revision.
+    /// None while nobody has been told of this digest.
     told_at: Option<Instant>,
 }
 
 impl Gossip {
     pub fn new(cluster: Cluster, node: Node) -> Self {
-        Self { cluster, node, turns: 0, told_at: None }
+        Self { digest: cluster.digest(), cluster, node, turns: 0, told_at: None }
     }
 
-    /// Adopts `cluster` if it is a later revision of this very cluster. Says whether it was later.
-    pub fn adopt(&mut self, cluster: Cluster) -> Result<bool, Refusal> {
-        cluster.check().map_err(|flaw| Refusal::Invalid(flaw.to_string()))?;
-        let identity = |of: &Cluster| {
-            (of.id.clone(), of.dev, of.root_token(), of.shard_count(), of.seat_count())
-        };
-        let later = cluster.revision > self.cluster.revision;
-        if identity(&cluster) != identity(&self.cluster) {
-            Err(Refusal::Invalid("that file describes another cluster, or another shape".into()))
-        } else if cluster.revision == self.cluster.revision && cluster.shards != self.cluster.shards
+    /// The [`Cluster::digest`] of our copy.
+    pub fn digest(&self) -> u64 {
+        self.digest
+    }
+
+    /// Takes what is new in another copy of the cluster file. Says whether anything was.
+    pub fn merge(&mut self, theirs: &Cluster) -> Result<bool, Refusal> {
+        theirs.check().map_err(|flaw| Refusal::Invalid(flaw.to_string()))?;
+        if !self.cluster.is_same_cluster(theirs) || theirs.root_token() != self.cluster.root_token()
         {
-            Err(Refusal::Invalid("another change has taken that revision; start again".into()))
-        } else {
-            if later {
-                (self.cluster, self.told_at) = (cluster, None);
-            }
-            Ok(later)
+            let flaw = "that file describes another cluster, or another shape";
+            return Err(Refusal::Invalid(flaw.into()));
+        }
+        let merged = self.cluster.merged(theirs);
+        let is_news = merged != self.cluster;
+        if is_news {
+            (self.digest, self.cluster, self.told_at) = (merged.digest(), merged, None);
+        }
+        Ok(is_news)
+    }
+
+    /// Sends our copy to a peer whose own has this digest, unless they are the same.
+    pub fn offer(&self, to: Node, theirs: u64, out: &mut Output) {
+        if theirs != self.digest {
+            out.peers.push((to, Body::Cluster(Box::new(self.cluster.clone())).into()));
         }
     }
 
-    pub fn handle_revision(&self, from: Node, theirs: u64, out: &mut Output) {
-        if theirs < self.cluster.revision {
-            out.peers.push((from, Body::Cluster(Box::new(self.cluster.clone())).into()));
-        } else if theirs > self.cluster.revision {
-            self.tell(from, out);
-        }
-    }
-
-    /// Tells our revision to the seats of this shard and to the `neighbours` on others: to all of
+    /// Tells our digest to the seats of this shard and to the `neighbours` on others: to all of
     /// them when it is new, and otherwise now and then to one of each.
     ///
     /// A replica that consensus knows to be `replaced` keeps asking all, because it holds on to its
@@ -75,7 +78,7 @@ impl Gossip {
         }
     }
 
-    fn tell(&self, to: Node, out: &mut Output) {
-        out.peers.push((to, Body::Revision(self.cluster.revision).into()));
+    pub fn tell(&self, to: Node, out: &mut Output) {
+        out.peers.push((to, Body::ClusterDigest(self.digest).into()));
     }
 }

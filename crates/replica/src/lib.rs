@@ -15,6 +15,7 @@ mod gossip;
 mod leader;
 mod loans;
 mod message;
+mod moves;
 mod replica;
 mod routing;
 mod seating;

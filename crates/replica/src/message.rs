@@ -28,9 +28,9 @@ pub(crate) enum Body {
     Summons,
     /// The answer: it had committed this.
     Testimony(Position),
-    /// The revision of the sender's cluster file.
-    Revision(u64),
-    /// A later cluster file than the receiver's.
+    /// The digest of the sender's cluster file.
+    ClusterDigest(u64),
+    /// The sender's cluster file, which differs from the receiver's.
     Cluster(Box<Cluster>),
 }
 

@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
 use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Op, Term};
 use tollgate_wire::{
-    Cluster, Counters, LeaderStatus, Lot, Node, ReplicaStatus, Role, Settings, Trouble,
+    Cluster, Counters, Introduction, LeaderStatus, Lot, Node, ReplicaStatus, Role, Settings,
+    Trouble,
 };
 
 use crate::{
@@ -149,19 +150,27 @@ impl<A: Archive> Replica<A> {
         }
     }
 
-    /// Takes another revision of the cluster file, if it is later.
-    pub fn handle_cluster(&mut self, now: Instant, cluster: Cluster) {
-        if let Err(refusal) = self.reconfigure(now, cluster) {
-            tracing::warn!(%refusal, "ignored a cluster file");
+    /// Takes what is new in another copy of the cluster file. Says whether the copy was acceptable.
+    pub fn handle_cluster(&mut self, now: Instant, cluster: &Cluster) -> bool {
+        let merged = self.reconfigure(now, cluster);
+        merged.inspect_err(|refusal| tracing::warn!(%refusal, "ignored a cluster file")).is_ok()
+    }
+
+    /// A caller says that it holds a seat of this shard, by a move that this replica has missed.
+    /// It is believed if it bears the shard's seal.
+    pub fn handle_newcomer(&mut self, now: Instant, newcomer: &Introduction) {
+        let secret = self.books().secret().filter(|_| newcomer.node.shard == self.node.shard);
+        if let Some(cluster) = secret.and_then(|it| self.cluster().with_newcomer(newcomer, it)) {
+            self.handle_cluster(now, &cluster);
         }
     }
 
     pub(crate) fn reconfigure(
         &mut self,
         now: Instant,
-        cluster: Cluster,
+        cluster: &Cluster,
     ) -> Result<(), tollgate_wire::Refusal> {
-        if self.gossip.adopt(cluster)? {
+        if self.gossip.merge(cluster)? {
             self.consensus.set_generations(now, &generations(self.cluster(), self.node));
         }
         Ok(())
@@ -298,6 +307,12 @@ impl<A: Archive> Replica<A> {
         if let Some(leader) = &mut self.leader {
             leader.applied(&mut self.state.at(self.now), op);
         }
+        if let Op::Move(file) = op {
+            match postcard::from_bytes(file) {
+                Ok(cluster) => _ = self.handle_cluster(self.now, &cluster),
+                Err(error) => tracing::error!(%error, "cannot read a move; peers will tell of it"),
+            }
+        }
     }
 
     /// Whether it answers clients. It may have been deposed without knowing it.
@@ -357,6 +372,11 @@ impl<A: Archive> Replica<A> {
     /// The latest cluster file that it knows.
     pub fn cluster(&self) -> &Cluster {
         &self.gossip.cluster
+    }
+
+    /// Changes whenever [that file](Self::cluster) does.
+    pub fn cluster_digest(&self) -> u64 {
+        self.gossip.digest()
     }
 
     /// The last entry that it has applied.

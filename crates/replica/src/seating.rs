@@ -211,13 +211,14 @@ mod tests {
             let name = |number: usize| format!("m{}", number % 6);
             let machine =
                 |n| Machine { name: name(n), host: name(n), zone: name(n), gateway_port: 1 };
-            let placement = |n| Placement { machine: name(n), port: 2, generation: 0 };
+            let placement = |n| Placement::first(name(n), 2);
             let cluster = Cluster {
                 id: "ours".into(),
                 revision: 1,
                 dev: false,
                 root_token_hash: None,
                 restored_from: None,
+                machine_versions: Default::default(),
                 settings: Default::default(),
                 machines: (0..6).map(machine).collect(),
                 shards: (0..6)

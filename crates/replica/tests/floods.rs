@@ -82,13 +82,14 @@ impl Leader {
     /// Alice has money, and has paid Bob 3,000 times while somebody read the feed.
     fn start(flooders_scope: Scope) -> Self {
         let (root, flooder) = (Token::from("root"), Token::from("flooder"));
-        let seat = Placement { machine: "m".into(), port: 1, generation: 0 };
+        let seat = Placement::first("m", 1);
         let cluster = Cluster {
             id: "ours".into(),
             revision: 1,
             dev: false,
             root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
             restored_from: None,
+            machine_versions: Default::default(),
             settings: Settings { round_gap_us: 0, ..Settings::default() },
             machines: Vec::new(),
             shards: vec![Shard { seats: vec![seat] }; 2],

@@ -16,7 +16,11 @@ use tollgate_wire::{
 use tracing::info;
 
 use crate::{
-    Options, log_writer::LogWriter, net::Network, revision::RevisionFile, server::Server,
+    Options,
+    log_writer::LogWriter,
+    net::Network,
+    saved_cluster::SavedCluster,
+    server::{Server, log_departure},
     snapshot_writer::SnapshotWriter,
 };
 
@@ -29,10 +33,10 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
         let (shards, seats) = (given.shard_count(), given.seat_count());
         format!("there is no replica {node}: the cluster has {shards} shards of {seats} seats")
     })?;
-    let mut revisions = RevisionFile::new(dir);
-    let cluster = revisions.latest(given);
+    let mut saved_cluster = SavedCluster::read(dir);
+    let cluster = saved_cluster.combine(given, &placement.machine)?;
     if cluster.placement(node).map(|latest| latest.generation) != Some(placement.generation) {
-        info!(revision = cluster.revision, "this seat has moved; the data folder can be deleted");
+        log_departure(&cluster, node);
         return Ok(None);
     }
     let tls = tls(options, &cluster)?;
@@ -41,7 +45,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let Opened { books, snapshot, recovered, disk, log, snapshots, archive, folder, .. } =
         tollgate_storage::open(dir, &cluster, node)
             .with_context(|| format!("cannot run replica {node} in {}", dir.display()))?;
-    revisions.save(&cluster)?;
+    saved_cluster.save(&cluster)?;
     // Only now, so that until we can answer, callers are refused and try another replica.
     let network = Network::bind(cluster.clone(), node, tls.clone())?;
     let waker = Arc::new(network.waker()?);
@@ -52,15 +56,17 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let mut entropy = [0; 32];
     getrandom::fill(&mut entropy).map_err(|error| anyhow!("no random numbers: {error}"))?;
     let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
+    let replica = Replica::new(boot, archive, Instant::now());
     Ok(Some(Server {
         node,
-        replica: Replica::new(boot, archive, Instant::now()),
+        cluster_digest: replica.cluster_digest(),
+        replica,
         output: Default::default(),
         network,
         log: LogWriter::new(log, slow_sync, waker.clone())?,
         snapshots: SnapshotWriter::new(snapshots, waker)?,
         folder,
-        revisions,
+        saved_cluster,
         faults: Default::default(),
         stop,
     }))

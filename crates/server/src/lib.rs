@@ -15,7 +15,7 @@ mod boot;
 mod faults;
 mod log_writer;
 mod net;
-mod revision;
+mod saved_cluster;
 mod server;
 mod snapshot_writer;
 
@@ -26,7 +26,7 @@ use tollgate_wire::{Cluster, Node};
 /// Which replica to run, and with what.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// The cluster file. If the data folder has seen a later revision, that one counts.
+    /// The cluster file. It is merged with what the data folder has learnt.
     pub cluster: Cluster,
     /// Which of its replicas.
     pub node: Node,
@@ -43,7 +43,7 @@ pub struct Options {
 pub enum Exit {
     /// It was sent SIGTERM or SIGINT, and handed over what it could.
     Drained,
-    /// The cluster has given its seat to another. It must not be started again.
+    /// Its seat has gone to another replica, or to another address. It must not be started again.
     Moved,
 }
 

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use tollgate_ledger::ANTICIPATED_MAX;
 use tollgate_replica::{Haste, Output, PeerMessage, Replica};
 use tollgate_storage::{DiskArchive, Folder};
-use tollgate_wire::{Call, Node};
+use tollgate_wire::{Call, Cluster, Node};
 use tracing::{info, warn};
 
 use crate::{
@@ -23,7 +23,7 @@ use crate::{
     faults::Faults,
     log_writer::LogWriter,
     net::{Incoming, Network},
-    revision::RevisionFile,
+    saved_cluster::SavedCluster,
     snapshot_writer::SnapshotWriter,
 };
 
@@ -47,7 +47,9 @@ pub struct Server {
     pub log: LogWriter,
     pub snapshots: SnapshotWriter,
     pub folder: Folder,
-    pub revisions: RevisionFile,
+    pub saved_cluster: SavedCluster,
+    /// The digest of the cluster file that was last saved, and given to the network.
+    pub cluster_digest: u64,
     pub faults: Faults,
     pub stop: Arc<AtomicBool>,
 }
@@ -71,7 +73,7 @@ impl Server {
             }
             self.receive(now)?;
             self.replica.poll(Instant::now(), wall_ms(), &mut self.output);
-            let has_moved = self.follow_revision()?;
+            let has_moved = self.follow_cluster()?;
             self.send();
             let sent_at = Instant::now();
             let has_synced = self.store()?;
@@ -116,7 +118,8 @@ impl Server {
                 Incoming::PeerGone(node, generation) => {
                     self.replica.handle_peer_gone(now, node, generation);
                 }
-                Incoming::Cluster(cluster) => self.replica.handle_cluster(now, *cluster),
+                Incoming::Cluster(cluster) => _ = self.replica.handle_cluster(now, &cluster),
+                Incoming::Newcomer(newcomer) => self.replica.handle_newcomer(now, &newcomer),
                 Incoming::Call(session, call) => {
                     if is_dev {
                         self.faults.handle_call(session, &call);
@@ -135,17 +138,20 @@ impl Server {
         Ok(())
     }
 
-    /// Saves a new revision of the cluster file before anything that relies on it is sent.
+    /// Saves a change to the cluster file before anything that relies on it is sent.
     /// Returns whether it takes this replica's seat away.
-    fn follow_revision(&mut self) -> Result<bool> {
-        let (old, new) = (self.network.cluster(), self.replica.cluster());
-        if new.revision == old.revision {
+    fn follow_cluster(&mut self) -> Result<bool> {
+        let digest = self.replica.cluster_digest();
+        if std::mem::replace(&mut self.cluster_digest, digest) == digest {
             return Ok(false);
         }
-        self.revisions.save(new)?;
+        let (old, new, node) = (self.network.cluster(), self.replica.cluster(), self.node);
+        self.saved_cluster.save(new)?;
         info!(revision = new.revision, "the cluster file has been revised");
-        let has_moved = new.placement(self.node) != old.placement(self.node);
-        if !has_moved {
+        let has_moved = new.has_moved(node, old);
+        if has_moved {
+            log_departure(new, node);
+        } else {
             self.network.reconfigure(Instant::now(), new.clone());
         }
         Ok(has_moved)
@@ -199,6 +205,12 @@ impl Server {
         let replica = self.faults.cut_off;
         move |node| Some(node.shard) == shard || Some(node) == replica
     }
+}
+
+/// Says why this process no longer serves as `node`.
+pub fn log_departure(cluster: &Cluster, node: Node) {
+    let (host, port) = cluster.address(node).expect("the cluster has that seat");
+    info!("this seat has moved to {host}:{port}; keep this data folder until that replica serves");
 }
 
 /// Everything on the shard waits for a leader's turn, so a long one is worth a line in the log.

@@ -9,12 +9,12 @@ use tollgate_ledger::ShardId;
 use tollgate_wire::{Caps, Request};
 
 use crate::{
-    agenda::{Agenda, MS, Micros, SECOND},
+    agenda::{Agenda, FOREVER, MS, Micros, SECOND},
     dice::Dice,
     paths::Counted,
     plan::Plan,
     workload::Workload,
-    world::{Damage, Ends, HostId, Moment, Stop, Weather, World, trace},
+    world::{Damage, Edit, Ends, HostId, Moment, Stop, Weather, World, trace},
 };
 
 /// The longest that an ordinary fault lasts.
@@ -52,6 +52,16 @@ pub enum Fault {
     /// Entries reach a bare majority; one of those forgets, and the rest of them go away.
     Trap,
     MoveSeat,
+    /// Two operators move seats of one shard at about the same time, perhaps the very same seat.
+    RivalMoves,
+    /// A host is down until all is healed, while other seats of its shard move.
+    MissMoves,
+    /// A host is restarted with an edited copy of the cluster's first file.
+    OldFile,
+    /// A machine is copied to another address, and later the old copy comes back.
+    OldCopy,
+    /// One seat and generation are given to two machines.
+    Twin,
     HandOver,
     /// An operator lowers one of a shard's caps, or puts it back.
     SetCap,
@@ -65,6 +75,8 @@ enum Step {
     Pounce(Moment, HostId),
     /// The second half of the trap: this one forgets, and these go away.
     Spring(HostId, Vec<HostId>),
+    /// An operator moves this host's seat, without looking at what others are moving.
+    Move(HostId),
 }
 
 pub struct Nemesis {
@@ -113,6 +125,7 @@ impl Nemesis {
                 Step::Strike(fault, victim) => _ = self.strike(world, workload, fault, victim),
                 Step::Pounce(moment, host) => self.pounce(world, workload, moment, host),
                 Step::Spring(forgetful, others) => self.spring(world, forgetful, others),
+                Step::Move(id) => _ = move_carelessly(world, id),
             }
         }
     }
@@ -189,7 +202,11 @@ impl Nemesis {
             Fault::RestoreCopy => made = self.damage(world, id, Damage::RestoreCopy, lasting / 4),
             Fault::RollBack => made = self.damage(world, id, Damage::RollBack, lasting / 4),
             Fault::Trap => made = self.lay_trap(world, node.shard),
-            Fault::MoveSeat => made = self.move_seat(world, id),
+            Fault::MoveSeat => made = move_seat(world, id),
+            Fault::RivalMoves => made = self.move_twice(world, id),
+            Fault::MissMoves => made = self.miss_moves(world, id),
+            Fault::OldFile => made = self.restart_with_old_file(world, id),
+            Fault::OldCopy | Fault::Twin => made = self.duplicate(world, fault, id, lasting),
             Fault::HandOver => {
                 let to =
                     self.dice.chance(0.5).then(|| self.dice.below(world.shape.seats.into()) as u8);
@@ -283,13 +300,42 @@ impl Nemesis {
         may
     }
 
-    fn move_seat(&mut self, world: &mut World, id: HostId) -> bool {
-        let may = may_spoil(world, id) && world.hosts.len() < Ends::HOSTS_MAX;
+    fn move_twice(&mut self, world: &mut World, id: HostId) -> bool {
+        let other = self.dice.pick(&world.seated(world.hosts[id].node.shard));
+        self.agenda.add(world.now + self.dice.scale(1..200 * MS) - 1, Step::Move(other));
+        move_seat(world, id)
+    }
+
+    fn miss_moves(&mut self, world: &mut World, away: HostId) -> bool {
+        let mut others = world.seated(world.hosts[away].node.shard);
+        others.retain(|&id| id != away);
+        // Of fewer seats, none can move while one is away.
+        let may = world.shape.seats == 5;
         if may {
-            world.move_seat(world.hosts[id].node);
-            for told in self.some_of(&world.seated(world.hosts[id].node.shard)) {
-                world.operate(told, Request::Reconfigure(Box::new(world.cluster.clone())));
+            world.stop(away, Stop::PowerCut, FOREVER);
+            for id in others {
+                self.agenda.add(world.now + self.dice.within(0..2 * SECOND), Step::Move(id));
             }
+        }
+        may
+    }
+
+    fn restart_with_old_file(&mut self, world: &mut World, id: HostId) -> bool {
+        let edit = self.dice.pick(&[Edit::Nothing, Edit::WrongAddresses, Edit::EmptyFolder]);
+        let may = edit != Edit::EmptyFolder || may_spoil(world, id);
+        if may {
+            world.restart_with_old_file(id, edit);
+        }
+        may
+    }
+
+    fn duplicate(&mut self, world: &mut World, fault: Fault, id: HostId, lasting: Micros) -> bool {
+        let may = may_spoil(world, id) && world.has_room() && world.is_uncontested(id);
+        if may && fault == Fault::OldCopy {
+            world.readdress(id, lasting);
+        } else if may {
+            let unaware = Ends::of((0..world.hosts.len()).filter(|_| self.dice.chance(0.5)));
+            world.start_twin(id, self.dice.chance(0.5), unaware);
         }
         may
     }
@@ -334,6 +380,16 @@ impl Nemesis {
     fn some_of(&mut self, hosts: &[HostId]) -> Vec<HostId> {
         hosts.iter().copied().filter(|_| self.dice.chance(0.35)).collect()
     }
+}
+
+fn move_seat(world: &mut World, id: HostId) -> bool {
+    may_spoil(world, id) && world.has_room() && world.move_seat(world.hosts[id].node)
+}
+
+/// It is for the shard's leader to refuse a move that would leave too few disks.
+fn move_carelessly(world: &mut World, id: HostId) -> bool {
+    let node = world.hosts[id].node;
+    world.lacks_only_moved_disks(node) && world.has_room() && world.move_seat(node)
 }
 
 /// Whether the shard could repair this host's disk as well as those that are bad already.

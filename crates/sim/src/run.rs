@@ -165,6 +165,7 @@ impl Run {
         self.workload.begin(&mut self.world);
         self.nemesis = Some(Nemesis::new(plan, self.world.now, dice));
         self.pass(plan.duration);
+        self.world.correct_mistakes();
         self.nemesis.take().expect("it was just set")
     }
 

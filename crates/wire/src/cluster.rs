@@ -1,10 +1,20 @@
 //! The cluster file: which replica runs where. It holds no secret, and every machine has a copy.
 
-use std::{collections::BTreeSet, fmt, str::FromStr};
+mod merge;
+mod seats;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    str::FromStr,
+};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{ShardId, TokenHash};
 
+pub use self::seats::{Introduction, Recognition};
 use crate::Settings;
 
 /// A replica's place within its shard, from zero. Seat 0 leads whenever it can.
@@ -42,7 +52,7 @@ impl FromStr for Node {
 pub struct Cluster {
     /// Random, so that nothing of another cluster is mistaken for this one's.
     pub id: String,
-    /// Goes up with each change. The highest wins.
+    /// Goes up with each change. It decides whose settings count, and nothing else.
     pub revision: u64,
     /// A dev cluster is open, listens on loopback only, and takes faults.
     #[serde(default)]
@@ -57,6 +67,10 @@ pub struct Cluster {
     pub settings: Settings,
     /// The machines.
     pub machines: Vec<Machine>,
+    /// By name, how often a machine has been added, removed or given another address. Tollgate
+    /// keeps these counts, and they are not to be edited.
+    #[serde(default)]
+    pub machine_versions: BTreeMap<String, u32>,
     /// The shards, in order.
     pub shards: Vec<Shard>,
 }
@@ -102,12 +116,27 @@ pub struct Placement {
     /// Goes up each time the seat moves, which fences out its earlier holders.
     #[serde(default)]
     pub generation: u32,
+    /// Shows that the shard itself gave this generation to this machine. Generation 0 has none.
+    pub seal: Option<String>,
+}
+
+impl Placement {
+    /// Where a seat is in a new cluster.
+    pub fn first(machine: impl Into<String>, port: u16) -> Self {
+        Self { machine: machine.into(), port, generation: 0, seal: None }
+    }
 }
 
 /// What is wrong with a cluster file.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the cluster file is wrong: {0}")]
 pub struct BadCluster(pub String);
+
+impl BadCluster {
+    fn moved_by_hand(node: Node) -> Self {
+        Self(format!("replica {node} has been moved by hand; undo that, and use `tollgate move`"))
+    }
+}
 
 impl Cluster {
     /// The most shards that a cluster can have.
@@ -145,9 +174,19 @@ impl Cluster {
         self.machine(&self.placement(node)?.machine)
     }
 
+    /// Whether there is such a replica, and it is on this machine.
+    pub fn is_on(&self, node: Node, machine: &str) -> bool {
+        self.placement(node).is_some_and(|placement| placement.machine == machine)
+    }
+
     /// A replica's host and port, if there is such a replica.
     pub fn address(&self, node: Node) -> Option<(&str, u16)> {
         Some((&self.machine_of(node)?.host, self.placement(node)?.port))
+    }
+
+    /// Whether a replica has another holder or another address here than it had `before`.
+    pub fn has_moved(&self, node: Node, before: &Self) -> bool {
+        (self.placement(node), self.address(node)) != (before.placement(node), before.address(node))
     }
 
     /// The hash of the root token, if the cluster has tokens and TLS.
@@ -173,18 +212,20 @@ impl Cluster {
         if names.len() < self.machines.len() {
             return wrong("two machines have the same name".into());
         }
-        let mut taken: BTreeSet<_> =
-            self.machines.iter().map(|each| (each.host.as_str(), each.gateway_port)).collect();
         for node in self.nodes() {
-            let Some((host, port)) = self.address(node) else {
+            let Some((host, _)) = self.address(node) else {
                 return wrong(format!("replica {node} is on a machine that is not listed"));
             };
-            if !taken.insert((host, port)) {
-                return wrong(format!("{host}:{port} is used twice"));
+            if !self.is_sealed(node, self.placement(node).expect("it has an address")) {
+                return Err(BadCluster::moved_by_hand(node));
             }
             if self.dev && !host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback()) {
                 return wrong(format!("a dev cluster runs on loopback only, not on {host}"));
             }
+        }
+        // Two shards may later commit moves to one port. That must stop one replica, and not all.
+        if self.epoch() == 1 {
+            self.check_addresses(self.nodes())?;
         }
         if !self.dev && self.settings.simulated_rtt_us > 0 {
             return wrong("simulated_rtt_us is for dev clusters only".into());
@@ -193,6 +234,19 @@ impl Cluster {
             return wrong("retention_hours must be at least 24, except on a dev cluster".into());
         }
         self.settings.flaw().map_or(Ok(()), |flaw| wrong(flaw.into()))
+    }
+
+    /// Fails if one of `nodes` shares its host and port with another replica, or with a gateway.
+    pub fn check_addresses(&self, nodes: impl IntoIterator<Item = Node>) -> Result<(), BadCluster> {
+        let gateways = self.machines.iter().map(|each| (each.host.as_str(), each.gateway_port));
+        let mut users = BTreeMap::<_, u32>::new();
+        for address in self.nodes().filter_map(|node| self.address(node)).chain(gateways) {
+            *users.entry(address).or_default() += 1;
+        }
+        match nodes.into_iter().filter_map(|node| self.address(node)).find(|it| users[it] > 1) {
+            Some((host, port)) => Err(BadCluster(format!("{host}:{port} is used twice"))),
+            None => Ok(()),
+        }
     }
 }
 

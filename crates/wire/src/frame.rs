@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Node, spare::Purpose};
+use crate::{Introduction, Node, spare::Purpose};
 
 /// Changes whenever any message does.
 pub const VERSION: u32 = 3;
@@ -28,16 +28,19 @@ pub struct Hello {
     pub cluster: Option<String>,
     /// The replica that it means to reach, if it knows.
     pub to: Option<Node>,
-    /// Which replica it is, and in which generation of that seat. A client is none.
-    pub from: Option<(Node, u32)>,
-    /// The revision of its cluster file, or 0.
-    pub revision: u64,
+    /// Which replica it is, and which process. A client is none.
+    pub from: Option<(Box<Introduction>, ProcessId)>,
+    /// The [epoch](crate::Cluster::epoch) of its cluster file, or 0.
+    pub epoch: u64,
     /// Only for a client that may open a spare connection.
     pub purpose: Option<Purpose>,
 }
 
-/// The answer to a [`Hello`]: the revision of the replica's cluster file, or why it will hang up.
-/// A replica that is turned away, and has an earlier revision, is sent the cluster file next.
+/// Random, and new each time that a replica starts. It tells a replica from its clone.
+pub type ProcessId = u64;
+
+/// The answer to a [`Hello`]: the epoch of the replica's cluster file, or why it will hang up.
+/// A replica that is turned away, and has an earlier epoch, is sent the cluster file next.
 pub type Welcome = Result<u64, String>;
 
 /// Bytes that are not a frame. The connection cannot go on.

@@ -18,13 +18,15 @@ mod token;
 mod trouble;
 
 pub use buffer::Buffer;
-pub use cluster::{BadCluster, Cluster, Machine, Node, Placement, Seat, Shard};
+pub use cluster::{
+    BadCluster, Cluster, Introduction, Machine, Node, Placement, Recognition, Seat, Shard,
+};
 pub use hint::Hint;
 pub use reply::{
     Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, Refusal, Reply,
     Response,
 };
-pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Request, after_flaw};
+pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
 pub use settings::Settings;
 pub use status::{Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role};
 pub use ticket::{BadTicket, Seal, Ticket};

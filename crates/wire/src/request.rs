@@ -100,7 +100,8 @@ pub enum Request {
     Status,
     /// Any replica, no token: gives its `Cluster` file, which holds no secret.
     Describe,
-    /// Any replica: takes a later revision of the cluster file, and spreads it. Gives `Done`.
+    /// Any replica: merges this copy of the cluster file with its own, and spreads what is new.
+    /// Gives `Done`.
     Reconfigure(Box<Cluster>),
     /// Any replica: overrides `strict`, and trusts its disk. Gives `Done`.
     TrustDisk,
@@ -111,6 +112,21 @@ pub enum Request {
     Set(Vec<(String, Option<u64>)>),
     /// Gives `Done` if the token has this scope, and does nothing else.
     Authorize(Scope),
+    /// Gives one of the shard's seats to a new replica. Gives `Done` once that has committed.
+    Move(Move),
+}
+
+/// An order to move a seat. It is carried out at most once, however often it is sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    /// The seat to move.
+    pub seat: Seat,
+    /// The generation that is to end. The order is refused if somebody else has ended it.
+    pub generation: u32,
+    /// The name of the machine that gets the seat, which must be in the cluster file already.
+    pub machine: String,
+    /// The new replica's port.
+    pub port: u16,
 }
 
 impl Request {
@@ -140,6 +156,7 @@ impl Request {
             | Self::Set(_)
             | Self::HandOver(_)
             | Self::Reconfigure(_)
+            | Self::Move(_)
             | Self::TrustDisk
             | Self::Fault(_) => Scope::Admin,
         })

@@ -58,12 +58,19 @@ pub async fn run_move(MoveArgs { replicas, to, common }: MoveArgs) -> Result<Exi
 pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Result<Exit> {
     common
         .reshape(async |reshaper| {
+            if reshaper.cluster().has_removed(&machine) {
+                return Ok(());
+            }
             reshaper.machine(&machine)?;
             let mut to = None;
             if let Some(with) = &with {
                 let name = with.split('=').next();
                 ensure!(name != Some(&machine), "a successor needs a name of its own");
                 to = Some(common.destination(reshaper, with).await?);
+            }
+            // An interrupted run may have left replicas there that have yet to catch up.
+            if let Some(to) = &to {
+                reshaper.move_seats(nodes_on(reshaper.cluster(), to), Some(to)).await?;
             }
             reshaper.move_seats(nodes_on(reshaper.cluster(), &machine), to.as_deref()).await?;
             reshaper.remove_machine(&machine).await

@@ -36,7 +36,7 @@ pub async fn run(args: Args) -> Result<Exit> {
     args.logging.start();
     let stop = signals::stop()?;
     let cluster = read_cluster(&args.cluster)?;
-    let mut host = Host::open(launch(&args, &cluster)?, cluster)?;
+    let mut host = Host::open(launch(&args, &cluster)?, cluster).await?;
     host.check_ports()?;
     if !tcp::has_short_timers() {
         tracing::warn!(

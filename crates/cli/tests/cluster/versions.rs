@@ -17,7 +17,7 @@ async fn another_version_of_the_protocol_or_of_the_folder_is_named() {
     let dev = Dev::start(1, 3).await;
     let cluster = dev.cluster();
     dev.caught_up(NODE).await;
-    for from in [None, Some((Node { seat: 2, ..NODE }, 0))] {
+    for from in [None, cluster.introduction(Node { seat: 2, ..NODE }).map(|it| (it.into(), 1))] {
         let hello = Hello { version: 99, from, ..Raw::hello(cluster, NODE) };
         let mut raw = Raw::to_replica(cluster, NODE, None).await.unwrap();
         let why = raw.greet(&hello).await.unwrap().unwrap_err();

@@ -51,7 +51,7 @@ use tollgate_consensus::Consensus;
 use tollgate_ledger::{Amount, Batch, Books, Op, ShardId, Term, WalletId};
 use tollgate_speculation::{Inlets, Limits, Speculation};
 use tollgate_wire::{
-    BATCH_MAX, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings,
+    BATCH_MAX, Cluster, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings,
 };
 
 pub(crate) use self::link::LinkMessage;
@@ -113,6 +113,8 @@ pub(crate) struct Leader {
     /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
     /// for if it is an `Open`.
     errands: VecDeque<(Permit, Vec<WalletId>)>,
+    /// Who asked for the move that is uncommitted, if one is.
+    mover: Option<Caller>,
     /// The last checkpoint proposed, when that was, and who waits for which.
     checkpoint: u64,
     checkpoint_at: Instant,
@@ -157,6 +159,7 @@ impl Leader {
             handover: Handover::new(seat, seats),
             retention,
             errands: VecDeque::new(),
+            mover: None,
             checkpoint: books.checkpoint(),
             checkpoint_at: now,
             auditors: Vec::new(),
@@ -323,6 +326,19 @@ impl Leader {
         Ok(())
     }
 
+    /// Proposes the cluster file `next`, in which one of this shard's seats has moved.
+    pub fn propose_move(&mut self, caller: Caller, next: &Cluster) -> Result<(), Refusal> {
+        if self.mover.is_some() {
+            return Err(Refusal::Invalid("another move on this shard is being committed".into()));
+        }
+        let mut file = Vec::new();
+        tollgate_ledger::encode(next, &mut file);
+        self.mover = Some(caller);
+        self.propose(Op::Move(file.into()));
+        self.rounds.hurry();
+        Ok(())
+    }
+
     fn begin_errand(&mut self, permit: Permit, wallets: Vec<WalletId>) {
         self.errands.push_back((permit, wallets));
         self.rounds.hurry();
@@ -390,6 +406,9 @@ impl Leader {
             }
             // Whoever showed its ticket is asking again.
             Op::Supersede(_) => {}
+            Op::Move(_) => {
+                cx.out.answer(self.mover.take().expect("it was asked for"), Ok(Reply::Done));
+            }
             Op::Cut(_) => self.pending_cuts.applied(cx.books, &self.speculation),
             Op::Settle(..) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) => {}
         }
@@ -455,6 +474,7 @@ impl Leader {
             .chain(self.reads.into_callers())
             .chain(self.scheduler.into_callers())
             .chain(self.feeds.into_callers())
+            .chain(self.mover)
             .chain(self.errands.into_iter().map(|(permit, _)| permit.caller))
             .chain(self.auditors.into_iter().map(|(permit, _)| permit.caller));
         callers.for_each(|caller| out.answer(caller, Err(Refusal::Deposed(successor))));

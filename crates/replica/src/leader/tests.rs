@@ -155,13 +155,14 @@ fn bulk_reads_leave_room_for_a_single_one() {
 
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
 fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
-    let shard = Shard { seats: vec![Placement { machine: "m".into(), port: 1, generation: 0 }] };
+    let shard = Shard { seats: vec![Placement::first("m", 1)] };
     let cluster = Cluster {
         id: "ours".into(),
         revision: 1,
         dev: false,
         root_token_hash: Some(blake3::Hash::from(root.hash()).to_string()),
         restored_from: None,
+        machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),
         shards: vec![shard; 2],

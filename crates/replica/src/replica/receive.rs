@@ -37,10 +37,15 @@ impl<A: Archive> Replica<A> {
                 self.state.out.peers.push((from, Body::Testimony(testimony).into()));
             }
             (Body::Testimony(committed), false) => self.consensus.handle_testimony(committed),
-            (Body::Revision(theirs), _) => {
-                self.gossip.handle_revision(from, theirs, &mut self.state.out)
+            (Body::ClusterDigest(theirs), _) => {
+                self.gossip.offer(from, theirs, &mut self.state.out)
             }
-            (Body::Cluster(cluster), _) => self.handle_cluster(now, *cluster),
+            (Body::Cluster(theirs), _) => {
+                let is_acceptable = self.handle_cluster(now, &theirs);
+                if is_acceptable {
+                    self.gossip.offer(from, theirs.digest(), &mut self.state.out);
+                }
+            }
             _ => {}
         }
     }
@@ -70,6 +75,8 @@ impl<A: Archive> Replica<A> {
         } else if message.seeks_leader() {
             let redirect = Body::Link(LinkMessage::Redirect(self.leadership()));
             self.state.out.peers.push((from, redirect.into()));
+            // The leader may have moved, and the caller not know where to.
+            self.gossip.tell(from, &mut self.state.out);
         }
     }
 

@@ -8,13 +8,14 @@ use super::*;
 
 /// Seat 0 of a shard of `seats`, which has run for ten seconds on a committed log of `entries`.
 fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
-    let seat = Placement { machine: "m".into(), port: 1, generation: 0 };
+    let seat = Placement::first("m", 1);
     let cluster = Cluster {
         id: "ours".into(),
         revision: 1,
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),
         shards: vec![Shard { seats: vec![seat; seats] }],

@@ -8,13 +8,14 @@ use super::*;
 use crate::message::Body;
 
 fn cluster(shards: usize) -> Cluster {
-    let seat = Placement { machine: "m".into(), port: 1, generation: 0 };
+    let seat = Placement::first("m", 1);
     Cluster {
         id: "ours".into(),
         revision: 1,
         dev: false,
         root_token_hash: None,
         restored_from: None,
+        machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),
         shards: vec![Shard { seats: vec![seat; 5] }; shards],

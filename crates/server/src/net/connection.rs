@@ -18,6 +18,10 @@ pub enum Party {
     Stranger,
     /// We have dialled it, and it has not welcomed us.
     Dialled(Node),
+    /// A replica of our shard that we have dialled has welcomed us, and now dials us back.
+    Checking(Node),
+    /// It has called as this replica of our shard, and we are dialling that replica back.
+    Unconfirmed(Node),
     /// It has turned us away. A later cluster file may follow, which would explain why.
     Unwelcoming(Node),
     Peer(Node),
@@ -31,7 +35,14 @@ pub enum Party {
 
 impl Party {
     pub fn is_replica(self) -> bool {
-        matches!(self, Self::Dialled(_) | Self::Unwelcoming(_) | Self::Peer(_))
+        match self {
+            Self::Dialled(_)
+            | Self::Checking(_)
+            | Self::Unconfirmed(_)
+            | Self::Unwelcoming(_)
+            | Self::Peer(_) => true,
+            Self::Stranger | Self::Client { .. } | Self::Spare(_) => false,
+        }
     }
 }
 
@@ -87,9 +98,10 @@ impl Connection {
         self.unsent_bytes() == 0 && !self.stream.has_unsent()
     }
 
-    /// A client that does not read its responses is not read from.
+    /// A client that does not read its responses is not read from, nor is an unconfirmed replica.
     pub fn is_paused(&self) -> bool {
-        !self.party.is_replica() && self.unsent_bytes() >= CLIENT_PAUSE_BYTES
+        matches!(self.party, Party::Unconfirmed(_))
+            || (!self.party.is_replica() && self.unsent_bytes() >= CLIENT_PAUSE_BYTES)
     }
 
     pub fn next_wake(&self) -> Option<Instant> {

@@ -5,16 +5,15 @@ use std::{io::ErrorKind, net::SocketAddr, time::Instant};
 use mio::net::TcpStream;
 use rustls::ServerConnection;
 use tollgate_wire::{
-    Node,
+    Introduction, Recognition,
     frame::{self, BadFrame, Hello, VERSION, Welcome},
     spare::Purpose,
 };
 
 use super::{
-    Hangup, Id, Message, Network,
+    Hangup, Id, Incoming, Message, Network,
     connection::Party,
     limits::{ACCEPTS_PER_TURN, GREETING_BYTES_MAX, GREETING_TIMEOUT, STRANGERS_MAX},
-    stream::Stream,
 };
 
 impl<M: Message> Network<M> {
@@ -65,25 +64,34 @@ impl<M: Message> Network<M> {
             }
             (other, _) => return Err(other.err().unwrap_or(BadFrame::Malformed).into()),
         };
-        let checked = self.check(&hello, &self.connections[&id].stream);
-        let party = checked.and_then(|()| match (hello.from, hello.purpose) {
-            (Some((node, _)), _) => Ok(self.add_peer(now, id, node)),
-            (None, Some(Purpose::Spare(name))) => self.add_spare(id, name),
-            (None, Some(Purpose::Main(name))) => self.add_client(now, id, Some(name)),
-            (None, None) => self.add_client(now, id, None),
-        });
-        let is_behind = hello.from.is_some() && hello.revision < self.cluster.revision;
-        let party = party.map_err(|why| self.turn_away(id, why, is_behind))?;
-        let welcome: Welcome = Ok(self.cluster.revision);
+        let is_behind = hello.from.is_some() && hello.epoch < self.cluster.epoch();
+        let party =
+            self.identify(now, id, &hello).map_err(|why| self.turn_away(id, why, is_behind))?;
+        let welcome: Welcome = Ok(self.cluster.epoch());
         let connection = self.connection(id);
         (connection.party, connection.deadline, connection.has_frames) = (party, None, true);
         connection.output.push_frame(&welcome);
         self.strangers.remove(&id);
         self.plan_write(id);
-        Ok(())
+        match hello.from {
+            Some((caller, process)) => self.receive_peer(now, id, &caller, process),
+            None => Ok(()),
+        }
     }
 
-    fn check(&self, hello: &Hello, stream: &Stream) -> Result<(), String> {
+    fn identify(&mut self, now: Instant, id: Id, hello: &Hello) -> Result<Party, String> {
+        self.check_destination(hello)?;
+        match (&hello.from, hello.purpose) {
+            (Some((caller, _)), _) => {
+                self.check_seat(id, caller).map(|()| Party::Unconfirmed(caller.node))
+            }
+            (None, Some(Purpose::Spare(name))) => self.add_spare(id, name),
+            (None, Some(Purpose::Main(name))) => self.add_client(now, id, Some(name)),
+            (None, None) => self.add_client(now, id, None),
+        }
+    }
+
+    fn check_destination(&self, hello: &Hello) -> Result<(), String> {
         let (ours, me) = (&self.cluster.id, self.node);
         if let Some(theirs) = hello.cluster.as_ref().filter(|theirs| *theirs != ours) {
             return Err(format!(
@@ -93,30 +101,29 @@ impl<M: Message> Network<M> {
         if let Some(to) = hello.to.filter(|to| *to != me) {
             return Err(format!("this is replica {me}, not {to}; check the cluster file"));
         }
-        match hello.from {
-            Some(_) if hello.cluster.is_none() || hello.to.is_none() => {
-                Err("a replica must say which cluster and replica it means to reach".into())
-            }
-            Some((node, generation)) => self.check_seat(node, generation, stream),
-            None => Ok(()),
-        }
-    }
-
-    fn check_seat(&self, node: Node, generation: u32, stream: &Stream) -> Result<(), String> {
-        let Some(placement) = self.cluster.placement(node).filter(|_| node != self.node) else {
-            return Err(format!("this replica has no peer {node}"));
-        };
-        if generation != placement.generation {
-            return Err(format!(
-                "seat {node} is in generation {}, not {generation}, by revision {} of the cluster file",
-                placement.generation, self.cluster.revision
-            ));
-        }
-        if !stream.is_replica_on(&placement.machine) {
-            let machine = &placement.machine;
-            return Err(format!("only the replica certificate of {machine} may speak as {node}"));
+        if hello.from.is_some() && (hello.cluster.is_none() || hello.to.is_none()) {
+            return Err("a replica must say which cluster and replica it means to reach".into());
         }
         Ok(())
+    }
+
+    fn check_seat(&mut self, id: Id, caller: &Introduction) -> Result<(), String> {
+        let (node, machine) = (caller.node, &caller.placement.machine);
+        if node == self.node {
+            return Err(format!("this replica has no peer {node}"));
+        }
+        match self.cluster.recognise(caller) {
+            Recognition::Refused(why) => Err(why),
+            _ if !self.connections[&id].stream.is_replica_on(machine) => {
+                Err(format!("only the replica certificate of {machine} may speak as {node}"))
+            }
+            Recognition::Newcomer => {
+                // If the replica finds its seal genuine, its next call is welcome.
+                self.incoming.push(Incoming::Newcomer(Box::new(caller.clone())));
+                Err(format!("this replica has not yet heard that {node} has moved to {machine}"))
+            }
+            Recognition::Holder | Recognition::Readdressed => Ok(()),
+        }
     }
 
     /// Says why, as far as the socket takes it at once. The cluster file is no secret, and lets a

@@ -7,6 +7,7 @@
 //! and no turn looks at the others.
 
 mod agenda;
+mod callback;
 mod clients;
 mod connection;
 mod greeting;
@@ -30,13 +31,14 @@ use std::{
     vec,
 };
 
+use anyhow::anyhow;
 use foldhash::HashMap;
 use mio::{
     Events, Interest, Poll, Token, Waker,
     net::{TcpListener, TcpStream},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tollgate_wire::{Call, Cluster, Node, tcp, tls::ReplicaTls};
+use tollgate_wire::{Call, Cluster, Introduction, Node, frame::ProcessId, tcp, tls::ReplicaTls};
 use tracing::debug;
 
 use self::{
@@ -72,6 +74,8 @@ pub enum Incoming<M> {
     PeerGone(Node, u32),
     /// A peer has turned us away, and shown its cluster file.
     Cluster(Box<Cluster>),
+    /// A caller was turned away because it has a later generation than we know for its seat.
+    Newcomer(Box<Introduction>),
     Call(Id, Call),
     ClientGone(Id),
 }
@@ -85,6 +89,7 @@ impl<M> Incoming<M> {
 pub struct Network<M> {
     cluster: Cluster,
     node: Node,
+    process: ProcessId,
     tls: Option<ReplicaTls>,
     simulated_rtt: Duration,
 
@@ -120,6 +125,7 @@ impl<M: Message> Network<M> {
             clients_max: limits::clients_max(cluster.nodes().count()),
             cluster,
             node,
+            process: getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?,
             tls,
             poll,
             events: Events::with_capacity(EVENTS_PER_TURN),
@@ -297,7 +303,11 @@ impl<M: Message> Network<M> {
                 self.clients -= 1;
                 self.connections.entry(main).and_modify(|main| main.spare = None);
             }
-            Party::Dialled(node) | Party::Unwelcoming(node) | Party::Peer(node) => {
+            Party::Unconfirmed(node) => self.forget_caller(id, node),
+            Party::Dialled(node)
+            | Party::Checking(node)
+            | Party::Unwelcoming(node)
+            | Party::Peer(node) => {
                 self.remove_peer(now, id, node, &hangup);
             }
         }

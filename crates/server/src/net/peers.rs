@@ -25,6 +25,7 @@ use tollgate_wire::{
 
 use super::{
     Hangup, Id, Incoming, Message, Network,
+    callback::Callback,
     connection::Party,
     limits::{
         GREETING_BYTES_MAX, PEER_BYTES_MAX, PEER_READS_PER_TURN, PEER_SQUEEZED_BYTES_MAX,
@@ -47,11 +48,12 @@ const REDIALS_MAX: u32 = 3;
 /// The ways to one peer.
 #[derive(Default)]
 pub struct Route {
-    dialled: Option<Id>,
-    accepted: Option<Id>,
+    pub dialled: Option<Id>,
+    pub accepted: Option<Id>,
+    pub callback: Callback,
     /// Dials that have failed since the last welcome.
     failures: u32,
-    dial_after: Option<Instant>,
+    pub dial_after: Option<Instant>,
     /// The dials that have skipped the pause, and when the first did.
     redials: Option<(u32, Instant)>,
 }
@@ -93,11 +95,12 @@ impl<M: Message> Network<M> {
     pub fn reconfigure(&mut self, now: Instant, cluster: Cluster) {
         let old = std::mem::replace(&mut self.cluster, cluster);
         for node in old.nodes() {
-            let new = (self.cluster.placement(node), self.cluster.address(node));
-            if new != (old.placement(node), old.address(node))
+            if self.cluster.has_moved(node, &old)
                 && let Some(route) = self.routes.remove(&node)
             {
-                for id in [route.dialled, route.accepted].into_iter().flatten() {
+                for id in
+                    [route.dialled, route.accepted, route.callback.caller()].into_iter().flatten()
+                {
                     self.close(now, id, Hangup::Superseded);
                 }
             }
@@ -122,7 +125,7 @@ impl<M: Message> Network<M> {
         }
     }
 
-    fn dial(&mut self, now: Instant, node: Node) -> Option<Id> {
+    pub(super) fn dial(&mut self, now: Instant, node: Node) -> Option<Id> {
         let (host, port) = self.cluster.address(node)?;
         let route = self.routes.entry(node).or_default();
         if route.dial_after.is_some_and(|time| now < time) {
@@ -141,12 +144,13 @@ impl<M: Message> Network<M> {
 
     fn connect(&mut self, to: Node, address: SocketAddr, deadline: Instant) -> Result<Id, Hangup> {
         let placement = |node| self.cluster.placement(node).expect("the cluster has that seat");
+        let own = self.cluster.introduction(self.node).expect("the cluster has that seat");
         let hello = Hello {
             version: VERSION,
             cluster: Some(self.cluster.id.clone()),
             to: Some(to),
-            from: Some((self.node, placement(self.node).generation)),
-            revision: self.cluster.revision,
+            from: Some((Box::new(own), self.process)),
+            epoch: self.cluster.epoch(),
             purpose: None,
         };
         let tls = self.tls.as_ref().map(|tls| {
@@ -160,11 +164,12 @@ impl<M: Message> Network<M> {
     }
 
     /// Takes `id` as the connection that `node` has dialled. It would not have, had it another.
-    pub(super) fn add_peer(&mut self, now: Instant, id: Id, node: Node) -> Party {
+    pub(super) fn add_peer(&mut self, now: Instant, id: Id, node: Node) {
+        let connection = self.connection(id);
+        (connection.party, connection.deadline) = (Party::Peer(node), None);
         if let Some(earlier) = self.routes.entry(node).or_default().accepted.replace(id) {
             self.close(now, earlier, Hangup::Superseded);
         }
-        Party::Peer(node)
     }
 
     /// Forgets a connection with `node` that has closed.
@@ -173,7 +178,9 @@ impl<M: Message> Network<M> {
         route.accepted.take_if(|accepted| *accepted == id);
         if route.dialled.take_if(|dialled| *dialled == id).is_some() {
             route.back_off(now);
+            self.retry_callback(now, node);
         }
+        let route = self.routes.entry(node).or_default();
         if route.dialled.or(route.accepted).is_some() {
             return;
         }
@@ -221,6 +228,13 @@ impl<M: Message> Network<M> {
                 let welcome = connection.input.pop_frame(GREETING_BYTES_MAX)?;
                 return Ok(welcome.map(|each| self.handle_welcome(now, id, node, each)).is_some());
             }
+            Party::Checking(node) => {
+                let step = connection.input.pop_frame(GREETING_BYTES_MAX)?;
+                return Ok(step
+                    .map(|each| self.handle_callback_step(now, id, node, each))
+                    .is_some());
+            }
+            Party::Unconfirmed(_) => None,
             Party::Unwelcoming(_) => {
                 let cluster: Option<Box<Cluster>> = connection.input.pop_frame(FRAME_BYTES_MAX)?;
                 let is_ours = |cluster: &Cluster| cluster.id == self.cluster.id;
@@ -234,10 +248,25 @@ impl<M: Message> Network<M> {
     }
 
     fn handle_welcome(&mut self, now: Instant, id: Id, node: Node, welcome: Welcome) {
+        if welcome.is_ok() && node.shard == self.node.shard {
+            self.connection(id).party = Party::Checking(node);
+        } else {
+            self.finish_dial(now, id, node, welcome.map(drop));
+        }
+    }
+
+    /// The replica that we have dialled has accepted us, or said why it will not.
+    pub(super) fn finish_dial(
+        &mut self,
+        now: Instant,
+        id: Id,
+        node: Node,
+        verdict: Result<(), String>,
+    ) {
         let connection = self.connections.get_mut(&id).expect("it is open");
         let route = self.routes.entry(node).or_default();
-        match welcome {
-            Ok(_) => {
+        match verdict {
+            Ok(()) => {
                 (connection.party, connection.deadline) = (Party::Peer(node), None);
                 route.failures = 0;
             }

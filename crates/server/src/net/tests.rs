@@ -128,7 +128,7 @@ fn cluster() -> Cluster {
         zone: "a".into(),
         gateway_port: 0,
     };
-    let seat = |n| Placement { machine: format!("m{n}"), port: 0, generation: 0 };
+    let seat = |n| Placement::first(format!("m{n}"), 0);
     let mut machines: Vec<_> = (0..3).map(machine).collect();
     machines[1].gateway_port = 1;
     Cluster {
@@ -137,6 +137,7 @@ fn cluster() -> Cluster {
         dev: false,
         root_token_hash: None,
         restored_from: None,
+        machine_versions: Default::default(),
         settings: Default::default(),
         machines,
         shards: vec![Shard { seats: (0..3).map(seat).collect() }],
@@ -149,9 +150,14 @@ fn hello() -> Hello {
         cluster: Some("ours".into()),
         to: Some(node(0)),
         from: None,
-        revision: 0,
+        epoch: 0,
         purpose: None,
     }
+}
+
+fn posing_as(node: Node) -> Option<(Box<Introduction>, ProcessId)> {
+    let seat_0 = cluster().introduction(Node { seat: 0, ..node })?;
+    Some((Box::new(Introduction { node, ..seat_0 }), 1))
 }
 
 fn ping() -> Call {
@@ -249,12 +255,90 @@ fn a_certificate_speaks_only_for_the_seats_of_its_machine() {
 fn a_replaced_replica_is_turned_away_and_shown_why() {
     let mut all = Shardlet::open();
     let mut later = all.networks[0].cluster.clone();
-    later.revision += 1;
-    later.shards[0].seats[1].generation += 1;
+    later.move_seat(node(1), "m1", 2, &[0; 32]);
     all.networks[0].reconfigure(Instant::now(), later.clone());
     all.send(1, 0, "I am back");
     all.run_until(|all| all.received[1].contains(&Incoming::Cluster(later.clone().into())));
     assert_eq!(all.received[0], []);
+}
+
+#[test]
+fn a_newcomer_is_not_heard_until_the_replica_has_believed_it() {
+    for (certificate, is_passed_on) in [(2, true), (1, false)] {
+        let mut all = Shardlet::secure([0, certificate, 2]);
+        let mut later = all.networks[1].cluster.clone();
+        later.move_seat(node(1), "m2", later.shards[0].seats[1].port, &[0; 32]);
+        all.networks[1].reconfigure(Instant::now(), later.clone());
+        all.send(1, 0, "I am new");
+        all.run_until(|all| all.networks[1].connections.is_empty());
+        let newcomer = Incoming::Newcomer(later.introduction(node(1)).unwrap().into());
+        assert_eq!(all.received[0], Vec::from_iter(is_passed_on.then_some(newcomer)));
+    }
+}
+
+impl Shardlet {
+    /// Starts a fourth process, with the cluster file of seat 1 and a port that nobody knows.
+    fn clone_seat_1(&mut self) {
+        let mut clone = Network::bind(cluster(), node(1), None).unwrap();
+        clone.reconfigure(Instant::now(), self.networks[1].cluster.clone());
+        self.networks.push(clone);
+        self.received.push(Vec::new());
+    }
+
+    fn is_turned_away(&mut self, from: usize) -> bool {
+        self.send(from, 0, "from the clone");
+        let pause = self.networks[from].routes[&node(0)].dial_after;
+        pause.is_some_and(|until| until > Instant::now() + Duration::from_millis(500))
+    }
+
+    fn heard_by_0(&self) -> Vec<&str> {
+        let heard = self.received[0].iter().filter_map(|incoming| match incoming {
+            Incoming::Peer(_, text) => Some(text.as_str()),
+            _ => None,
+        });
+        heard.collect()
+    }
+}
+
+#[test]
+fn a_clone_is_never_heard_whether_it_calls_before_or_after_the_replica() {
+    for is_first in [true, false] {
+        let mut all = Shardlet::open();
+        all.clone_seat_1();
+        if is_first {
+            all.run_until(|all| all.is_turned_away(3));
+        }
+        all.send(1, 0, "genuine");
+        all.run_until_heard(0, 1, "genuine");
+        all.run_until(|all| all.is_turned_away(3));
+        all.send(0, 1, "answer");
+        all.run_until_heard(1, 0, "answer");
+        assert_eq!(all.heard_by_0(), ["genuine"]);
+    }
+}
+
+#[test]
+fn nor_is_it_heard_while_the_replica_is_down() {
+    let mut all = Shardlet::open();
+    all.clone_seat_1();
+    all.networks.remove(1);
+    all.run_until(|all| all.is_turned_away(2));
+    assert_eq!(all.heard_by_0(), [""; 0]);
+}
+
+#[test]
+fn a_restarted_peer_is_heard_though_its_old_connections_were_never_closed() {
+    let mut all = Shardlet::open();
+    all.send(1, 0, "before");
+    all.run_until_heard(0, 1, "before");
+    let old = all.networks.remove(1);
+    let (cluster, _still_open) = (old.cluster, old.connections);
+    drop(old.listener);
+    all.networks.insert(1, Network::bind(cluster, node(1), None).unwrap());
+    all.send(1, 0, "after");
+    all.run_until_heard(0, 1, "after");
+    all.send(0, 1, "answer");
+    all.run_until_heard(1, 0, "answer");
 }
 
 #[test]
@@ -265,8 +349,8 @@ fn a_wrong_hello_is_told_what_is_wrong() {
         (framed(&(99u32, "a hello of the future")), "not 99"),
         (framed(&Hello { cluster: Some("theirs".into()), ..hello() }), "cluster ours, not"),
         (framed(&Hello { to: Some(node(1)), ..hello() }), "replica 0.0, not 0.1"),
-        (framed(&Hello { from: Some((node(7), 0)), ..hello() }), "no peer 0.7"),
-        (framed(&Hello { from: Some((node(0), 0)), ..hello() }), "no peer 0.0"),
+        (framed(&Hello { from: posing_as(node(7)), ..hello() }), "no peer 0.7"),
+        (framed(&Hello { from: posing_as(node(0)), ..hello() }), "no peer 0.0"),
     ] {
         let words = all.last_words(all.connect(&[bytes, framed(&ping())].concat()));
         let welcome: Welcome = frame::decode(&mut &words[..], usize::MAX).unwrap().unwrap();

@@ -3,7 +3,8 @@
 //! The oracle sees each record that any replica writes, and each sync. From those it keeps one
 //! committed log a shard (`log`), and what that log means for the money (`truth`). Every replica's
 //! books (`replicas`), every answer (`answers`) and all pending value (`speculation`) are held
-//! against these in the very turn in which they appear. It can also go back to a checkpoint, for a
+//! against these in the very turn in which they appear, and so is every cluster file (`seats`).
+//! It can also go back to a checkpoint, for a
 //! cluster that is restored from a backup (`restore`).
 //!
 //! It keeps the first violation and looks no further, since the rest would follow from that one.
@@ -14,6 +15,7 @@ mod log;
 mod replicas;
 mod restore;
 mod retention;
+mod seats;
 mod speculation;
 mod truth;
 
@@ -21,14 +23,14 @@ use std::{collections::BTreeMap, fmt, ops::RangeInclusive, time::Instant};
 
 use foldhash::HashMap;
 use tollgate_consensus::Write;
-use tollgate_ledger::{MemoryArchive, ShardId};
+use tollgate_ledger::{MemoryArchive, ShardId, Term};
 use tollgate_replica::{Output, Session};
 use tollgate_storage::Opened;
 use tollgate_wire::{Cluster, Node, Request, Settings};
 
 use self::{
-    answers::Question, funding::Funding, log::Log, replicas::Observed, speculation::Attempts,
-    truth::Truth,
+    answers::Question, funding::Funding, log::Log, replicas::Observed, seats::Seats,
+    speculation::Attempts, truth::Truth,
 };
 use crate::{
     agenda::Micros,
@@ -83,6 +85,7 @@ pub struct Oracle {
     truth: Truth,
     attempts: Attempts,
     funding: Funding,
+    seats: Seats,
     hosts: BTreeMap<HostId, Observed>,
     questions: HashMap<(Session, u64), Question>,
 }
@@ -103,6 +106,7 @@ impl Oracle {
             truth: Truth::new(shards),
             attempts: Attempts::default(),
             funding: Funding::default(),
+            seats: Seats::default(),
             hosts: BTreeMap::new(),
             questions: HashMap::default(),
         }
@@ -162,6 +166,21 @@ impl Oracle {
             }
             oracle.check_lots(host, now)
         });
+    }
+
+    /// A host's cluster file changes from `before` to `next`.
+    pub fn revised(&mut self, host: &Host, before: &Cluster, next: &Cluster) {
+        self.check(|oracle| oracle.check_cluster_file(host, before, next));
+    }
+
+    /// The cluster files of the moves that have committed since the last call.
+    pub fn take_moves(&mut self) -> Vec<Cluster> {
+        std::mem::take(&mut self.seats.fresh)
+    }
+
+    /// The term of a shard's last commit.
+    pub fn committed_term(&self, shard: ShardId) -> Term {
+        self.logs[usize::from(shard)].last().term
     }
 
     /// Whether any receipt is unsettled.

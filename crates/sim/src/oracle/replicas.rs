@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Instant};
 
 use tollgate_consensus::{Disk, Entry, Record, Write};
-use tollgate_ledger::{Archive, Batch, MemoryArchive};
+use tollgate_ledger::{Archive, Batch, MemoryArchive, Op};
 use tollgate_storage::Opened;
 
 use super::{Check, Oracle, ensure, speculation::Tenure};
@@ -139,7 +139,13 @@ impl Oracle {
             self.logs[usize::from(shard)].commit(*position)?;
             let batch = if data.is_empty() { Some(Batch::default()) } else { Batch::decode(data) };
             ensure!(batch.is_some(), "encoding", "{position:?} cannot be read");
-            self.commit(shard, *position, &batch.unwrap_or_default())?;
+            let batch = batch.unwrap_or_default();
+            for op in &batch.ops {
+                if let Op::Move(file) = op {
+                    self.check_move(shard, file)?;
+                }
+            }
+            self.commit(shard, *position, &batch)?;
         }
         Ok(())
     }

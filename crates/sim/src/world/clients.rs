@@ -13,9 +13,7 @@ use tollgate_ledger::ShardId;
 use tollgate_replica::Session;
 use tollgate_wire::{Call, Node, Reply, Request, Response, Seat, frame};
 
-use super::{
-    Event, HostId, Shape, World, host::generation, network::CLIENTS, process::Input, trace,
-};
+use super::{Event, HostId, Shape, World, network::CLIENTS, process::Input, trace};
 use crate::agenda::{Alarm, FOREVER, Micros};
 
 const OUTSTANDING_MAX: usize = 10_000;
@@ -225,9 +223,8 @@ impl World {
     fn address(&self, node: Node) -> HostId {
         let running =
             self.hosts.iter().filter(|it| it.node.shard == node.shard && it.process.is_some());
-        let known = running.map(|host| generation(&host.cluster, node)).max();
-        let holder = known.and_then(|known| self.holders_of(node).get(known as usize));
-        holder.copied().unwrap_or_else(|| self.holder(node))
+        let known = running.filter_map(|host| host.routes.get(&node).copied()).max();
+        known.unwrap_or_else(|| self.holder(node))
     }
 
     fn hang_up(&mut self, line: usize, seat: Seat) {

@@ -1,7 +1,7 @@
 //! A machine that holds a seat: its disk, its clock, and the starts and stops of its process.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -9,7 +9,7 @@ use tollgate_consensus::Disk;
 use tollgate_ledger::MemoryArchive;
 use tollgate_replica::{Boot, Replica};
 use tollgate_storage::{Error, MemoryDisk};
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Introduction, Node};
 
 use super::{
     Event, Moment, Stop, World,
@@ -53,8 +53,16 @@ pub struct Host {
     pub generation: u32,
     /// Whether its disk has been tampered with, or is new, and it has not caught up since.
     pub doubtful: bool,
+    /// Whether a move has brought it, and it has never joined.
+    pub(super) is_newcomer: bool,
+    /// Its own part of the cluster file, as it was first started.
+    pub(super) introduction: Introduction,
     /// Its own copy of the cluster file.
     pub(super) cluster: Cluster,
+    /// Whether that says that its seat is elsewhere, or an operator has stopped it for good.
+    pub(super) has_left: bool,
+    /// The host that its frames for each replica go to.
+    pub(super) routes: BTreeMap<Node, HostId>,
     pub(super) disk: MemoryDisk,
     /// Older states of the disk.
     pub(super) backups: VecDeque<MemoryDisk>,
@@ -109,7 +117,11 @@ impl Host {
             node,
             generation: generation(&cluster, node),
             doubtful: false,
+            is_newcomer: false,
+            introduction: cluster.introduction(node).expect("it has a seat"),
             cluster,
+            has_left: false,
+            routes: BTreeMap::new(),
             disk: MemoryDisk::default(),
             backups: VecDeque::new(),
             full_until: 0,
@@ -134,15 +146,15 @@ impl Host {
             && self.full_until.max(self.slow.0) <= now
     }
 
-    /// Whether its own cluster file says that its seat has gone to another.
-    pub(super) fn knows_it_is_replaced(&self) -> bool {
-        generation(&self.cluster, self.node) != self.generation
+    /// Whether it is running, and not paused.
+    pub(super) fn is_awake(&self, now: Micros) -> bool {
+        self.process.as_ref().is_some_and(|process| process.paused_until <= now)
     }
 }
 
 impl std::fmt::Display for Host {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}{}", self.node, "'".repeat(self.generation as usize))
+        write!(f, "{}{}#{}", self.node, "'".repeat(self.generation as usize), self.id)
     }
 }
 
@@ -171,6 +183,29 @@ impl World {
         }
     }
 
+    /// Saves a host's copy of the cluster file.
+    pub(super) fn set_cluster_file(&mut self, id: HostId, file: Cluster) {
+        let host = &mut self.hosts[id];
+        let own = file.introduction(host.node).expect("it has a seat");
+        let is_old_copy = own.machine.host != host.introduction.machine.host;
+        if is_old_copy && !host.has_left && own.placement == host.introduction.placement {
+            self.oracle.paths.hit(Path::OldCopyLeft);
+        }
+        host.has_left |= is_old_copy || own.placement != host.introduction.placement;
+        host.cluster = file;
+        self.find_addresses_for(id);
+    }
+
+    /// Works out again where every host's frames go.
+    pub(super) fn find_addresses(&mut self) {
+        (0..self.hosts.len()).for_each(|id| self.find_addresses_for(id));
+    }
+
+    fn find_addresses_for(&mut self, id: HostId) {
+        let route = |node| Some((node, self.find_address(id, node)?));
+        self.hosts[id].routes = self.cluster.nodes().filter_map(route).collect();
+    }
+
     /// Replaces any earlier plan to start the host.
     pub(super) fn start_after(&mut self, id: HostId, wait: Micros) {
         self.hosts[id].start_at = self.now + wait;
@@ -179,7 +214,7 @@ impl World {
 
     fn start(&mut self, id: HostId) {
         let host = &mut self.hosts[id];
-        if host.knows_it_is_replaced() {
+        if host.has_left {
             return;
         }
         host.powered = true;

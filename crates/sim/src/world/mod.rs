@@ -8,6 +8,7 @@ mod clients;
 mod guard;
 mod host;
 mod network;
+mod operator;
 mod process;
 mod trouble;
 
@@ -23,12 +24,14 @@ pub use self::{
     clients::News,
     host::{EPOCH_MS, Host, HostId},
     network::{Ends, Weather},
+    operator::Edit,
     trouble::{Damage, Stop},
 };
 use self::{
     clients::{ClientEvent, Clients},
     host::HostEvent,
     network::Network,
+    operator::Operator,
 };
 use crate::{
     agenda::{Agenda, Micros},
@@ -89,8 +92,9 @@ pub struct World {
     /// The last checkpoint that any replica has cut.
     pub checkpoint: u64,
     pub tracing: bool,
-    /// By shard and seat: its holders, in order of generation.
+    /// By shard and seat: its holders, oldest first.
     holders: Vec<Vec<Vec<HostId>>>,
+    operator: Operator,
     clients: Clients,
     network: Network,
     agenda: Agenda<Event>,
@@ -136,6 +140,7 @@ impl World {
             checkpoint: 0,
             tracing: false,
             holders: vec![vec![Vec::new(); shape.seats.into()]; shape.shards.into()],
+            operator: Operator::new(cluster_file(&shape)),
             clients: Clients::new(&shape),
             network: Network::new(&shape, dice.fork()),
             agenda: Agenda::default(),
@@ -144,7 +149,7 @@ impl World {
             shape,
         };
         for node in world.cluster.nodes() {
-            let id = world.add_host(node);
+            let id = world.add_host(node, world.cluster.clone());
             let (position, books, archive) = world.oracle.foundation(node.shard);
             let founded =
                 world.hosts[id].disk.found_from(&world.cluster, node, position, books, archive);
@@ -235,11 +240,12 @@ impl World {
         &self.holders[usize::from(node.shard)][usize::from(node.seat)]
     }
 
-    fn add_host(&mut self, node: Node) -> HostId {
+    fn add_host(&mut self, node: Node, file: Cluster) -> HostId {
         let id = self.hosts.len();
         let pace = 1_000 - self.shape.drift + self.dice.within(0..2 * self.shape.drift + 1);
-        self.hosts.push(Host::new(id, node, self.cluster.clone(), self.origin, pace));
+        self.hosts.push(Host::new(id, node, file, self.origin, pace));
         self.holders[usize::from(node.shard)][usize::from(node.seat)].push(id);
+        self.find_addresses();
         let wait = self.dice.within(0..4 * self.shape.latency);
         self.start_after(id, wait);
         id
@@ -255,28 +261,20 @@ impl World {
 }
 
 fn cluster_file(shape: &Shape) -> Cluster {
-    let machine = Machine {
-        name: "here".into(),
-        host: "127.0.0.1".into(),
-        zone: "here".into(),
-        gateway_port: 0,
-    };
-    let mut ports = 1..;
-    let mut placement = |_| Placement {
-        machine: machine.name.clone(),
-        port: ports.next().expect("there are enough ports"),
-        generation: 0,
-    };
-    let shard = |_| Shard { seats: (0..shape.seats).map(&mut placement).collect() };
+    let count = usize::from(shape.shards) * usize::from(shape.seats);
+    let machines: Vec<_> = (0..count).map(operator::machine).collect();
+    let seat = |machine: &Machine| Placement::first(&machine.name, operator::PORT);
+    let shard = |machines: &[Machine]| Shard { seats: machines.iter().map(seat).collect() };
     let cluster = Cluster {
         id: "simulated".into(),
         revision: 1,
         dev: true,
         root_token_hash: None,
         restored_from: None,
+        machine_versions: Default::default(),
         settings: shape.settings.clone(),
-        shards: (0..shape.shards).map(shard).collect(),
-        machines: vec![machine],
+        shards: machines.chunks(shape.seats.into()).map(shard).collect(),
+        machines,
     };
     cluster.check().expect("the shape is one that an operator may choose");
     cluster

@@ -32,7 +32,7 @@ impl Ends {
         Self(hosts.into_iter().fold(0, |set, id| set | 1 << id))
     }
 
-    fn has(self, end: usize) -> bool {
+    pub(super) fn has(self, end: usize) -> bool {
         self.0 >> end & 1 == 1
     }
 }

@@ -1,17 +1,20 @@
 //! One run of the server around one replica: its turns, its writes and its frames.
 
-use std::{collections::BTreeMap, io, mem, time::Instant};
+use std::{io, mem, time::Instant};
 
 use tollgate_consensus::{Position, Write};
 use tollgate_ledger::{MemoryArchive, Status};
 use tollgate_replica::{Output, PeerMessage, Replica, Session, Snapshot};
 use tollgate_storage::{Folder, Log, MemoryDisk, Snapshots};
-use tollgate_wire::{Call, Cluster, Node, Reply, Request, Role, frame};
+use tollgate_wire::{
+    Call, Cluster, Introduction, Node, Recognition, Reply, Request, Role, Trouble, frame,
+};
 
 use super::{
     Event, HostId, Moment, Stop, World,
     guard::guarded,
     host::{Host, HostEvent, RESTART_AFTER, generation},
+    operator::OPERATOR,
     trace,
 };
 use crate::{
@@ -34,6 +37,7 @@ pub(super) enum Input {
     Synced(u64),
     SnapshotSaved(Position),
     Cluster(Box<Cluster>),
+    Newcomer(Box<Introduction>),
     Drain,
 }
 
@@ -59,8 +63,8 @@ pub(super) struct Process {
     syncing: Vec<Write>,
     waiting: Vec<Write>,
     saving: Option<Snapshot>,
-    /// The holders of seats that have connected to it, if they are later than the first.
-    heirs: BTreeMap<Node, u32>,
+    /// The digest of the cluster file that it last saved.
+    cluster_digest: u64,
 }
 
 impl Process {
@@ -71,6 +75,7 @@ impl Process {
         folder: Folder,
     ) -> Self {
         Self {
+            cluster_digest: replica.cluster_digest(),
             replica,
             log,
             snapshots,
@@ -84,7 +89,6 @@ impl Process {
             syncing: Vec::new(),
             waiting: Vec::new(),
             saving: None,
-            heirs: BTreeMap::new(),
         }
     }
 
@@ -122,7 +126,8 @@ impl Process {
                 Input::SessionClosed(session) => replica.handle_session_closed(session),
                 Input::Synced(number) => replica.handle_synced(number),
                 Input::SnapshotSaved(position) => replica.handle_snapshot_saved(now, position),
-                Input::Cluster(cluster) => replica.handle_cluster(now, *cluster),
+                Input::Cluster(cluster) => _ = replica.handle_cluster(now, &cluster),
+                Input::Newcomer(newcomer) => replica.handle_newcomer(now, &newcomer),
                 Input::Drain => replica.drain(now),
             }
         }
@@ -161,25 +166,49 @@ impl World {
     }
 
     pub(super) fn receive_frame(&mut self, id: HostId, from: HostId, frame: &[u8]) {
-        let (sender, theirs) = (self.hosts[from].node, self.hosts[from].generation);
-        let host = &mut self.hosts[id];
-        let Some(process) = &mut host.process else {
+        if self.hosts[id].process.is_none() {
             return self.receive_dial(id, from);
-        };
-        if theirs > 0 {
-            let known = process.heirs.entry(sender).or_default();
-            *known = theirs.max(*known);
         }
-        // The server would not let the frame in either. Here the replica has to cope with it.
-        if theirs < generation(&host.cluster, sender)
-            && let Some(at) = self.network.arrival(self.now, id, from)
-        {
-            let refusal = HostEvent::TurnedAway(Box::new(host.cluster.clone()));
-            self.agenda.add(at, Event::Host(from, refusal));
+        let sender = self.hosts[from].node;
+        if self.hosts[id].routes.get(&sender) != Some(&from) && !self.admit(id, from) {
+            return;
         }
+        let host = &self.hosts[id];
         match frame::decode(&mut &*frame, frame::FRAME_BYTES_MAX) {
             Ok(Some(message)) => self.deliver(id, Input::Peer(sender, message)),
             _ => self.oracle.fail("encoding", format!("{host} cannot read a frame from {sender}")),
+        }
+    }
+
+    /// Does what the server does with a caller that is not the one whom it would dial for that seat.
+    /// Says whether the replica gets the caller's frame.
+    fn admit(&mut self, id: HostId, from: HostId) -> bool {
+        let (host, caller) = (&self.hosts[id], &self.hosts[from]);
+        let (node, is_own_shard) = (caller.node, caller.node.shard == host.node.shard);
+        match host.cluster.recognise(&caller.introduction) {
+            Recognition::Refused(_) => {
+                let is_behind = caller.cluster.epoch() < host.cluster.epoch();
+                if is_behind && let Some(at) = self.network.arrival(self.now, id, from) {
+                    let refusal = HostEvent::TurnedAway(Box::new(host.cluster.clone()));
+                    self.agenda.add(at, Event::Host(from, refusal));
+                }
+                // The server would not let this in either. Here the replica has to cope with it.
+                caller.generation < generation(&host.cluster, node)
+            }
+            Recognition::Newcomer => {
+                let introduction = Box::new(caller.introduction.clone());
+                self.deliver(id, Input::Newcomer(introduction));
+                if self.hosts[id].routes.get(&node) == Some(&from) {
+                    self.oracle.paths.hit(Path::NewcomerBelieved);
+                }
+                false
+            }
+            // It is dialled back, and does not answer.
+            Recognition::Holder if is_own_shard => false,
+            Recognition::Holder | Recognition::Readdressed => {
+                self.hosts[id].routes.insert(node, from);
+                true
+            }
         }
     }
 
@@ -307,6 +336,7 @@ impl World {
         }
         for (session, response, _) in &out.clients {
             trace!(self, "{} tells {session} {response:?}", self.hosts[id]);
+            self.operator.was_refused |= *session == OPERATOR && response.result.is_err();
             self.respond(*session, response);
         }
         let process = self.hosts[id].process.as_mut().expect("it is running");
@@ -320,10 +350,7 @@ impl World {
     }
 
     fn send_frame(&mut self, id: HostId, to: Node, message: &PeerMessage) {
-        let host = &self.hosts[id];
-        let heir = host.process.as_ref().and_then(|process| process.heirs.get(&to).copied());
-        let known = generation(&host.cluster, to).max(heir.unwrap_or(0));
-        let Some(&peer) = self.holders_of(to).get(known as usize) else { return };
+        let Some(&peer) = self.hosts[id].routes.get(&to) else { return };
         let mut frame = self.encode(message);
         self.network.garble(self.now, &mut frame);
         let [first, second] = self.network.carry(self.now, id, peer);
@@ -352,22 +379,35 @@ impl World {
 
     /// Does what the server does between turns: it may stop, and otherwise sets its alarm.
     fn end_turn(&mut self, id: HostId, now: Instant) {
+        self.follow_moves();
         self.note_rejoining(id, now);
+        self.save_cluster_file(id);
         let host = &mut self.hosts[id];
         let process = host.process.as_mut().expect("it is running");
-        if process.replica.cluster().revision != host.cluster.revision {
-            host.cluster = process.replica.cluster().clone();
-        }
         let (deadline, down_for) = process.terminating.unwrap_or((FOREVER, 0));
         let drained = process.terminating.is_some() && process.replica.is_drained();
         let wake = host.clock.when(process.replica.next_wake()).min(deadline);
         process.hasty_turns = if wake <= self.now { process.hasty_turns + 1 } else { 0 };
         if process.hasty_turns > HASTY_TURNS_MAX {
             self.give_up(id, "P11", "spins");
-        } else if drained || self.now >= deadline || host.knows_it_is_replaced() {
+        } else if drained || self.now >= deadline || host.has_left {
             self.stop(id, Stop::Kill, down_for);
+        } else if process.replica.trouble() == Some(Trouble::Superseded) {
+            // The operator restarts it, as its status asks. The other may then meet the same fate.
+            self.oracle.paths.hit(Path::TwinSuperseded);
+            self.stop(id, Stop::Kill, 5 * RESTART_AFTER);
         } else {
             self.set_alarm(id, wake.max(self.now + TURN_TIME));
+        }
+    }
+
+    fn save_cluster_file(&mut self, id: HostId) {
+        let process = self.hosts[id].process.as_mut().expect("it is running");
+        let digest = process.replica.cluster_digest();
+        if mem::replace(&mut process.cluster_digest, digest) != digest {
+            let (file, host) = (process.replica.cluster().clone(), &self.hosts[id]);
+            self.oracle.revised(host, &host.cluster, &file);
+            self.set_cluster_file(id, file);
         }
     }
 
@@ -376,17 +416,18 @@ impl World {
         let process = host.process.as_mut().expect("it is running");
         if !process.joined && process.replica.status(now).role != Role::Rejoining {
             process.joined = true;
+            if mem::take(&mut host.is_newcomer) {
+                self.oracle.paths.hit(Path::HeirJoined);
+            }
             self.oracle.joined(host, now);
             trace!(self, "{host} has rejoined");
         }
         // Only once its log says so would another restart find the disk above suspicion.
         if host.doubtful
+            && !self.operator.is_unsettled(host.node)
             && host.process.as_ref().is_some_and(|it| it.joined && it.syncing.is_empty())
         {
             host.doubtful = false;
-            if host.generation > 0 {
-                self.oracle.paths.hit(Path::HeirJoined);
-            }
         }
     }
 }

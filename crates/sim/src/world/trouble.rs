@@ -1,10 +1,9 @@
 //! All that can be done to a world. Each trouble lasts for a given time, or until it is healed.
 
-use tollgate_replica::Session;
 use tollgate_storage::MemoryDisk;
-use tollgate_wire::{Call, Fault, Node, Request};
+use tollgate_wire::{Fault, Node, Request};
 
-use super::{Ends, Host, HostId, Moment, Weather, World, network::Obstacle, process::Input, trace};
+use super::{Ends, Host, HostId, Weather, World, network::Obstacle, process::Input, trace};
 use crate::agenda::{MS, Micros, SECOND};
 
 /// How long the server lets a replica drain.
@@ -12,8 +11,6 @@ const DRAIN_MAX: Micros = 5 * SECOND;
 /// More steps than an append and a snapshot take together, so that some crashes come after both.
 const DISK_STEPS_MAX: u64 = 24;
 const BACKUPS_MAX: usize = 3;
-/// The operator's own connection, whose answers nobody reads.
-const OPERATOR: Session = Session::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
@@ -114,11 +111,6 @@ impl World {
         self.operate(id, Request::Fault(Fault::HoldElections(lasting / MS)));
     }
 
-    /// Gives a replica an operator's request, whatever the network is doing.
-    pub fn operate(&mut self, id: HostId, request: Request) {
-        self.deliver(id, Input::Call(OPERATOR, Call::Request(0, request)));
-    }
-
     /// Makes a host's monotonic clock leap ahead, and its wall clock go either way.
     pub fn jump_clock(&mut self, id: HostId, ahead: Micros, wall_ms: i64) {
         self.oracle.misled |= ahead > 0;
@@ -166,16 +158,6 @@ impl World {
         }
     }
 
-    /// Gives a seat to a new host with an empty disk. Nobody else is told, or stopped.
-    pub fn move_seat(&mut self, node: Node) {
-        let seats = &mut self.cluster.shards[usize::from(node.shard)].seats;
-        seats[usize::from(node.seat)].generation += 1;
-        self.cluster.revision += 1;
-        let heir = self.add_host(node);
-        self.hosts[heir].doubtful = true;
-        self.moments.push((Moment::Move, heir));
-    }
-
     /// Sets a retention, and restarts most hosts on it. The others read it when they next start.
     pub fn set_retention(&mut self, period: Micros) {
         let hours = Some(period as f64 / (3_600 * SECOND) as f64);
@@ -191,7 +173,9 @@ impl World {
 
     /// Whether every seat's holder is well, and the network too.
     pub fn is_calm(&self) -> bool {
-        self.network.is_calm(self.now) && self.all_seated().all(|host| host.is_well(self.now))
+        self.network.is_calm(self.now)
+            && self.operator.misinformed.is_empty()
+            && self.all_seated().all(|host| host.is_well(self.now))
     }
 
     /// Stops the processes that are bound to stop soon, after a SIGTERM or an error of their disk.
@@ -229,6 +213,7 @@ impl World {
     pub fn heal(&mut self) {
         trace!(self, "all is healed");
         self.reconnect();
+        self.end_contests();
         for id in 0..self.hosts.len() {
             let host = &mut self.hosts[id];
             (host.full_until, host.slow, host.failing) = (0, (0, 0), false);

@@ -14,4 +14,74 @@ stories! {
         pay alice bob 10 safe          => completed
         leader of alice                => seat 0
     "
+    of_two_operators_at_once_only_one_moves_a_seat: "
+        fund alice 100
+        move seats 1 and 2 of alice    => refused
+        wait 600ms
+        move seats 2 and 2 of alice    => refused
+        wait 600ms
+        pay alice bob 10 safe          => completed
+    "
+    a_seat_does_not_move_while_the_others_are_no_majority: "
+        stop seat 2 of alice
+        wait 600ms
+        move seat 1 of alice           => refused
+        move seat 2 of alice
+    "
+    an_old_file_takes_no_seat_away_whatever_its_revision: "
+        fund alice 100
+        move seat 0 of alice
+        wait 1000ms
+        move seat 1 of alice
+        wait 1000ms
+        give an old file to seat 2 of alice
+        wait 1000ms
+        pay alice bob 10 safe          => completed
+        give an old file and no data to seat 0 of bob
+        wait 3000ms
+        outdated replicas              => none
+        pay alice bob 10 safe          => completed
+    "
+    wrong_addresses_harm_only_the_machine_that_has_them: "
+        fund alice 100
+        give wrong addresses to seat 2 of alice
+        wait 3000ms
+        pay alice bob 10 safe          => completed
+    "
+    the_old_copy_of_a_moved_machine_does_not_take_its_place: "
+        fund alice 100
+        copy seat 0 of alice
+        wait 8000ms
+        leader of alice                => seat 0
+        pay alice bob 10 safe          => completed
+        outdated replicas              => none
+    "
+    a_replica_that_missed_two_moves_makes_a_majority_with_the_newcomers: "
+        five seats
+        fund alice 100
+        stop seat 4 of alice
+        wait 600ms
+        move seat 0 of alice
+        wait 1000ms
+        move seat 1 of alice
+        wait 1000ms
+        stop seat 2 of alice
+        stop seat 3 of alice
+        start seat 4 of alice
+        wait 4000ms
+        fund alice 1
+    "
+    a_leader_that_missed_a_move_on_another_shard_finds_its_leader: "
+        fund alice 100
+        open carol beside bob
+        cut off seat 0 of alice
+        cut off seat 1 of alice
+        cut off seat 2 of alice
+        move seat 0 of bob
+        wait 1000ms
+        hand over leader of bob to seat 0
+        reconnect
+        wait 1000ms
+        pay alice bob 10 safe          => completed
+    "
 }

@@ -58,7 +58,7 @@ impl Raw {
     /// What an honest client would say first.
     pub fn hello(cluster: &Cluster, to: Node) -> Hello {
         let cluster = Some(cluster.id.clone());
-        Hello { version: VERSION, cluster, to: Some(to), from: None, revision: 0, purpose: None }
+        Hello { version: VERSION, cluster, to: Some(to), from: None, epoch: 0, purpose: None }
     }
 
     pub fn frame(message: &impl Serialize) -> Vec<u8> {

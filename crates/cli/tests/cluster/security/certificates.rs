@@ -30,7 +30,7 @@ fn showing(dev: &Dev, pem: &Path) -> Option<Arc<ClientConfig>> {
 
 /// Claims to be replica 0.1, and shows the root token for good measure.
 async fn pose_as_replica(dev: &Dev, tls: Option<Arc<ClientConfig>>) -> Option<Welcome> {
-    let from = Some((Node { seat: 1, ..VICTIM }, 0));
+    let from = dev.cluster().introduction(Node { seat: 1, ..VICTIM }).map(|it| (it.into(), 1));
     let hello = Hello { from, ..Raw::hello(dev.cluster(), VICTIM) };
     let mut raw = Raw::to_replica(dev.cluster(), VICTIM, tls).await.ok()?;
     let token = Call::Token(dev.root_token().cloned());
@@ -91,10 +91,8 @@ async fn a_replica_that_was_replaced_while_away_is_told_so_and_remembers() {
     let away = Node { seat: 2, ..VICTIM };
     dev.kill(away).await;
     let mut later = dev.cluster().clone();
-    later.revision += 1;
     // Elsewhere, so that nobody dials the old holder and it has to find out for itself.
-    let seat = &mut later.shards[0].seats[2];
-    (seat.generation, seat.port) = (1, 1);
+    later.move_seat(away, "local", 1, &[0; 32]);
     for node in [0, 1].map(|seat| Node { seat, ..VICTIM }) {
         dev.client.ask_node(node, Request::Reconfigure(later.clone().into())).await.unwrap();
         // It starts from the first revision, and goes by the one in its data folder.

@@ -1,0 +1,143 @@
+//! Combining copies of the cluster file, so that no copy can undo what another knows.
+//!
+//! No copy is the true one. Each fact in the file has a counter of its own, which only the owner of
+//! that fact raises, and a merge keeps the higher of each:
+//!
+//! | fact | counter | raised by |
+//! |---|---|---|
+//! | which machine has a seat | the seat's generation | its shard, by committing a move |
+//! | a machine's address and ports | the machine's version | that machine, when started with new ones |
+//! | whether a machine belongs | the machine's version | the command that adds or removes it |
+//!
+//! The `revision`, which people type, only orders the settings. So an old copy takes nobody's seat,
+//! however it has been edited, and a wrong address harms only the machine that was started with it.
+
+use std::collections::BTreeSet;
+
+use super::{BadCluster, Cluster, Machine};
+
+impl Cluster {
+    /// Rises with every change to the seats or the machines. It is 1 in a new cluster.
+    pub fn epoch(&self) -> u64 {
+        let generations = self.shards.iter().flat_map(|shard| &shard.seats).map(|it| it.generation);
+        1 + generations.chain(self.machine_versions.values().copied()).map(u64::from).sum::<u64>()
+    }
+
+    /// A hash of all the counters. Copies with the same digest have nothing to learn from each other.
+    pub fn digest(&self) -> u64 {
+        let generations = self.shards.iter().flat_map(|shard| &shard.seats).map(|it| it.generation);
+        let versions = self.known_machines().map(|name| (name, self.machine_version(name)));
+        let mut bytes = Vec::new();
+        let counters = (self.revision, Vec::from_iter(generations), Vec::from_iter(versions));
+        tollgate_ledger::encode(&counters, &mut bytes);
+        u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes"))
+    }
+
+    /// How often a machine has been added, removed or given another address, if it is known at all.
+    pub fn machine_version(&self, name: &str) -> Option<u32> {
+        self.machine_versions.get(name).copied().or(self.machine(name).map(|_| 0))
+    }
+
+    /// Whether this machine once belonged to the cluster, and has been taken out.
+    pub fn has_removed(&self, name: &str) -> bool {
+        self.machine_versions.contains_key(name) && self.machine(name).is_none()
+    }
+
+    /// Adds a machine that is not listed, with no seats.
+    pub fn add_machine(&mut self, machine: Machine) {
+        self.raise_version(&machine.name);
+        self.machines.push(machine);
+        self.revision = self.revision.saturating_add(1);
+    }
+
+    /// Removes a machine that has no seats.
+    pub fn remove_machine(&mut self, name: &str) {
+        self.raise_version(name);
+        self.machines.retain(|machine| machine.name != name);
+        self.revision = self.revision.saturating_add(1);
+    }
+
+    /// Whether `other` is a copy of this cluster's file, and so can be merged with it.
+    pub fn is_same_cluster(&self, other: &Self) -> bool {
+        let identity = |of: &Self| (of.dev, of.shard_count(), of.seat_count());
+        self.id == other.id && identity(self) == identity(other)
+    }
+
+    /// This copy, with all that is newer in `other`. Where the counters are equal, this one stands.
+    ///
+    /// # Panics
+    /// If they are not of the [same cluster](Self::is_same_cluster). Both must have been checked.
+    #[must_use]
+    pub fn merged(&self, other: &Self) -> Self {
+        assert!(self.is_same_cluster(other), "only copies of one cluster file can be merged");
+        let is_newer = |name: &str| other.machine_version(name) > self.machine_version(name);
+        let mut merged = self.clone();
+        let seats = merged.shards.iter_mut().flat_map(|shard| &mut shard.seats);
+        for (ours, theirs) in seats.zip(other.shards.iter().flat_map(|shard| &shard.seats)) {
+            let is_same = (theirs.generation, &theirs.machine) == (ours.generation, &ours.machine);
+            if theirs.generation > ours.generation || (is_same && is_newer(&ours.machine)) {
+                *ours = theirs.clone();
+            }
+        }
+
+        for (name, version) in other.machine_versions.iter().filter(|(name, _)| is_newer(name)) {
+            merged.machine_versions.insert(name.clone(), *version);
+        }
+        let added = other.machines.iter().filter(|machine| self.machine(&machine.name).is_none());
+        let seats = merged.shards.iter().flat_map(|shard| &shard.seats);
+        let seated: BTreeSet<_> = seats.map(|seat| &seat.machine).collect();
+        let latest = |machine: &Machine| {
+            let name = &machine.name;
+            let listed = if is_newer(name) { other } else { self }.machine(name);
+            // One operator may remove a machine just as another moves a seat to it.
+            listed.or(seated.contains(name).then_some(machine)).cloned()
+        };
+        merged.machines = self.machines.iter().chain(added).filter_map(latest).collect();
+
+        // An edit of a copy that had missed a move may as well have missed other edits.
+        if (other.epoch(), other.revision) > (self.epoch(), self.revision) {
+            (merged.revision, merged.settings) = (other.revision, other.settings.clone());
+        }
+        merged
+    }
+
+    /// What `machine` goes by when it is started with the file `given`, and already knows this one.
+    ///
+    /// Edited addresses are taken. That of `machine` itself gets a new version, so that it spreads.
+    pub fn restarted_with(&self, given: &Self, machine: &str) -> Result<Self, BadCluster> {
+        if !self.is_same_cluster(given) {
+            let flaw = "its ID and its numbers of shards and replicas can never change";
+            return Err(BadCluster(flaw.into()));
+        }
+        if given.revision < self.revision {
+            return Ok(self.merged(given));
+        }
+        let mut next = given.merged(self);
+        let mut is_readdressed = next.machine(machine) != self.machine(machine);
+        for node in self.nodes() {
+            let [old, new] = [self, &next].map(|file| file.placement(node).expect("same shape"));
+            if new.generation == old.generation && new.machine != old.machine {
+                return Err(BadCluster::moved_by_hand(node));
+            }
+            is_readdressed |=
+                new.generation == old.generation && new.machine == machine && new != old;
+        }
+        if is_readdressed && next.machine_version(machine) == self.machine_version(machine) {
+            next.raise_version(machine);
+            next.check_addresses(self.nodes().filter(|&node| next.is_on(node, machine)))?;
+        }
+        Ok(next)
+    }
+
+    fn raise_version(&mut self, name: &str) {
+        let version = self.machine_versions.entry(name.into()).or_default();
+        *version = version.saturating_add(1);
+    }
+
+    /// The names of the machines that belong, or once did, in order.
+    fn known_machines(&self) -> impl Iterator<Item = &str> {
+        let listed = self.machines.iter().map(|machine| &machine.name);
+        let names: BTreeSet<_> = listed.chain(self.machine_versions.keys()).collect();
+        names.into_iter().map(String::as_str)
+    }
+}

@@ -1,0 +1,156 @@
+use proptest::prelude::*;
+
+use super::*;
+
+const SECRET: [u8; 32] = [7; 32];
+
+fn node(shard: ShardId, seat: Seat) -> Node {
+    Node { shard, seat }
+}
+
+fn machine(name: &str) -> Machine {
+    Machine { name: name.into(), host: format!("{name}.test"), zone: "z".into(), gateway_port: 1 }
+}
+
+/// Two shards, each with its seats on a, b and c.
+fn first() -> Cluster {
+    let names = ["a", "b", "c"];
+    let shard = |port| Shard { seats: names.map(|name| Placement::first(name, port)).into() };
+    Cluster {
+        id: "ours".into(),
+        revision: 1,
+        dev: false,
+        root_token_hash: None,
+        restored_from: None,
+        settings: Settings::default(),
+        machines: names.map(machine).into(),
+        machine_versions: BTreeMap::new(),
+        shards: vec![shard(2), shard(3)],
+    }
+}
+
+/// After `tollgate replace a --with f`.
+fn replaced() -> Cluster {
+    let mut file = first();
+    file.add_machine(machine("f"));
+    file.move_seat(node(0, 0), "f", 2, &SECRET);
+    file.move_seat(node(1, 0), "f", 3, &SECRET);
+    file.remove_machine("a");
+    file
+}
+
+fn edited(file: &Cluster, edit: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut file = Cluster { revision: 99, ..file.clone() };
+    edit(&mut file);
+    file
+}
+
+#[test]
+fn an_edited_old_file_changes_nothing() {
+    let old = edited(&first(), |file| file.settings.funds_wait_ms += 1);
+    assert_eq!(replaced().merged(&old), replaced());
+    let restarted = replaced().restarted_with(&old, "b").unwrap();
+    assert_eq!(restarted, replaced());
+}
+
+#[test]
+fn an_edit_of_the_latest_file_changes_the_settings() {
+    let new = edited(&replaced(), |file| file.settings.funds_wait_ms += 1);
+    assert_eq!(replaced().restarted_with(&new, "b").unwrap(), new);
+    assert_eq!(replaced().merged(&new), new);
+}
+
+#[test]
+fn only_a_machine_itself_changes_its_address() {
+    let new = edited(&first(), |file| {
+        file.machines.iter_mut().for_each(|machine| machine.host.push_str(".new"));
+        file.shards[0].seats.iter_mut().for_each(|seat| seat.port = 9);
+    });
+    let on_a = first().restarted_with(&new, "a").unwrap();
+    assert_eq!(on_a.address(node(0, 1)), Some(("b.test.new", 9)), "it must find the others");
+    let on_b = first().merged(&on_a);
+    assert_eq!(on_b.address(node(0, 0)), Some(("a.test.new", 9)));
+    assert_eq!(on_b.address(node(0, 1)), Some(("b.test", 2)));
+
+    let on_c = on_b.merged(&on_b.restarted_with(&new, "b").unwrap());
+    assert_eq!(on_c.address(node(0, 1)), Some(("b.test.new", 9)));
+    assert_eq!(on_c.restarted_with(&edited(&first(), |_| {}), "a").unwrap(), on_c);
+}
+
+#[test]
+fn a_seat_cannot_be_moved_with_an_editor() {
+    assert_eq!(replaced().to_string().parse(), Ok(replaced()));
+    let by_hand = Err(BadCluster::moved_by_hand(node(0, 0)));
+    for (file, from, to) in [
+        (first(), "generation = 0", "generation = 1"),
+        (replaced(), "generation = 1", "generation = 2"),
+        (replaced(), "machine = \"f\"", "machine = \"b\""),
+    ] {
+        assert_eq!(file.to_string().replacen(from, to, 1).parse::<Cluster>(), by_hand);
+    }
+    let swapped = edited(&first(), |file| file.shards[0].seats.swap(0, 1));
+    assert_eq!(first().restarted_with(&swapped, "c"), by_hand);
+    assert_eq!(first().merged(&swapped).shards, first().shards);
+}
+
+#[test]
+fn a_newcomer_is_believed_only_with_its_shards_seal_and_never_from_a_removed_machine() {
+    let genuine = replaced().introduction(node(0, 0)).unwrap();
+    let told = first().with_newcomer(&genuine, &SECRET).unwrap();
+    assert_eq!(told.recognise(&genuine), Recognition::Readdressed);
+    assert_eq!(told.address(node(0, 0)), Some(("f.test", 2)));
+
+    let claim = |machine_name, secret| {
+        let mut forged = replaced();
+        forged.add_machine(machine(machine_name));
+        forged.move_seat(node(0, 1), machine_name, 2, secret);
+        replaced().with_newcomer(&forged.introduction(node(0, 1)).unwrap(), &SECRET)
+    };
+    assert!(claim("g", &SECRET).is_some());
+    assert_eq!(claim("g", &[8; 32]), None);
+    assert_eq!(claim("a", &SECRET), None, "a once held a seat, and so knows the secret");
+}
+
+#[test]
+fn changes_that_collide_leave_a_file_that_can_be_read() {
+    let mut base = first();
+    base.add_machine(machine("f"));
+    let [mut one, mut other, mut third] = [(); 3].map(|()| base.clone());
+    one.move_seat(node(0, 0), "f", 2, &SECRET);
+    other.move_seat(node(1, 0), "f", 2, &SECRET);
+    third.remove_machine("f");
+    for merged in [one.merged(&other).merged(&third), third.merged(&other).merged(&one)] {
+        assert_eq!(merged.to_string().parse().as_ref(), Ok(&merged));
+        assert!(merged.check_addresses([node(0, 0)]).is_err());
+    }
+}
+
+proptest! {
+    /// Three copies change apart and meet now and then. Only copy `n` moves the seats of shard `n`.
+    #[test]
+    fn copies_agree_once_they_have_met(steps in prop::collection::vec((0..3usize, 0..5u8, 0..3usize), 0..30)) {
+        let mut copies = [first(), first(), first()];
+        for (number, (copy, step, other)) in (10..).zip(steps) {
+            let (file, name) = (copies[copy].clone(), ["a", "b", "c"][copy]);
+            let next = &mut copies[copy];
+            match step {
+                0 if copy < 2 => next.move_seat(node(copy as u16, other as u8), name, number, &SECRET),
+                1 if next.machine("f").is_none() => next.add_machine(machine("f")),
+                1 => next.remove_machine("f"),
+                2 => {
+                    let mut given = Cluster { revision: file.revision + 1, ..file.clone() };
+                    given.machines[copy].host = format!("{name}{number}.test");
+                    *next = file.restarted_with(&given, name).unwrap();
+                }
+                _ => copies[copy] = file.merged(&copies[other]),
+            }
+            prop_assert_eq!(copies[copy].check(), Ok(()));
+            prop_assert!(copies[copy].epoch() >= file.epoch());
+        }
+        for (to, from) in [(0, 1), (0, 2), (1, 0), (2, 0)] {
+            copies[to] = copies[to].merged(&copies[from]);
+        }
+        prop_assert_eq!(&copies[0], &copies[1]);
+        prop_assert_eq!(&copies[0], &copies[2]);
+    }
+}
