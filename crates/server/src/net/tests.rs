@@ -183,7 +183,13 @@ fn one_connection_carries_both_directions_in_order() {
         assert!(all.received[0] == texts.map(|text| Incoming::Peer(node(1), text)));
         all.send(0, 1, "answer");
         all.run_until_heard(1, 0, "answer");
-        assert_eq!(all.networks[0].connections.len(), 1);
+        // The other is the one by which seat 0 dialled back.
+        assert_eq!(all.networks[0].connections.len(), 2);
+        all.run_until(|all| all.networks[0].connections.values().all(|it| it.deadline.is_none()));
+        all.send(0, 1, "again");
+        all.send(1, 0, "again");
+        // Seat 0 dialled its second connection, and seat 1 accepted its second.
+        assert!((0..2).all(|seat| !all.networks[seat].connections[&2].output.is_empty()));
     }
 }
 
@@ -222,7 +228,8 @@ fn a_peer_whose_connection_is_reset_is_dialled_again_and_not_called_gone() {
     let mut all = Shardlet::open();
     all.send(0, 1, "hello");
     all.run_until_heard(1, 0, "hello");
-    all.networks[1].close(Instant::now(), 1, Hangup::Slow);
+    all.run_until(|all| all.networks[0].connections.values().all(|it| it.deadline.is_none()));
+    [1, 2].into_iter().for_each(|id| all.networks[1].close(Instant::now(), id, Hangup::Slow));
     all.run_until(|all| {
         all.networks[1].connections.values().any(|it| it.party == Party::Peer(node(0)))
     });
