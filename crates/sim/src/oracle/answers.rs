@@ -114,6 +114,8 @@ impl Oracle {
                 let decided = self.truth.fate(id).is_some_and(|it| it.decided < question.asked);
                 ensure!(!decided, "linearizable", "{id} was decided, and then not found");
             }
+            // The world checks that a move which is not refused was safe to make.
+            (Refusal::Invalid(_), Request::Move(_)) => {}
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
