@@ -16,6 +16,7 @@ mod leader;
 mod loans;
 mod message;
 mod moves;
+mod newcomers;
 mod replica;
 mod routing;
 mod seating;

@@ -22,6 +22,7 @@ use crate::{
     leader::Leader,
     loans::{Loans, PIECE_BYTES},
     message::Body,
+    newcomers::Newcomers,
     routing::{Relay, RouteTable},
     seating::Seating,
     snapshots::Snapshots,
@@ -52,6 +53,7 @@ pub struct Replica<A> {
     pub(crate) access: Access,
     pub(crate) checkpoints: Checkpoints,
     pub(crate) gossip: Gossip,
+    newcomers: Newcomers,
     snapshots: Snapshots,
     loans: Loans,
     witnesses: Witnesses,
@@ -98,6 +100,7 @@ impl<A: Archive> Replica<A> {
         let incarnation = u64::from_le_bytes(*incarnation.first_chunk().expect("32 bytes"));
         Self {
             node,
+            newcomers: Newcomers::new(&books, &recovered),
             secret: blake3::derive_key("tollgate shard secret", &entropy),
             consensus: Consensus::new(config, recovered, incarnation, now),
             applied: snapshot,
@@ -159,8 +162,8 @@ impl<A: Archive> Replica<A> {
     /// A caller says that it holds a seat of this shard, by a move that this replica has missed.
     /// It is believed if it bears the shard's seal.
     pub fn handle_newcomer(&mut self, now: Instant, newcomer: &Introduction) {
-        let secret = self.books().secret().filter(|_| newcomer.node.shard == self.node.shard);
-        if let Some(cluster) = secret.and_then(|it| self.cluster().with_newcomer(newcomer, it)) {
+        let (cluster, books) = (&self.gossip.cluster, &self.state.books);
+        if let Some(cluster) = self.newcomers.examine(newcomer, cluster, books) {
             self.handle_cluster(now, &cluster);
         }
     }
@@ -361,7 +364,9 @@ impl<A: Archive> Replica<A> {
     /// Why it is not serving, if it is not.
     pub fn trouble(&self) -> Option<Trouble> {
         let unreadable = self.unreadable.map(|index| Trouble::UnreadableEntry { index });
-        unreadable.or_else(|| trouble::diagnose(&self.consensus, self.cluster(), self.node))
+        let newcomer = self.newcomers.doubted(self.cluster());
+        unreadable
+            .or_else(|| trouble::diagnose(&self.consensus, self.cluster(), self.node, newcomer))
     }
 
     /// The pending value that it shows.

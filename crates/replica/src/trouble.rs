@@ -8,11 +8,20 @@ use tollgate_wire::{Cluster, Node, Trouble};
 /// How often the log looks. An ordinary start or election is over before it has looked twice.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// What keeps the replica `node` from serving, as far as consensus can tell.
-pub(crate) fn diagnose(consensus: &Consensus, cluster: &Cluster, node: Node) -> Option<Trouble> {
+/// What keeps the replica `node` from serving, as far as consensus can tell. `newcomer` is a seat
+/// whose new holder it has turned away.
+pub(crate) fn diagnose(
+    consensus: &Consensus,
+    cluster: &Cluster,
+    node: Node,
+    newcomer: Option<Node>,
+) -> Option<Trouble> {
     let Some(mute) = consensus.mute() else {
         return consensus.leader().is_none().then_some(Trouble::NoLeader);
     };
+    if let (Mute::Greeting | Mute::Suspect, Some(newcomer)) = (mute, newcomer) {
+        return Some(Trouble::MissedMove { newcomer });
+    }
     let peers = consensus.peer_summary();
     let silent: Vec<_> = peers.silent.iter().map(|&seat| Node { seat, ..node }).collect();
     let hears_majority = silent.len() <= usize::from(cluster.seat_count() / 2);

@@ -34,6 +34,8 @@ pub enum Trouble {
     NoLeader,
     /// Its seat has been given to another replica.
     Replaced,
+    /// It was away when this seat moved, and has too little data to check the newcomer's seal.
+    MissedMove { newcomer: Node },
     /// Another data folder has taken its seat in the same generation, while it ran.
     Superseded,
     /// It holds commits that its shard has lost.
@@ -57,6 +59,7 @@ impl Trouble {
             Self::CatchingUp => "catching_up",
             Self::NoLeader => "no_leader",
             Self::Replaced => "replaced",
+            Self::MissedMove { .. } => "missed_move",
             Self::Superseded => "superseded",
             Self::Diverged => "diverged",
             Self::UnreadableEntry { .. } => "unreadable_entry",
@@ -88,6 +91,7 @@ impl Trouble {
                  of the shard's replicas are serving and can reach each other."
             }
             Self::Replaced => "Stop it. The replica that has its seat now does its work.",
+            Self::MissedMove { .. } => "Restart its machine with the latest cluster file.",
             Self::Superseded => {
                 "Stop whichever of the two is not where the latest cluster file puts this replica. \
                  If that is the other one, restart this one afterwards."
@@ -137,6 +141,9 @@ impl fmt::Display for Trouble {
             Self::CatchingUp => ("It is catching up with its shard.", &[]),
             Self::NoLeader => ("It knows of no leader.", &[]),
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
+            Self::MissedMove { newcomer } => {
+                return write!(f, "It has missed the move of {newcomer}, and cannot verify it.");
+            }
             Self::Superseded => ("A second process has been started as this replica.", &[]),
             Self::Diverged => ("It holds commits that its shard has lost.", &[]),
             Self::UnreadableEntry { index } => {

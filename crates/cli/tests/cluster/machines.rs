@@ -266,6 +266,46 @@ async fn a_dead_machine_is_replaced_and_cannot_come_back() {
 }
 
 #[tokio::test]
+async fn old_files_old_copies_and_wrong_folders_harm_no_other_machine() {
+    let (mut site, load) = Site::found().await;
+    let dir = site.scratch.path().to_owned();
+    let mut replacing =
+        Daemon::start(site.command(&format!("replace a --with {}", site.spec("d"))));
+    replacing.prints("tollgate up --machine d").await;
+    site.up("d", "");
+    replacing.prints("on a can be deleted").await;
+    assert_eq!(replacing.ended().await, Some(0));
+    site.machines.remove("a").unwrap().ended().await;
+    site.run("replace a").await.says(0, "Done");
+    let seats = site.cluster().shards;
+
+    site.stop("b", Signal::TERM).await;
+    site.run("up --machine c --dir b").await.says(1, "holds the data of machine b, not of c");
+    let first = read_cluster(&dir.join("first.toml")).unwrap();
+    write_cluster(&dir.join("edited.toml"), &Cluster { revision: 99, ..first }).unwrap();
+    site.up("b", "--cluster edited.toml");
+    site.healthy().await;
+
+    // Machine c goes to another address with a copy of its folder, and then its old self returns.
+    site.stop("c", Signal::TERM).await;
+    let copy = std::process::Command::new("cp").args(["-a", "c", "c2"]).current_dir(&dir).status();
+    assert!(copy.unwrap().success());
+    let mut moved = site.cluster();
+    moved.revision += 1;
+    let host = &mut moved.machines.iter_mut().find(|it| it.name == "c").unwrap().host;
+    *host = format!("{}.200", host.rsplit_once('.').unwrap().0);
+    write_cluster(&dir.join("cluster.toml"), &moved).unwrap();
+    let _new_c = Daemon::start(site.command("up --machine c --dir c2"));
+    site.healthy().await;
+    site.run("up --machine c --dir c --cluster first.toml").await.says(1, "an old copy");
+
+    site.healthy().await;
+    assert_eq!(read_cluster(&dir.join("d/cluster.toml")).unwrap().shards, seats);
+    load.advance(100).await;
+    load.finish().await;
+}
+
+#[tokio::test]
 async fn every_gateway_names_the_one_beside_the_leader_and_bench_outlives_one_that_hangs() {
     let (mut site, load) = Site::found().await;
     let (cluster, leader) = (site.cluster(), Node { shard: 1, seat: 0 });

@@ -307,6 +307,7 @@ impl Leader {
             | Request::Authorize(_)
             | Request::Describe
             | Request::Reconfigure(_)
+            | Request::Move(_)
             | Request::TrustDisk
             | Request::Fault(_) => unreachable!("the replica answers {request:?} itself"),
         }

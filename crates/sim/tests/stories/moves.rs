@@ -71,6 +71,21 @@ stories! {
         wait 4000ms
         fund alice 1
     "
+    so_it_does_if_its_shard_had_hardly_begun: "
+        five seats
+        stop seat 4 of nobody
+        wait 600ms
+        move seat 0 of nobody
+        wait 1000ms
+        move seat 1 of nobody
+        wait 1000ms
+        stop seat 2 of nobody
+        stop seat 3 of nobody
+        start seat 4 of nobody
+        wait 4000ms
+        open alice beside nobody
+        fund alice 1
+    "
     a_leader_that_missed_a_move_on_another_shard_finds_its_leader: "
         fund alice 100
         open carol beside bob
