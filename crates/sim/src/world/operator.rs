@@ -229,10 +229,13 @@ impl World {
         }
     }
 
-    /// From now on a seat that had two disks is as good as any, once its holder has rejoined.
+    /// Restarts the holder of each seat that had two disks, since it may have been superseded
+    /// without knowing. Once it has rejoined, it is as good as any.
     pub(super) fn end_contests(&mut self) {
         self.correct_mistakes();
-        self.operator.contested.clear();
+        for node in std::mem::take(&mut self.operator.contested) {
+            self.stop(self.holder(node), Stop::Kill, MS);
+        }
     }
 
     /// The host that `from` reaches when it dials the address that its file gives for `node`.
