@@ -104,6 +104,10 @@ impl World {
         file.add_machine(machine);
         self.operator.was_refused = false;
         for request in [Request::Reconfigure(Box::new(file)), Request::Move(order)] {
+            // It may have applied the move of its own seat meanwhile, and stopped.
+            if !self.hosts[leader].is_awake(self.now) {
+                return false;
+            }
             self.operate(leader, request);
             if self.hosts[leader].is_awake(self.now) {
                 self.take_turn(leader);
