@@ -183,6 +183,10 @@ async fn a_stream_that_is_opened_on_a_leaderless_shard_skips_nothing() {
     let (http, alice) = (Http::new(&dev), dev.wallet(0, 100).await);
     let payees = [dev.wallet(1, 1).await, dev.wallet(2, 1).await];
     let leaders = dev.client.leaders().await.unwrap();
+    // A follower that lagged would make the stream start early, and hide a skip of that length.
+    for seat in 0..3 {
+        dev.caught_up(Node { shard: 1, seat }).await;
+    }
     // One shard has a replica left to ask, and the other has none.
     dev.fault(Action::LoseMajority, 1).await.unwrap();
     for seat in 0..3 {
