@@ -37,6 +37,14 @@ connections open after the 503, as any pool does, and an idle connection keeps i
 Lookups could have been refused at once too. But a caller who asks to wait for a minute wants to hear the moment that the shard is back,
 and one who is told `debited` at once asks again at once.
 
+## A stream that is opened meanwhile
+
+A new stream starts on a leaderless shard from the furthest event that any replica has, or from 0. No test checked that this skips nothing.
+The first one that we wrote passed against a gateway that skipped an event on purpose, because the surviving follower was one event behind. It
+now lets the followers catch up first, and fails against that gateway. The real gateway skipped nothing. But with a retention, event 0 is long
+forgotten, so the shard's return ended the whole stream with `cursor_expired`. A start that was a guess now moves up to the oldest event kept,
+provided that too little time has passed for anything newer than the stream to have been forgotten.
+
 ## Results
 
 These are single runs on loopback, on a machine that others kept busy. With one shard of four down, 14,000 connections were opened at 3,000 a second

@@ -4,7 +4,10 @@
 //! page a shard and falls behind in the shard's archive instead of in the gateway's memory. Every
 //! page is asked for by event number, which is the same under any leader, so none is skipped.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -35,6 +38,13 @@ pub enum News {
     Stalled,
     /// The reader may not go on.
     Refused(Problem),
+}
+
+/// Where a reader begins on one shard.
+pub struct Start {
+    pub cursor: Cursor,
+    /// When the gateway chose it, if no leader could say where to begin. It may then be too early.
+    pub guessed_at: Option<Instant>,
 }
 
 /// Where a shard's feed ends now. Asking also checks the reader's token.
@@ -82,17 +92,18 @@ impl Feeds {
         room.map_err(|_| Problem::new(Code::Overloaded, "too many streams are open"))
     }
 
-    /// Everything on `shard` after `cursor`, for ever.
+    /// Everything on `shard` after `start`, for ever.
     pub fn follow(
         &self,
         client: Client,
         shard: ShardId,
-        cursor: Cursor,
+        Start { cursor, guessed_at }: Start,
         wallet: Option<WalletId>,
     ) -> impl Stream<Item = News> + use<> {
         let feeds = self.clone();
         let pending = PendingTracker::default();
-        let follower = Follower { feeds, client, shard, cursor, wallet, pending, stalled: false };
+        let follower =
+            Follower { feeds, client, shard, cursor, guessed_at, wallet, pending, stalled: false };
         let pages = stream::unfold(follower, |mut follower| async {
             let (items, last) = follower.next_page().await;
             Some((stream::iter(items.into_iter().map(News::Item).chain([last])), follower))
@@ -110,19 +121,36 @@ struct Follower {
     client: Client,
     shard: ShardId,
     cursor: Cursor,
+    /// Set until the first page, if the start was a guess.
+    guessed_at: Option<Instant>,
     wallet: Option<WalletId>,
     pending: PendingTracker,
     stalled: bool,
 }
 
 impl Follower {
+    /// A guess may lie among events that were already forgotten, which the reader never asked for.
+    /// Nothing that it did ask for can have been forgotten before a retention has passed. Half of
+    /// that leaves room for a leader whose clock is ahead.
+    fn may_skip_forgotten_events(&self) -> bool {
+        let retention = self.client.cluster().settings.retention().unwrap_or(Duration::MAX);
+        self.guessed_at.is_some_and(|at| at.elapsed() < retention / 2)
+    }
+
     async fn next_page(&mut self) -> (Vec<FeedItem>, News) {
         loop {
             let (after, limit) = (Some(self.cursor), self.feeds.page_items());
             let page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
+            if let Err(error) = &page
+                && let Some(&Refusal::Forgotten(through)) = error.refusal()
+                && self.may_skip_forgotten_events()
+            {
+                self.cursor.event = through;
+                return (Vec::new(), News::Through(through));
+            }
             match page.map_err(Problem::from) {
                 Ok(page) => {
-                    (self.cursor, self.stalled) = (page.cursor, false);
+                    (self.cursor, self.stalled, self.guessed_at) = (page.cursor, false, None);
                     let items = self.pending.complete(page.items, limit.into());
                     return (items, News::Through(page.cursor.event));
                 }

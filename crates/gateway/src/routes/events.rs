@@ -3,7 +3,12 @@
 //! Every message's `id` is a cursor that covers exactly what has been sent up to and including it,
 //! so a reader that resumes from the last `id` that it saw misses nothing and repeats nothing.
 
-use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{
     extract::State,
@@ -31,7 +36,7 @@ use crate::{
     api::{Code, Event, EventType, NewTerm, Place, Positive, Problem},
     cursor::{START, StreamCursor},
     extract::{Caller, Query},
-    feed::{self, News},
+    feed::{self, News, Start},
     tokens,
 };
 
@@ -82,7 +87,7 @@ pub async fn events(
     tokens::authorize(&client, Scope::Read).await?;
     let room = gateway.feeds.reserve(shards.len())?;
     let starts = starts(&client, shards.clone(), resumed.as_ref(), from_start).await?;
-    let events = starts.iter().map(|start| start.event).collect();
+    let events = starts.iter().map(|start| start.cursor.event).collect();
     let feeds = shards.clone().zip(starts).map(|(shard, start)| {
         gateway
             .feeds
@@ -141,7 +146,7 @@ async fn starts(
     shards: Range<ShardId>,
     resumed: Option<&StreamCursor>,
     from_start: bool,
-) -> Result<Vec<Cursor>, Problem> {
+) -> Result<Vec<Start>, Problem> {
     let ends = join_all(shards.clone().map(|shard| feed::end(client, shard))).await;
     let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
     let none_answered = ends.iter().all(Result::is_err);
@@ -155,7 +160,9 @@ async fn starts(
             (None, Ok(end)) => end.event,
             (None, Err(_)) => feed::before_end(client, shard).await,
         };
-        Cursor { event, ..end.unwrap_or_default() }
+        let is_guess = end.is_err() && (from_start || resumed.is_none());
+        let cursor = Cursor { event, ..end.unwrap_or_default() };
+        Start { cursor, guessed_at: is_guess.then(Instant::now) }
     };
     Ok(join_all(shards.zip(ends).map(start)).await)
 }

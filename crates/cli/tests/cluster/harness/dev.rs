@@ -52,6 +52,11 @@ impl Dev {
         Self { cluster, client, wallets: AtomicU64::new(1), scratch }
     }
 
+    /// Stops every process, and waits until they have ended.
+    pub async fn stop(self) {
+        self.cluster.stop().await;
+    }
+
     /// Runs a command of the binary against this cluster.
     pub async fn run(&self, line: &str) -> Ran {
         Ran::of(self.command(line)).await

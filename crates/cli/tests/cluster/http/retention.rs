@@ -4,15 +4,15 @@ use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tollgate_client::new_key;
+use tollgate_client::{Error, new_key};
 use tollgate_ledger::{Tier, WalletId};
-use tollgate_wire::Node;
+use tollgate_wire::{Node, Refusal};
 use uuid::Builder;
 
 use super::{Http, has};
 use crate::{
     backup::{add, replace, rows},
-    harness::{Dev, until},
+    harness::{Dev, payment, until},
 };
 
 /// It takes the lead back once it can, so the last answers come from its repaired disk.
@@ -103,4 +103,38 @@ async fn what_is_forgotten_is_refused_also_after_a_repair_and_a_restore() {
     assert_eq!(dev.finals([alice, bob]).await, finals);
     dev.pay(alice, bob, 1, Tier::Safe).await;
     dev.assert_balanced().await;
+}
+
+/// With no replica to ask, the stream starts at event 0, which has long been forgotten.
+#[tokio::test]
+async fn a_stream_that_is_opened_while_a_shard_is_gone_does_not_expire_when_it_returns() {
+    let kept = TempDir::new().unwrap();
+    let start = async |hours| {
+        Dev::start_with(2, 1, |config| {
+            config.dir = kept.path().into();
+            (config.settings.retention_hours, config.settings.snapshot_bytes) =
+                (Some(hours), 1_024);
+        })
+        .await
+    };
+    let dev = start(0.001).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
+    let read_from_zero = async || {
+        dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
+        dev.client.history(bob, Some(2), 1).await
+    };
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.stop().await;
+
+    // From here on nothing is forgotten, however slowly the test runs.
+    let dev = start(1.0).await;
+    let (http, node) = (Http::new(&dev), Node { shard: 1, seat: 0 });
+    dev.kill(node).await;
+    let streams = [http.events("").await, http.events("cursor=start").await];
+    let (paid, _) = dev.pay(alice, bob, 10, Tier::Fast).await;
+    dev.resume(node).await;
+    for mut events in streams {
+        while events.next("credited").await["id"] != paid.transfer.id.to_string() {}
+    }
 }
