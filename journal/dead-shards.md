@@ -34,6 +34,11 @@ connections open after the 503, as any pool does, and an idle connection keeps i
 | A lookup with `wait` | A connection for up to 60 s, and a place in the client's queue even after its caller had gone | Beyond a second it needs one of a limited number of places, and it asks in slices of 5 s |
 | Any connection, for any reason | The listener | A full gateway evicts the connections that have gone longest without a success |
 
+That list stopped at the gateway, and was still short. With it all in place, two callers who kept resending a payroll for the dead shard had 138 of
+143 ticket lookups for healthy payments refused. Each resend had stayed 10 s at the *payer's* leader, in the budget that tickets share. A resend of a
+debited transfer now ends with its answer, and none of 86 was refused. Lookups that waited there for a dead payee crowded out other lookups
+in the same way, and now wait in the gateway.
+
 Lookups could have been refused at once too. But a caller who asks to wait for a minute wants to hear the moment that the shard is back,
 and one who is told `debited` at once asks again at once.
 

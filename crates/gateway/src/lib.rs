@@ -16,6 +16,7 @@ mod fuzz;
 mod hint;
 mod idempotency;
 mod listener;
+mod long_poll;
 mod metrics;
 mod origin;
 mod routes;

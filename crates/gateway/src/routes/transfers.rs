@@ -8,14 +8,13 @@ use std::{
 use axum::{Json, extract::State};
 use serde::Deserialize;
 use serde_json::value::RawValue;
-use tokio::time::timeout_at;
 use tollgate_client::{self as client, Client, ErrorKind, Handle};
 use tollgate_ledger::{ShardId, Tier, Transfer, TransferId};
 use tollgate_wire::{BATCH_MAX, Refusal, Ticket, after_flaw};
 use utoipa::IntoParams;
 
 use crate::{
-    DEADLINE, Gateway,
+    Gateway,
     api::{
         Batch, BatchResult, BatchResults, Code, Effect, IssueRequest, Outcome, Problem,
         RedemptionRequest, Text, TierName, TransferRequest,
@@ -23,16 +22,13 @@ use crate::{
     extract::{Body, Caller, KnownCaller, Path, Query, Raw, decode, decode_object},
     hint::Hinted,
     idempotency::IdempotencyKey,
+    long_poll::LongPoll,
 };
 
 /// About what one payment of a batch holds while it is under way, however short its text.
 const PAYMENT_BYTES: usize = 512;
 const WAIT_MS_DEFAULT: u64 = 8_000;
 const WAIT_MS_MAX: u64 = 60_000;
-/// How long a lookup may wait without one of the places for long polls.
-const SHORT_WAIT: Duration = Duration::from_secs(1);
-/// For the present status, once a wait has run out.
-const LAST_LOOK: Duration = Duration::from_secs(1);
 
 /// Pay from one wallet to another
 ///
@@ -298,35 +294,10 @@ pub async fn lookup(
         let detail = format_args!("timeout_ms is from 1 to {WAIT_MS_MAX}");
         return Err(Problem::new(Code::InvalidInput, detail));
     }
-    let end = Instant::now() + Duration::from_millis(timeout_ms);
-    let time_left = || end.saturating_duration_since(Instant::now());
-    let look = async |wait, deadline| {
-        client.with_deadline(deadline).lookup(id.clone(), ticket.clone(), wait).await
-    };
-
-    let waits = wait != Tier::Instant;
-    let mut found = look(wait, time_left().min(if waits { SHORT_WAIT } else { DEADLINE })).await;
-    if waits
-        && is_unanswered(&found)
-        && let Ok(_place) = gateway.long_polls.try_acquire()
-    {
-        let shard = client.shard_of(id.wallet);
-        while is_unanswered(&found) && !time_left().is_zero() {
-            _ = timeout_at(end.into(), client.until_reachable(shard)).await;
-            // In slices, so that a caller who hangs up leaves nothing waiting for a minute.
-            found = look(wait, time_left().min(DEADLINE)).await;
-        }
-    }
-    let outcome = match found.map_err(Problem::from) {
-        Err(problem) if problem.is_transient() => look(Tier::Instant, LAST_LOOK).await?,
-        found => found?,
-    };
-    Ok(Hinted::new(&client, id.wallet, outcome.into()))
-}
-
-fn is_unanswered(found: &Result<client::Outcome, client::Error>) -> bool {
-    let kind = found.as_ref().err().map(|error| &error.kind);
-    matches!(kind, Some(ErrorKind::Deadline | ErrorKind::Unreachable(_)))
+    let (wallet, end) = (id.wallet, Instant::now() + Duration::from_millis(timeout_ms));
+    let outcome =
+        LongPoll { client: &client, id, ticket }.run(&gateway.long_polls, wait, end).await?;
+    Ok(Hinted::new(&client, wallet, outcome.into()))
 }
 
 fn ticket_for(id: &TransferId, text: &str) -> Result<Ticket, Problem> {

@@ -346,7 +346,12 @@ impl Leader {
                 Some(sequence) => self.escrow_status(cx.books, &transfer, sequence),
                 None => Some(status),
             };
-            if status.is_none_or(|status| watcher.tell(cx, &transfer, &status.into())) {
+            let waits = status.is_none_or(|status| watcher.tell(cx, &transfer, &status.into()));
+            if waits && watcher.told {
+                // A resend has what it asked for. If it stayed, the retries of payments to a dead
+                // shard would use up the budget that every ticket needs.
+                cx.out.answer(watcher.caller, Err(Refusal::Undecided));
+            } else if waits {
                 self.desk.attach(id, true, Some(watcher));
             }
         } else if let Some(file) = self.desk.files.get(&id) {

@@ -3,12 +3,12 @@
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
-use tollgate_ledger::WalletId;
+use tollgate_ledger::{Status, Tier, WalletId};
 use tollgate_local::Action;
-use tollgate_wire::{Fault, Request};
+use tollgate_wire::{Call, Fault, Node, Refusal, Reply, Request, Response};
 
 use super::{Http, has};
-use crate::harness::{Daemon, Dev, until};
+use crate::harness::{Daemon, Dev, Raw, until};
 
 fn payment(key: &str, from: WalletId, to: WalletId, tier: &str) -> Value {
     json!({"key": key, "from": from, "to": to, "amount": 10, "tier": tier})
@@ -109,4 +109,26 @@ async fn neither_idle_connections_nor_waiting_lookups_keep_a_payment_out() {
     let _idle = join_all((0..5 * CONNECTIONS).map(connect)).await;
     Http::new(&dev).pay("k", alice, carol, 10, "safe").await;
     events.next("credited").await;
+}
+
+#[tokio::test]
+async fn those_who_ask_again_about_escrow_hold_nothing_at_the_healthy_leader() {
+    let dev = Dev::start(2, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+    let transfer = dev.pay(alice, bob, 10, Tier::Fast).await.0.transfer;
+    let lookup = format!("/v1/transfers/{}?wait=safe&timeout_ms=60000", transfer.id);
+
+    // The leader ends a resend with its answer, so before it reads the next request.
+    let mut raw = Raw::client(dev.cluster(), Node { shard: 0, seat: 0 }, None).await;
+    let resend = Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after: vec![] };
+    assert_eq!(raw.ask(resend).await, Ok(Reply::Answer(Status::Debited.into())));
+    raw.write(&Raw::frame(&Call::Request(0, Request::Ping))).await.unwrap();
+    assert_eq!(raw.receive::<Response>().await.unwrap().result, Err(Refusal::Undecided));
+
+    // A lookup that waits in the gateway still hears of the credit.
+    http.once(&format!("GET /v1/wallets/{bob}"), "").await.problem(503, "unavailable");
+    let (found, healed) = tokio::join!(http.get(&lookup), dev.fault(Action::Heal, 1));
+    healed.unwrap();
+    assert_eq!(found.ok()["status"], "completed");
 }

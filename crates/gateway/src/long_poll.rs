@@ -1,0 +1,94 @@
+//! A lookup that waits for a transfer to get further.
+//!
+//! Its caller may ask to wait for a minute, and during an outage many will. So it waits for a dead
+//! shard in the gateway and not at a healthy leader, and only while it holds one of a limited number
+//! of places. It asks in slices, so that a caller who hangs up leaves nothing behind for long.
+
+use std::time::{Duration, Instant};
+
+use tokio::{sync::Semaphore, time::timeout_at};
+use tollgate_client::{Client, Error, ErrorKind, Outcome};
+use tollgate_ledger::{ShardId, Status, Tier, TransferId};
+use tollgate_wire::Ticket;
+
+use crate::{DEADLINE, api::Problem};
+
+/// How long a lookup may wait for healthy shards without a place.
+const SHORT_WAIT: Duration = Duration::from_secs(1);
+/// For the present status, once a wait has run out.
+const LAST_LOOK: Duration = Duration::from_secs(1);
+
+pub struct LongPoll<'a> {
+    pub client: &'a Client,
+    pub id: TransferId,
+    pub ticket: Option<Ticket>,
+}
+
+/// How one slice of the wait ended.
+enum Slice {
+    Answered(Result<Outcome, Error>),
+    /// The status depends on this shard, which is slow or down.
+    WaitsFor(ShardId),
+}
+
+impl LongPoll<'_> {
+    /// The status once it satisfies `wait`, or as it is when the time is up or no place is free.
+    pub async fn run(
+        &self,
+        places: &Semaphore,
+        wait: Tier,
+        end: Instant,
+    ) -> Result<Outcome, Problem> {
+        let time_left = || end.saturating_duration_since(Instant::now());
+        let waits = wait != Tier::Instant;
+        let mut place = None;
+        while !time_left().is_zero() {
+            let slice_max = if waits && place.is_none() { SHORT_WAIT } else { DEADLINE };
+            let shard = match self.slice(wait, time_left().min(slice_max)).await {
+                Slice::Answered(answer) => match answer.map_err(Problem::from) {
+                    Err(problem) if problem.is_transient() => break,
+                    answer => return answer,
+                },
+                Slice::WaitsFor(shard) => shard,
+            };
+            if waits && place.is_none() {
+                place = places.try_acquire().ok();
+            }
+            if place.is_none() {
+                break;
+            }
+            _ = timeout_at(end.into(), self.client.until_reachable(shard)).await;
+        }
+        Ok(self.ask(Tier::Instant, LAST_LOOK).await?)
+    }
+
+    async fn slice(&self, wait: Tier, deadline: Duration) -> Slice {
+        let client = self.client;
+        // Only an answer names the payee, so during an outage the debit is asked about first.
+        if wait == Tier::Safe && !(0..client.shard_count()).all(|shard| client.is_reachable(shard))
+        {
+            let in_escrow = match self.ask(Tier::Fast, deadline).await {
+                Ok(outcome) if outcome.status == Status::Debited => outcome,
+                answer => return self.judge(answer),
+            };
+            let payee_shard = in_escrow.transfer.payee().map(|payee| client.shard_of(payee));
+            if let Some(shard) = payee_shard.filter(|&shard| !client.is_reachable(shard)) {
+                return Slice::WaitsFor(shard);
+            }
+        }
+        self.judge(self.ask(wait, deadline).await)
+    }
+
+    fn judge(&self, answer: Result<Outcome, Error>) -> Slice {
+        match answer {
+            Err(Error { kind: ErrorKind::Deadline | ErrorKind::Unreachable(_), .. }) => {
+                Slice::WaitsFor(self.client.shard_of(self.id.wallet))
+            }
+            answer => Slice::Answered(answer),
+        }
+    }
+
+    async fn ask(&self, wait: Tier, deadline: Duration) -> Result<Outcome, Error> {
+        self.client.with_deadline(deadline).lookup(self.id.clone(), self.ticket.clone(), wait).await
+    }
+}
