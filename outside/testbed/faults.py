@@ -143,13 +143,15 @@ class Faults:
         amount = min(load.caps["amount"], 1000)
         chain = [load.payment(*ends, amount, "instant") for ends in ((payer, middle), (middle, payer))]
         for follower in followers:
-            follower.kill()
+            follower.pause()
         for call in await self.api.send_batch(chain):
             load.remember(call)
-        for process in (leader, *self.cluster.gateways):
+        for process in (*self.cluster.gateways, leader, *followers):
             process.kill()
-        self.cluster.heal()
-        await self.recover()
+        # The leader stays down, or its log would save the chain.
+        for process in (*followers, *self.cluster.gateways):
+            process.start()
+        await self.wait(3, 3.5)
         await load.send({**chain[1], "tier": "fast"})
 
     async def kill_leader(self, leader, _):
