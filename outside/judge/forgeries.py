@@ -215,6 +215,12 @@ def a_lost_transfer_ends_rejected(history, _):
     lost.events[0].body["type"] = "rejected"
 
 
+@forges("tickets_are_not_rejected")
+def a_transfer_is_superseded_before_its_id_is_decided(history, _):
+    lost = some(history, lambda t: t.superseded and t.events)
+    lost.superseded[0].body["number"] = 0
+
+
 @forges("pending_is_ended")
 def a_new_term_withdraws_nothing(history, lines):
     term = next(line for line in history.readers["live"] if line["event"]["type"] == "term")

@@ -60,7 +60,8 @@ def tickets_are_not_rejected(history, check):
         check(due, f"it has {own} reverts as superseded", transfer, telling=resent)
         for event in transfer.superseded:
             sound = event.body["type"] == "reverted" and not event.body["debit"] and not event.body["credit"]
-            decided = transfer.events and transfer.events[0].latest >= event.earliest
+            own_shard = [e.body["number"] for e in transfer.events if e.body["shard"] == event.body["shard"]]
+            decided = own_shard and min(own_shard) < event.body["number"]
             check(sound and decided, "it was not superseded by a decision", transfer, telling=False)
         for call in transfer.told(*TERMINAL):
             if call.get("ticket") and transfer.outcome == "rejected":
