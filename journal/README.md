@@ -13,6 +13,8 @@ in the repository.
 | [early-credit](early-credit.md) | A credit waits for its debit. Committing both at once saved a round trip, and was removed |
 | [roll-call](roll-call.md) | A transfer is rejected for lack of funds only once the other shards have shown that none are on their way |
 | [routing](routing.md) | Leaders that cannot reach each other are relayed by their own shards, and no leader moves |
+| [told-of-reverts](told-of-reverts.md) | A ticket is never rejected, and every `pending` is ended by name |
+| [backing](backing.md) | Each lot is held against its own debit, at the checkpoint itself |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |

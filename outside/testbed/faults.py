@@ -139,7 +139,8 @@ class Faults:
     async def resend_what_was_lost(self, leader, followers):
         """A chain dies with its leader and its gateway. Its end is sent again, unfunded, before any ticket is shown."""
         load, wallets = self.load, self.load.wallets
-        payer, middle = (next(w for w in kind if w % load.shards == leader.shard) for kind in (wallets.rich, wallets.poor))
+        payer = next(wallet for wallet in wallets.rich if wallet % load.shards == leader.shard)
+        middle = next(wallet for wallet in wallets.poor if wallet % load.shards == leader.shard)
         amount = min(load.caps["amount"], 1000)
         chain = [load.payment(*ends, amount, "instant") for ends in ((payer, middle), (middle, payer))]
         for follower in followers:

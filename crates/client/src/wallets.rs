@@ -88,7 +88,8 @@ impl Client {
     }
 
     /// What has happened on a shard since `after`, waiting up to a second for something to. With no
-    /// cursor it gives the present end of the feed.
+    /// cursor it gives the present end of the feed. A reader that acts on `Pending` should pass each
+    /// page through a [`PendingTracker`](crate::PendingTracker).
     pub async fn feed(
         &self,
         shard: ShardId,
