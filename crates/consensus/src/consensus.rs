@@ -1,6 +1,7 @@
 //! The state machine that a replica drives: what it holds, and its controls.
 
 mod candidacy;
+mod log_only;
 mod poll;
 mod receive;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
 
+use self::log_only::Skipping;
 use crate::election::{Election, Tally};
 use crate::leadership::Leadership;
 use crate::log_fetch::LogFetch;
@@ -45,7 +47,8 @@ pub struct Output {
     pub committed: Vec<Entry>,
     /// Barriers that have passed, once `committed` is applied. Each implies all lower ones.
     pub barriers: Vec<u64>,
-    /// Fetch the state that this seat has applied, and [`Consensus::install`] it. Repeated with every heartbeat.
+    /// The log of the leader in this seat does not reach back to ours. Fetch a snapshot and
+    /// [`Consensus::install`] it, and see [`Consensus::allow_skip`]. Repeated with every heartbeat.
     pub need_snapshot: Option<Seat>,
 }
 
@@ -81,6 +84,7 @@ pub struct Consensus {
     /// The index of the caller's last durable snapshot.
     snapshot: u64,
     need_snapshot: Option<Seat>,
+    skipping: Skipping,
     retired: bool,
 }
 
@@ -97,6 +101,7 @@ impl Consensus {
     /// If the shard does not have 1, 3 or 5 seats, or `config.seat` is not one of them.
     pub fn new(config: Config, recovered: Recovered, incarnation: u64, now: Instant) -> Self {
         assert!(matches!(config.seats, 1 | 3 | 5) && config.seat < config.seats, "no such seat");
+        let complete = recovered.standing.as_ref().map_or(0, |standing| standing.complete);
         let mut consensus = Self {
             limits: Limits::default(),
             now,
@@ -118,10 +123,12 @@ impl Consensus {
             applied: recovered.snapshot.index,
             snapshot: recovered.snapshot.index,
             need_snapshot: None,
+            skipping: Skipping::default(),
             retired: false,
             node: Node::new(&config, recovered),
             config,
         };
+        consensus.raise_complete_index(complete);
         consensus.check_own_seat();
         consensus
     }
@@ -151,6 +158,11 @@ impl Consensus {
     /// What it has heard from its peers while [mute](Self::mute).
     pub fn peer_summary(&self) -> PeerSummary {
         self.rejoin.peer_summary(self.now, &self.config, self.node.log().last())
+    }
+
+    /// Whether it is mute for good.
+    pub fn is_halted(&self) -> bool {
+        self.rejoin.is_halted()
     }
 
     /// The highest term seen.
@@ -191,7 +203,11 @@ impl Consensus {
     /// A snapshot of what was applied is durable, so the log before it may go, but for a tail.
     pub fn compact(&mut self, snapshot: Position) {
         self.snapshot = snapshot.index;
-        self.node.trim(self.applied, self.snapshot, &self.limits);
+        self.trim();
+    }
+
+    fn trim(&mut self) {
+        self.node.trim(self.applied.min(self.skipping.complete()), self.snapshot, &self.limits);
     }
 
     /// The caller has made a peer's snapshot durable and replaced its state with it.

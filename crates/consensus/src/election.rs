@@ -39,6 +39,9 @@ const LEADERLESS_TIMEOUTS: u32 = 4;
 /// wait for one sync, and then needed another.
 const STALL_SYNCS: u32 = 3;
 
+/// After how many timeouts without a leader a candidate takes its ballot as lost.
+const LOST_TIMEOUTS: u32 = 8;
+
 pub(crate) struct Election {
     seat: Seat,
     seats: u8,
@@ -190,6 +193,11 @@ impl Election {
     /// Whether no leader has been heard for long, and no election of ours is under way.
     pub fn is_leaderless(&self, now: Instant) -> bool {
         !self.is_voting() && now >= self.quiet_since + self.timeout * LEADERLESS_TIMEOUTS
+    }
+
+    /// Whether a candidate has waited so long that even votes from slow disks would be in.
+    pub fn has_lost(&self, now: Instant) -> bool {
+        !self.is_voting() && now >= self.quiet_since + self.timeout * LOST_TIMEOUTS
     }
 
     /// Whether to consider a pre-vote. One granted during a count would depose the winner.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use raft::ProgressState;
 
-use crate::message::{Ack, Append, Outcome};
+use crate::message::{Ack, Append, Holding, Outcome};
 use crate::node::Node;
 use crate::{Config, Entry, Limits, Position, Seat};
 
@@ -46,6 +46,10 @@ pub(crate) struct Follower {
     /// When we sent the latest message that it has answered. It followed us at some time after that.
     pub followed_at: Option<Instant>,
     willing: bool,
+    /// Whether it is log-only, and has no room for more entries.
+    is_full: bool,
+    /// How far it has synced the log while complete.
+    complete_through: u64,
     /// The appends that it has not synced.
     flights: VecDeque<Flight>,
     flight_bytes: usize,
@@ -84,6 +88,8 @@ impl Follower {
             heard_round: 0,
             followed_at: None,
             willing: false,
+            is_full: false,
+            complete_through: 0,
             flights: VecDeque::new(),
             flight_bytes: 0,
             arrived: 0,
@@ -125,11 +131,17 @@ impl Follower {
 
     /// Whether its log is in step with ours, but for what is in flight or held back for a batch.
     pub fn is_streaming(&self, node: &Node) -> bool {
-        node.progress(self.seat).state == ProgressState::Replicate && !self.backlogged
+        node.progress(self.seat).state == ProgressState::Replicate
+            && !self.backlogged
+            && !self.is_full
     }
 
     pub fn is_prompt(&self, now: Instant, config: &Config, node: &Node) -> bool {
         self.is_streaming(node) && self.late_at(config).is_none_or(|late_at| now < late_at)
+    }
+
+    pub fn complete_through(&self) -> u64 {
+        self.complete_through
     }
 
     pub fn is_caught_up(&self, now: Instant, config: &Config, node: &Node) -> bool {
@@ -145,6 +157,7 @@ impl Follower {
         let progress = node.progress(self.seat);
         progress.next_idx <= node.log().last().index
             && !progress.paused
+            && !self.is_full
             && self.flights.len() < MAX_FLIGHTS.min(self.arrived + self.window)
             && self.flight_bytes - self.arrived_bytes < limits.flight_bytes
             && self.flight_bytes / MAX_UNSYNCED_WINDOWS < limits.flight_bytes
@@ -198,7 +211,7 @@ impl Follower {
         (self.sent_at, self.sent_round, self.sent_mark) = (now, round, node.log().bytes_put());
         let base = node.log().base();
         if node.progress(self.seat).next_idx <= base.index {
-            // What it needs is gone. Offer the oldest we have, until it has fetched a snapshot.
+            // What it needs is gone. Offer the oldest we have, until it skips or has a snapshot.
             self.restart(node);
             node.progress_mut(self.seat).next_idx = base.index + 1;
         }
@@ -211,6 +224,7 @@ impl Follower {
             oldest: previous == base,
             entries: Vec::new(),
             commit: node.commit(),
+            complete: None,
             recalls: 0,
             stall: None,
             known: None,
@@ -236,6 +250,11 @@ impl Follower {
         self.heard_at = Some(now);
         self.heard_round = self.heard_round.max(ack.round);
         self.willing = ack.willing;
+        self.is_full = matches!(ack.holding, Holding::LogOnlyAndFull(_));
+        if let Holding::LogOnlyAndFull(skipped_to) = ack.holding {
+            // Nothing may commit until it has a snapshot from there, and we may be its only donor.
+            node.learn_commit(skipped_to);
+        }
         let answered = self.heartbeat.take_if(|(round, _)| *round <= ack.round);
         self.followed_at = self.followed_at.max(answered.map(|(_, sent_at)| sent_at));
         let place =
@@ -250,6 +269,9 @@ impl Follower {
             Outcome::Refused { .. } => {}
             Outcome::Synced(index) => {
                 self.note_arrivals(ack.round, index);
+                if ack.holding == Holding::Complete {
+                    self.complete_through = self.complete_through.max(index);
+                }
                 self.land_flights(now, config, index);
                 if before.0 == ProgressState::Probe {
                     self.end_probe(node, before.1, index);

@@ -208,6 +208,16 @@ impl Leadership {
         }
     }
 
+    /// The highest committed index that a majority has synced in this term while complete.
+    pub fn complete_index(&self, node: &Node) -> u64 {
+        let all =
+            || self.followers.iter().map(Follower::complete_through).chain([node.synced().index]);
+        let is_on_majority = |&index: &u64| {
+            all().filter(|&through| through >= index).count() >= self.config.majority()
+        };
+        all().filter(is_on_majority).max().unwrap_or(0).min(node.commit())
+    }
+
     /// Whether to step down, because a majority has long been silent.
     pub fn is_failing(&mut self, now: Instant, node: &Node) -> bool {
         if now > self.fed_at + self.config.election_timeout {
@@ -246,7 +256,14 @@ impl Leadership {
     }
 
     /// Sends whatever is due.
-    pub fn feed(&mut self, now: Instant, node: &mut Node, roster: &Roster, outbox: &mut Outbox) {
+    pub fn feed(
+        &mut self,
+        now: Instant,
+        node: &mut Node,
+        roster: &Roster,
+        complete: Option<Position>,
+        outbox: &mut Outbox,
+    ) {
         self.round += 1;
         self.fed_at = now;
         if self.handover.take_if(|handover| now >= handover.until).is_some() {
@@ -270,6 +287,7 @@ impl Leadership {
             let due = beat || batch_due || follower.eager || !follower.is_streaming(node);
             let mut send = |follower: &mut Follower, mut append: Append| {
                 (append.recalls, append.stall) = (recalls, stall);
+                append.complete = complete;
                 if follower.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
                     follower.gossiped_at = Some(now);
                     append.known = Some(Box::new(*roster.known()));

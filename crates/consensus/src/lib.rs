@@ -14,6 +14,7 @@
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
 //! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |
+//! | `consensus::log_only` | a replica that is far behind counts toward commits before it has a snapshot |
 //! | `writer`, `outbox` | no promise leaves before it is on disk |
 //!
 //! Left out on purpose: configuration changes (seats are fixed, and a replica moves by taking over

@@ -42,6 +42,10 @@ impl Log {
         self.entries.back().map_or(self.base, |entry| entry.position)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn bytes_put(&self) -> usize {
         self.bytes_put
     }
@@ -86,6 +90,13 @@ impl Log {
     pub fn reset(&mut self, snapshot: Position) {
         self.entries.clear();
         (self.base, self.bytes) = (snapshot, 0);
+    }
+
+    /// Forgets the entries up to `base`, which it holds.
+    pub fn cut(&mut self, base: Position) {
+        let forgotten = self.entries.drain(..self.count_to(base.index));
+        self.bytes -= forgotten.map(|entry| entry.weight()).sum::<usize>();
+        self.base = base;
     }
 
     /// Forgets some of the entries up to `applied` that `limits` leave no room for, given the index

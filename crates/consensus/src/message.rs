@@ -87,6 +87,8 @@ pub(crate) struct Append {
     pub oldest: bool,
     pub entries: Vec<Entry>,
     pub commit: u64,
+    /// The entry at the complete index, if the leader still has it. A follower may skip to it.
+    pub complete: Option<Position>,
     pub recalls: Recalls,
     /// For how long the leader has been held up, if that is so long that it claims no lease.
     pub stall: Option<Duration>,
@@ -101,7 +103,19 @@ pub(crate) struct Ack {
     pub round: u64,
     /// The sender would accept leadership.
     pub willing: bool,
+    pub holding: Holding,
     pub outcome: Outcome,
+}
+
+/// How much of the shard's past a follower has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Holding {
+    /// Everything up to the end of its log.
+    Complete,
+    /// Only the entries since its skip.
+    LogOnly,
+    /// The same, and it has no room for more. With the entry that it skipped to.
+    LogOnlyAndFull(Position),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -176,7 +190,11 @@ impl Body {
         let is_term = |term: u64| (1..MAX_COUNTER).contains(&term);
         match self {
             Self::Append(append) => {
+                let could_be_complete = |it: Position| {
+                    it.index <= append.commit.min(MAX_COUNTER) && it.term <= append.term
+                };
                 is_term(append.term)
+                    && append.complete.is_none_or(could_be_complete)
                     && is_consecutive(append.previous, &append.entries, append.term)
             }
             Self::LogChunk(LogChunk { previous, entries, last, .. }) => {

@@ -18,6 +18,15 @@ pub(crate) struct Node {
     pub writer: Writer,
     /// The write that holds our latest vote.
     vote_write: u64,
+    unsynced_skip: Option<UnsyncedSkip>,
+}
+
+/// `raft` takes the log's base to be durable, which after a skip it is not yet.
+#[derive(Clone, Copy)]
+struct UnsyncedSkip {
+    write: u64,
+    /// All that the disk is sure to hold until that write is synced.
+    reached: Position,
 }
 
 /// `raft` keeps 0 for "nobody".
@@ -35,24 +44,24 @@ fn message(kind: MessageType, from: Seat, term: u64) -> eraftpb::Message {
 
 impl Node {
     pub fn new(config: &Config, recovered: Recovered) -> Self {
-        let snapshot = recovered.snapshot;
+        let base = recovered.start();
         let (term, vote) = recovered.standing.as_ref().map_or((0, None), |s| (s.term, s.vote));
         let mut writer = Writer::new(recovered.standing.as_ref());
         let (entries, commit) = recovered.into_log().unwrap_or_else(|| {
-            writer.reset(snapshot);
+            writer.reset(base);
             Default::default()
         });
         // `batch_append` must stay off: under loss it commits different entries at one index.
         let settings =
             raft::Config { skip_bcast_commit: true, ..raft::Config::new(id(config.seat)) };
-        let log = Log::new(config.seats, snapshot, entries);
+        let log = Log::new(config.seats, base, entries);
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&settings, log, &logger).expect("the settings are constant");
         raft.term = term;
         raft.vote = vote.map_or(raft::INVALID_ID, id);
         raft.raft_log.commit_to(commit);
-        let mut node = Self { raft, writer, vote_write: 0 };
-        node.observe(snapshot.term.max(node.log().last().term));
+        let mut node = Self { raft, writer, vote_write: 0, unsynced_skip: None };
+        node.observe(base.term.max(node.log().last().term));
         node
     }
 
@@ -82,11 +91,17 @@ impl Node {
 
     /// The last position that is on our own disk.
     pub fn synced(&self) -> Position {
+        if let Some(skip) = self.unsynced_skip {
+            return skip.reached;
+        }
         self.log().position(self.raft.raft_log.persisted).expect("only synced entries are dropped")
     }
 
     /// The last position that is both committed and on our own disk.
     pub fn reached(&self) -> Position {
+        if let Some(skip) = self.unsynced_skip {
+            return skip.reached;
+        }
         let index = self.commit().min(self.raft.raft_log.persisted);
         self.log().position(index).expect("only synced, committed entries are dropped")
     }
@@ -245,6 +260,7 @@ impl Node {
 
     pub fn handle_synced(&mut self, number: u64) {
         let index = self.writer.handle_synced(number);
+        self.unsynced_skip.take_if(|skip| skip.write <= number);
         if let Some(position) = index.and_then(|index| self.log().position(index)) {
             self.raft.on_persist_entries(position.index, position.term);
             self.raft.msgs.clear();
@@ -261,6 +277,24 @@ impl Node {
     pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
         let applied = applied.min(self.reached().index);
         self.raft.mut_store().trim(applied, snapshot, limits);
+    }
+
+    /// Takes a peer's word that `position` is committed, if it is in our log.
+    pub fn learn_commit(&mut self, position: Position) {
+        if self.log().position(position.index) == Some(position) {
+            self.raft.raft_log.commit_to(position.index);
+        }
+    }
+
+    /// Gives up the log through a committed entry beyond its base, with no snapshot to stand in.
+    pub fn skip(&mut self, to: Position) {
+        self.writer.skip(to);
+        self.unsynced_skip =
+            Some(UnsyncedSkip { write: self.writer.next(), reached: self.reached() });
+        self.install(to);
+        let log = &mut self.raft.raft_log;
+        log.store.cut(to);
+        log.persisted = log.persisted.max(to.index);
     }
 
     /// Goes on from a committed snapshot that is already durable.

@@ -3,6 +3,7 @@
 //! Storage may drop a *prefix* of that sequence once a snapshot is durable, on two conditions:
 //! every dropped record's [`Record::index`] is *below* the snapshot's index, and the latest
 //! [`Record::Standing`] survives (repeating it at the head of each new segment does that).
+//! A durable [`Record::Skip`] allows the same as a snapshot at its position.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -50,18 +51,22 @@ pub enum Record {
     Entry(Entry),
     /// Everything but the entries. It replaces the one before.
     Standing(Standing),
-    /// The log was discarded for a snapshot at this position.
+    /// The log was discarded for a snapshot at this position, or for a skip to it.
     Reset(Position),
     /// Entries up to this index are committed. A hint that shortens a restart; it only ever
     /// rides along with other records.
     Commit(u64),
+    /// The log may begin after this position, even though the snapshot is older.
+    Skip(Position),
 }
 
 impl Record {
     /// The index that a snapshot must *exceed* before this record may be dropped.
     pub fn index(&self) -> Option<u64> {
         match self {
-            Self::Entry(Entry { position, .. }) | Self::Reset(position) => Some(position.index),
+            Self::Entry(Entry { position, .. }) | Self::Reset(position) | Self::Skip(position) => {
+                Some(position.index)
+            }
             Self::Standing(_) | Self::Commit(_) => None,
         }
     }
@@ -77,6 +82,8 @@ pub struct Standing {
     /// Kept on disk, because a second restart would find nothing wrong with the files.
     pub(crate) doubt: Doubt,
     pub(crate) seats: BySeat<Known>,
+    /// The complete index, as far as it was known.
+    pub(crate) complete: u64,
 }
 
 impl Standing {

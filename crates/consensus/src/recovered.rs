@@ -32,8 +32,10 @@ pub struct Recovered {
     entries: VecDeque<Entry>,
     /// The position just before `entries`, as the records have it.
     base: Position,
-    /// Records are missing after `entries`, whatever the checksums say.
+    /// Records are missing before `base`, whatever the checksums say.
     gap: bool,
+    /// The positions that the log was allowed to skip to.
+    skips: Vec<Position>,
 }
 
 impl Recovered {
@@ -43,7 +45,16 @@ impl Recovered {
     /// an empty replica later finds out that the log alone is not enough.
     pub fn new(disk: Disk, snapshot: Position) -> Self {
         let entries = VecDeque::new();
-        Self { disk, snapshot, standing: None, commit: 0, entries, base: snapshot, gap: false }
+        Self {
+            disk,
+            snapshot,
+            standing: None,
+            commit: 0,
+            entries,
+            base: snapshot,
+            gap: false,
+            skips: Vec::new(),
+        }
     }
 
     /// Takes the next record, in the order of writing.
@@ -52,6 +63,7 @@ impl Recovered {
             Record::Standing(standing) => self.standing = Some(standing),
             Record::Commit(index) => self.commit = self.commit.max(index),
             Record::Reset(position) => self.restart_at(position),
+            Record::Skip(position) => self.skip(position),
             Record::Entry(entry) if entry.position.index <= self.snapshot.index => {
                 self.restart_at(entry.position);
             }
@@ -62,6 +74,22 @@ impl Recovered {
     /// The entries after the snapshot, as the records have them.
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.entries.iter()
+    }
+
+    /// The position after which the log begins: the snapshot's, or a later one after a skip.
+    pub fn start(&self) -> Position {
+        let is_log_only = self.skips.contains(&self.base) && self.base.index > self.snapshot.index;
+        if is_log_only && !self.gap { self.base } else { self.snapshot }
+    }
+
+    /// If the log does not hold `to`, a reset comes next.
+    fn skip(&mut self, to: Position) {
+        let held = self.entries.iter().position(|entry| entry.position == to);
+        if let Some(count) = held.map(|place| place + 1).or((self.base == to).then_some(0)) {
+            self.entries.drain(..count);
+            (self.base, self.gap) = (to, false);
+        }
+        self.skips.push(to);
     }
 
     fn restart_at(&mut self, base: Position) {
@@ -75,13 +103,17 @@ impl Recovered {
                 self.entries.truncate(kept as usize);
                 self.entries.push_back(entry);
             }
-            _ => self.gap = true,
+            // What follows is kept, since a later skip may excuse what is missing.
+            _ => {
+                self.restart_at(entry.position);
+                self.gap = true;
+            }
         }
     }
 
     /// Storage's verdict, corrected by what the records themselves show.
     pub(crate) fn disk(&self) -> Disk {
-        let incomplete = self.gap || self.base.index > self.snapshot.index;
+        let incomplete = self.gap || self.base.index > self.start().index;
         match (self.disk, &self.standing) {
             _ if incomplete => Disk::Lost,
             (Disk::Founding, Some(_)) => Disk::Intact,
@@ -100,10 +132,10 @@ impl Recovered {
         self.standing.as_ref().map_or(found, |standing| standing.doubt.max(found))
     }
 
-    /// The entries after the snapshot, and an index known to be committed. `None` if the records
+    /// The entries after the [start](Self::start), and an index known to be committed. `None` if the records
     /// do not continue the snapshot, as after a crash just after saving one fetched from a peer.
     pub(crate) fn into_log(self) -> Option<(VecDeque<Entry>, u64)> {
-        let last = self.snapshot.index + self.entries.len() as u64;
-        (self.base == self.snapshot && !self.gap).then(|| (self.entries, self.commit.min(last)))
+        let last = self.base.index + self.entries.len() as u64;
+        (self.base == self.start() && !self.gap).then(|| (self.entries, self.commit.min(last)))
     }
 }

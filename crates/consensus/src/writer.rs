@@ -58,6 +58,10 @@ impl Writer {
         self.records.push(Record::Reset(snapshot));
     }
 
+    pub fn skip(&mut self, to: Position) {
+        self.records.push(Record::Skip(to));
+    }
+
     /// Makes the next flush write the standing, as if it held a new promise.
     pub fn restate(&mut self) {
         self.standing = None;

@@ -81,7 +81,7 @@ impl<A: Archive> Replica<A> {
             Request::Describe => Reply::Cluster(Box::new(self.cluster().clone())),
             // Its books may be from before the token was revoked, and it would spread what it took.
             Request::Reconfigure(_)
-                if self.consensus.mute().is_some() && self.cluster().root_token().is_some() =>
+                if self.is_rejoining() && self.cluster().root_token().is_some() =>
             {
                 return Err(Refusal::Invalid("this replica is rejoining; ask another".into()));
             }

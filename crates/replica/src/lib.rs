@@ -11,6 +11,7 @@ mod access;
 mod calls;
 mod checkpoints;
 mod fair_queue;
+mod fetch;
 mod gossip;
 mod leader;
 mod loans;
@@ -81,6 +82,8 @@ pub struct Output {
     /// To save, once the archive is durable through its last event, and report with
     /// [`Replica::handle_snapshot_saved`]. There is one at a time.
     pub snapshot: Option<Snapshot>,
+    /// That snapshot is a peer's, and the replica applies nothing until it is saved.
+    pub snapshot_is_awaited: bool,
     /// These books are not the shard's. Mark the disk as damaged, and stop.
     pub diverged: bool,
 }
@@ -91,6 +94,7 @@ impl Output {
         self.clients.append(&mut other.clients);
         self.writes.append(&mut other.writes);
         self.snapshot = other.snapshot.take().or(self.snapshot.take());
+        self.snapshot_is_awaited |= std::mem::take(&mut other.snapshot_is_awaited);
         self.diverged |= other.diverged;
     }
 

@@ -1,7 +1,7 @@
 //! Lending events and books to a peer that is catching up.
 //!
-//! A piece is large, so that a long path is used well. It is made a slice in each step, so that
-//! the donor's part in its shard's rounds never waits for it.
+//! Pieces are large and several are in flight, so that a long path is used well. Each is made a
+//! slice in each step, so that the donor's part in its shard's rounds never waits for it.
 
 use std::{
     collections::BTreeMap,
@@ -10,12 +10,12 @@ use std::{
 
 use bytes::Bytes;
 use tollgate_consensus::Position;
-use tollgate_ledger::{Archive, Books, Event, PAGES};
+use tollgate_ledger::{Archive, Books, PAGES};
 use tollgate_wire::Seat;
 
 use crate::{
     Snapshot,
-    snapshots::{Ask, CatchUp, Piece, event},
+    fetch::{Ask, CatchUp, Content, Piece, Seam},
 };
 
 /// The size of a piece, and the least that it can be shrunk to. An event is taken to be 32 bytes.
@@ -23,6 +23,8 @@ pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const PIECE_BYTES_MIN: usize = 256;
 const EVENT_BYTES: usize = 32;
 const SLICES_PER_PIECE: usize = 16;
+/// The most pieces that are sent and not yet taken. About 3 MB, which a connection's queue holds.
+const WINDOW_PIECES: u32 = 8;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
 const LOAN_LIFE: Duration = Duration::from_secs(5);
 
@@ -33,13 +35,17 @@ pub(crate) struct Loans {
 
 struct Loan {
     lent: Snapshot,
-    asked_at: Instant,
+    /// What the asker will lack once it has all that was sent. None after the last piece.
+    rest: Option<Ask>,
+    /// How many pieces of this stream have been sent, and how many the asker has taken.
+    sent: u32,
+    taken: u32,
+    heard_at: Instant,
     draft: Option<Draft>,
 }
 
 /// A piece that is being made.
 struct Draft {
-    seam: Option<(u64, Event)>,
     piece: Piece,
     /// The number of the event or the page that comes next.
     next: u64,
@@ -52,88 +58,134 @@ impl Loans {
         Self { slice_bytes, by_asker: BTreeMap::new() }
     }
 
-    /// Begins an answer from `books`, or gives one at once if they are not to be lent.
+    /// Opens a stream from `books`, or gives a refusal if they are not to be lent.
     pub fn lend(
         &mut self,
         now: Instant,
         (asker, ask): (Seat, Ask),
         books: Option<(Position, &Books)>,
-        archive: &dyn Archive,
     ) -> Option<CatchUp> {
-        let Some((applied, books)) = books.filter(|(applied, _)| applied.index > ask.applied)
-        else {
-            return Some(CatchUp::Piece(None, Piece::Nothing));
+        let earlier = self.by_asker.remove(&asker).map(|loan| loan.lent);
+        let Some((position, books)) = books.filter(|(at, _)| at.index >= ask.least_index) else {
+            let (stream, seam, content) = (ask.stream, Seam::default(), Content::Nothing);
+            return Some(CatchUp::Piece(Piece { stream, number: 0, seam, last_event: 0, content }));
         };
-        let fresh = || Snapshot { position: applied, books: books.clone() };
-        let new = || Loan { lent: fresh(), asked_at: now, draft: None };
-        let loan = self.by_asker.entry(asker).or_insert_with(new);
-        // Books stay frozen only for the last stretch, so they are recent when they arrive.
-        let stretch = (self.slice_bytes * SLICES_PER_PIECE / EVENT_BYTES) as u64;
-        let far = ask.last_event.saturating_add(stretch) < loan.lent.books.last_event();
-        let forgotten = ask.last_event < books.horizon().forgotten();
-        if loan.lent.position.index <= ask.applied || far || forgotten {
-            loan.lent = fresh();
-        }
-        (loan.asked_at, loan.draft) = (now, Some(Draft::new(&loan.lent, archive, &ask)));
+        // An asker that has some pages of the earlier books goes on with those.
+        let is_begun = |lent: &Snapshot| {
+            lent.position.index >= ask.least_index
+                && ask.bound.is_some_and(|(bound, _)| bound == lent.position)
+        };
+        let lent =
+            earlier.filter(is_begun).unwrap_or_else(|| Snapshot { position, books: books.clone() });
+        let loan = Loan { lent, rest: Some(ask), sent: 0, taken: 0, heard_at: now, draft: None };
+        self.by_asker.insert(asker, loan);
         None
     }
 
-    /// Adds a slice to each draft, and sends those that this completes.
+    pub fn handle_taken(&mut self, now: Instant, asker: Seat, stream: u32, count: u32) {
+        let is_current = |it: &&mut Loan| it.rest.as_ref().is_none_or(|it| it.stream == stream);
+        if let Some(loan) = self.by_asker.get_mut(&asker).filter(is_current) {
+            loan.taken = count.clamp(loan.taken, loan.sent);
+            loan.heard_at = now;
+        }
+    }
+
+    /// Adds a slice to each stream that has room, and sends the pieces that this completes.
     pub fn poll(
         &mut self,
         now: Instant,
+        books: Option<(Position, &Books)>,
         archive: &dyn Archive,
         mut send: impl FnMut(Seat, CatchUp),
     ) {
-        self.by_asker.retain(|_, loan| now < loan.asked_at + LOAN_LIFE);
-        for (&asker, Loan { lent, draft, .. }) in &mut self.by_asker {
-            let done = draft.take_if(|draft| !draft.grow(&lent.books, archive, self.slice_bytes));
-            if let Some(Draft { seam, piece, .. }) = done {
-                send(asker, CatchUp::Piece(seam, piece));
+        let Some(books) = books else { return self.by_asker.clear() };
+        self.by_asker.retain(|_, loan| now < loan.heard_at + LOAN_LIFE);
+        for (&asker, loan) in self.by_asker.iter_mut().filter(|(_, loan)| loan.has_room()) {
+            if let Some(piece) = loan.advance(books, archive, self.slice_bytes) {
+                send(asker, CatchUp::Piece(piece));
             }
         }
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        self.by_asker.values().find(|loan| loan.draft.is_some()).map(|loan| loan.asked_at)
+        self.by_asker.values().find(|loan| loan.has_room()).map(|loan| loan.heard_at)
+    }
+}
+
+impl Loan {
+    fn has_room(&self) -> bool {
+        self.rest.is_some() && self.sent - self.taken < WINDOW_PIECES
+    }
+
+    /// Makes one slice, and gives the piece if that completes it.
+    fn advance(
+        &mut self,
+        (position, books): (Position, &Books),
+        archive: &dyn Archive,
+        slice_bytes: usize,
+    ) -> Option<Piece> {
+        let rest = self.rest.as_mut()?;
+        let draft = self.draft.get_or_insert_with(|| {
+            // Books stay frozen only for the last stretch, so they are recent when they arrive.
+            let stretch = (slice_bytes * SLICES_PER_PIECE / EVENT_BYTES) as u64;
+            let far = rest.last_event.saturating_add(stretch) < self.lent.books.last_event();
+            if far || rest.last_event < books.horizon().forgotten() {
+                self.lent = Snapshot { position, books: books.clone() };
+            }
+            Draft::new(&self.lent, archive, rest, self.sent)
+        });
+        if draft.grow(&self.lent.books, archive, slice_bytes) {
+            return None;
+        }
+        let Draft { piece, next, .. } = self.draft.take()?;
+        match piece.content {
+            Content::Events { .. } => rest.last_event = next - 1,
+            Content::Pages { position, .. } if next < PAGES as u64 => {
+                rest.bound = Some((position, next as u32));
+            }
+            Content::Pages { .. } | Content::Nothing => self.rest = None,
+        }
+        self.sent += 1;
+        Some(piece)
     }
 }
 
 impl Draft {
     /// The events that the asker lacks or, if it has them all, the pages.
-    fn new(lent: &Snapshot, archive: &dyn Archive, ask: &Ask) -> Self {
-        let shared = ask.last_event.min(lent.books.last_event());
-        let seam = event(archive, shared).map(|event| (shared, event));
+    fn new(lent: &Snapshot, archive: &dyn Archive, rest: &Ask, number: u32) -> Self {
+        let last_event = lent.books.last_event();
+        let seam = Seam::at(archive, rest.last_event.min(last_event));
         let forgotten = lent.books.horizon().forgotten();
-        let last_event = ask.last_event.max(forgotten);
-        let (piece, next) = if last_event < lent.books.last_event() {
-            let (first, oldest) = (last_event + 1, last_event == forgotten);
-            (Piece::Events { first, oldest, slices: Vec::new() }, first)
+        let needless = rest.last_event.max(forgotten);
+        let (content, next) = if needless < last_event {
+            let (first, oldest) = (needless + 1, needless == forgotten);
+            (Content::Events { first, oldest, slices: Vec::new() }, first)
         } else {
-            let bound = ask.bound.filter(|&(position, _)| position == lent.position);
+            let bound = rest.bound.filter(|&(position, _)| position == lent.position);
             let first = bound.map_or(0, |(_, page)| page);
-            (Piece::Pages { position: lent.position, first, pages: Vec::new() }, first.into())
+            (Content::Pages { position: lent.position, first, pages: Vec::new() }, first.into())
         };
-        Self { seam, piece, next, slices: 0 }
+        let piece = Piece { stream: rest.stream, number, seam, last_event, content };
+        Self { piece, next, slices: 0 }
     }
 
     /// Adds a slice. Says whether there is room for another, and anything to put in it.
     fn grow(&mut self, books: &Books, archive: &dyn Archive, bytes: usize) -> bool {
         self.slices += 1;
-        let has_more = match &mut self.piece {
-            Piece::Events { slices, .. } => {
+        let has_more = match &mut self.piece.content {
+            Content::Events { slices, .. } => {
                 let missing = books.last_event() + 1 - self.next;
                 let events =
                     archive.read(self.next, bytes.div_ceil(EVENT_BYTES).min(missing as usize));
                 if events.is_empty() {
-                    self.piece = Piece::Nothing;
+                    self.piece.content = Content::Nothing;
                     return false;
                 }
                 slices.push(postcard::to_stdvec(&events).expect("events can be encoded").into());
                 self.next += events.len() as u64;
                 self.next <= books.last_event()
             }
-            Piece::Pages { pages, .. } => {
+            Content::Pages { pages, .. } => {
                 let more = pages_from(books, self.next as usize, bytes);
                 self.next += more.len() as u64;
                 // A page cannot be split, so a large one takes the room of several slices.
@@ -142,7 +194,7 @@ impl Draft {
                 pages.extend(more);
                 self.next < PAGES as u64
             }
-            Piece::Nothing => false,
+            Content::Nothing => false,
         };
         has_more && self.slices < SLICES_PER_PIECE
     }
@@ -175,12 +227,15 @@ mod tests {
 
         let (now, position) = (Instant::now(), Position { term: 1, index: 1 });
         let (mut loans, mut sent) = (Loans::new(PIECE_BYTES_MIN), Vec::new());
-        let ask = Ask { applied: 0, last_event: books.last_event(), bound: Some((position, 1)) };
-        loans.lend(now, (1, ask), Some((position, &books)), &archive);
+        let (last_event, bound) = (books.last_event(), Some((position, 1)));
+        let lent = Some((position, &books));
+        loans.lend(now, (1, Ask { stream: 1, least_index: 1, last_event, bound }), lent);
         while sent.is_empty() {
-            loans.poll(now, &archive, |_, piece| sent.push(piece));
+            loans.poll(now, lent, &archive, |_, piece| sent.push(piece));
         }
-        let CatchUp::Piece(_, Piece::Pages { pages, .. }) = &sent[0] else { panic!("{sent:?}") };
+        let CatchUp::Piece(Piece { content: Content::Pages { pages, .. }, .. }) = &sent[0] else {
+            panic!("{sent:?}")
+        };
         assert_eq!(pages.len(), 1);
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_wire::Cluster;
 
-use crate::{leader::LinkMessage, routing::RoutingMessage, snapshots::CatchUp};
+use crate::{fetch::CatchUp, leader::LinkMessage, routing::RoutingMessage};
 
 /// A message from one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +35,11 @@ pub(crate) enum Body {
 }
 
 impl PeerMessage {
+    /// Whether it is a piece of the history or of the books, for a replica that is far behind.
+    pub fn is_snapshot_piece(&self) -> bool {
+        matches!(self.0, Body::CatchUp(CatchUp::Piece(_)))
+    }
+
     /// The message inside, if it belongs to consensus.
     pub fn consensus(&self) -> Option<&tollgate_consensus::Message> {
         match &self.0 {

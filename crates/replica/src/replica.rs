@@ -18,6 +18,7 @@ use crate::{
     Boot, Context, Output,
     access::Access,
     checkpoints::Checkpoints,
+    fetch::CatchUp,
     gossip::Gossip,
     leader::Leader,
     loans::{Loans, PIECE_BYTES},
@@ -113,7 +114,7 @@ impl<A: Archive> Replica<A> {
             seating: Seating::new(now, node, seats),
             access: Access::new(cluster.root_token()),
             checkpoints: Checkpoints::new(node, seats, now),
-            snapshots: Snapshots::new(node, seats, settings.snapshot_bytes, snapshot),
+            snapshots: Snapshots::new(node, seats, settings.snapshot_bytes),
             loans: Loans::new(PIECE_BYTES),
             witnesses: Witnesses::default(),
             trouble_log: TroubleLog::new(now),
@@ -206,9 +207,11 @@ impl<A: Archive> Replica<A> {
         if self.lead(wall_ms) {
             self.advance(wall_ms);
         }
+        let is_rejoining = self.is_rejoining();
         let State { books, archive, out: work, .. } = &mut self.state;
-        self.snapshots.poll(now, (self.applied, books), archive, work);
-        self.loans.poll(now, archive, |seat, piece| {
+        let applied = (self.applied, &*books);
+        self.snapshots.poll(now, applied, archive, &mut self.consensus, work);
+        self.loans.poll(now, (!is_rejoining).then_some(applied), archive, |seat, piece| {
             work.peers.push((Node { seat, ..self.node }, Body::CatchUp(piece).into()));
         });
         let neighbours = || self.leader.as_ref().map_or_else(Vec::new, Leader::neighbours);
@@ -254,7 +257,10 @@ impl<A: Archive> Replica<A> {
             leader.handle_barrier(&mut self.state.at(self.now), barrier);
         }
         if let Some(leader) = work.need_snapshot.take() {
-            self.snapshots.need(self.now, leader);
+            self.snapshots.need(self.now, Some(leader));
+            // A skip gives up our log, which may be the last copy of commits that the shard lost.
+            let compare = Body::CatchUp(CatchUp::Compare(self.archive().last()));
+            self.state.out.peers.push((Node { seat: leader, ..self.node }, compare.into()));
         }
         self.work = work;
     }
@@ -277,7 +283,7 @@ impl<A: Archive> Replica<A> {
             return self.consensus.stop();
         };
         self.applied = entry.position;
-        self.snapshots.count_entry(entry.data.len());
+        self.snapshots.note_applied(entry.data.len());
         for ops in ops.chunks(ANTICIPATED_MAX) {
             self.books().anticipate(ops.iter().filter_map(Op::moves), self.archive());
             ops.iter().for_each(|op| self.apply_op(op, at_ms, wall_ms));
@@ -323,6 +329,16 @@ impl<A: Archive> Replica<A> {
         self.leader.is_some()
     }
 
+    /// Whether its books may be long out of date, or from a history that its shard has lost.
+    pub(crate) fn is_rejoining(&self) -> bool {
+        self.consensus.mute().is_some() || self.is_log_only()
+    }
+
+    /// Whether it keeps the shard's log, and cannot apply it until it has fetched a snapshot.
+    pub fn is_log_only(&self) -> bool {
+        self.consensus.is_log_only()
+    }
+
     /// What it would tell an operator.
     pub fn status(&self, now: Instant) -> ReplicaStatus {
         let books = self.books();
@@ -332,6 +348,7 @@ impl<A: Archive> Replica<A> {
             node: self.node,
             role: match self.consensus.role() {
                 _ if leader.is_some() => Role::Leader,
+                _ if self.is_log_only() => Role::Rejoining,
                 consensus::Role::Mute => Role::Rejoining,
                 consensus::Role::Follower => Role::Follower,
                 consensus::Role::Candidate | consensus::Role::Leader => Role::Candidate,
@@ -365,8 +382,12 @@ impl<A: Archive> Replica<A> {
     pub fn trouble(&self) -> Option<Trouble> {
         let unreadable = self.unreadable.map(|index| Trouble::UnreadableEntry { index });
         let newcomer = self.newcomers.doubted(self.cluster());
-        unreadable
-            .or_else(|| trouble::diagnose(&self.consensus, self.cluster(), self.node, newcomer))
+        let diagnosis = || trouble::diagnose(&self.consensus, self.cluster(), self.node, newcomer);
+        let copying = || self.snapshots.trouble(&self.consensus, self.archive());
+        match unreadable.or_else(diagnosis) {
+            vague @ (None | Some(Trouble::CatchingUp | Trouble::NoLeader)) => copying().or(vague),
+            trouble => trouble,
+        }
     }
 
     /// The pending value that it shows.

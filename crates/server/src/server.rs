@@ -185,7 +185,7 @@ impl Server {
             bail!("{why}; start it again, and it will rebuild itself from them");
         }
         if let Some(snapshot) = self.output.snapshot.take() {
-            self.snapshots.save(snapshot)?;
+            self.snapshots.save(snapshot, std::mem::take(&mut self.output.snapshot_is_awaited))?;
         }
         let can_wait = !self.replica.is_leader();
         let synced = self.log.write(&mut self.output.writes, can_wait).context(LOG_FAILED)?;

@@ -21,7 +21,7 @@ use tracing::{Span, debug, error};
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 pub struct SnapshotWriter {
-    queue: SyncSender<Snapshot>,
+    queue: SyncSender<(Snapshot, bool)>,
     saved: Receiver<Position>,
 }
 
@@ -32,7 +32,10 @@ impl SnapshotWriter {
         thread::Builder::new().name("snapshot".into()).spawn(move || {
             tollgate_storage::give_way();
             let _span = span.entered();
-            for snapshot in queued {
+            for (snapshot, is_awaited) in queued {
+                if is_awaited {
+                    snapshots.hurry();
+                }
                 if report.send(save(&mut snapshots, snapshot)).is_err() || waker.wake().is_err() {
                     return;
                 }
@@ -42,8 +45,10 @@ impl SnapshotWriter {
     }
 
     /// The replica gives one at a time.
-    pub fn save(&self, snapshot: Snapshot) -> Result<()> {
-        self.queue.try_send(snapshot).map_err(|error| anyhow!("cannot start a snapshot: {error}"))
+    pub fn save(&self, snapshot: Snapshot, is_awaited: bool) -> Result<()> {
+        self.queue
+            .try_send((snapshot, is_awaited))
+            .map_err(|error| anyhow!("cannot start a snapshot: {error}"))
     }
 
     pub fn poll_saved(&self) -> Result<Option<Position>> {

@@ -28,6 +28,11 @@ impl Snapshots {
         Self { files, trimmer, begun_at: Instant::now(), archive: None }
     }
 
+    /// Makes the next save take no rests, for a snapshot that the replica is waiting for.
+    pub fn hurry(&mut self) {
+        self.begun_at = Instant::now();
+    }
+
     /// Makes the archive durable through the last event of `books`, replaces the snapshot, and
     /// drops what it makes needless of the log and the archive. An error loses nothing.
     pub fn save(&mut self, position: Position, books: &Books) -> io::Result<()> {
@@ -37,7 +42,7 @@ impl Snapshots {
         }
         write(&*self.files, position, books, pace)?;
         self.archive.iter().for_each(|archive| archive.forget(books.horizon()));
-        self.trimmer.trim(&*self.files, position)
+        self.trimmer.trim(&*self.files, position.index)
     }
 }
 

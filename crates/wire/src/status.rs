@@ -9,7 +9,8 @@ use crate::{Cap, Leadership, Node, Settings, Trouble};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
-    /// Back from a restart, and not yet sure that it has all that it once had.
+    /// Back from a restart, and not yet sure that it has all that it once had; or so far behind that
+    /// it is copying history from a peer.
     Rejoining,
     /// Following, or waiting for a leader.
     Follower,

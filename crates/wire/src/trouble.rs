@@ -30,6 +30,11 @@ pub enum Trouble {
     MissingCommit { silent: Vec<Node> },
     /// It knows what it has missed, and is fetching that.
     CatchingUp,
+    /// It missed more than its leader's log holds, and no peer has begun to send it the history.
+    SeekingHistory,
+    /// It is copying first the events that it missed, and then the books. While it `takes_entries`
+    /// it counts toward its shard's majority.
+    CopyingHistory { events_left: u64, books_percent: u8, takes_entries: bool },
     /// It may vote, but its shard has no leader that it can reach.
     NoLeader,
     /// Its seat has been given to another replica.
@@ -57,6 +62,8 @@ impl Trouble {
             Self::NeverFounded { .. } => "never_founded",
             Self::MissingCommit { .. } => "missing_commit",
             Self::CatchingUp => "catching_up",
+            Self::SeekingHistory => "seeking_history",
+            Self::CopyingHistory { .. } => "copying_history",
             Self::NoLeader => "no_leader",
             Self::Replaced => "replaced",
             Self::MissedMove { .. } => "missed_move",
@@ -74,6 +81,13 @@ impl Trouble {
             }
             Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
             Self::Grace { .. } | Self::CatchingUp => "Wait. It rejoins by itself.",
+            Self::SeekingHistory => {
+                "If this lasts more than a few seconds, bring back the shard's other replicas. A \
+                 majority of them have the history."
+            }
+            Self::CopyingHistory { .. } => {
+                "Wait, and keep the shard's other replicas up. It cannot lead until it has finished."
+            }
             Self::Strict { .. } | Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \
                  goes on without them, and loses any commit that only they held."
@@ -139,6 +153,17 @@ impl fmt::Display for Trouble {
                 ("Another shard knows of a commit that no replica within reach has.", silent)
             }
             Self::CatchingUp => ("It is catching up with its shard.", &[]),
+            Self::SeekingHistory => {
+                ("It is far behind, and is looking for a peer that has the history it missed.", &[])
+            }
+            Self::CopyingHistory { events_left, books_percent, takes_entries } => {
+                let counts = if *takes_entries { "counts" } else { "does not count" };
+                return write!(
+                    f,
+                    "It is copying history: {events_left} events are left, and it has \
+                     {books_percent}% of the books. Meanwhile it {counts} toward commits."
+                );
+            }
             Self::NoLeader => ("It knows of no leader.", &[]),
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
             Self::MissedMove { newcomer } => {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use raft::StateRole;
 
-use super::Consensus;
+use super::{Ask, Consensus};
 use crate::Seat;
 use crate::election::Tally;
 use crate::leadership::Leadership;
@@ -22,7 +22,7 @@ const SYNC_MEMORY: Duration = Duration::from_secs(4);
 
 impl Consensus {
     pub(super) fn is_willing(&self) -> bool {
-        self.mute().is_none() && !self.retired
+        self.mute().is_none() && !self.retired && !self.is_log_only()
     }
 
     /// One whose disk is stuck would end the term, and never get its own vote counted.
@@ -147,7 +147,10 @@ impl Consensus {
         self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
         let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
-        if is_outranked {
+        if is_outranked && !self.is_willing() {
+            // We will not stand with our better log, so the candidate must learn of it to copy it.
+            self.owe_report(from, Ask::No);
+        } else if is_outranked {
             self.election.outrank(self.now);
         } else if gives_way
             && self.election.try_yield(self.now, from, sync_time.unwrap_or_default())

@@ -16,7 +16,7 @@ impl Consensus {
     /// Runs the timers, and adds all the work there is to `out`.
     pub fn poll(&mut self, now: Instant, out: &mut Output) {
         self.now = now;
-        self.node.trim(self.applied, self.snapshot, &self.limits);
+        self.trim();
         if self.rejoin.is_under_way() {
             self.advance_rejoin();
         }
@@ -34,7 +34,7 @@ impl Consensus {
     /// When to poll again if nothing else happens first.
     pub fn next_wake(&self) -> Instant {
         let timer = match &self.leadership {
-            _ if self.applied < self.node.reached().index => Some(self.now),
+            _ if self.can_apply() => Some(self.now),
             Some(leadership) => leadership.next_wake(&self.node),
             None if self.rejoin.is_under_way() => Some(self.greet_at),
             None => self.election.next_wake(self.may_stand(), !self.node.writer.is_idle()),
@@ -42,12 +42,18 @@ impl Consensus {
         timer.unwrap_or(self.now + IDLE_WAKE)
     }
 
+    fn can_apply(&self) -> bool {
+        self.applied < self.node.reached().index && !self.is_log_only()
+    }
+
     /// A replica without a floor must leave its log as it is, for that is the evidence against it.
     pub(super) fn may_fetch_log(&self) -> bool {
-        self.node.state() == StateRole::Follower
-            && self.election.is_leaderless(self.now)
-            && !self.rejoin.needs_floor()
-            && !self.rejoin.is_halted()
+        let is_idle = match self.node.state() {
+            StateRole::Follower => self.election.is_leaderless(self.now),
+            StateRole::Candidate => self.election.has_lost(self.now),
+            StateRole::PreCandidate | StateRole::Leader => false,
+        };
+        is_idle && !self.rejoin.needs_floor() && !self.rejoin.is_halted() && !self.is_log_full()
     }
 
     fn advance_rejoin(&mut self) {
@@ -78,7 +84,9 @@ impl Consensus {
         if leadership.is_failing(self.now, &self.node) && !self.election.is_held(self.now) {
             return self.step_down();
         }
-        leadership.feed(self.now, &mut self.node, &self.roster, &mut self.outbox);
+        self.skipping.raise(leadership.complete_index(&self.node));
+        let complete = self.node.log().position(self.skipping.complete());
+        leadership.feed(self.now, &mut self.node, &self.roster, complete, &mut self.outbox);
         while let Some(seat) = self.leadership.as_mut().and_then(|l| l.take_admitted(&self.node)) {
             self.owe_report(seat, Ask::No);
         }
@@ -130,6 +138,7 @@ impl Consensus {
             holder: self.roster.holder(),
             doubt: self.rejoin.doubt(),
             seats: *self.roster.known(),
+            complete: self.skipping.complete(),
         };
         let (last, commit) = (self.last_index(), self.commit_index());
         let has_leader = self.leader().is_some();
@@ -143,8 +152,8 @@ impl Consensus {
     }
 
     fn hand_out(&mut self, out: &mut Output) {
-        let through = self.node.reached().index;
-        if self.applied < through {
+        if self.can_apply() {
+            let through = self.node.reached().index;
             for entry in self.node.log().read(self.applied, through, self.limits.apply_bytes) {
                 self.applied = entry.position.index;
                 out.committed.push(entry.clone());
@@ -153,6 +162,8 @@ impl Consensus {
         if let Some(leadership) = &mut self.leadership {
             out.barriers.extend(std::iter::from_fn(|| leadership.take_passed(self.applied)));
         }
-        out.need_snapshot = self.need_snapshot.take().or(out.need_snapshot);
+        // What the caller compares with the leader must include all that we know to be committed.
+        let need_snapshot = self.need_snapshot.take().filter(|_| !self.can_apply());
+        out.need_snapshot = need_snapshot.or(out.need_snapshot);
     }
 }

@@ -84,7 +84,7 @@ impl Consensus {
         }
     }
 
-    fn handle_append(&mut self, from: Seat, append: Append) {
+    fn handle_append(&mut self, from: Seat, mut append: Append) {
         if append.term < self.term() {
             // Our term tells it that it has been deposed.
             return self.acknowledge(After::Nothing, from, 0, Outcome::Synced(0));
@@ -100,14 +100,20 @@ impl Consensus {
         if let Some(known) = &append.known {
             self.learn(known);
         }
-        let round = append.round;
-        if append.oldest && !self.node.holds(append.previous) {
+        let (round, complete) = (append.round, append.complete);
+        if !self.connect_log(&append) {
             self.need_snapshot = Some(from);
             return self.acknowledge(After::Nothing, from, round, Outcome::Synced(0));
+        }
+        if self.is_log_full() {
+            append.entries.clear();
         }
         let pressing =
             append.entries.is_empty() || self.now > self.acked_at + 2 * self.config.heartbeat;
         let outcome = self.node.handle_append(from, append);
+        if let Some(complete) = complete {
+            self.follow_complete_index(complete);
+        }
         let synced = self.node.synced().index;
         match outcome {
             Outcome::Synced(index) if index > synced => {
@@ -135,7 +141,8 @@ impl Consensus {
     }
 
     fn acknowledge(&mut self, after: After, to: Seat, round: u64, outcome: Outcome) {
-        let ack = Ack { term: self.term(), round, willing: self.is_willing(), outcome };
+        let (willing, holding) = (self.is_willing(), self.holding());
+        let ack = Ack { term: self.term(), round, willing, holding, outcome };
         self.outbox.send(after, to, Body::Ack(ack));
     }
 
@@ -156,6 +163,10 @@ impl Consensus {
     fn handle_log_chunk(&mut self, from: Seat, chunk: LogChunk) {
         if !self.may_fetch_log() || !self.log_fetch.accept(self.now, from, &chunk, &self.node) {
             return;
+        }
+        if self.node.state() == StateRole::Candidate {
+            // Its votes were asked for with the log that it had.
+            self.step_down();
         }
         let (followed_term, _) = self.recalled;
         if followed_term == self.term() && self.node.would_replace(&chunk.entries) {

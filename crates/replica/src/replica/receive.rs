@@ -8,10 +8,10 @@ use tollgate_wire::Node;
 use super::{Replica, State};
 use crate::{
     PeerMessage,
+    fetch::{CatchUp, Seam},
     leader::LinkMessage,
     message::Body,
     routing::{Arrival, Payload, RoutingMessage},
-    snapshots::CatchUp,
     witnesses,
 };
 
@@ -51,21 +51,35 @@ impl<A: Archive> Replica<A> {
     }
 
     fn handle_catch_up(&mut self, now: Instant, from: Node, message: CatchUp) {
+        let is_rejoining = self.is_rejoining();
+        let is_from_leader = self.consensus.leader() == Some(from.seat);
         let State { books, archive, out, .. } = &mut self.state;
+        let mut reply = |reply| out.peers.push((from, Body::CatchUp(reply).into()));
+        let mut is_forked = false;
         match message {
-            CatchUp::Ask(ask) => {
-                // A mute replica's books may be from a history that its shard has lost.
-                let books = self.consensus.mute().is_none().then_some((self.applied, &*books));
-                let refusal = self.loans.lend(now, (from.seat, ask), books, archive);
-                out.peers.extend(refusal.map(|refusal| (from, Body::CatchUp(refusal).into())));
+            CatchUp::Compare(last_event) => {
+                reply(CatchUp::Seam(Seam::at(archive, last_event.min(books.last_event()))));
             }
-            CatchUp::Piece(seam, piece) => {
-                let taken = self.snapshots.take(now, (from.seat, seam, piece), books, archive);
-                if taken.is_err() && self.consensus.leader() == Some(from.seat) {
-                    tracing::error!("this replica holds events that its shard has lost");
-                    self.consensus.diverge();
+            CatchUp::Seam(seam) => {
+                is_forked = seam.contradicts(archive);
+                if is_from_leader && !is_forked {
+                    self.consensus.allow_skip();
                 }
             }
+            CatchUp::Ask(ask) => {
+                let books = (!is_rejoining).then_some((self.applied, &*books));
+                self.loans.lend(now, (from.seat, ask), books).into_iter().for_each(reply);
+            }
+            CatchUp::Taken { stream, count } => {
+                self.loans.handle_taken(now, from.seat, stream, count);
+            }
+            CatchUp::Piece(piece) => {
+                is_forked = self.snapshots.take(now, (from.seat, piece), books, archive).is_err();
+            }
+        }
+        if is_forked && is_from_leader {
+            tracing::error!("this replica holds events that its shard has lost");
+            self.consensus.diverge();
         }
     }
 

@@ -13,7 +13,15 @@ pub struct Log {
     committed: Vec<Position>,
     /// A bit for each seat.
     synced_by: HashMap<Position, u8>,
+    /// By seat: how far its log has ever reached while it also had all that came before.
+    complete: Vec<Complete>,
     leaders: HashMap<Term, HostId>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Complete {
+    applied: u64,
+    written: u64,
 }
 
 impl Log {
@@ -22,6 +30,7 @@ impl Log {
             majority: u32::from(seats) / 2 + 1,
             committed: Vec::new(),
             synced_by: HashMap::default(),
+            complete: vec![Complete::default(); seats.into()],
             leaders: HashMap::default(),
         }
     }
@@ -47,6 +56,22 @@ impl Log {
 
     pub fn holds(&mut self, seat: Seat, entry: &Entry) {
         *self.synced_by.entry(entry.position).or_default() |= 1 << seat;
+    }
+
+    /// `seat` has the whole history through `applied`, and from there the log through `written`.
+    pub fn note_complete(&mut self, seat: Seat, applied: u64, written: u64) {
+        let known = &mut self.complete[usize::from(seat)];
+        known.applied = known.applied.max(applied);
+        known.written = known.written.max(written);
+    }
+
+    /// Whether a majority has had the committed entry at `position` on disk with all before it.
+    pub fn is_complete_on_majority(&self, position: Position) -> bool {
+        let has_it = |(seat, known): &(usize, &Complete)| {
+            let has_synced = self.seats_with(position) >> seat & 1 == 1;
+            known.applied >= position.index || (known.written >= position.index && has_synced)
+        };
+        self.complete.iter().enumerate().filter(has_it).count() as u32 >= self.majority
     }
 
     /// The index of the last committed entry that `seat` has ever synced.

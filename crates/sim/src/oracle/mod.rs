@@ -12,6 +12,7 @@
 mod answers;
 mod funding;
 mod log;
+mod log_only;
 mod replicas;
 mod restore;
 mod retention;
@@ -22,7 +23,7 @@ mod truth;
 use std::{collections::BTreeMap, fmt, ops::RangeInclusive, time::Instant};
 
 use foldhash::HashMap;
-use tollgate_consensus::Write;
+use tollgate_consensus::{Limits, Write};
 use tollgate_ledger::{MemoryArchive, ShardId, Term};
 use tollgate_replica::{Output, Session};
 use tollgate_storage::Opened;
@@ -78,6 +79,7 @@ pub struct Oracle {
     pub misled: bool,
     /// Whether it heeds only the replicas' own assertions, because their peers lie to them.
     pub lenient: bool,
+    pub limits: Limits,
     settings: Settings,
     tick: Tick,
     /// By shard.
@@ -100,6 +102,7 @@ impl Oracle {
             gentle: false,
             misled: false,
             lenient: false,
+            limits: Limits::default(),
             settings: cluster.settings.clone(),
             tick: 0,
             logs: (0..shards).map(|_| Log::new(cluster.seat_count())).collect(),

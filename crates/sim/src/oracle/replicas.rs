@@ -13,8 +13,10 @@ use crate::{paths::Path, world::Host};
 #[derive(Default)]
 pub struct Observed {
     /// Its log, synced or not, from just after what it has applied.
-    entries: BTreeMap<u64, Entry>,
+    pub entries: BTreeMap<u64, Entry>,
     applied: u64,
+    /// The index of the last entry that it has skipped to, if it has not yet applied that far.
+    pub skipped_to: Option<u64>,
     events_checked: u64,
     /// The last committed entry that its seat had synced before it started.
     promised: u64,
@@ -36,6 +38,7 @@ impl Oracle {
         );
         let paths = [
             (Path::BootedFromSnapshot, opened.snapshot.index > 0),
+            (Path::BootedLogOnly, opened.recovered.start() != opened.snapshot),
             (Path::DiskFoundCopied, disk == Disk::Copied),
             (Path::DiskFoundDamaged, damage.is_some()),
         ];
@@ -46,8 +49,9 @@ impl Oracle {
         opened.recovered.entries().for_each(|entry| log.holds(host.node.seat, entry));
         let entries = opened.recovered.entries().map(|it| (it.position.index, it.clone()));
         let applied = opened.snapshot.index;
-        let observed =
-            Observed { entries: entries.collect(), applied, promised, ..Observed::default() };
+        let skipped_to = Some(opened.recovered.start().index).filter(|&start| start > applied);
+        let entries = entries.collect();
+        let observed = Observed { entries, applied, skipped_to, promised, ..Observed::default() };
         self.hosts.insert(host.id, observed);
         let sound = log.position(applied) == Some(opened.snapshot)
             && self.truth.agrees(applied, &opened.books);
@@ -58,6 +62,7 @@ impl Oracle {
     pub(super) fn check_join(&mut self, host: &Host, now: Instant) -> Check {
         let held = host.replica().expect("it is running").status(now).last_index;
         let promised = self.observed(host).promised;
+        ensure!(self.observed(host).skipped_to.is_none(), "P12", "{host} rejoined without history");
         ensure!(held >= promised, "P12", "{host} rejoined with {held} entries of {promised}");
         Ok(())
     }
@@ -65,7 +70,8 @@ impl Oracle {
     pub(super) fn check_replica(&mut self, host: &Host, writes: &[Write]) -> Check {
         let replica = host.replica().expect("it is running");
         let (shard, applied) = (usize::from(host.node.shard), replica.applied());
-        self.note_writes(host, writes);
+        self.note_writes(host, writes)?;
+        self.check_log_only(host)?;
         if replica.is_leader() {
             self.logs[shard].led_by(applied.term, host.id)?;
         }
@@ -104,7 +110,7 @@ impl Oracle {
         Ok(())
     }
 
-    fn note_writes(&mut self, host: &Host, writes: &[Write]) {
+    fn note_writes(&mut self, host: &Host, writes: &[Write]) -> Check {
         for record in writes.iter().flat_map(|write| &write.records) {
             let entries = &mut self.observed(host).entries;
             match record {
@@ -115,13 +121,12 @@ impl Oracle {
                         self.paths.hit(Path::TailOverwritten);
                     }
                 }
-                Record::Reset(_) => {
-                    entries.clear();
-                    self.paths.hit(Path::SnapshotFetched);
-                }
+                Record::Reset(_) => entries.clear(),
+                Record::Skip(to) => self.check_skip(host, *to)?,
                 Record::Standing(_) | Record::Commit(_) => {}
             }
         }
+        Ok(())
     }
 
     /// Takes as committed whatever this host is the first to apply.
@@ -137,6 +142,9 @@ impl Oracle {
             ensure!(entry.is_some(), "P4", "{host} applied entry {index}, which it never wrote");
             let Entry { position, data } = &entries[&index];
             self.logs[usize::from(shard)].commit(*position)?;
+            if !self.logs[usize::from(shard)].is_complete_on_majority(*position) {
+                self.paths.hit(Path::CommittedThanksToLogOnly);
+            }
             let batch = if data.is_empty() { Some(Batch::default()) } else { Batch::decode(data) };
             ensure!(batch.is_some(), "encoding", "{position:?} cannot be read");
             let batch = batch.unwrap_or_default();

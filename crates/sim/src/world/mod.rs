@@ -63,6 +63,7 @@ pub struct Shape {
 pub enum Moment {
     Election,
     Snapshot,
+    Skip,
     Checkpoint,
     Cascade,
     Handover,
@@ -127,7 +128,8 @@ impl World {
         Self { digest, events, tracing, ..Self::found(self.shape, oracle, self.dice) }
     }
 
-    fn found(shape: Shape, oracle: Oracle, mut dice: Dice) -> Self {
+    fn found(shape: Shape, mut oracle: Oracle, mut dice: Dice) -> Self {
+        oracle.limits = shape.limits;
         let mut world = Self {
             now: oracle.now,
             cluster: cluster_file(&shape),

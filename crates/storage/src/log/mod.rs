@@ -1,7 +1,8 @@
 //! The log: consensus's records, in numbered segments that were filled with zeros beforehand.
 //!
 //! An append is one write and one `fdatasync`, and never waits for anything else: the next segment
-//! is prepared in the background, and if that is late the present one simply grows.
+//! is prepared in the background, and if that is late the present one simply grows. Only the rare
+//! append that holds a skip also removes old segments.
 //!
 //! The stamps that show the files to be genuine are written in the same frame as the first records
 //! after each start. So a verdict on the disk stands exactly until consensus has recorded it.
@@ -129,10 +130,15 @@ impl Log {
         };
         let wanted = (self.end + records.clone().map(size).sum::<usize>()) as u64;
         let closed = if wanted > self.active.bytes && self.end > 0 { self.rotate()? } else { None };
+        let skipped_before = self.summary.skipped_to;
         self.write_frame(records)?;
         // Only now is the standing safe in the new segment.
         if let Some(closed) = closed {
             self.trimmer.closed().push_back(closed);
+        }
+        // A log-only replica saves no snapshots, so nothing else would keep its log short.
+        if self.summary.skipped_to > skipped_before {
+            self.trimmer.trim(&*self.files, self.summary.skipped_to)?;
         }
         if self.next_segment.is_none() && self.end as u64 > self.active.order_next_at() {
             self.order_next()?;
@@ -206,14 +212,19 @@ fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("records can be encoded");
 }
 
-/// Removes the segments that a snapshot has made needless, from the snapshot's thread.
+/// Removes the segments that a snapshot or a skip has made needless, from either's thread.
 #[derive(Clone, Default)]
-pub(crate) struct Trimmer(Arc<Mutex<VecDeque<Closed>>>);
+pub(crate) struct Trimmer {
+    closed: Arc<Mutex<VecDeque<Closed>>>,
+    /// Held while files are removed. Closing a segment does not wait for it.
+    trimming: Arc<Mutex<()>>,
+}
 
 impl Trimmer {
-    pub fn trim(&self, files: &dyn Files, snapshot: Position) -> io::Result<()> {
+    pub fn trim(&self, files: &dyn Files, index: u64) -> io::Result<()> {
+        let _turn = self.trimming.lock().expect("no holder panics");
         let oldest = || self.closed().front().copied();
-        while let Some(closed) = oldest().filter(|closed| closed.covered_by <= snapshot.index) {
+        while let Some(closed) = oldest().filter(|closed| closed.covered_by <= index) {
             // One at a time, or a power cut could leave a gap.
             files.remove(&segment_name(closed.number))?;
             files.sync_names()?;
@@ -224,6 +235,6 @@ impl Trimmer {
     }
 
     fn closed(&self) -> MutexGuard<'_, VecDeque<Closed>> {
-        self.0.lock().expect("no holder panics")
+        self.closed.lock().expect("no holder panics")
     }
 }

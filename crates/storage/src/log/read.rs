@@ -19,6 +19,8 @@ use crate::{
 pub(crate) struct Contents {
     pub records: Vec<Record>,
     pub(super) summary: Summary,
+    /// The least index of a snapshot or a skip that excuses what was before the first segment.
+    needs_cover: u64,
     pub(super) closed: Vec<Closed>,
     /// The last segment that has a whole frame.
     pub(super) active: Option<Active>,
@@ -51,9 +53,12 @@ pub(crate) fn read(files: &dyn Files, snapshot: Position) -> Result<Contents> {
     let mut contents = Contents::default();
     for number in numbers {
         let file = files.read(&segment_name(number))?.unwrap_or_default();
-        if let Err(flaw) = contents.add_segment(number, &file, snapshot) {
+        if let Err(flaw) = contents.add_segment(number, &file) {
             return damaged(format!("{} {flaw}", segment_name(number)));
         }
+    }
+    if contents.needs_cover > snapshot.index.max(contents.summary.skipped_to) {
+        return damaged("the log's first segments are missing");
     }
     if contents.active.is_some() && contents.unused.is_empty() {
         return damaged("the log's last segments are missing");
@@ -83,7 +88,7 @@ impl Contents {
         })
     }
 
-    fn add_segment(&mut self, number: u64, file: &[u8], snapshot: Position) -> Result<(), String> {
+    fn add_segment(&mut self, number: u64, file: &[u8]) -> Result<(), String> {
         let mut latest = None;
         let take = |payload: &[u8]| self.add_frame(payload, &mut latest).is_some();
         let Tail { last, torn_end } = frame::scan(number, file, take)
@@ -97,19 +102,19 @@ impl Contents {
             self.repairs.push(repair);
             return Ok(());
         };
-        self.check_continuity(&head, file, snapshot)?;
+        self.check_continuity(&head, file)?;
         let covered_by = head.covered_by;
+        if self.active.is_none() {
+            self.needs_cover = covered_by;
+        }
         let before = self.active.replace(Active { number, head, end: last.end });
         self.closed.extend(before.map(|before| Closed { number: before.number, covered_by }));
         self.repairs = vec![repair];
         Ok(())
     }
 
-    fn check_continuity(&self, head: &Head, file: &[u8], snapshot: Position) -> Result<(), &str> {
-        let continues = match &self.active {
-            Some(before) => before.end == head.previous_end,
-            None => head.covered_by <= snapshot.index,
-        };
+    fn check_continuity(&self, head: &Head, file: &[u8]) -> Result<(), &str> {
+        let continues = self.active.as_ref().is_none_or(|before| before.end == head.previous_end);
         if !continues || !self.unused.is_empty() {
             Err("follows records that are missing")
         } else if (file.len() as u64) < head.bytes {

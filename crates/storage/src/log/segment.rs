@@ -43,6 +43,8 @@ pub(super) struct Head {
 pub(super) struct Summary {
     /// The least index of a snapshot that can stand in for them.
     pub covered_by: u64,
+    /// The index of the last skip, which makes as much needless as a snapshot would.
+    pub skipped_to: u64,
     pub standing: Option<Standing>,
 }
 
@@ -51,8 +53,10 @@ impl Summary {
         if let Some(index) = record.index() {
             self.covered_by = self.covered_by.max(index.saturating_add(1));
         }
-        if let Record::Standing(standing) = record {
-            self.standing = Some(standing.clone());
+        match record {
+            Record::Standing(standing) => self.standing = Some(standing.clone()),
+            Record::Skip(to) => self.skipped_to = self.skipped_to.max(to.index),
+            Record::Entry(_) | Record::Reset(_) | Record::Commit(_) => {}
         }
     }
 }

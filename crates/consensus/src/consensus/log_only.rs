@@ -1,0 +1,118 @@
+//! How a replica that is far behind counts toward commits before it has caught up.
+//!
+//! Fetching a snapshot takes as long as the state is large, and a shard that needs the replica for
+//! its majority must not wait for that. So the replica **skips**: it gives up its log, and goes on
+//! from a recent entry of the leader's. It is then **log-only**. It syncs and acknowledges entries
+//! and it votes, but it applies nothing until it has installed a snapshot from the entry that it
+//! skipped to, or a later one. Since it keeps the log meanwhile, that one snapshot is enough.
+//!
+//! A replica that is not log-only is **complete**. One rule keeps every commit on a majority of
+//! disks: a replica skips only to the **complete index**, which is the highest index that a majority
+//! has synced while complete. Take the highest entry that any replica has skipped to. A majority
+//! holds it with all that came before, and none of them has a reason to skip below it. Every later
+//! commit is in the logs of a majority, as always in Raft. So any majority has a complete replica
+//! that can take the rest from the longest log, and that can supply every log-only replica.
+//!
+//! A log-only replica never stands for election. If it has the longest log, a complete replica
+//! copies that first (see `log_fetch`).
+//!
+//! No replica trims its log beyond the complete index, so a leader can offer each follower either
+//! the log or a skip. That is bounded, because a commit beyond the complete index needs a log-only
+//! replica, which takes only [`Limits::log_only_bytes`](crate::Limits::log_only_bytes).
+
+use super::Consensus;
+use crate::Position;
+use crate::message::{Append, Holding};
+
+#[derive(Default)]
+pub(super) struct Skipping {
+    /// The complete index, as far as we know. It is never beyond our own commit index.
+    complete: u64,
+    /// The caller has compared its state with the leader's since the log last failed to connect.
+    is_allowed: bool,
+}
+
+impl Skipping {
+    pub fn complete(&self) -> u64 {
+        self.complete
+    }
+
+    pub fn raise(&mut self, complete: u64) {
+        self.complete = self.complete.max(complete);
+    }
+}
+
+impl Consensus {
+    /// Whether this replica has skipped entries, and has no snapshot yet that stands in for them.
+    pub fn is_log_only(&self) -> bool {
+        self.applied < self.node.log().base().index
+    }
+
+    /// Whether it is log-only and has reached its limit, so that the leader sends it no more entries.
+    pub fn is_log_full(&self) -> bool {
+        self.is_log_only() && self.node.log().bytes() >= self.limits.log_only_bytes
+    }
+
+    /// The lowest index of a snapshot that would let this replica apply more.
+    pub fn least_useful_snapshot(&self) -> u64 {
+        self.node.log().base().index.max(self.applied + 1)
+    }
+
+    /// Answers [`Output::need_snapshot`](super::Output::need_snapshot): nothing that the caller has
+    /// applied contradicts the leader, so the log holds nothing that the shard has lost.
+    pub fn allow_skip(&mut self) {
+        self.skipping.is_allowed = true;
+    }
+
+    /// Whether the caller may now save its own snapshot, and so drop the log before it.
+    pub fn release_snapshot(&mut self, snapshot: Position) -> bool {
+        let is_released = snapshot.index <= self.skipping.complete;
+        if is_released {
+            // After a restart the log begins at the snapshot, and we may have to offer a skip to it.
+            self.node.writer.restate();
+        }
+        is_released
+    }
+
+    pub(super) fn holding(&self) -> Holding {
+        if self.is_log_full() {
+            Holding::LogOnlyAndFull(self.node.log().base())
+        } else if self.is_log_only() {
+            Holding::LogOnly
+        } else {
+            Holding::Complete
+        }
+    }
+
+    /// Says whether our log connects with the leader's, after a skip if it takes one.
+    pub(super) fn connect_log(&mut self, append: &Append) -> bool {
+        let is_allowed = std::mem::take(&mut self.skipping.is_allowed);
+        if !append.oldest || self.node.holds(append.previous) {
+            return true;
+        }
+        let target = append.complete.filter(|it| is_allowed && it.index >= append.previous.index);
+        let Some(target) = target else { return false };
+        self.step_down();
+        self.node.skip(target);
+        true
+    }
+
+    pub(super) fn raise_complete_index(&mut self, index: u64) {
+        self.skipping.raise(index.min(self.node.commit()));
+    }
+
+    /// Takes the leader's word for the complete index, once its entries are in our log.
+    pub(super) fn follow_complete_index(&mut self, complete: Position) {
+        self.raise_complete_index(complete.index);
+
+        // Each skip may make a snapshot useless that is on its way, so skips are few and long. The
+        // other half of the limit is room for a time in which the complete index stands still.
+        let (log, complete) = (self.node.log(), self.skipping.complete);
+        let is_half_full = log.bytes() >= self.limits.log_only_bytes / 2;
+        let frees_half = complete > log.base().index.midpoint(log.last().index);
+        if self.is_log_only() && is_half_full && frees_half {
+            let target = log.position(complete).expect("it is committed, and beyond the base");
+            self.node.skip(target);
+        }
+    }
+}

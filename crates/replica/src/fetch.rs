@@ -1,0 +1,244 @@
+//! Fetching a snapshot from a peer, when the leader's log no longer reaches back far enough.
+//!
+//! Any peer's applied books are committed, so any peer can be the donor, and followers are asked
+//! before the leader. The donor streams first the events that our archive lacks, then the pages of
+//! the books. Events are final wherever they come from, so a transfer that breaks off keeps what it
+//! got, and a replica that was away for an hour fetches only that hour. The archive never has a gap,
+//! and the books never apply an op without it.
+//!
+//! That holds unless a shard has lost commits, and one side still has them. Joining two histories
+//! would give right books and a wrong archive, which no digest shows and which pays resends twice.
+//! So each piece comes with a *seam*, the last event that both sides should have.
+//!
+//! The donor runs a window of pieces ahead of what we have taken, so that a long path does not limit
+//! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tollgate_consensus::Position;
+use tollgate_ledger::{Archive, Binder, Event, PAGES};
+use tollgate_wire::Seat;
+
+use crate::Snapshot;
+
+/// How long a stream may be silent before it is given up.
+const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long to let the archive write before fetching more.
+const ARCHIVE_PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum CatchUp {
+    /// To the leader, before a skip: our archive ends with this event.
+    Compare(u64),
+    /// The leader's answer.
+    Seam(Seam),
+    /// Opens a stream, in place of any earlier one.
+    Ask(Ask),
+    /// The asker has taken this many pieces of this stream.
+    Taken {
+        stream: u32,
+        count: u32,
+    },
+    Piece(Piece),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub stream: u32,
+    /// Books from before this index of the log are of no use.
+    pub least_index: u64,
+    pub last_event: u64,
+    /// The snapshot being put together, and the next page of it.
+    pub bound: Option<(Position, u32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub stream: u32,
+    /// From 0 in each stream.
+    pub number: u32,
+    pub seam: Seam,
+    /// The last event of the books on offer.
+    pub last_event: u64,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Events {
+        first: u64,
+        /// Whether all earlier ones are forgotten, so that the asker may go without them.
+        oldest: bool,
+        /// Each is some events, encoded.
+        slices: Vec<Bytes>,
+    },
+    Pages {
+        position: Position,
+        first: u32,
+        pages: Vec<Bytes>,
+    },
+    /// The donor is rejoining, is not far enough, or has dropped what the asker needs.
+    Nothing,
+}
+
+/// An event that two replicas should both have, with its number, unless it has been dropped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Seam(Option<(u64, Event)>);
+
+impl Seam {
+    pub fn at(archive: &dyn Archive, number: u64) -> Self {
+        Self(event(archive, number).map(|event| (number, event)))
+    }
+
+    /// Whether `archive` is from another history.
+    pub fn contradicts(&self, archive: &dyn Archive) -> bool {
+        let Self(Some((number, theirs))) = self else { return false };
+        event(archive, *number).is_some_and(|ours| ours != *theirs)
+    }
+}
+
+fn event(archive: &dyn Archive, number: u64) -> Option<Event> {
+    (1..=archive.last()).contains(&number).then(|| archive.read(number, 1).pop()).flatten()
+}
+
+/// This donor is of no use.
+pub(crate) struct GiveUp;
+
+/// A transfer from one donor.
+pub(crate) struct Fetch {
+    donor: Seat,
+    stream: Option<Stream>,
+    /// The number of the latest stream.
+    streams: u32,
+    /// When to poll again. Unless the archive is being waited for, the stream has timed out by then.
+    due: Instant,
+    is_paused: bool,
+    binder: Option<(Position, Binder)>,
+    donor_last_event: Option<u64>,
+}
+
+struct Stream {
+    least_index: u64,
+    /// How many pieces we have taken, and how many of them the donor has been told of.
+    taken: u32,
+    told: u32,
+}
+
+impl Fetch {
+    /// The first ask is made at `start`.
+    pub fn new(donor: Seat, start: Instant) -> Self {
+        Self {
+            donor,
+            stream: None,
+            streams: 0,
+            due: start,
+            is_paused: false,
+            binder: None,
+            donor_last_event: None,
+        }
+    }
+
+    pub fn donor(&self) -> Seat {
+        self.donor
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        self.due
+    }
+
+    /// Once the donor has answered: its last event, and how many pages have arrived.
+    pub fn progress(&self) -> Option<(u64, usize)> {
+        let pages = self.binder.as_ref().map_or(0, |(_, binder)| binder.next_page());
+        Some((self.donor_last_event?, pages))
+    }
+
+    /// What to send the donor, if anything.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        least_index: u64,
+        archive: &dyn Archive,
+    ) -> Result<Option<CatchUp>, GiveUp> {
+        if self.stream.take_if(|stream| stream.least_index != least_index).is_some() {
+            self.due = now;
+        }
+        if now < self.due {
+            return Ok(None);
+        }
+        let was_paused = std::mem::replace(&mut self.is_paused, archive.is_behind());
+        if self.is_paused {
+            self.due = now + ARCHIVE_PAUSE;
+            return Ok(None);
+        }
+        self.due = now + PIECE_TIMEOUT;
+        match &mut self.stream {
+            Some(stream) if stream.told < stream.taken || was_paused => {
+                stream.told = stream.taken;
+                Ok(Some(CatchUp::Taken { stream: self.streams, count: stream.taken }))
+            }
+            Some(Stream { taken: 0, .. }) => Err(GiveUp),
+            Some(_) | None => Ok(Some(self.open_stream(least_index, archive))),
+        }
+    }
+
+    fn open_stream(&mut self, least_index: u64, archive: &dyn Archive) -> CatchUp {
+        self.streams += 1;
+        self.stream = Some(Stream { least_index, taken: 0, told: 0 });
+        let bound = self.binder.as_ref().map(|(at, binder)| (*at, binder.next_page() as u32));
+        CatchUp::Ask(Ask { stream: self.streams, least_index, last_event: archive.last(), bound })
+    }
+
+    /// Takes a piece whose seam fits. Gives the snapshot once it is whole.
+    pub fn take(
+        &mut self,
+        now: Instant,
+        piece: Piece,
+        archive: &mut dyn Archive,
+    ) -> Result<Option<Snapshot>, GiveUp> {
+        let is_news = |it: &&mut Stream| piece.stream == self.streams && piece.number >= it.taken;
+        let Some(stream) = self.stream.as_mut().filter(is_news) else { return Ok(None) };
+        let is_next = piece.number == stream.taken;
+        stream.taken += 1;
+        self.due = now;
+        self.donor_last_event = Some(piece.last_event);
+        if !(is_next && self.add(piece.content, archive)?) {
+            self.stream = None;
+        }
+        match self.binder.take_if(|(_, binder)| binder.next_page() >= PAGES) {
+            Some((position, binder)) => {
+                Ok(Some(Snapshot { position, books: binder.finish().map_err(|_| GiveUp)? }))
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Says whether the content continues what we have.
+    fn add(&mut self, content: Content, archive: &mut dyn Archive) -> Result<bool, GiveUp> {
+        match content {
+            Content::Events { first, oldest, slices } => {
+                let next = archive.last() + 1;
+                if first < next || (first > next && !oldest) {
+                    return Ok(false);
+                }
+                let events = slices.iter().map(|slice| postcard::from_bytes::<Vec<Event>>(slice));
+                let events = events.collect::<Result<Vec<_>, _>>().map_err(|_| GiveUp)?;
+                if first > next && events.iter().any(|slice| !slice.is_empty()) {
+                    archive.skip_to(first);
+                }
+                events.into_iter().flatten().for_each(|event| archive.append(event));
+            }
+            Content::Pages { position, first, pages } => {
+                self.binder.take_if(|(bound, _)| *bound != position);
+                let (_, binder) = self.binder.get_or_insert_with(|| (position, Binder::default()));
+                if binder.next_page() != first as usize {
+                    return Ok(false);
+                }
+                pages.iter().try_for_each(|page| binder.add(page)).map_err(|_| GiveUp)?;
+            }
+            Content::Nothing => return Err(GiveUp),
+        }
+        Ok(true)
+    }
+}
