@@ -36,8 +36,17 @@ impl Drive {
     /// Saves a snapshot, and drops as many as `most` of the records that it makes needless.
     pub fn save(&mut self, snapshot: State, most: usize) {
         self.snapshot = snapshot;
-        let needless =
-            |record: &&Record| record.index().is_none_or(|i| i < snapshot.position.index);
+        self.drop_below(snapshot.position.index, most);
+    }
+
+    /// Drops as many as `most` of the records that the last skip makes needless.
+    pub fn drop_skipped(&mut self, most: usize) {
+        let skip = self.records.iter().rfind(|record| matches!(record, Record::Skip(_)));
+        self.drop_below(skip.and_then(Record::index).unwrap_or(0), most);
+    }
+
+    fn drop_below(&mut self, index: u64, most: usize) {
+        let needless = |record: &&Record| record.index().is_none_or(|i| i < index);
         let count = self.records.iter().take(most).take_while(needless).count();
         let is_standing = |record: &Record| matches!(record, Record::Standing(_));
         let standing = self.records.drain(..count).rfind(is_standing);

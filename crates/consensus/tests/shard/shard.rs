@@ -64,6 +64,9 @@ pub struct Shard {
     pub spared: Vec<Id>,
     pub oracle: Oracle,
     pub installs: u64,
+    /// Whether a replica that needs a snapshot skips ahead meanwhile.
+    pub allows_skips: bool,
+    pub withholds_snapshots: bool,
     packets: BTreeMap<(Instant, u64), (Id, Id, Message)>,
     serial: u64,
 }
@@ -88,6 +91,8 @@ impl Shard {
             spared: Vec::new(),
             oracle: Oracle::default(),
             installs: 0,
+            allows_skips: false,
+            withholds_snapshots: false,
             packets: BTreeMap::new(),
             serial: 0,
         }
@@ -180,6 +185,9 @@ impl Shard {
     pub fn snapshot(&mut self, id: Id) {
         let most = self.rng.random_range(0..200);
         let Machine { drive, process: Some(process), .. } = &mut self.machines[id] else { return };
+        if self.allows_skips && !process.consensus.release_snapshot(process.state.position) {
+            return;
+        }
         drive.save(process.state, most);
         process.consensus.compact(process.state.position);
     }
@@ -344,7 +352,16 @@ impl Shard {
             } + machine.slowness;
             process.unsynced.push_back((done, write));
         }
-        if let Some(seat) = out.need_snapshot {
+        if out.need_snapshot.is_some() && self.allows_skips {
+            process.consensus.allow_skip();
+            let trimmed = self.rng.random_range(0..200);
+            machine.drive.drop_skipped(trimmed);
+        }
+        if self.withholds_snapshots {
+            // It fetches nothing.
+        } else if process.consensus.is_log_only() && process.fetching.is_none() {
+            self.start_slow_fetch(id);
+        } else if let Some(seat) = out.need_snapshot {
             self.start_fetch(id, seat);
         }
         for (seat, message) in out.messages {
@@ -358,6 +375,20 @@ impl Shard {
         let done = self.now + self.rng.random_range(ms(1)..ms(200));
         let process = self.machines[id].process.as_mut().expect("it asked");
         process.fetching.get_or_insert((done, snapshot));
+    }
+
+    /// From any complete peer within reach that has got far enough.
+    fn start_slow_fetch(&mut self, id: Id) {
+        let least_index = self.process(id).consensus.least_useful_snapshot();
+        let offer = |&donor: &Id| {
+            let Process { consensus, state, .. } = self.machines[donor].process.as_ref()?;
+            let lends = consensus.mute().is_none() && !self.cuts.contains(&(donor, id));
+            (lends && state.position.index >= least_index).then_some(*state)
+        };
+        let snapshot = self.holders.iter().find_map(offer);
+        let done = self.now + self.rng.random_range(ms(1)..ms(2000));
+        self.machines[id].process.as_mut().expect("it asked").fetching =
+            snapshot.map(|it| (done, it));
     }
 
     fn finish_fetch(&mut self, id: Id) -> bool {

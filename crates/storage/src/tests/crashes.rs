@@ -114,6 +114,29 @@ fn no_crash_and_no_full_disk_loses_a_write_or_looks_like_damage() {
 }
 
 #[test]
+fn a_skip_frees_the_log_before_it_and_a_crash_meanwhile_is_no_damage() {
+    for steps in 0..60 {
+        let disk = MemoryDisk::default();
+        disk.found(&cluster(3), NODE).unwrap();
+        let mut log = open(&disk).log;
+        log.append(&write([standing(1)])).unwrap();
+        (1..=300).for_each(|index| log.append(&write([entry(index, 600)])).unwrap());
+        let before = segments(&disk).len();
+
+        disk.fail_after(steps);
+        let is_done = log.append(&write([Record::Skip(position(290))])).is_ok();
+        drop(log);
+        disk.crash(steps);
+        let opened = open(&disk);
+        assert_eq!((opened.disk, &opened.damage), (Disk::Intact, &None));
+        let start = opened.recovered.start().index;
+        assert!(start == 290 || (start == 0 && !is_done));
+        assert!(opened.recovered.entries().map(|it| it.position.index).eq(start + 1..=300));
+        assert!(steps < 59 || (is_done && segments(&disk).len() < before / 2));
+    }
+}
+
+#[test]
 fn a_log_takes_nothing_after_a_failure() {
     let disk = used_disk(0, 1);
     let mut log = open(&disk).log;
