@@ -51,6 +51,8 @@ pub enum Fault {
     RollBack,
     /// Entries reach a bare majority; one of those forgets, and the rest of them go away.
     Trap,
+    /// A minority misses much and is slow to copy it. Once it is back, others are struck.
+    FallBehind,
     MoveSeat,
     /// Two operators move seats of one shard at about the same time, perhaps the very same seat.
     RivalMoves,
@@ -202,6 +204,7 @@ impl Nemesis {
             Fault::RestoreCopy => made = self.damage(world, id, Damage::RestoreCopy, lasting / 4),
             Fault::RollBack => made = self.damage(world, id, Damage::RollBack, lasting / 4),
             Fault::Trap => made = self.lay_trap(world, node.shard),
+            Fault::FallBehind => self.fall_behind(world, node.shard, lasting),
             Fault::MoveSeat => made = move_seat(world, id),
             Fault::RivalMoves => made = self.move_twice(world, id),
             Fault::MissMoves => made = self.miss_moves(world, id),
@@ -338,6 +341,21 @@ impl Nemesis {
             world.start_twin(id, self.dice.chance(0.5), unaware);
         }
         may
+    }
+
+    fn fall_behind(&mut self, world: &mut World, shard: ShardId, lasting: Micros) {
+        let mut seated = world.seated(shard);
+        let first = self.dice.below(seated.len());
+        seated.rotate_left(first);
+        let (behind, others) = seated.split_at(seated.len() / 2);
+        for (&laggard, &other) in behind.iter().zip(others) {
+            let away = self.dice.within(lasting / 2..lasting);
+            world.cut(Ends::of([laggard]), Ends::of(seated.clone()), away);
+            world.stall_copy(laggard, away + self.dice.within(0..2 * LASTING_MAX));
+            let fault = self.dice.pick(&[Fault::PowerCut, Fault::Kill, Fault::Wipe]);
+            let at = world.now + away + self.dice.scale(MS..SECOND);
+            self.agenda.add(at, Step::Strike(fault, other));
+        }
     }
 
     fn lay_trap(&mut self, world: &mut World, shard: ShardId) -> bool {

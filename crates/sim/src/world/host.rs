@@ -69,6 +69,8 @@ pub struct Host {
     /// Until when its disk is full, and until when and by how much it is slow.
     pub(super) full_until: Micros,
     pub(super) slow: (Micros, Micros),
+    /// Until when no piece of a peer's snapshot reaches it.
+    pub(super) copy_stalled_until: Micros,
     /// Whether its disk is about to fail.
     pub(super) failing: bool,
     pub(super) clock: Clock,
@@ -126,6 +128,7 @@ impl Host {
             backups: VecDeque::new(),
             full_until: 0,
             slow: (0, 0),
+            copy_stalled_until: 0,
             failing: false,
             clock: Clock { origin, pace, leapt: 0, wall_leapt_ms: 0 },
             process: None,
@@ -142,6 +145,7 @@ impl Host {
     /// Whether it is running, has rejoined, and is in no trouble of its own.
     pub fn is_well(&self, now: Micros) -> bool {
         self.process.as_ref().is_some_and(|process| process.is_well(now))
+            && !self.replica().is_some_and(Replica::is_log_only)
             && !(self.doubtful || self.failing)
             && self.full_until.max(self.slow.0) <= now
     }

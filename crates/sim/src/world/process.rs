@@ -2,7 +2,7 @@
 
 use std::{io, mem, time::Instant};
 
-use tollgate_consensus::{Position, Write};
+use tollgate_consensus::{Position, Record, Write};
 use tollgate_ledger::{MemoryArchive, Status};
 use tollgate_replica::{Output, PeerMessage, Replica, Session, Snapshot};
 use tollgate_storage::{Folder, Log, MemoryDisk, Snapshots};
@@ -321,10 +321,12 @@ impl World {
             matches!(&response.result, Ok(Reply::Answer(it)) if matches!(it.status, Status::Reverted { .. }))
         });
         self.checkpoint = self.checkpoint.max(replica.books().checkpoint());
+        let mut records = out.writes.iter().flat_map(|write| &write.records);
         let moments = [
             (Moment::Election, replica.is_leader() && !led),
             (Moment::Checkpoint, replica.is_leader() && replica.books().checkpoint() > checkpoint),
             (Moment::Snapshot, out.snapshot.is_some()),
+            (Moment::Skip, records.any(|record| matches!(record, Record::Skip(_)))),
             (Moment::Cascade, tells_of_revert),
         ];
         self.moments.extend(moments.iter().filter(|it| it.1).map(|&(moment, _)| (moment, id)));
@@ -351,6 +353,9 @@ impl World {
 
     fn send_frame(&mut self, id: HostId, to: Node, message: &PeerMessage) {
         let Some(&peer) = self.hosts[id].routes.get(&to) else { return };
+        if message.is_snapshot_piece() && self.now < self.hosts[peer].copy_stalled_until {
+            return;
+        }
         let mut frame = self.encode(message);
         self.network.garble(self.now, &mut frame);
         let [first, second] = self.network.carry(self.now, id, peer);

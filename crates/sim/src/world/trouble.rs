@@ -124,6 +124,11 @@ impl World {
         self.hosts[id].slow = (self.now + lasting, by);
     }
 
+    /// Keeps a host from getting a peer's snapshot, as if the history were very long.
+    pub fn stall_copy(&mut self, id: HostId, lasting: Micros) {
+        self.hosts[id].copy_stalled_until = self.now + lasting;
+    }
+
     pub fn fill_disk(&mut self, id: HostId, lasting: Micros) {
         self.hosts[id].full_until = self.now + lasting;
     }
@@ -217,6 +222,7 @@ impl World {
         for id in 0..self.hosts.len() {
             let host = &mut self.hosts[id];
             (host.full_until, host.slow, host.failing) = (0, (0, 0), false);
+            host.copy_stalled_until = 0;
             host.disk.heal();
             match &mut host.process {
                 Some(process) => {

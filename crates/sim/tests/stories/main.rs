@@ -11,6 +11,7 @@ mod audits;
 mod caps;
 mod cascade;
 mod closing;
+mod far_behind;
 mod funding;
 mod handover;
 mod moves;
