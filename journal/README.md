@@ -20,6 +20,7 @@ in the repository.
 | **Replication** | |
 | [consensus-library](consensus-library.md) | TiKV's `raft` elects, matches and commits. Timers, sending and reads are our own |
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
+| [far-behind](far-behind.md) | A replica that is far behind keeps the log first and copies the history afterwards |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
 | [tenure](tenure.md) | A leader stops speculating before it can have a successor |
 | [failover](failover.md) | Candidates ask again, voters wait for the count, and a client leaves a leader that commits nothing |

@@ -1,0 +1,59 @@
+# A replica that is far behind keeps the log first, and copies the history afterwards
+
+**The problem.** A replica that had missed more than its leader's log held had to fetch every missing event, and then the books,
+before it took one entry. A shard that needed it for a majority waited as long. Under load it could also fail for good: by the time
+that its snapshot was saved, the leader had trimmed the log beyond it, and the replica began again. Both were found from outside,
+with real processes and a 30 ms round trip.
+
+## Options
+
+1. **Copy faster.** One piece was in flight at a time, so the path set the rate. This was worth doing, but the wait would still grow with the history.
+2. **Have the leader keep its log for a follower that is fetching.** That ends the loop and not the wait, and spends the leader's memory.
+3. **Books first, history later.** The replica installs the books, follows the log, and fills the gap in its archive afterwards. But the
+   archive would need gaps on disk, and a second writer. The books would apply ops without checking that an ID is new, so a replica could
+   accept an op that its peers skip. The 10 s would still depend on the size of the books. And it buys no availability, since such a replica cannot lead either.
+4. **Log first, everything else later.** The replica skips to a recent entry and acknowledges from there, as a Raft witness does. It applies
+   nothing until it has fetched a snapshot in the old way. The archive, the books and the check of the seam stay as they were, and the replica's
+   own log connects with the snapshot, so the loop ends too. The price is that the unapplied log is in memory, and needs a limit.
+
+We built 4 and 1. Only those were measured. Option 3 would have no limit on how long a shard can depend on a replica that is still copying,
+which is the one thing to be said for it. Reading the unapplied log back from disk would give 4 the same.
+
+## What a skip may discard
+
+A skip discards entries that the replica had acknowledged, and counting it toward commits leaves new entries on fewer *complete* replicas.
+Take three replicas. C is log-only, so A and B alone have the history. If B now falls behind and skips too, the entries that only A and B
+held are on one disk. Options 3 and 4 share this trap.
+
+So the leader keeps a second commit index, the *complete index*, which counts only complete replicas, and a replica skips only to that.
+Nobody trims the log beyond it, so in the example B is fed from A's log. `consensus/src/consensus/log_only.rs` has the argument.
+
+Before a skip the replica compares its last event with the leader's. Otherwise one that holds commits which its shard has lost would discard them unseen.
+
+## Figures
+
+One shard of five, 625,000 wallets, a 30 ms round trip. Two replicas are away, a third dies, and one returns. Each figure is one run on a
+32-core machine with a load of 40 to 70 from other work. The 2 s of `rejoin_grace_ms` are included.
+
+| transfers missed | first commit before | first commit now | has the history now |
+|--:|--:|--:|--:|
+| 1 million | 11.1 s | 2.9 s | 5.2 s |
+| 3 million | 19.6 s | 2.9 s | 5.2 s |
+| 6 million | 32.8 s | 2.7 s | 7.3 s |
+
+With 4 million wallets and 100,000 transfers a second, a follower was away for 25 s. Before, it installed a snapshot after about 60 s that was
+already too old, and its lag was still growing at 92 s. Now it installed one within 36 s, and then stayed 3 to 5 entries behind. In that run,
+at a load of up to 90, it gained only about 150,000 events a second, and for some seconds lost ground.
+
+## Wrong guesses
+
+- **That a skip is durable at once.** `raft` takes the log's base to be on disk, which holds for a snapshot. So a replica recorded that it had reached
+  the entry, lost the skip in a crash, and then took its own good disk for an old one. The consensus crate's random test found it, in 4 seeds of 3,000.
+- **That a log-only replica with the longest log must win the election and hand over.** That was built, and worked. It was removed when replicas learned
+  to copy a longer log without a leader, which takes one election and not two. A candidate that had lost could not copy, and waited for ever. It now can.
+
+## What this taught
+
+The simulator demanded a commit within 10 s, and always got one, because its histories are a few hundred events long. A step whose time grows with
+the data looks free at that size, and so did the tests on real processes. The simulator can now *withhold* a snapshot, which is a history of endless length. For any
+promise of time, list the steps on its path that grow with something, and make each of them stand still in a test.
