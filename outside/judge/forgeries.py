@@ -131,7 +131,7 @@ def an_onward_spend_is_rejected_before_the_news_arrives(history, _):
         answer["body"]["status"] = "rejected"
 
 
-@forges("named_fundings_are_awaited")
+@forges("named_funding_is_awaited")
 def a_spend_is_rejected_just_before_the_funding_that_it_named(history, _):
     spend, paid = next((spend, paid) for spend, paid in awaited(history) if len(spend.events) == 1)
     rejection, credited = spend.events[0].body, credit(paid).body

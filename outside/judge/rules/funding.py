@@ -82,7 +82,7 @@ def awaited(history):
 
 
 @rule("P8", "spends that named a payment which was not yet known to be credited")
-def named_fundings_are_awaited(history, check):
+def named_funding_is_awaited(history, check):
     """Both events are on the spender's shard, so their numbers give their order, whatever was out of reach."""
     for spend, paid in awaited(history):
         too_soon = spend.reason == "insufficient_funds" and spend.events[0].body["number"] < credit(paid).body["number"]
