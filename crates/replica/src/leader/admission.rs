@@ -90,11 +90,15 @@ impl Leader {
         if !self.waiting.has_line(wallet) {
             return Mode::default();
         }
-        let unshown = self.speculation.unshown(wallet);
-        let unshown = unshown.filter(|&(source, _)| !self.roll.is_absent(now, source));
-        let coming =
-            unshown.fold(self.waiting.coming(wallet), |sum, (_, more)| sum.saturating_add(more));
-        let expected = self.speculation.available(books, wallet).saturating_add(coming);
+        let mut coming = self.waiting.coming(wallet);
+        let mut expected = self.speculation.available(books, wallet).saturating_add(coming);
+        for (source, amount) in self.speculation.unshown(wallet) {
+            coming = coming.saturating_add(amount);
+            // An absent shard's offer may still come true, but not within anybody's wait.
+            if !self.roll.is_absent(now, source) {
+                expected = expected.saturating_add(amount);
+            }
+        }
         Mode { coming, unclaimed: Some(self.waiting.unclaimed(wallet, expected)), instant: false }
     }
 
@@ -135,11 +139,15 @@ impl Leader {
             && let Some((wallet, waiters)) = self.waiting.begin_review(cx.now)
         {
             visited += waiters.len();
-            waiters.into_iter().for_each(|waiter| self.review(cx, waiter));
-            self.waiting.end_review(wallet);
-            if self.waiting.has_line(wallet) {
+            let mut awaits_lots = false;
+            for waiter in waiters {
+                awaits_lots |=
+                    self.review(cx, waiter) == Some(Delay::Blocked(Obstacle::PendingFunds));
+            }
+            if awaits_lots {
                 self.waiting.hurry_lots(cx.now, wallet, self.speculation.lots_of(wallet));
             }
+            self.waiting.end_review(wallet);
         }
         self.send_queries(cx);
         let links = &self.links;
@@ -148,16 +156,21 @@ impl Leader {
         }
     }
 
-    fn review(&mut self, cx: &mut Context, mut waiter: Waiter) {
+    /// Tries a waiting transfer again if it is due. If it then has to wait on, says for what.
+    fn review(&mut self, cx: &mut Context, mut waiter: Waiter) -> Option<Delay> {
         if !waiter.is_due(cx.now) {
-            return self.waiting.keep(waiter);
+            self.waiting.keep(waiter);
+            return None;
         }
         let wait = Duration::from_millis(self.settings.funds_wait_ms);
         let decision = match self.try_to_decide(cx, &mut waiter.submission) {
             Ok(decision) => decision,
             Err(delay) => {
                 match self.waiting.course(cx.now, &mut waiter, delay, wait, &mut self.roll) {
-                    Course::Wait => return self.waiting.keep(waiter),
+                    Course::Wait => {
+                        self.waiting.keep(waiter);
+                        return Some(delay);
+                    }
                     Course::Refuse(refusal) => Decision::Refused(refusal),
                     Course::Reject => self.decline(&waiter.submission),
                 }
@@ -165,6 +178,7 @@ impl Leader {
         };
         let submission = self.waiting.leave(waiter);
         self.conclude(cx, submission, decision);
+        None
     }
 
     /// Rejects a transfer for lack of funds, unless a resend names a funding that nobody has asked

@@ -27,6 +27,24 @@ stories! {
         elect another leader of alice
         pay bob carol 50 instant as 1            => rejected, insufficient_funds
     "
+    not_even_while_that_shard_is_away: "
+        set pending_timeout_ms 500
+        fund alice 100
+        fund bob 10
+        fund carol 1
+        isolate leader of alice
+        pay alice bob 80 instant                 => tentative
+        separate alice from bob
+        wait 600ms
+        pay bob carol 50 safe                    => refused, FundsPending
+        pay bob carol 91 safe                    => rejected, insufficient_funds
+        send bob carol 90 safe
+        send bob carol 10 safe
+        heard bob:4                              => completed
+        heal
+        wait 1000ms
+        pay bob carol 50 safe as 1               => completed
+    "
     nor_one_whose_new_leader_was_never_shown_it: "
         fund alice 100
         fund bob 1
@@ -200,4 +218,25 @@ stories! {
         send carol dave 60 safe
         heard carol:1                            => completed
     "
+}
+
+/// The first payments use up the frames that may leave at once, so later receipts would gather.
+#[test]
+fn so_does_its_receipt() {
+    let busy = "pay alice dave 1 instant => tentative\n".repeat(20);
+    tollgate_sim::tell(&format!(
+        "
+        set lazy_frames_per_s 1
+        set ride_along_ms 1000
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        {busy}
+        slow disks of alice by 40ms
+        pay alice bob 80 instant => tentative
+        send bob carol 80 safe
+        wait 100ms
+        heard bob:1              => completed
+        "
+    ));
 }
