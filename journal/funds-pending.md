@@ -1,0 +1,78 @@
+# A payment whose money may still arrive is refused, and never rejected
+
+**The problem.** A rejection is recorded for good. Four scripts run from outside showed that the [roll call](roll-call.md)
+had closed only one way to a false one:
+
+| what happened | before | now |
+|---|---|---|
+| The funding's shard could not commit for 280 ms | A spend of its pending value was rejected, and its wallet then held the money | It is paid after 284 ms |
+| The salary was debited, and then its shard lost its majority | The rent was rejected in 25 ms | With `after`, it gets `funds_pending`, and is paid under the same key later |
+| A coffee of 5 came while a rent of 600 waited for a salary of 600 | The coffee was paid, and the rent rejected | The rent is paid, and the coffee rejected |
+| The source of some pending value was known to be down | It was spent at the instant tier, and the spends were doomed | The spends are downgraded, and get `funds_pending` |
+
+The cause of the first two was that a wait had only one way to end. When time ran out, the transfer was decided on the funds that
+there were, so a timeout became a fact in the books. Now a rejection takes evidence, and every timeout is a refusal that leaves
+the key unused. That includes the roll call's own time limit, which also used to reject.
+
+## Asking about a named funding
+
+| option | verdict |
+|---|---|
+| Look for the ID among the payee's credits | Remote credits are not indexed by ID, and a miss would not say whether it is still coming |
+| Subscribe at the funding's shard | That shard would keep state for strangers, and a change of either leader would need recovery |
+| Put the IDs in the roll call | A call goes to every shard and is rationed, so the funding would be hurried late |
+| **Ask the funding's leader, and ask again every 20 ms while it matters** | Chosen. It looks only among its uncommitted transfers, and the reply travels behind the receipt on the link |
+
+The first version let a leader say "no" within its lease, as the roll call does. But `after` is the one way for a caller to be sure,
+so it should not rest on clocks. A "no" is now confirmed behind a read barrier before it can lead to a rejection. That costs nothing when
+the funding is real, and a barrier for each frame of queries when it is not. The confirmation is asked for no sooner than 20 ms after the
+payment arrived, because a query can overtake a funding that was sent in the same batch.
+
+The same query is what makes a funding urgent. Its leader starts a round, sends the receipt at once, and passes the query on to whatever
+the funding itself has spent.
+
+## Order within a wallet
+
+| option | verdict |
+|---|---|
+| Strictly first come, first served | Every overdraft would hold up its wallet for a roll call |
+| A waiting payment takes the final funds first | A small fast payment would wait although there is enough for both |
+| **A waiting payment claims its amount if the expected money covers it** | Chosen. Later payments take what is left, in any form |
+
+A payment whose query has no reply yet claims its amount too, since the funding may be of any size. That lasts a round trip, or a second if
+that shard has just failed. One case is knowingly left: if part of the expected money later dies, a payment that was let by on the strength
+of it has taken what the earlier one needed.
+
+## Declines crowded out payments
+
+All waiting transfers shared one queue of 2,048, which was tried whole at every poll. A larger one would have made every funded payment
+slower. So transfers now wait in a line for each wallet, which is tried when that wallet has news or a timer runs out. Each reason to wait has a
+budget of its own, shared out by token, connection and wallet. The first version had its own limiter for that, which was dropped for the one that reads use.
+
+| on a dev cluster of 4 shards of 3 | before | now |
+|---|---|---|
+| A batch of 10,000 charges on 20 empty wallets | 2,048 rejected, 7,952 `overloaded` | 10,000 rejected |
+| 200 fast onward spends while three callers repeat such batches | 146 paid, 54 `overloaded` | 200 paid |
+
+A plain transfer pays two lookups in the table of lines, which is usually empty. At 60,000 transfers a second on two shards, the replicas' CPU time
+for each was 17.3, 10.9 and 10.6 µs before, and 13.9, 10.7 and 11.2 µs after. The machine was busy, so that shows only that the cost is small.
+
+## More of the same kind
+
+- An offer that was not shown as pending value was forgotten: when its lot timed out, when it was beyond the cap, and when the payee's shard had a new leader
+  and the offer was over 500 ms old. The roll call then passed, and the spend was rejected though its funding's shard was reachable. Such offers are now remembered.
+- A payment that waited for a full window could lose its money to a later one.
+- Closing a wallet withdrew the pending value that a payment was waiting for.
+- A resend that had joined a waiting transfer was decided without its own `after`, or was told `unknown` when nothing had happened. It now gets a turn of its own.
+
+**A wrong guess.** At first a timed-out offer counted only while its shard answered, so that a dead shard could not keep a wallet from being told no. A script
+then showed a spend rejected five seconds into an outage, and its funding completing afterwards. Such an offer now prevents the rejection, and merely lets nobody reserve money.
+
+## What this class of defect taught
+
+Every check asked whether a rejection was deserved by the books at its place in the log, and each of these was. None asked whether it was *premature*. Worse, two tests
+used the false rejection as their proof that a safe payment cannot spend pending value, the outside check had a clause that excused it, and the documents listed it as a limit. A
+limit that loses a payroll is a defect that has been written down.
+
+For an answer that is kept for good, the oracle must judge what the leader could have known, and what happened next. It now remembers the lots that were shown and the fundings that
+were named, and can blame a rejection when a credit comes later. With the old leader under the new oracle, 100 of the first 250 seeds fail.
