@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The most by which a sync may be slow on a disk that still counts as good.
-const SLOW_SYNC_MAX: Micros = SECOND / 4;
+const SLOW_SYNC_MAX: Micros = SECOND;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
 pub enum LastingFault {
@@ -205,7 +205,7 @@ impl Faults {
                 world.damage(id, self.dice.pick(&damages), 0);
             }
             LastingFault::HangingDisk => {
-                world.slow_disk(id, self.dice.scale(SECOND..60 * SECOND), FOREVER);
+                world.slow_disk(id, self.dice.scale(SLOW_SYNC_MAX..60 * SECOND), FOREVER);
             }
             LastingFault::FullDisk => world.fill_disk(id, FOREVER),
             LastingFault::Flapping | LastingFault::Pausing | LastingFault::CrashLoop => {
