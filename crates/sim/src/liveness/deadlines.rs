@@ -1,28 +1,36 @@
 //! What the liveness check demands, and by when.
 //!
-//! - A client keeps asking each shard to commit something, and must be told within 10 s each time.
-//! - Each receipt must be settled within 10 s, if a path leads each way between its two shards. If
-//!   either has slow disks, on which an election alone takes most of that time, the 10 s begin once
-//!   both have committed.
+//! A client keeps asking each shard to commit something, and pays from it to the others.
+//!
+//! 1. While the client waits, the shard must never go 10 s without committing an entry.
+//! 2. The client must be told of its own commit within 10 s.
+//! 3. Each receipt must be settled within 10 s, if a path leads each way between its two shards.
+//!
+//! The first holds however slow the core's disks are. The other two are chains of commits, which a
+//! failing leader may break at any link, so on slow disks they get time for some syncs as well.
 
 use std::collections::VecDeque;
 
 use tollgate_ledger::ShardId;
 
-use super::{Core, Faults, LastingFault};
+use super::{Core, Faults};
 use crate::{
     agenda::{MS, Micros, SECOND},
     dice::Dice,
     paths::Path,
     workload::Workload,
-    world::{HostId, World},
+    world::World,
 };
 
 const LIMIT: Micros = 10 * SECOND;
+/// How many syncs of the core's slowest disk a client or a receipt may wait beyond that. A failover
+/// takes about five, and a commit up to two.
+const SYNCS_ALLOWED: u64 = 20;
 
 /// A deadline that has passed.
 pub enum Miss {
     Commit(ShardId),
+    Answer(ShardId),
     /// From the first shard to the second.
     Escrow(ShardId, ShardId),
 }
@@ -42,8 +50,10 @@ pub struct Deadlines {
 struct Probe {
     /// When the one that is unanswered was first sent, or else when the next will be.
     since: Micros,
-    has_slow_disks: bool,
-    first_answer: Option<Micros>,
+    /// How long an answer may take.
+    limit: Micros,
+    /// The index of the shard's last commit, and when that was first seen.
+    last_commit: (u64, Micros),
 }
 
 struct Channel {
@@ -63,11 +73,10 @@ impl Deadlines {
     ) -> Self {
         // What an earlier stall holds up still blocks its path, so the core is not connected yet.
         let start = world.unblocked_at();
-        let is_slow = |id: &HostId| faults.of(*id).contains(&LastingFault::SlowDisk);
         let probes = cores.iter().map(|core| Probe {
             since: world.now,
-            has_slow_disks: core.members.iter().any(is_slow),
-            first_answer: None,
+            limit: LIMIT + SYNCS_ALLOWED * faults.slowest_sync(core),
+            last_commit: (world.oracle.last_commit(core.shard), world.now),
         });
         let pairs = cores.iter().flat_map(|from| cores.iter().map(move |to| (from, to)));
         let channels = pairs
@@ -103,13 +112,19 @@ impl Deadlines {
         shard: ShardId,
     ) -> Result<(), Miss> {
         let probe = &mut self.probes[usize::from(shard)];
+        let index = world.oracle.last_commit(shard);
+        if index > probe.last_commit.0 {
+            probe.last_commit = (index, world.now);
+        }
+        let waiting_since = probe.since.max(self.start);
         if world.now < probe.since || probe.since > self.end {
             return Ok(());
-        } else if world.now > probe.since.max(self.start) + LIMIT {
+        } else if world.now > waiting_since.max(probe.last_commit.1) + LIMIT {
             return Err(Miss::Commit(shard));
+        } else if world.now > waiting_since + probe.limit {
+            return Err(Miss::Answer(shard));
         }
         if workload.probe(world, shard) {
-            probe.first_answer.get_or_insert(world.now);
             probe.since = world.now + self.dice.scale(100 * MS..2 * SECOND);
             for channel in self.channels.iter().filter(|channel| channel.from == shard) {
                 workload.pay_between(world, shard, channel.to);
@@ -130,20 +145,9 @@ impl Deadlines {
         let next = receipts.back().map_or(*unsettled.start(), |(number, _)| number + 1);
         receipts.extend((next..=*unsettled.end()).map(|number| (number, world.now)));
 
-        let probes = [from, to].map(|shard| &self.probes[usize::from(shard)]);
-        let start = match probes.iter().any(|probe| probe.has_slow_disks) {
-            true => probes
-                .iter()
-                .map(|it| it.first_answer.unwrap_or(world.now))
-                .fold(self.start, Micros::max),
-            false => self.start,
-        };
-        match receipts.front() {
-            Some(&(_, since)) if world.now > since.max(start) + LIMIT => {
-                Err(Miss::Escrow(from, to))
-            }
-            _ => Ok(()),
-        }
+        let limit = self.probes[usize::from(from)].limit.max(self.probes[usize::from(to)].limit);
+        let is_late = |&(_, since): &(u64, Micros)| world.now > since.max(self.start) + limit;
+        if receipts.front().is_some_and(is_late) { Err(Miss::Escrow(from, to)) } else { Ok(()) }
     }
 }
 
@@ -165,9 +169,12 @@ impl Miss {
     /// What was missed, and the state of every replica that had a part in it.
     pub fn describe(&self, world: &World, cores: &[Core], faults: &Faults) -> String {
         let (mut text, shards) = match *self {
-            Self::Commit(shard) => (format!("shard {shard} has kept a client 10 s"), vec![shard]),
+            Self::Commit(shard) => {
+                (format!("shard {shard} has not committed for 10 s"), vec![shard])
+            }
+            Self::Answer(shard) => (format!("shard {shard} is late with an answer"), vec![shard]),
             Self::Escrow(from, to) => {
-                (format!("escrow from shard {from} to {to} is 10 s old"), vec![from, to])
+                (format!("escrow from shard {from} to {to} is late"), vec![from, to])
             }
         };
         for core in shards.into_iter().map(|shard| &cores[usize::from(shard)]) {

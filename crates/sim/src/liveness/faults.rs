@@ -81,16 +81,28 @@ type Relapse = (HostId, LastingFault, Micros);
 pub struct Faults {
     dice: Dice,
     by_host: BTreeMap<HostId, Vec<LastingFault>>,
+    /// By how much each slow disk is slow.
+    slowness: BTreeMap<HostId, Micros>,
     relapses: Agenda<Relapse>,
 }
 
 impl Faults {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, by_host: BTreeMap::new(), relapses: Agenda::default() }
+        Self {
+            dice,
+            by_host: BTreeMap::new(),
+            slowness: BTreeMap::new(),
+            relapses: Agenda::default(),
+        }
     }
 
     pub fn of(&self, id: HostId) -> &[LastingFault] {
         self.by_host.get(&id).map_or(&[], Vec::as_slice)
+    }
+
+    /// By how much the slowest disk of a core is slow.
+    pub fn slowest_sync(&self, core: &Core) -> Micros {
+        core.members.iter().filter_map(|id| self.slowness.get(id).copied()).max().unwrap_or(0)
     }
 
     /// Whether a route through this host can be counted on.
@@ -171,18 +183,19 @@ impl Faults {
 
     fn slow_disks(&mut self, world: &mut World, core: &Core) {
         let (share, is_uniform) = (self.dice.pick(&[0.5, 1.0]), self.dice.chance(0.5));
-        let mut by = self.slowness();
+        let mut by = self.draw_slowness();
         for id in core.all_hosts(world) {
             if self.dice.chance(share) {
-                by = if is_uniform { by } else { self.slowness() };
+                by = if is_uniform { by } else { self.draw_slowness() };
                 self.note(world, id, LastingFault::SlowDisk);
                 trace!(world, "{} syncs {} ms late", world.hosts[id], by / MS);
                 world.slow_disk(id, by, FOREVER);
+                self.slowness.insert(id, by);
             }
         }
     }
 
-    fn slowness(&mut self) -> Micros {
+    fn draw_slowness(&mut self) -> Micros {
         if self.dice.chance(0.3) { SLOW_SYNC_MAX } else { self.dice.within(0..SLOW_SYNC_MAX) }
     }
 

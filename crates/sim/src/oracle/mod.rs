@@ -197,6 +197,11 @@ impl Oracle {
         channel.settled() + 1..=channel.sent.sequence
     }
 
+    /// The index of the last entry that a shard has committed.
+    pub fn last_commit(&self, shard: ShardId) -> u64 {
+        self.logs[usize::from(shard)].last().index
+    }
+
     /// The checks that need the whole run.
     pub fn finish(&mut self) {
         self.check(Self::check_nothing_reverted_needlessly);
