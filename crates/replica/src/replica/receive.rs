@@ -11,7 +11,7 @@ use crate::{
     fetch::{CatchUp, Seam},
     leader::LinkMessage,
     message::Body,
-    routing::{Arrival, Payload, RoutingMessage},
+    routing::{Arrival, Discovery, Payload, RoutingMessage},
     witnesses,
 };
 
@@ -103,15 +103,20 @@ impl<A: Archive> Replica<A> {
             Arrival::Payload(Payload::Link(message)) => self.handle_link(now, origin, message),
             Arrival::Payload(Payload::Pong) => self.routes.handle_pong(origin),
             Arrival::Ping => self.routes.handle_ping(origin, out),
-            Arrival::Discovery(_) if self.leader.is_none() => {}
-            Arrival::Discovery(discovery) => {
-                // A route also shows where the other leader is, as its knock would have.
-                if let Some(term) =
-                    self.routes.handle_discovery(now, cluster, origin, discovery, out)
-                {
-                    self.handle_link(now, origin, LinkMessage::Knock(term));
-                }
-            }
+            Arrival::Discovery(discovery) => self.handle_discovery(now, origin, discovery),
+        }
+    }
+
+    fn handle_discovery(&mut self, now: Instant, origin: Node, mut discovery: Discovery) {
+        if let Some(cluster) = discovery.cluster.take() {
+            self.handle_cluster(now, &cluster);
+        }
+        let (cluster, out) = (&self.gossip.cluster, &mut self.state.out.peers);
+        if self.leader.is_some()
+            && let Some(term) = self.routes.handle_discovery(now, cluster, origin, discovery, out)
+        {
+            // A route also shows where the other leader is, as its knock would have.
+            self.handle_link(now, origin, LinkMessage::Knock(term));
         }
     }
 

@@ -9,10 +9,11 @@
 //! No leader moves, so one pair's trouble cannot spoil another's remedy. Nothing is sent while every
 //! link is live.
 //!
-//! A relay gains no authority. Only link messages are relayed, and those speak for a shard: their
-//! sender's seat is no more than a return address. A replica takes one only from a replica of the two
-//! shards concerned. A replica of the sending shard could always speak for that shard, and one of the
-//! receiving shard could always have written the same credits into its log. A third shard has no part.
+//! A relay gains no authority. Relays carry only cluster files, which any replica may pass on, and
+//! link messages, which speak for a shard: their sender's seat is no more than a return address. A
+//! replica takes them only from a replica of the two shards concerned. A replica of the sending shard
+//! could always speak for that shard, and one of the receiving shard could always have written the
+//! same credits into its log. A third shard has no part.
 
 mod relay;
 mod table;
@@ -53,6 +54,9 @@ pub(crate) struct Discovery {
     /// The replicas that it has passed, starting with that leader.
     path: Route,
     step: Step,
+    /// Now and then, that leader's cluster file. The only way back may lead to a seat that has moved
+    /// since the two shards last spoke.
+    pub cluster: Option<Box<Cluster>>,
 }
 
 /// The last two carry the path that the step before them took.

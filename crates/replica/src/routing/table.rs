@@ -19,6 +19,8 @@ const REQUEST_AFTER: Duration = Duration::from_secs(1);
 const REQUEST_IDLE_AFTER: Duration = Duration::from_secs(5);
 /// The most requests in one review. A flood makes followers open connections, which takes work.
 const REQUESTS_MAX: usize = 4;
+/// How often a flood for one shard carries the cluster file, which may be large.
+const CLUSTER_INTERVAL: Duration = Duration::from_secs(3);
 /// How often the direct path is tried while a detour is in use.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -46,13 +48,15 @@ pub(crate) struct RouteTable {
     review_at: Instant,
     /// For each link that is down: since when, or when a route was last looked for.
     down_since: BTreeMap<ShardId, Instant>,
+    /// When each shard was last sent the cluster file.
+    cluster_sent_at: BTreeMap<ShardId, Instant>,
     detours: BTreeMap<ShardId, Detour>,
 }
 
 impl RouteTable {
     pub fn new(now: Instant, node: Node, term: Term) -> Self {
-        let (down_since, detours) = Default::default();
-        Self { node, term, floods: 0, review_at: now, down_since, detours }
+        let (down_since, cluster_sent_at, detours) = Default::default();
+        Self { node, term, floods: 0, review_at: now, down_since, cluster_sent_at, detours }
     }
 
     /// The shards that are reached through relays.
@@ -185,7 +189,12 @@ impl RouteTable {
         self.floods += 1;
         self.down_since.insert(target, now);
         let (id, path) = ((self.term, self.floods), Route(vec![self.node]));
-        flood(cluster, &Discovery { target, id, path, step }, out);
+        let mut discovery = Discovery { target, id, path, step, cluster: None };
+        if self.cluster_sent_at.get(&target).is_none_or(|&at| now >= at + CLUSTER_INTERVAL) {
+            self.cluster_sent_at.insert(target, now);
+            discovery.cluster = Some(Box::new(cluster.clone()));
+        }
+        flood(cluster, &discovery, out);
     }
 }
 

@@ -61,7 +61,13 @@ fn only_the_replicas_of_its_two_shards_can_relay_a_link() {
 fn only_the_replicas_of_its_two_shards_can_spread_a_discovery() {
     let request = |target, names| {
         let (id, path) = ((1, 1), route(names));
-        RoutingMessage::Discovery(Discovery { target, id, path, step: Step::Request })
+        RoutingMessage::Discovery(Discovery {
+            target,
+            id,
+            path,
+            step: Step::Request,
+            cluster: None,
+        })
     };
     assert!(is_heeded("0.1", "1.0", request(1, "0.0 0.1")));
     for (from, to, target, names) in [
@@ -82,7 +88,7 @@ fn a_leader_takes_no_route_through_a_third_shard() {
     for (names, is_taken) in [("0.0 0.1 1.0", true), ("0.0 2.1 1.0", false), ("0.0", false)] {
         let mut table = RouteTable::new(now, node("0.0"), 1);
         let (path, step) = (route("1.0 0.0"), Step::Reply(route(names)));
-        let reply = Discovery { target: 0, id: (1, 1), path, step };
+        let reply = Discovery { target: 0, id: (1, 1), path, step, cluster: None };
         table.handle_discovery(now, &cluster(3), origin, reply, &mut Vec::new());
         assert_eq!(table.is_relayed(origin), is_taken, "{names}");
     }

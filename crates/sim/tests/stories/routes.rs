@@ -66,6 +66,22 @@ stories! {
         pay alice bob 10 fast          => debited
         status alice:2                 => completed
     "
+    a_route_may_lead_to_a_seat_that_has_moved_unknown_to_the_other_shard: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        cut 0,1,2 of bob towards 0,1,2 of alice
+        cut 0,2 of alice towards 0,1,2 of bob
+        separate alice from carol
+        separate alice from dave
+        move seat 2 of alice
+        cut 2 of alice towards 0,1,2 of bob
+        cut 2 of alice from 0,1,2 of carol
+        cut 2 of alice from 0,1,2 of dave
+        pay alice bob 10 fast          => debited
+        status alice:1                 => completed
+    "
     a_relay_that_fails_is_replaced: "
         fund alice 100
         fund bob 1
