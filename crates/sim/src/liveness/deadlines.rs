@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 
 use tollgate_ledger::ShardId;
 
-use super::{Core, Faults};
+use super::{Core, Faults, premise::are_connected};
 use crate::{
     agenda::{MS, Micros, SECOND},
     dice::Dice,
@@ -81,9 +81,7 @@ impl Deadlines {
         let pairs = cores.iter().flat_map(|from| cores.iter().map(move |to| (from, to)));
         let channels = pairs
             .filter(|(from, to)| from.shard != to.shard)
-            .filter(|(from, to)| {
-                has_path(world, faults, from, to) && has_path(world, faults, to, from)
-            })
+            .filter(|(from, to)| are_connected(world, faults, from, to))
             .map(|(from, to)| Channel {
                 from: from.shard,
                 to: to.shard,
@@ -149,20 +147,6 @@ impl Deadlines {
         let is_late = |&(_, since): &(u64, Micros)| world.now > since.max(self.start) + limit;
         if receipts.front().is_some_and(is_late) { Err(Miss::Escrow(from, to)) } else { Ok(()) }
     }
-}
-
-/// Whether a message can get from one core to another, by way of the replicas of their two shards.
-fn has_path(world: &World, faults: &Faults, from: &Core, to: &Core) -> bool {
-    let mut unreached = [world.seated(from.shard), world.seated(to.shard)].concat();
-    unreached.retain(|&id| faults.leaves_a_relay(id) && !world.hosts[id].doubtful);
-    let mut senders = from.members.clone();
-    while let Some(sender) = senders.pop() {
-        if to.members.contains(&sender) {
-            return true;
-        }
-        senders.extend(unreached.extract_if(.., |&mut id| world.reaches(sender, id)));
-    }
-    false
 }
 
 impl Miss {

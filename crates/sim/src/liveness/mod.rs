@@ -2,16 +2,16 @@
 //!
 //! A cluster that merely waits for its faults to end passes any check that heals them first. So after
 //! the nemesis has made its mess, only a *core* of each shard is healed, as in TigerBeetle's simulator.
-//! The core is a majority that the promises say is enough (`core`). All the other replicas, and the
+//! The core is a majority that the promises say is enough (`premise`). All the other replicas, and the
 //! paths between shards, get faults that last or keep coming back (`faults`). Meanwhile each shard
 //! must keep committing, and escrow must resolve wherever there is a path for it (`deadlines`).
 
-mod core;
 mod deadlines;
 mod faults;
+mod premise;
 
 pub use self::faults::LastingFault;
-use self::{core::Core, deadlines::Deadlines, faults::Faults};
+use self::{deadlines::Deadlines, faults::Faults, premise::Core};
 use crate::{
     agenda::{MS, Micros, SECOND},
     dice::Dice,

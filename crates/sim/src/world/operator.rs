@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use tollgate_ledger::Term;
 use tollgate_replica::Session;
 use tollgate_storage::MemoryDisk;
-use tollgate_wire::{Call, Cluster, Machine, Move, Node, Request};
+use tollgate_wire::{Call, Cluster, Machine, Move, Node, Recognition, Request};
 
 use super::{Damage, Ends, HostId, Moment, Stop, World, process::Input, trace};
 use crate::{
@@ -126,6 +126,12 @@ impl World {
             self.oracle.fail("seats", format!("moving {node} leaves its shard {bad} disks short"));
         }
         true
+    }
+
+    /// Whether the cluster file of host `id` has `other` in its seat, at its present address.
+    pub fn knows(&self, id: HostId, other: HostId) -> bool {
+        let recognition = self.hosts[id].cluster.recognise(&self.hosts[other].introduction);
+        matches!(recognition, Recognition::Holder)
     }
 
     /// Whether a shard lacks no disks but those that moves have taken, which its leader must know of.

@@ -1,7 +1,9 @@
-//! The premise of the liveness check: which replicas are enough for a shard, by `docs/disks.md`.
+//! The premise of the liveness check: which replicas are enough for a shard, by `docs/disks.md`,
+//! and which paths are enough for two.
 
 use tollgate_ledger::ShardId;
 
+use super::Faults;
 use crate::{
     dice::Dice,
     world::{HostId, World},
@@ -51,4 +53,38 @@ impl Core {
     pub fn outsiders(&self, world: &World) -> Vec<HostId> {
         self.all_hosts(world).into_iter().filter(|id| !self.members.contains(id)).collect()
     }
+}
+
+/// Whether a path leads each way between two cores, by way of the replicas of their two shards.
+///
+/// Nobody can reach or believe a replica of another shard without having heard of its move. But what
+/// comes along the first path tells of the moves that the way back may need.
+pub fn are_connected(world: &World, faults: &Faults, one: &Core, other: &Core) -> bool {
+    let knows = |core: &Core, id| core.members.iter().any(|&member| world.knows(member, id));
+    let is_known = |id| knows(one, id) && knows(other, id);
+    [(one, other), (other, one)].into_iter().any(|(first, second)| {
+        has_path(world, faults, (first, second), is_known)
+            && has_path(world, faults, (second, first), |id| knows(first, id))
+    })
+}
+
+fn has_path(
+    world: &World,
+    faults: &Faults,
+    (from, to): (&Core, &Core),
+    may_cross: impl Fn(HostId) -> bool,
+) -> bool {
+    let mut unreached = [world.seated(from.shard), world.seated(to.shard)].concat();
+    unreached.retain(|&id| faults.leaves_a_relay(id) && !world.hosts[id].doubtful);
+    let mut senders = from.members.clone();
+    while let Some(sender) = senders.pop() {
+        if to.members.contains(&sender) {
+            return true;
+        }
+        senders.extend(unreached.extract_if(.., |&mut id| {
+            let crosses = world.hosts[id].node.shard != world.hosts[sender].node.shard;
+            world.reaches(sender, id) && (!crosses || (may_cross(sender) && may_cross(id)))
+        }));
+    }
+    false
 }
