@@ -170,6 +170,7 @@ impl Run {
     }
 
     fn recover(&mut self, plan: &Plan, dice: &mut Dice) {
+        self.world.reintroduce_shards();
         self.world.heal();
         if plan.heals_bare_majority {
             self.keep_minorities_down(dice);

@@ -226,6 +226,23 @@ impl World {
         self.oracle.misled = true;
     }
 
+    /// Gives the latest file to each shard that has missed the moves of most seats of another. It may
+    /// have nobody left there whom it knows, and then nothing else would help.
+    pub fn reintroduce_shards(&mut self) {
+        for shard in 0..self.shape.shards {
+            let knows_most = |id: HostId, other| {
+                let known = self.seated(other).into_iter().filter(|&it| self.knows(id, it));
+                other == shard || known.count() > usize::from(self.shape.seats / 2)
+            };
+            let mut lost = self.seated(shard);
+            lost.retain(|&id| !(0..self.shape.shards).all(|other| knows_most(id, other)));
+            if lost.len() > usize::from(self.shape.seats / 2) {
+                let file = Cluster { revision: self.next_revision(), ..self.cluster.clone() };
+                lost.into_iter().for_each(|id| self.restart_with(id, &file));
+            }
+        }
+    }
+
     /// Does what the logs ask for: stops one of each pair of twins, and corrects wrong files.
     pub fn correct_mistakes(&mut self) {
         for (id, _) in std::mem::take(&mut self.operator.shadowed) {
