@@ -32,7 +32,7 @@ use crate::{Config, Seat};
 const REPEATS: u32 = 6;
 const REPEATS_PER_TIMEOUT: u32 = 20;
 /// For how many timeouts the others go ahead of a candidate that has failed us.
-const PENALTY_TIMEOUTS: u32 = 3;
+const PENALTY_TIMEOUTS: u32 = 6;
 /// After how many timeouts without a leader or a vote an election is not expected to bring one.
 const LEADERLESS_TIMEOUTS: u32 = 4;
 /// A stalled leader is given this many times as long as a sync takes. Its entry may have had to
