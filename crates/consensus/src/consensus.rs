@@ -1,6 +1,7 @@
 //! The state machine that a replica drives: what it holds, and its controls.
 
 mod candidacy;
+mod diagnosis;
 mod log_only;
 mod poll;
 mod receive;
@@ -11,6 +12,7 @@ use bytes::Bytes;
 use raft::StateRole;
 use serde::{Deserialize, Serialize};
 
+pub use self::diagnosis::WaitingFor;
 use self::log_only::Skipping;
 use crate::election::{Election, Tally};
 use crate::leadership::Leadership;
@@ -74,6 +76,7 @@ pub struct Consensus {
     outbox: Outbox,
     /// The seats that are owed a report, and whether to ask for theirs.
     reports_due: BySeat<Option<Ask>>,
+    heard_at: BySeat<Option<Instant>>,
     greet_at: Instant,
     hail_at: BySeat<Instant>,
     acked_at: Instant,
@@ -116,6 +119,7 @@ impl Consensus {
             leadership: None,
             outbox: Outbox::default(),
             reports_due: BySeat::default(),
+            heard_at: BySeat::default(),
             greet_at: now,
             hail_at: [now; _],
             acked_at: now,

@@ -54,6 +54,7 @@ pub(crate) struct Leadership {
     released_until: Option<Instant>,
     /// The last entry that is committed and synced here, and since when we have waited for the next.
     awaited: Option<(u64, Instant)>,
+    is_stalled: bool,
     /// Silence from before this moment is not held against the followers.
     listening_since: Instant,
     fed_at: Instant,
@@ -84,6 +85,7 @@ impl Leadership {
             recalls: 0,
             released_until: None,
             awaited: None,
+            is_stalled: false,
             listening_since: now,
             fed_at: now,
         }
@@ -191,6 +193,10 @@ impl Leadership {
         self.followers.iter().find(|follower| follower.seat == seat)?.jitter(&self.config)
     }
 
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
     pub fn is_handing_over(&self) -> bool {
         self.handover.is_some()
     }
@@ -270,7 +276,8 @@ impl Leadership {
             (self.recalls, self.released_until) = (self.recalls + 1, Some(now));
         }
         let stall = self.measure_stall(now, node);
-        if stall.is_some() {
+        self.is_stalled = stall.is_some();
+        if self.is_stalled {
             self.released_until = Some(now + Duration::from_nanos(1));
         }
         self.choose_eager(now, node);

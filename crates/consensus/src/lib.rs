@@ -37,8 +37,8 @@ mod roster;
 mod writer;
 
 pub use config::{Config, Limits};
-pub use consensus::{Consensus, Output, Role};
+pub use consensus::{Consensus, Output, Role, WaitingFor};
 pub use message::Message;
 pub use record::{Entry, MAX_SEATS, Position, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};
-pub use rejoin::{Mute, PeerSummary};
+pub use rejoin::{Evidence, Mute, PeerSummary};

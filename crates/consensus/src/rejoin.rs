@@ -67,6 +67,19 @@ pub struct PeerSummary {
     pub all_blank: bool,
     /// So many disks are in doubt that reports from every peer would not be enough.
     pub beyond_repair: bool,
+    /// What speaks against this replica's own disk.
+    pub evidence: Option<Evidence>,
+}
+
+/// Why a disk is doubted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Evidence {
+    /// Its files are not the ones that the replica wrote.
+    Copied,
+    /// It was found empty or damaged, or was found old before this start.
+    Lost,
+    /// A peer knows that its seat had got further.
+    Old,
 }
 
 #[derive(Clone, Copy)]
@@ -94,6 +107,8 @@ impl Floor {
 pub(crate) struct Rejoin {
     stage: Stage,
     doubt: Doubt,
+    /// The doubt as it was at the start, before any peer was heard.
+    first_doubt: Doubt,
     reports: BySeat<Option<(Instant, Box<Report>)>>,
     majority_since: Option<Instant>,
     /// The peers that report a better log than ours, and do not send it when asked.
@@ -109,6 +124,7 @@ impl Rejoin {
         Self {
             stage: Stage::Greeting,
             doubt,
+            first_doubt: doubt,
             reports: BySeat::default(),
             majority_since: None,
             unresponsive: BySeat::default(),
@@ -244,7 +260,20 @@ impl Rejoin {
             silent: config.peers().filter(is_silent).collect(),
             all_blank: last.index == 0 && self.reports().all(|report| report.last.index == 0),
             beyond_repair: self.is_beyond_repair(config),
+            evidence: match (self.doubt, self.first_doubt) {
+                (Doubt::None, _) => None,
+                (Doubt::Copied, _) => Some(Evidence::Copied),
+                (Doubt::Forgot, Doubt::Forgot) => Some(Evidence::Lost),
+                (Doubt::Forgot, Doubt::None | Doubt::Copied) => Some(Evidence::Old),
+            },
         }
+    }
+
+    /// The peers that have reported a log that ranks above `last`.
+    pub fn peers_ahead_of(&self, last: Position) -> Vec<Seat> {
+        let is_ahead =
+            |report: &Option<(_, Box<Report>)>| report.as_ref().is_some_and(|it| it.1.last > last);
+        (0..).zip(&self.reports).filter(|(_, it)| is_ahead(it)).map(|(seat, _)| seat).collect()
     }
 
     fn doubts(&self) -> impl Iterator<Item = Doubt> {

@@ -385,7 +385,9 @@ impl<A: Archive> Replica<A> {
         let diagnosis = || trouble::diagnose(&self.consensus, self.cluster(), self.node, newcomer);
         let copying = || self.snapshots.trouble(&self.consensus, self.archive());
         match unreadable.or_else(diagnosis) {
-            vague @ (None | Some(Trouble::CatchingUp | Trouble::NoLeader)) => copying().or(vague),
+            vague @ (None | Some(Trouble::CatchingUp | Trouble::NoLeader { .. })) => {
+                copying().or(vague)
+            }
             trouble => trouble,
         }
     }

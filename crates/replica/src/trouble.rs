@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_consensus::{Consensus, Mute};
-use tollgate_wire::{Cluster, Node, Trouble};
+use tollgate_consensus::{Consensus, Evidence, Mute, Seat, WaitingFor};
+use tollgate_wire::{Cluster, DiskEvidence, Node, Trouble};
 
 /// How often the log looks. An ordinary start or election is over before it has looked twice.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,29 +16,43 @@ pub(crate) fn diagnose(
     node: Node,
     newcomer: Option<Node>,
 ) -> Option<Trouble> {
-    let Some(mute) = consensus.mute() else {
-        return consensus.leader().is_none().then_some(Trouble::NoLeader);
+    let nodes = |seats: &[Seat]| Vec::from_iter(seats.iter().map(|&seat| Node { seat, ..node }));
+    let waiting = || {
+        Some(match consensus.waiting_for()? {
+            WaitingFor::Disk(time) => Trouble::SlowDisk { ms: time.as_millis() as u64 },
+            WaitingFor::Log(holders) => Trouble::MissingEntries { holders: nodes(&holders) },
+            WaitingFor::Leader(silent) => Trouble::NoLeader { silent: nodes(&silent) },
+            WaitingFor::Followers(late) => Trouble::Stalled { late: nodes(&late) },
+        })
     };
+    let Some(mute) = consensus.mute() else { return waiting() };
     if let (Mute::Greeting | Mute::Suspect, Some(newcomer)) = (mute, newcomer) {
         return Some(Trouble::MissedMove { newcomer });
     }
     let peers = consensus.peer_summary();
-    let silent: Vec<_> = peers.silent.iter().map(|&seat| Node { seat, ..node }).collect();
+    let silent = nodes(&peers.silent);
     let hears_majority = silent.len() <= usize::from(cluster.seat_count() / 2);
     Some(match mute {
         Mute::Greeting | Mute::Suspect if !hears_majority => Trouble::NoMajority { silent },
         Mute::Suspect if peers.all_blank => Trouble::NeverFounded { silent },
         Mute::Greeting | Mute::Suspect if silent.is_empty() => match peers.beyond_repair {
             // This one was founded. Its peers were not, and say so themselves.
-            true if peers.all_blank => Trouble::NoLeader,
+            true if peers.all_blank => Trouble::NoLeader { silent },
             true => Trouble::DoubtedMajority,
             false => Trouble::Grace { silent },
         },
         Mute::Greeting if cluster.settings.strict => Trouble::Strict { silent },
         Mute::Greeting => Trouble::Grace { silent },
-        Mute::Suspect => Trouble::DoubtedDisk { silent },
+        Mute::Suspect => {
+            let evidence = match peers.evidence? {
+                Evidence::Copied => DiskEvidence::Copied,
+                Evidence::Lost => DiskEvidence::Lost,
+                Evidence::Old => DiskEvidence::Old,
+            };
+            Trouble::DoubtedDisk { evidence, silent }
+        }
         Mute::Refuted => Trouble::MissingCommit { silent },
-        Mute::CatchingUp => Trouble::CatchingUp,
+        Mute::CatchingUp => waiting().unwrap_or(Trouble::CatchingUp),
         Mute::Replaced => Trouble::Replaced,
         Mute::Superseded => Trouble::Superseded,
         Mute::Diverged => Trouble::Diverged,

@@ -32,4 +32,4 @@ pub use status::{Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStat
 pub use ticket::{BadTicket, Seal, Ticket};
 pub use token::Token;
 pub use tollgate_speculation::{Cap, Caps, Notice};
-pub use trouble::Trouble;
+pub use trouble::{DiskEvidence, Trouble};

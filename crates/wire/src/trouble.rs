@@ -21,7 +21,7 @@ pub enum Trouble {
     /// It hears from a majority, but `strict` forbids trusting its own disk.
     Strict { silent: Vec<Node> },
     /// Its disk is empty, copied or old, so it needs a leader or a report from every peer.
-    DoubtedDisk { silent: Vec<Node> },
+    DoubtedDisk { evidence: DiskEvidence, silent: Vec<Node> },
     /// Every peer answers, but most of the shard's disks are empty, copied or old.
     DoubtedMajority,
     /// Its disk is empty, and no peer that it hears from has ever held an entry.
@@ -36,7 +36,13 @@ pub enum Trouble {
     /// it counts toward its shard's majority.
     CopyingHistory { events_left: u64, books_percent: u8, takes_entries: bool },
     /// It may vote, but its shard has no leader that it can reach.
-    NoLeader,
+    NoLeader { silent: Vec<Node> },
+    /// It has no leader, and waits for entries that these peers have reported.
+    MissingEntries { holders: Vec<Node> },
+    /// Its disk has just taken this long over one sync, or is still at it.
+    SlowDisk { ms: u64 },
+    /// It leads, but has long committed nothing, because these followers have not synced its entries.
+    Stalled { late: Vec<Node> },
     /// Its seat has been given to another replica.
     Replaced,
     /// It was away when this seat moved, and has too little data to check the newcomer's seal.
@@ -47,6 +53,17 @@ pub enum Trouble {
     Diverged,
     /// It cannot decode the committed entry with this index, and has stopped just before it.
     UnreadableEntry { index: u64 },
+}
+
+/// Why a disk is doubted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskEvidence {
+    /// Its files are not the ones that the replica wrote.
+    Copied,
+    /// It was found empty or damaged, or was found old before the replica last started.
+    Lost,
+    /// A peer knows that the replica had got further.
+    Old,
 }
 
 impl Trouble {
@@ -64,7 +81,10 @@ impl Trouble {
             Self::CatchingUp => "catching_up",
             Self::SeekingHistory => "seeking_history",
             Self::CopyingHistory { .. } => "copying_history",
-            Self::NoLeader => "no_leader",
+            Self::NoLeader { .. } => "no_leader",
+            Self::MissingEntries { .. } => "missing_entries",
+            Self::SlowDisk { .. } => "slow_disk",
+            Self::Stalled { .. } => "stalled",
             Self::Replaced => "replaced",
             Self::MissedMove { .. } => "missed_move",
             Self::Superseded => "superseded",
@@ -100,7 +120,19 @@ impl Trouble {
                 "If this cluster is new, restart its machine once with `tollgate up --found`. If \
                  the cluster has held data, never do that: bring back its disks, or restore a backup."
             }
-            Self::NoLeader => {
+            Self::MissingEntries { .. } => {
+                "Wait a few seconds while it copies them. If this lasts, start the shard's other \
+                 replicas, and check that they all reach each other."
+            }
+            Self::SlowDisk { .. } => {
+                "Find what is slowing the disk, or give the seat to another machine with \
+                 `tollgate move`."
+            }
+            Self::Stalled { .. } => {
+                "See what the late replicas say of themselves, and check the network to them. If a \
+                 majority could do better without this leader, it elects another by itself."
+            }
+            Self::NoLeader { .. } => {
                 "An election normally takes under a second. If this lasts, check that a majority \
                  of the shard's replicas are serving and can reach each other."
             }
@@ -137,11 +169,16 @@ impl fmt::Display for Trouble {
                  confirm that its disk is up to date.",
                 silent,
             ),
-            Self::DoubtedDisk { silent } => (
-                "Its disk is empty, copied or old, so it needs a leader or every peer to tell it \
-                 what it has missed.",
-                silent,
-            ),
+            Self::DoubtedDisk { evidence, silent } => {
+                f.write_str(match evidence {
+                    DiskEvidence::Copied => "Its data folder is a copy, and may be an old one. ",
+                    DiskEvidence::Lost => "Its data folder was found empty, damaged or old. ",
+                    DiskEvidence::Old => {
+                        "A peer knows that it had got further than its disk shows. "
+                    }
+                })?;
+                ("It needs a leader or every peer to tell it what it has missed.", silent)
+            }
             Self::DoubtedMajority => (
                 "Most of its shard's disks are empty, copied or old, so commits may have been lost.",
                 &[],
@@ -164,7 +201,18 @@ impl fmt::Display for Trouble {
                      {books_percent}% of the books. Meanwhile it {counts} toward commits."
                 );
             }
-            Self::NoLeader => ("It knows of no leader.", &[]),
+            Self::NoLeader { silent } => ("It knows of no leader.", silent),
+            Self::MissingEntries { holders } => {
+                let holders = names(holders);
+                return write!(
+                    f,
+                    "It has no leader, and lacks entries that are held by {holders}."
+                );
+            }
+            Self::SlowDisk { ms } => return write!(f, "Its disk has taken {ms} ms over one sync."),
+            Self::Stalled { late } => {
+                return write!(f, "It leads, but commits nothing. It waits for {}.", names(late));
+            }
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
             Self::MissedMove { newcomer } => {
                 return write!(f, "It has missed the move of {newcomer}, and cannot verify it.");
@@ -177,9 +225,12 @@ impl fmt::Display for Trouble {
         };
         f.write_str(reason)?;
         if !silent.is_empty() {
-            let names: Vec<_> = silent.iter().map(Node::to_string).collect();
-            write!(f, " It does not hear from {}.", names.join(", "))?;
+            write!(f, " It does not hear from {}.", names(silent))?;
         }
         Ok(())
     }
+}
+
+fn names(nodes: &[Node]) -> String {
+    Vec::from_iter(nodes.iter().map(Node::to_string)).join(", ")
 }

@@ -34,6 +34,7 @@ impl Consensus {
         if !self.roster.is_for_us(&message) {
             return self.owe_report(from, Ask::Yes);
         }
+        self.heard_at[usize::from(from)] = Some(now);
         match message.body {
             Body::Report(report) => self.handle_report(from, report),
             Body::FetchLog { after } => self.handle_fetch_log(from, after),
