@@ -335,7 +335,7 @@ impl Consensus {
     /// Every write up to `number` is on disk.
     pub fn handle_synced(&mut self, number: u64) {
         self.node.handle_synced(number);
-        self.track_leadership();
+        self.count_votes();
     }
 
     /// A hint that the connection to `seat` was reset. Its process may well live, so a follower

@@ -1,8 +1,9 @@
 //! Gathers records into numbered writes, and knows what each sync has made durable.
 //!
 //! A sync is dear, so only entries and promises cause one. The commit index, and what is known of
-//! other seats' progress, ride along. So does a new term or a count of starts while there is no
-//! leader, since on a slow disk their sync would hold up the vote that is about to follow.
+//! other seats' progress, ride along. A new term or count of starts rides along too if it can, and
+//! otherwise waits until there is a leader and the disk is at rest: on a slow disk its sync would
+//! hold up the vote or the entry that is about to follow.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -89,7 +90,7 @@ impl Writer {
                 let is_binding =
                     (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
                 (
-                    is_binding || (has_changed && has_leader),
+                    is_binding || (has_changed && has_leader && self.is_at_rest(now)),
                     has_changed || now >= *at + STANDING_EVERY,
                 )
             });
@@ -115,6 +116,11 @@ impl Writer {
         }
         self.unsynced.push_back(Unsynced { index: last, issued_at: now });
         Some(Write { number: self.issued, records })
+    }
+
+    /// Whether the disk has been idle for as long as its last sync took.
+    fn is_at_rest(&self, now: Instant) -> bool {
+        self.is_idle() && self.last_sync.is_none_or(|(ended, took)| now >= ended + took)
     }
 
     fn time_syncs(&mut self, now: Instant) {

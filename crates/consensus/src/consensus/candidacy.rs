@@ -34,8 +34,7 @@ impl Consensus {
     /// Runs the election's timers, and acts on whatever has been won.
     pub(super) fn advance_election(&mut self) {
         let (now, term) = (self.now, self.term());
-        let is_candidate = self.node.state() == StateRole::Candidate;
-        self.votes.take_if(|votes| votes.term != term || !is_candidate);
+        self.count_votes();
         self.pre_votes.take_if(|pre_votes| pre_votes.term != term + 1);
         if self.election.is_voting() && self.node.is_vote_synced() {
             self.election.await_outcome(now);
@@ -49,24 +48,28 @@ impl Consensus {
             }
             self.seek_pre_votes(Ballot::Trial);
         }
-        self.count_votes();
-        if self.election.take_repeat(now, self.votes.is_some() || self.pre_votes.is_some()) {
-            self.request_votes();
-        }
-    }
-
-    fn count_votes(&mut self) {
-        let is_synced = self.node.is_vote_synced() && self.node.is_log_synced();
-        if self.votes.take_if(|votes| is_synced && votes.is_won(&self.config)).is_some() {
-            self.node.win();
-            self.pre_votes = None;
-        } else if let Some(pre_votes) = self.pre_votes.take_if(|it| it.is_won(&self.config)) {
+        if let Some(pre_votes) = self.pre_votes.take_if(|it| it.is_won(&self.config)) {
             self.stand(match pre_votes.kind {
                 Ballot::HandoverTrial(recalls) | Ballot::Handover(recalls) => {
                     Ballot::Handover(recalls)
                 }
                 Ballot::Trial | Ballot::Real => Ballot::Real,
             });
+        }
+        if self.election.take_repeat(now, self.votes.is_some() || self.pre_votes.is_some()) {
+            self.request_votes();
+        }
+    }
+
+    /// Takes office if the votes are in. That is not left to the next poll, so that the caller's
+    /// first proposal can share a sync and a round trip with the term's first entry.
+    pub(super) fn count_votes(&mut self) {
+        let is_candidate = self.node.state() == StateRole::Candidate;
+        self.votes.take_if(|votes| votes.term != self.node.term() || !is_candidate);
+        let is_synced = self.node.is_vote_synced() && self.node.is_log_synced();
+        if self.votes.take_if(|votes| is_synced && votes.is_won(&self.config)).is_some() {
+            self.node.win();
+            self.pre_votes = None;
         }
         self.track_leadership();
     }
@@ -195,6 +198,7 @@ impl Consensus {
         if let Some(tally) = self.votes.as_mut().filter(|it| vote.granted && it.term == vote.term) {
             tally.grant(from);
         }
+        self.count_votes();
     }
 
     /// Begins or ends a leadership, to match what `raft` has decided.

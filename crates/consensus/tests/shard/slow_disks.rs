@@ -143,3 +143,16 @@ fn two_quick_rivals_that_wait_for_one_slow_voter_do_not_split_term_after_term() 
         assert!(shard.process(3).consensus.term() <= 3, "seed {seed}");
     }
 }
+
+/// The replica proposes as soon as it finds that it leads, and before it polls.
+#[test]
+fn a_winner_can_propose_before_its_first_write() {
+    let mut shard = Shard::format(1, Config::new(0, 1));
+    slow_down(&mut shard, &[0], ms(1000));
+    shard.start_all();
+    shard.until("it stands", |shard| shard.process(0).consensus.term() == 1);
+    shard.act(0, |process, _| {
+        process.consensus.handle_synced(process.unsynced.back().unwrap().1.number);
+        assert!(process.consensus.propose(Default::default()).is_some());
+    });
+}
