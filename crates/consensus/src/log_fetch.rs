@@ -13,8 +13,12 @@
 //! committed before V, since a leader has every earlier commit. Nor has this replica helped to
 //! commit it since, for then its own log would end in V or later.
 //!
-//! A peer that is asked for a whole grace and delivers nothing is *unresponsive*. It counts as cut
-//! off, and raises the floor only by what it knows to be committed.
+//! A replica may be so far behind that the better log no longer reaches back to its own. Then it
+//! *relays*: it reports that log's end to its peers, and passes their requests and the answers on.
+//! Some replica in every majority holds all that is committed, and so can take up the copy.
+//!
+//! A peer that is asked for a whole grace and never answers is *unresponsive*. It is cut off, though
+//! in one direction only, and raises the floor only by what it knows to be committed.
 
 use std::time::{Duration, Instant};
 
@@ -30,10 +34,12 @@ pub(crate) struct LogFetch {
     patience: Duration,
     grace: Duration,
     sources: BySeat<Option<Source>>,
+    /// By seat, the request of its that we have passed on.
+    relayed: BySeat<Option<Position>>,
 }
 
 struct Source {
-    /// Where its log ends, and when it last said so.
+    /// The end of the best log that it can send or relay, and when it last said so.
     last: Position,
     heard_at: Instant,
     transfer: Option<Transfer>,
@@ -43,27 +49,31 @@ struct Transfer {
     /// The last position of ours that the peer's log may hold.
     after: Position,
     ask_at: Instant,
-    /// When we began to ask, or it last sent something of use.
-    waiting_since: Instant,
+    /// When it last answered, and last sent entries. Both start when we first ask.
+    answered_at: Instant,
+    delivered_at: Instant,
+    /// The end of its own log, if that is better than ours and does not reach back to it.
+    out_of_reach: Option<Position>,
 }
 
 impl LogFetch {
     pub fn new(config: &Config) -> Self {
         let patience = 2 * config.election_timeout;
         let grace = config.grace.max(patience);
-        Self { retry: config.heartbeat, patience, grace, sources: BySeat::default() }
+        let (sources, relayed) = Default::default();
+        Self { retry: config.heartbeat, patience, grace, sources, relayed }
     }
 
-    /// The log in `seat` ends at `last`.
+    /// The peer in `seat` can send a log that ends at `last`.
     pub fn note_log(&mut self, now: Instant, seat: Seat, last: Position) {
         let source = &mut self.sources[usize::from(seat)];
         let transfer = source.take().and_then(|source| source.transfer);
         *source = Some(Source { last, heard_at: now, transfer });
     }
 
-    /// A leader is heard, and will send whatever is missing.
-    pub fn cancel(&mut self) {
-        self.sources = BySeat::default();
+    /// Stops asking, so that no silence meanwhile is held against a peer.
+    pub fn pause(&mut self) {
+        self.sources.iter_mut().flatten().for_each(|source| source.transfer = None);
     }
 
     /// Asks every peer whose log ranks above `ours`, if it is time to. It needs no timer, because
@@ -72,8 +82,17 @@ impl LogFetch {
         for (seat, source) in (0..).zip(&mut self.sources) {
             source.take_if(|it| it.last <= ours || now >= it.heard_at + self.patience);
             let Some(source) = source else { continue };
-            let fresh = Transfer { after: ours, ask_at: now, waiting_since: now };
-            let transfer = source.transfer.get_or_insert(fresh);
+            let transfer = source.transfer.get_or_insert(Transfer {
+                after: ours,
+                ask_at: now,
+                answered_at: now,
+                delivered_at: now,
+                out_of_reach: None,
+            });
+            if transfer.out_of_reach.is_some() {
+                // A copy from another peer may have brought it within reach.
+                transfer.after = ours;
+            }
             if now >= transfer.ask_at {
                 transfer.ask_at = now + self.retry;
                 outbox.send(After::Nothing, seat, Body::FetchLog { after: transfer.after });
@@ -81,52 +100,91 @@ impl LogFetch {
         }
     }
 
+    /// Answers a peer that asks for what follows `after`, with as many as `bytes` of entries.
+    pub fn serve(
+        &mut self,
+        now: Instant,
+        (from, after): (Seat, Position),
+        node: &Node,
+        bytes: usize,
+        outbox: &mut Outbox,
+    ) {
+        let (log, last) = (node.log(), node.log().last());
+        let previous = log.last_match(after).unwrap_or(last);
+        let entries = log.read(previous.index, last.index, bytes).cloned().collect();
+        outbox.send(
+            After::Holders,
+            from,
+            Body::LogChunk(LogChunk { after, previous, entries, last }),
+        );
+        // Each hop is to a better log, so a request cannot go round in a circle.
+        if let Some((_, to)) = self.relay_source(now).filter(|it| it.0 > last && it.1 != from) {
+            self.relayed[usize::from(from)] = Some(after);
+            outbox.send(After::Nothing, to, Body::FetchLog { after });
+        }
+    }
+
+    /// Passes entries on to the peers for whom we asked.
+    pub fn relay(&mut self, chunk: &LogChunk, outbox: &mut Outbox) {
+        for (seat, request) in (0..).zip(&mut self.relayed) {
+            if request.take_if(|after| *after == chunk.after && !chunk.entries.is_empty()).is_some()
+            {
+                outbox.send(After::Holders, seat, Body::LogChunk(chunk.clone()));
+            }
+        }
+    }
+
+    /// The end of the best log that we can relay.
+    pub fn relayable(&self, now: Instant) -> Option<Position> {
+        self.relay_source(now).map(|(last, _)| last)
+    }
+
+    fn relay_source(&self, now: Instant) -> Option<(Position, Seat)> {
+        let answering = self.transfers().filter(|(.., it)| now < it.answered_at + self.patience);
+        answering.filter_map(|(seat, _, transfer)| Some((transfer.out_of_reach?, seat))).max()
+    }
+
     /// Takes an answer, and returns whether its entries are to be put in our log.
     pub fn accept(&mut self, now: Instant, from: Seat, chunk: &LogChunk, node: &Node) -> bool {
         // Chunks of two logs that have parted would keep replacing each other.
-        let awaits_better = (0..).zip(&self.sources).any(|(seat, source)| {
-            let is_better =
-                |it: &Source| it.last > chunk.last && !it.is_silent_for(self.patience, now);
-            seat != from && source.as_ref().is_some_and(is_better)
+        let awaits_better = self.transfers().any(|(seat, last, transfer)| {
+            seat != from && last > chunk.last && now < transfer.delivered_at + self.patience
         });
         let source = self.sources[usize::from(from)].as_mut();
         let Some(transfer) = source.and_then(|source| source.transfer.as_mut()) else {
             return false;
         };
-        let is_of_use = chunk.after == transfer.after
-            && chunk.last > node.log().last()
-            && !node.contradicts(chunk.previous, &chunk.entries);
-        if !is_of_use {
+        if node.contradicts(chunk.previous, &chunk.entries) {
             return false;
         }
-        transfer.waiting_since = now;
+        transfer.answered_at = now;
+        if chunk.after != transfer.after || chunk.last <= node.log().last() {
+            return false;
+        }
+        transfer.out_of_reach = chunk.entries.is_empty().then_some(chunk.last);
+        let Some(end) = chunk.entries.last() else { return false };
+        transfer.delivered_at = now;
         if awaits_better {
             return false;
         }
         let fits = node.log().position(chunk.previous.index) == Some(chunk.previous);
-        let end = chunk.entries.last().filter(|_| fits).map(|entry| entry.position);
-        transfer.after =
-            end.or_else(|| node.log().last_match(chunk.previous)).unwrap_or(transfer.after);
-        transfer.ask_at = now;
+        let next = if fits { Some(end.position) } else { node.log().last_match(chunk.previous) };
+        (transfer.after, transfer.ask_at) = (next.unwrap_or(transfer.after), now);
         fits
     }
 
     /// Which peers have been asked in vain for a whole grace.
     pub fn unresponsive(&self, now: Instant) -> BySeat<bool> {
-        let is_unresponsive = |source: &Source| source.is_silent_for(self.grace, now);
-        self.sources.each_ref().map(|source| source.as_ref().is_some_and(is_unresponsive))
+        let is_unresponsive = |transfer: &Transfer| now >= transfer.answered_at + self.grace;
+        (self.sources.each_ref())
+            .map(|it| it.as_ref().and_then(|it| it.transfer.as_ref()).is_some_and(is_unresponsive))
     }
-}
 
-impl Source {
-    fn is_silent_for(&self, time: Duration, now: Instant) -> bool {
-        self.transfer.as_ref().is_some_and(|transfer| now >= transfer.waiting_since + time)
+    /// Each with its peer, and where that peer's log ends.
+    fn transfers(&self) -> impl Iterator<Item = (Seat, Position, &Transfer)> {
+        (0..).zip(&self.sources).filter_map(|(seat, source)| {
+            let source = source.as_ref()?;
+            Some((seat, source.last, source.transfer.as_ref()?))
+        })
     }
-}
-
-/// The answer to a peer that asks for what follows `after`, unless our log no longer reaches back.
-pub(crate) fn serve(node: &Node, after: Position, bytes: usize) -> Option<LogChunk> {
-    let (previous, last) = (node.log().last_match(after)?, node.log().last());
-    let entries = Vec::from_iter(node.log().read(previous.index, last.index, bytes).cloned());
-    (!entries.is_empty()).then_some(LogChunk { after, previous, entries, last })
 }

@@ -71,8 +71,9 @@ pub(crate) struct LogChunk {
     pub after: Position,
     /// The position just before `entries`. It is earlier than `after` if the logs have parted.
     pub previous: Position,
+    /// Empty if the log has nothing more, or no longer reaches back that far.
     pub entries: Vec<Entry>,
-    /// Where the sender's whole log ends.
+    /// Where the whole log that they come from ends.
     pub last: Position,
 }
 
@@ -171,6 +172,8 @@ pub(crate) struct Report {
     pub floor: Option<Position>,
     pub term: u64,
     pub last: Position,
+    /// The end of a better log that the sender cannot copy, but can pass on.
+    pub relayable: Option<Position>,
     pub doubt: Doubt,
     /// The process that the sender took to hold each seat when it wrote this.
     pub met: BySeat<Incarnation>,

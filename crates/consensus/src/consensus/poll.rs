@@ -23,6 +23,8 @@ impl Consensus {
         self.advance_election();
         if self.may_fetch_log() {
             self.log_fetch.poll(now, self.node.log().last(), &mut self.outbox);
+        } else {
+            self.log_fetch.pause();
         }
         self.note_progress();
         self.lead();
@@ -123,6 +125,7 @@ impl Consensus {
                 floor: self.leadership.as_ref().and_then(|lead| lead.floor(&self.node, seat)),
                 term: self.term(),
                 last: self.node.log().last(),
+                relayable: self.log_fetch.relayable(self.now),
                 doubt: self.rejoin.doubt(),
                 met: *self.roster.met(),
                 known,

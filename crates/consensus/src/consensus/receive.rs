@@ -8,7 +8,7 @@ use super::{Ask, Consensus, Instant};
 use crate::message::{Ack, Append, Ballot, Body, LogChunk, Outcome, Recalls, Report};
 use crate::outbox::After;
 use crate::record::{BySeat, Known};
-use crate::{Message, Mute, Position, Seat, log_fetch};
+use crate::{Message, Mute, Position, Seat};
 
 impl Consensus {
     /// Takes a message from the process in seat `from`.
@@ -75,7 +75,11 @@ impl Consensus {
                 }
             }
         }
-        self.log_fetch.note_log(self.now, from, report.last);
+        self.log_fetch.note_log(
+            self.now,
+            from,
+            report.last.max(report.relayable.unwrap_or_default()),
+        );
         self.rejoin.note_report(self.now, from, report);
     }
 
@@ -129,7 +133,6 @@ impl Consensus {
     }
 
     fn hear_leader(&mut self, leader: Seat, stall: Option<Duration>) {
-        self.log_fetch.cancel();
         // While we are still syncing what came before its term, it may well be waiting for us.
         let is_behind = self.node.synced().term < self.term() && !self.node.is_log_synced();
         let is_blamed = stall.filter(|_| !is_behind).is_some_and(|stall| {
@@ -156,12 +159,12 @@ impl Consensus {
     }
 
     fn handle_fetch_log(&mut self, from: Seat, after: Position) {
-        if let Some(chunk) = log_fetch::serve(&self.node, after, self.limits.append_bytes) {
-            self.outbox.send(After::Holders, from, Body::LogChunk(chunk));
-        }
+        let bytes = self.limits.append_bytes;
+        self.log_fetch.serve(self.now, (from, after), &self.node, bytes, &mut self.outbox);
     }
 
     fn handle_log_chunk(&mut self, from: Seat, chunk: LogChunk) {
+        self.log_fetch.relay(&chunk, &mut self.outbox);
         if !self.may_fetch_log() || !self.log_fetch.accept(self.now, from, &chunk, &self.node) {
             return;
         }

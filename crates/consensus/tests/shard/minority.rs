@@ -172,3 +172,21 @@ fn one_that_is_far_behind_does_not_wait_for_a_tail_that_only_it_has_heard_of() {
     (A..=D).for_each(|id| shard.start(id));
     shard.commit();
 }
+
+/// As above, but the tail is a commit that a rolled-back disk has forgotten. Only C hears A.
+#[test]
+fn and_passes_that_tail_on_so_that_a_commit_in_it_is_kept() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.crash(C);
+    (0..5).for_each(|_| _ = shard.commit());
+    shard.run(ms(100));
+    [A, B, D].into_iter().for_each(|id| shard.snapshot(id));
+    let before = shard.machines[B].drive.clone();
+    shard.cut(&[A], &[D]);
+    let index = shard.commit();
+    (A..=E).for_each(|id| shard.crash(id));
+    shard.machines[B].drive = before;
+    shard.cut(&[A], &[B]);
+    (A..=D).for_each(|id| shard.start(id));
+    assert!(shard.commit() > index);
+}
