@@ -129,7 +129,11 @@ impl Siege {
         let shard = &mut self.shard;
         let sync_time = [0, 0, 0, 300, 1000, 2500, 8000, 3_600_000].choose(&mut shard.rng);
         shard.machines[id].sync_time = ms(*sync_time.unwrap());
+        // A replaced machine whose disk does not say so would start as a twin of its replacement.
+        let is_twin =
+            !shard.holders.contains(&id) && shard.machines[id].drive.verdict != Disk::Intact;
         match shard.rng.random_range(0..10) {
+            _ if is_twin => return shard.crash(id),
             0..2 => return shard.crash(id),
             // A copy of a disk that has been replaced would be a twin of one in the majority.
             2..4 if shard.holders.contains(&id) => {
