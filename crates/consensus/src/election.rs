@@ -17,7 +17,8 @@
 //! still being counted, or against a stalled leader, counts only if it comes with a quick enough disk.
 //!
 //! A candidate that crashes or is cut off again and again may always be the first to ask. So one
-//! that had our vote and committed nothing must wait until the others have had their turns.
+//! that had our vote and committed nothing must wait until the others have had their turns. So must
+//! the last leader, for as long as our disk makes an election dear, which on a quick one is no time.
 
 use std::time::{Duration, Instant};
 
@@ -60,6 +61,7 @@ pub(crate) struct Election {
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
     unproven: BySeat<bool>,
+    last_leader: Option<Seat>,
     /// The seats that we have held back for since the last vote or leader.
     yielded: BySeat<bool>,
     /// The last of them, and until when nobody else gets our pre-vote.
@@ -93,6 +95,7 @@ impl Election {
             voted_at: now,
             quiet_since: now,
             unproven: BySeat::default(),
+            last_leader: None,
             yielded: BySeat::default(),
             backed: None,
             overslept: false,
@@ -141,7 +144,7 @@ impl Election {
 
     pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
         self.due = now + self.timeout + self.turn_after(leader);
-        self.loyal_until = now + self.loyalty();
+        (self.loyal_until, self.last_leader) = (now + self.loyalty(), Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
         (self.yielded, self.overslept) = (BySeat::default(), false);
     }
@@ -201,12 +204,17 @@ impl Election {
     }
 
     /// Whether to consider a pre-vote. One granted during a count would depose the winner.
-    pub fn hears_pre_vote(&self, now: Instant, from: Seat) -> bool {
+    pub fn hears_pre_vote(&self, now: Instant, from: Seat, sync_time: Duration) -> bool {
+        let penalty = self.timeout * PENALTY_TIMEOUTS;
         let wait = match self.phase {
             Phase::Voting => return false,
-            _ if self.unproven[usize::from(from)] => self.timeout * PENALTY_TIMEOUTS,
+            _ if self.unproven[usize::from(from)] => penalty,
             Phase::Counting => self.timeout * 3 / 20,
             Phase::Idle => Duration::ZERO,
+        };
+        let wait = match self.last_leader == Some(from) {
+            true => wait.max(penalty.min(2 * sync_time)),
+            false => wait,
         };
         let backs_another = self.backed.is_some_and(|(seat, until)| seat != from && now < until);
         now >= self.quiet_since + wait && !backs_another

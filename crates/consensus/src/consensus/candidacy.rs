@@ -138,15 +138,15 @@ impl Consensus {
     }
 
     fn answer_pre_vote(&mut self, from: Seat, request: Canvass, their_claim_is_better: bool) {
-        if !self.election.hears_pre_vote(self.now, from) {
+        let sync_time = self.node.writer.sync_time(self.now, SYNC_MEMORY);
+        if !self.election.hears_pre_vote(self.now, from, sync_time) {
             return;
         }
         let is_outranked = request.last < self.node.log().last();
         let granted = request.term > self.term() && !is_outranked;
         let term = if granted { request.term } else { self.term() };
-        let writer = &self.node.writer;
-        let sync_time = (writer.synced() > 0).then(|| writer.sync_time(self.now, SYNC_MEMORY));
-        let answer = PreVote { term, granted, sync_time };
+        let has_synced = self.node.writer.synced() > 0;
+        let answer = PreVote { term, granted, sync_time: has_synced.then_some(sync_time) };
         self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
         let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
@@ -155,9 +155,7 @@ impl Consensus {
             self.owe_report(from, Ask::No);
         } else if is_outranked {
             self.election.outrank(self.now);
-        } else if gives_way
-            && self.election.try_yield(self.now, from, sync_time.unwrap_or_default())
-        {
+        } else if gives_way && self.election.try_yield(self.now, from, sync_time) {
             self.pre_votes = None;
         }
     }

@@ -156,3 +156,22 @@ fn a_winner_can_propose_before_its_first_write() {
         assert!(process.consensus.propose(Default::default()).is_some());
     });
 }
+
+/// Its first entry commits each time, so it cannot be told from a good candidate by that.
+#[test]
+fn a_quick_leader_that_keeps_crashing_after_a_commit_is_not_elected_again() {
+    for seed in 0..20 {
+        let mut shard = Shard::found(seed, Config::new(0, 3));
+        slow_down(&mut shard, &[1, 2], ms(1000));
+        for _ in 0..2 {
+            if shard.leader() == Some(0) {
+                shard.commit();
+                load(&mut shard, ms(100));
+                shard.crash(0);
+                shard.start(0);
+                shard.until("one is elected", |shard| shard.leader().is_some());
+            }
+        }
+        assert_ne!(shard.leader(), Some(0), "seed {seed}");
+    }
+}
