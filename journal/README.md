@@ -23,6 +23,7 @@ in the repository.
 | [rejoining](rejoining.md) | Every replica starts mute, so that an old or lost disk loses no commit |
 | [far-behind](far-behind.md) | A replica that is far behind keeps the log first and copies the history afterwards |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
+| [seat-authority](seat-authority.md) | Only a shard moves its seats, cluster files are merged, and at most one disk counts for a seat |
 | [tenure](tenure.md) | A leader stops speculating before it can have a successor |
 | [failover](failover.md) | Candidates ask again, voters wait for the count, and a client leaves a leader that commits nothing |
 | **Disk** | |

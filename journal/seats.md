@@ -46,5 +46,5 @@ that some peers can reach; peers are given the new file late or never. The total
   snapshot or an operator's override, so the rule stays. A scenario tests that such a vote elects nobody.
 - A wrong guess: a scenario expected the old process always to learn that it was replaced. It does
   not once everyone has the new address. It is then harmless, but runs until it is stopped.
-- Two processes with the same seat *and* generation are not told apart from a restart. The cluster file
-  must never name a generation twice.
+- Two processes with the same seat *and* generation were not told apart from a restart, and any cluster file could
+  give out a generation. Both were defects; [seat-authority](seat-authority.md) tells how they were fixed.

@@ -10,7 +10,7 @@
 //! | module | its one idea |
 //! |---|---|
 //! | `rejoin` | every start is mute until it has shown that it forgot nothing that matters |
-//! | `roster` | which process holds each seat, and how far each seat is known to have got |
+//! | `roster` | which disk and process hold each seat, and how far each seat is known to have got |
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
 //! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |

@@ -26,6 +26,7 @@ mod tokens;
 use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, ensure};
+use futures::future::{join, join_all};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
@@ -123,7 +124,14 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
 
 /// What `GET /v1/status` would answer, asked of the replicas with no gateway between.
 pub async fn status(client: &Client) -> anyhow::Result<api::ClusterStatus> {
-    let status = routes::status_by(&Surveyor::new(None), client).await;
+    let survey = async || routes::status_by(&Surveyor::new(None), client).await;
+    let (given, hasty) = (client.cluster(), client.with_deadline(survey::REPLICA_WAIT));
+    let refresh = join_all(given.nodes().map(|node| hasty.refresh_cluster(node)));
+    let (mut status, _) = join(survey(), refresh).await;
+    // With an old cluster file, replicas that have moved were looked for where they used to be.
+    if client.cluster().epoch() > given.epoch() {
+        status = survey().await;
+    }
     status.map_err(|problem| anyhow::anyhow!(problem.detail))
 }
 

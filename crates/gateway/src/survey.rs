@@ -30,7 +30,7 @@ use crate::{
 /// How long a survey is shown.
 const FRESH: Duration = Duration::from_millis(400);
 /// A replica that takes longer counts as down.
-const REPLICA_WAIT: Duration = Duration::from_secs(1);
+pub const REPLICA_WAIT: Duration = Duration::from_secs(1);
 /// How many replicas are asked to check a token when a leader will not.
 const TOKEN_CHECKERS: usize = 8;
 

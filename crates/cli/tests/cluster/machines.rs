@@ -278,6 +278,8 @@ async fn old_files_old_copies_and_wrong_folders_harm_no_other_machine() {
     site.machines.remove("a").unwrap().ended().await;
     site.run("replace a").await.says(0, "Done");
     let seats = site.cluster().shards;
+    site.healthy().await;
+    site.run("status --cluster first.toml").await.says(0, "9 of 9 replicas up");
 
     site.stop("b", Signal::TERM).await;
     site.run("up --machine c --dir b").await.says(1, "holds the data of machine b, not of c");

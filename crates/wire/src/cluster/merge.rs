@@ -19,8 +19,7 @@ use super::{BadCluster, Cluster, Machine};
 impl Cluster {
     /// Rises with every change to the seats or the machines. It is 1 in a new cluster.
     pub fn epoch(&self) -> u64 {
-        let generations = self.shards.iter().flat_map(|shard| &shard.seats).map(|it| it.generation);
-        1 + generations.chain(self.machine_versions.values().copied()).map(u64::from).sum::<u64>()
+        1 + self.moves() + self.machine_versions.values().copied().map(u64::from).sum::<u64>()
     }
 
     /// A hash of all the counters. Copies with the same digest have nothing to learn from each other.
@@ -95,7 +94,7 @@ impl Cluster {
         merged.machines = self.machines.iter().chain(added).filter_map(latest).collect();
 
         // An edit of a copy that had missed a move may as well have missed other edits.
-        if (other.epoch(), other.revision) > (self.epoch(), self.revision) {
+        if (other.moves(), other.revision) > (self.moves(), self.revision) {
             (merged.revision, merged.settings) = (other.revision, other.settings.clone());
         }
         merged
@@ -127,6 +126,11 @@ impl Cluster {
             next.check_addresses(self.nodes().filter(|&node| next.is_on(node, machine)))?;
         }
         Ok(next)
+    }
+
+    /// How many moves this copy knows of.
+    fn moves(&self) -> u64 {
+        self.shards.iter().flat_map(|shard| &shard.seats).map(|it| u64::from(it.generation)).sum()
     }
 
     fn raise_version(&mut self, name: &str) {

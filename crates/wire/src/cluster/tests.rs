@@ -75,6 +75,11 @@ fn only_a_machine_itself_changes_its_address() {
     let on_c = on_b.merged(&on_b.restarted_with(&new, "b").unwrap());
     assert_eq!(on_c.address(node(0, 1)), Some(("b.test.new", 9)));
     assert_eq!(on_c.restarted_with(&edited(&first(), |_| {}), "a").unwrap(), on_c);
+
+    // The operator's own copy has no versions, and is still good for changing a setting.
+    let mut newer = Cluster { revision: 100, ..new };
+    newer.settings.funds_wait_ms += 1;
+    assert_eq!(on_c.restarted_with(&newer, "a").unwrap().settings, newer.settings);
 }
 
 #[test]

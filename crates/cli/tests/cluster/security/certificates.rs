@@ -8,7 +8,7 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use tollgate_wire::{
-    Call, Machine, Node, Request,
+    Call, Machine, Node, Reply, Request,
     frame::{Hello, Welcome},
     tls::{Secrets, SecretsDir},
 };
@@ -58,6 +58,27 @@ async fn only_the_replica_certificate_of_its_machine_speaks_for_a_seat() {
     assert_eq!(pose_as_replica(&dev, None).await, None);
     let genuine = showing(&dev, &ours.join("machines/local/replica.pem"));
     assert_eq!(pose_as_replica(&dev, genuine).await, Some(Ok(1)));
+}
+
+#[tokio::test]
+async fn a_certificate_takes_no_seat_by_claiming_a_move_that_never_was() {
+    let dev = secure(1, 3).await;
+    dev.wallet(0, 1).await;
+    let other = Machine { name: "other".into(), ..dev.cluster().machines[0].clone() };
+    secrets(&dev).add_machine(dev.cluster(), &other).unwrap();
+    let (mut forged, seat) = (dev.cluster().clone(), Node { seat: 1, ..VICTIM });
+    forged.add_machine(other);
+    forged.move_seat(seat, "other", 1, &[0; 32]);
+    let from = forged.introduction(seat).map(|it| (it.into(), 1));
+    let hello = Hello { from, ..Raw::hello(&forged, VICTIM) };
+    let tls = showing(&dev, &dev.folder().secrets().join("machines/other/replica.pem"));
+    // A genuine newcomer would be welcome the second time.
+    for _ in 0..2 {
+        let mut raw = Raw::to_replica(dev.cluster(), VICTIM, tls.clone()).await.unwrap();
+        assert!(raw.greet(&hello).await.unwrap().unwrap_err().contains("has moved to other"));
+    }
+    let file = dev.client.ask_node(VICTIM, Request::Describe).await.unwrap();
+    assert_eq!(file, Reply::Cluster(dev.cluster().clone().into()));
 }
 
 #[tokio::test]
