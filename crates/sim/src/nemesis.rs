@@ -79,6 +79,8 @@ enum Step {
     Spring(HostId, Vec<HostId>),
     /// An operator moves this host's seat, without looking at what others are moving.
     Move(HostId),
+    /// Those who reach one twin lose touch with those who reach the other.
+    Divide(Ends),
 }
 
 pub struct Nemesis {
@@ -127,6 +129,7 @@ impl Nemesis {
                 Step::Strike(fault, victim) => _ = self.strike(world, workload, fault, victim),
                 Step::Pounce(moment, host) => self.pounce(world, workload, moment, host),
                 Step::Spring(forgetful, others) => self.spring(world, forgetful, others),
+                Step::Divide(side) => world.cut(side, !(side | Ends::CLIENTS), LASTING_MAX / 2),
                 Step::Move(id) => _ = move_carelessly(world, id),
             }
         }
@@ -339,6 +342,7 @@ impl Nemesis {
         } else if may {
             let unaware = Ends::of((0..world.hosts.len()).filter(|_| self.dice.chance(0.5)));
             world.start_twin(id, self.dice.chance(0.5), unaware);
+            self.agenda.add(world.now + lasting, Step::Divide(unaware | Ends::of([id])));
         }
         may
     }
