@@ -1,0 +1,73 @@
+# Who may give out a seat
+
+**Problem.** [Seats](seats.md) made a move safe on one assumption: that the cluster file is right, and that there is one
+of it. An outside review broke that assumption in four ways, each with an ordinary mistake.
+
+| the mistake | what happened at `a3ffacb` |
+|---|---|
+| One machine starts with an edited old file | Its revision was the highest, so it replaced every other copy. No shard had a leader, and the logs called live folders deletable |
+| Two newcomers get one seat and generation | Each passed for the other's restart. They completed different majorities, and different entries were committed |
+| A machine's old copy comes back | Peers took its calls, and it led at an address that no client knew |
+| A replica misses two moves | It turned the newcomers away, and those who could have told it were down |
+
+## The cluster file
+
+The cause was that a number which a person types decided between whole files.
+
+| option | verdict |
+|---|---|
+| Refuse a file whose generations are lower | Stops this one script. Two operators can still give one generation twice, or each take a seat of the same majority |
+| Chain the revisions by hash | Finds a fork, but cannot say which branch has the data |
+| Keep the placement on one shard | Every move would then depend on that shard, including the moves that repair it |
+| **Each shard commits its own moves, and copies are merged fact by fact** | Chosen |
+
+A generation now rises only by an entry in the seat's own shard. The leader refuses the entry unless the other seats are a majority
+that has caught up, and it has one such entry uncommitted at a time. A machine's address has a version that only that machine
+raises, as in SWIM. A merge keeps the higher of each counter, so the order in which copies meet does not matter.
+Quorums still never change. A replacement that copies its shard before it takes the seat needs only one more condition on that entry.
+
+A folder is now called deletable only by the command that has seen its replacement catch up.
+
+## Twins
+
+Nobody can tell a disk that replaces a dead one from a twin of a living one, so both must fence out what came before.
+An empty, copied or old disk therefore makes a *claim*, which is ordered after the generation and travels with it. The safety
+argument is at the top of `crates/consensus/src/roster.rs`.
+
+| option | verdict |
+|---|---|
+| The first disk keeps the seat | A lost disk could then be replaced only by a move |
+| Every start claims | It would catch more clones, but every restart would need a second floor, and a bare majority could not give one |
+| The claim is one above the highest known | A disk that dies in mid-claim leaves a claim with one peer, which later fences out its healthy successor. A test shows it |
+| **The claim starts from the index of a first floor** | Chosen. A later disk gets a later index. It costs a doubted disk one more commit, and each message two more bytes a seat, or about nine once the seat has been claimed |
+
+A clone of a whole volume shows no evidence, and makes no claim. Nothing that it says can give it away, but only one process answers at
+the seat's address. So a replica dials each new process of its shard back before it reads from it. That also keeps out an old copy while the real
+machine is down, which comparing two callers would not. It costs one idle connection for each pair in a shard. What is left is a traceless clone at the same address,
+where no peer reaches both.
+
+## Missed moves
+
+Believing any caller with a certificate would let a machine without a seat take one. So the shard seals each move with its secret, and
+a replica that was away checks the seal. Our first version took the secret from the books, passed its story and 2,000 seeds, and still
+failed on two of four real shards. They had been idle, so the disk did not yet show their first entry as committed. The secret is now also read from the log.
+
+## What else the search found
+
+- `up` accepted another machine's folder, and started empty replicas beside the data. The folder now records its machine.
+- `status` with an old file called moved replicas down.
+- An interrupted `replace`, run again, could finish without waiting for the replicas that it had already moved.
+- A leader that had missed the move of another shard's leader had nobody to tell it. A follower that redirects it now does.
+- Two operators do pick the same port when they move seats to one machine at once. We let that stop one replica and not the cluster, and running the move again repairs it.
+
+## What this class of defect taught
+
+**The simulator's operator never made a mistake, and its network was kinder than the server.** There was one true file, and a
+peer was found by its generation and not by an address. A newcomer's first frame even opened a way back to it, which the real server refused. So
+100,000 seeds could not see any of these defects. Each simulated host now has its own file and address, and is admitted by the server's own rule.
+
+**A fault that is merely possible is not tested.** With claims removed, 100 seeds that started twins at random all passed. Once the shard was also
+split between the twins, 30 of 300 failed. With claims, 4,000 pass.
+
+**A rule in a document is not a guard.** "Never start two processes with the same seat" and "let one person at a time" were both written down. Each
+marked a place where the system should have refused.
