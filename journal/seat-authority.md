@@ -64,7 +64,7 @@ failed on two of four real shards. They had been idle, so the disk did not yet s
 
 **The simulator's operator never made a mistake, and its network was kinder than the server.** There was one true file, and a
 peer was found by its generation and not by an address. A newcomer's first frame even opened a way back to it, which the real server refused. So
-100,000 seeds could not see any of these defects. Each simulated host now has its own file and address, and is admitted by the server's own rule.
+100,000 seeds could not see any of these defects. Each simulated host now has its own file and address, and admits a caller by the rule that the server uses.
 
 **A fault that is merely possible is not tested.** With claims removed, 100 seeds that started twins at random all passed. Once the shard was also
 split between the twins, 30 of 300 failed. With claims, 4,000 pass.

@@ -53,3 +53,36 @@ impl Newcomers {
         (cluster.placement(node)?.generation < generation).then_some(node)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_consensus::{Disk, Entry, Position, Record};
+
+    use super::*;
+
+    const FILE: &str = r#"
+        id = "ours"
+        revision = 1
+        machines = [{ name = "m", host = "m.test", zone = "z", gateway_port = 1 }]
+        shards = [{ seats = [{ machine = "m", port = 2 }] }]
+    "#;
+
+    #[test]
+    fn a_secret_that_is_only_in_the_log_is_enough_to_check_a_seal() {
+        let (books, node) = (Books::new(0, 1), Node { shard: 0, seat: 0 });
+        let cluster: Cluster = FILE.parse().unwrap();
+        for (logged, sealed, is_believed) in [(7, 7, true), (7, 8, false), (0, 0, false)] {
+            let begin = Batch { at_ms: 0, ops: vec![Op::Begin(1, [logged; 32])] };
+            let (position, data) = (Position { term: 1, index: 1 }, begin.encode().into());
+            let mut recovered = Recovered::new(Disk::Intact, Position::default());
+            recovered.replay(Record::Entry(Entry { position, data }));
+            let mut moved = cluster.clone();
+            moved.move_seat(node, "m", 3, &[sealed; 32]);
+
+            let mut newcomers = Newcomers::new(&books, &recovered);
+            let next = newcomers.examine(&moved.introduction(node).unwrap(), &cluster, &books);
+            assert_eq!(next.map(|next| next.shards), is_believed.then_some(moved.shards));
+            assert_eq!(newcomers.doubted(&cluster), (!is_believed).then_some(node));
+        }
+    }
+}

@@ -71,32 +71,21 @@ stories! {
         wait 4000ms
         fund alice 1
     "
-    so_it_does_if_its_shard_had_hardly_begun: "
-        five seats
-        stop seat 4 of nobody
-        wait 600ms
-        move seat 0 of nobody
-        wait 1000ms
-        move seat 1 of nobody
-        wait 1000ms
-        stop seat 2 of nobody
-        stop seat 3 of nobody
-        start seat 4 of nobody
-        wait 4000ms
-        open alice beside nobody
-        fund alice 1
-    "
-    a_leader_that_missed_a_move_on_another_shard_finds_its_leader: "
+    a_leader_that_missed_a_move_on_another_shard_is_told_of_it: "
         fund alice 100
-        open carol beside bob
-        cut off seat 0 of alice
-        cut off seat 1 of alice
-        cut off seat 2 of alice
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of carol
+        stop shard of dave
+        stop shard of alice
         move seat 0 of bob
         wait 1000ms
         hand over leader of bob to seat 0
-        reconnect
-        wait 1000ms
+        wait 3000ms
+        restart shard of alice
+        wait 2000ms
+        outdated replicas              => none
         pay alice bob 10 safe          => completed
     "
 }
