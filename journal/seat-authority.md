@@ -51,6 +51,7 @@ where no peer reaches both.
 Believing any caller with a certificate would let a machine without a seat take one. So the shard seals each move with its secret, and
 a replica that was away checks the seal. Our first version took the secret from the books, passed its story and 2,000 seeds, and still
 failed on two of four real shards. They had been idle, so the disk did not yet show their first entry as committed. The secret is now also read from the log.
+An empty disk has no secret at all, and the simulator left one stranded after all four of its peers had moved. It now asks the other shards.
 
 ## What else the search found
 

@@ -4,12 +4,12 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_wire::{Cluster, Node, Refusal};
+use tollgate_wire::{Cluster, Node, Refusal, Seat};
 
 use crate::{Output, message::Body};
 
 const GOSSIP_PAUSE: Duration = Duration::from_secs(2);
-const REPLACED_PAUSE: Duration = Duration::from_millis(250);
+const ASKING_PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Gossip {
     pub cluster: Cluster,
@@ -18,11 +18,13 @@ pub(crate) struct Gossip {
     turns: usize,
     /// None while nobody has been told of this digest.
     told_at: Option<Instant>,
+    /// The seat of the other shards that was last asked for the file, and when.
+    asked: Option<(Seat, Instant)>,
 }
 
 impl Gossip {
     pub fn new(cluster: Cluster, node: Node) -> Self {
-        Self { digest: cluster.digest(), cluster, node, turns: 0, told_at: None }
+        Self { digest: cluster.digest(), cluster, node, turns: 0, told_at: None, asked: None }
     }
 
     /// The [`Cluster::digest`] of our copy.
@@ -65,7 +67,7 @@ impl Gossip {
         neighbours: impl FnOnce() -> Vec<Node>,
         out: &mut Output,
     ) {
-        let pause = if replaced { REPLACED_PAUSE } else { GOSSIP_PAUSE };
+        let pause = if replaced { ASKING_PAUSE } else { GOSSIP_PAUSE };
         if self.told_at.is_some_and(|at| now < at + pause) {
             return;
         }
@@ -75,6 +77,20 @@ impl Gossip {
         for group in [seats.filter(|&peer| peer != self.node).collect(), neighbours()] {
             let chosen = |place: &usize| everyone || *place == self.turns % group.len();
             (0..group.len()).filter(chosen).for_each(|place| self.tell(group[place], out));
+        }
+    }
+
+    /// Asks one seat of every other shard in turn, for a replica that knows it has missed a move.
+    /// All the peers that it knows in its own shard may be gone.
+    pub fn ask_other_shards(&mut self, now: Instant, out: &mut Output) {
+        let seat = match self.asked {
+            Some((_, at)) if now < at + ASKING_PAUSE => return,
+            Some((seat, _)) => (seat + 1) % self.cluster.seat_count(),
+            None => 0,
+        };
+        self.asked = Some((seat, now));
+        for shard in (0..self.cluster.shard_count()).filter(|&shard| shard != self.node.shard) {
+            self.tell(Node { shard, seat }, out);
         }
     }
 

@@ -216,6 +216,10 @@ impl<A: Archive> Replica<A> {
         });
         let neighbours = || self.leader.as_ref().map_or_else(Vec::new, Leader::neighbours);
         self.gossip.poll(now, self.consensus.mute() == Some(Mute::Replaced), neighbours, work);
+        if self.newcomers.doubted(&self.gossip.cluster).is_some() && self.consensus.mute().is_some()
+        {
+            self.gossip.ask_other_shards(now, work);
+        }
         self.witnesses.poll(now, (&self.gossip.cluster, self.node.shard), &self.consensus, work);
         self.routes.divert(&mut work.peers);
         out.append(work);

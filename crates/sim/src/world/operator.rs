@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use tollgate_ledger::Term;
 use tollgate_replica::Session;
 use tollgate_storage::MemoryDisk;
-use tollgate_wire::{Call, Cluster, Machine, Move, Node, Recognition, Request};
+use tollgate_wire::{Call, Cluster, Machine, Move, Node, Recognition, Request, Trouble};
 
 use super::{Damage, Ends, HostId, Moment, Stop, World, process::Input, trace};
 use crate::{
@@ -251,8 +251,20 @@ impl World {
         }
         self.find_addresses();
         for id in std::mem::take(&mut self.operator.misinformed) {
-            let file = Cluster { revision: self.next_revision(), ..self.cluster.clone() };
-            self.restart_with(id, &file);
+            self.restart_with_latest_file(id);
+        }
+    }
+
+    /// Does what a replica's status asks for, in the two cases that only an operator can end.
+    pub(super) fn apply_remedy(&mut self, id: HostId, trouble: Option<Trouble>) {
+        let knows_nobody =
+            || self.hosts[id].routes.values().all(|&peer| peer == id || self.hosts[peer].has_left);
+        if trouble == Some(Trouble::Superseded) {
+            // Its twin may then meet the same fate.
+            self.oracle.paths.hit(Path::TwinSuperseded);
+            self.stop(id, Stop::Kill, 500 * MS);
+        } else if matches!(trouble, Some(Trouble::MissedMove { .. })) && knows_nobody() {
+            self.restart_with_latest_file(id);
         }
     }
 
@@ -272,6 +284,10 @@ impl World {
         let mut there = self.holders_of(node).iter().copied().filter(is_there);
         let is_reached = |id| self.operator.shadowed.iter().any(|it| it.0 == id && it.1.has(from));
         there.clone().find(|&id| is_reached(id)).or(there.next_back())
+    }
+
+    fn restart_with_latest_file(&mut self, id: HostId) {
+        self.restart_with(id, &Cluster { revision: self.next_revision(), ..self.cluster.clone() });
     }
 
     fn restart_with(&mut self, id: HostId, given: &Cluster) {

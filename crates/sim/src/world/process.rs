@@ -6,9 +6,7 @@ use tollgate_consensus::{Position, Record, Write};
 use tollgate_ledger::{MemoryArchive, Status};
 use tollgate_replica::{Output, PeerMessage, Replica, Session, Snapshot};
 use tollgate_storage::{Folder, Log, MemoryDisk, Snapshots};
-use tollgate_wire::{
-    Call, Cluster, Introduction, Node, Recognition, Reply, Request, Role, Trouble, frame,
-};
+use tollgate_wire::{Call, Cluster, Introduction, Node, Recognition, Reply, Request, Role, frame};
 
 use super::{
     Event, HostId, Moment, Stop, World,
@@ -397,12 +395,10 @@ impl World {
             self.give_up(id, "P11", "spins");
         } else if drained || self.now >= deadline || host.has_left {
             self.stop(id, Stop::Kill, down_for);
-        } else if process.replica.trouble() == Some(Trouble::Superseded) {
-            // The operator restarts it, as its status asks. The other may then meet the same fate.
-            self.oracle.paths.hit(Path::TwinSuperseded);
-            self.stop(id, Stop::Kill, 5 * RESTART_AFTER);
         } else {
+            let trouble = process.replica.trouble();
             self.set_alarm(id, wake.max(self.now + TURN_TIME));
+            self.apply_remedy(id, trouble);
         }
     }
 

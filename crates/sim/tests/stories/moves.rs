@@ -71,6 +71,15 @@ stories! {
         wait 4000ms
         fund alice 1
     "
+    an_empty_replica_whose_peers_have_all_moved_asks_other_shards: "
+        move seat 0 of alice
+        wait 1000ms
+        move seat 1 of alice
+        wait 1000ms
+        give an old file and no data to seat 2 of alice
+        wait 2000ms
+        outdated replicas              => none
+    "
     a_leader_that_missed_a_move_on_another_shard_is_told_of_it: "
         fund alice 100
         fund bob 1
