@@ -114,7 +114,10 @@ impl Run {
     fn live(&mut self, plan: &Plan, dice: &mut Dice) {
         self.start();
         let nemesis = self.make_trouble(plan, dice.fork());
-        if plan.checks_liveness && !nemesis.has_truce(&self.world) {
+        if plan.checks_liveness
+            && !nemesis.has_truce(&self.world)
+            && !self.world.has_uncommitted_move()
+        {
             liveness::check(&mut self.world, &mut self.workload, dice.fork());
         }
         self.workload.wind_down();

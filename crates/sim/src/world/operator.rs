@@ -87,6 +87,11 @@ impl World {
         self.deliver(id, Input::Call(OPERATOR, Call::Request(0, request)));
     }
 
+    /// Whether a move may yet commit, so that nobody can say which hosts will hold the seats.
+    pub fn has_uncommitted_move(&self) -> bool {
+        !self.operator.proposed.is_empty()
+    }
+
     /// Whether another host would fit, beside those that proposed moves may bring.
     pub fn has_room(&self) -> bool {
         self.hosts.len() + self.operator.proposed.len() < Ends::HOSTS_MAX
