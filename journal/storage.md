@@ -116,3 +116,15 @@ write lost and no false damage; 600 random flipped bits, all found; each file re
 a process killed 40 times, and, once by hand, 342 starts on a tmpfs that was full and grew 68 KiB at
 a time. Each ended in an error, none in damage, and no synced entry was lost. The archive's engine
 does not run on the disk in memory, so its own behaviour under power cuts rests on reading its source.
+
+## A log that was cut short could pass for intact
+
+Found later, when the random test of changed files failed once and then passed. A segment's length was recorded in its first frame. So a
+segment that was cut to nothing, or inside that frame, had no length to fall short of. It was taken for one not yet used, and the
+folder opened as intact without its newest entries. A test that cuts every segment at every sector then found a second case: a segment that
+had grown past its recorded length could lose what it had grown by.
+
+Both are closed by rules that need nothing from the lost bytes. A segment is zeroed to its full length before the next one is created, so one that has
+a successor and is short has been cut. And a segment always ends with a sector of zeros, which costs one more sync on the rare occasions when it grows.
+
+The random test drew one length in 2,000 for each case, and only one length in 512 lands on a sector. Where the interesting cases can be listed, list them.

@@ -1,8 +1,8 @@
 //! The log: consensus's records, in numbered segments that were filled with zeros beforehand.
 //!
 //! An append is one write and one `fdatasync`, and never waits for anything else: the next segment
-//! is prepared in the background, and if that is late the present one simply grows. Only the rare
-//! append that holds a skip also removes old segments.
+//! is prepared in the background, and if that is late the present one grows, for one more sync.
+//! Only the rare append that holds a skip also removes old segments.
 //!
 //! The stamps that show the files to be genuine are written in the same frame as the first records
 //! after each start. So a verdict on the disk stands exactly until consensus has recorded it.
@@ -28,7 +28,11 @@ use segment::{Closed, Head, Segment, Summary, segment_name};
 use serde::Serialize;
 use tollgate_consensus::{Position, Record, Write};
 
-use crate::{background::Pace, files::Files, identity::IDENTITY};
+use crate::{
+    background::Pace,
+    files::{Files, SECTOR_BYTES},
+    identity::IDENTITY,
+};
 
 /// The most that the buffers keep between appends.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
@@ -71,7 +75,8 @@ impl Log {
     /// Writes the log of a folder that has never been opened.
     pub(crate) fn found(files: Arc<dyn Files>, snapshot: Position) -> io::Result<()> {
         let head = Head { founding: true, covered_by: snapshot.index, ..Head::default() };
-        let first = Segment::prepare(&*files, 1, *files.segment_bytes().start(), Pace::default())?;
+        let first =
+            Segment::prepare(&*files, 1, Segment::bytes_after(&*files, None), Pace::default())?;
         Self::new(files, first, 0, head)?.write_frame([].iter())
     }
 
@@ -86,16 +91,20 @@ impl Log {
                 file.sync()?;
             }
         }
-        let mut log = if let Some(Active { number, head, end }) = contents.active {
+        let mut log = if let Some(Active { number, head, end, length }) = contents.active {
             let name = segment_name(number);
             let (file, stamp) = (files.open(&name)?, files.stamp(&name)?);
-            let active = Segment { number, file, bytes: head.bytes, stamp };
+            let active = Segment { number, file, bytes: head.bytes, length, stamp };
             let standing = contents.summary.standing.clone();
             Self::new(files, active, end, Head { founding: false, standing, ..head })?
         } else {
             let number = contents.unused.first().copied().unwrap_or(1);
-            let first =
-                Segment::prepare(&*files, number, *files.segment_bytes().start(), Pace::default())?;
+            let first = Segment::prepare(
+                &*files,
+                number,
+                Segment::bytes_after(&*files, None),
+                Pace::default(),
+            )?;
             Self::new(files, first, 0, Head::default())?
         };
         log.summary = contents.summary;
@@ -128,7 +137,9 @@ impl Log {
             Record::Entry(entry) => entry.data.len(),
             _ => 0,
         };
-        let wanted = (self.end + records.clone().map(size).sum::<usize>()) as u64;
+        // With room for the framing, and for the sector of zeros that ends a segment.
+        let data = records.clone().map(size).sum::<usize>();
+        let wanted = (self.end + data + data / 16 + 3 * SECTOR_BYTES) as u64;
         let closed = if wanted > self.active.bytes && self.end > 0 { self.rotate()? } else { None };
         let skipped_before = self.summary.skipped_to;
         self.write_frame(records)?;
@@ -154,6 +165,7 @@ impl Log {
             encode(record, &mut self.payload);
         }
         frame::encode(self.active.number, self.end, &self.payload, &mut self.frame);
+        self.active.make_room(self.end + self.frame.len())?;
         self.active.file.write_at(self.end as u64, &self.frame)?;
         self.end += self.frame.len();
         if self.frame.len() > BUFFER_BYTES_KEPT {
@@ -183,7 +195,7 @@ impl Log {
 
     fn order_next(&mut self) -> io::Result<()> {
         let (files, number) = (self.files.clone(), self.active.number + 1);
-        let bytes = (2 * self.active.bytes).min(*files.segment_bytes().end());
+        let bytes = Segment::bytes_after(&*files, Some(self.active.bytes));
         let pace = Pace::since(self.active_since);
         let (sender, receiver) = mpsc::channel();
         self.next_segment = Some(receiver);

@@ -6,11 +6,11 @@ use tollgate_consensus::{Disk, Position, Record};
 
 use super::{
     frame::{self, BadBytes, Tail},
-    segment::{Closed, Head, Summary, segment_name, segment_number},
+    segment::{Closed, Head, Segment, Summary, segment_name, segment_number},
 };
 use crate::{
     error::{Result, damaged},
-    files::Files,
+    files::{Files, SECTOR_BYTES},
     identity::IDENTITY,
 };
 
@@ -35,6 +35,8 @@ pub(super) struct Active {
     /// The segment's last.
     pub head: Head,
     pub end: usize,
+    /// Of its file.
+    pub length: u64,
 }
 
 pub(super) struct Repair {
@@ -51,10 +53,17 @@ pub(crate) fn read(files: &dyn Files, snapshot: Position) -> Result<Contents> {
         return damaged(format!("{} is missing", segment_name(pair[0] + 1)));
     }
     let mut contents = Contents::default();
-    for number in numbers {
+    for &number in &numbers {
         let file = files.read(&segment_name(number))?.unwrap_or_default();
         if let Err(flaw) = contents.add_segment(number, &file) {
             return damaged(format!("{} {flaw}", segment_name(number)));
+        }
+        // A segment is given its full length before the next is created. One that is shorter may
+        // have lost all its frames, and with them the head that would have told its length.
+        let before = contents.active.as_ref().map(|active| active.head.bytes);
+        let is_short = (file.len() as u64) < Segment::bytes_after(files, before);
+        if contents.unused == [number] && is_short && numbers.last() != Some(&number) {
+            return damaged(format!("{} has been cut short", segment_name(number)));
         }
     }
     if contents.needs_cover > snapshot.index.max(contents.summary.skipped_to) {
@@ -93,6 +102,9 @@ impl Contents {
         let take = |payload: &[u8]| self.add_frame(payload, &mut latest).is_some();
         let Tail { last, torn_end } = frame::scan(number, file, take)
             .map_err(|BadBytes(offset)| format!("is unreadable at byte {offset}"))?;
+        if torn_end > 0 && file.len() < torn_end + SECTOR_BYTES {
+            return Err("has been cut short".into());
+        }
         let mut bytes = file[last.clone()].to_vec();
         bytes.resize(torn_end - last.start, 0);
         let repair = Repair { number, offset: last.start, bytes };
@@ -107,7 +119,8 @@ impl Contents {
         if self.active.is_none() {
             self.needs_cover = covered_by;
         }
-        let before = self.active.replace(Active { number, head, end: last.end });
+        let length = file.len() as u64;
+        let before = self.active.replace(Active { number, head, end: last.end, length });
         self.closed.extend(before.map(|before| Closed { number: before.number, covered_by }));
         self.repairs = vec![repair];
         Ok(())

@@ -8,8 +8,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     background::Pace,
-    files::{File, Files, GULP_BYTES, Stamp},
+    files::{File, Files, GULP_BYTES, SECTOR_BYTES, Stamp},
 };
+
+/// A segment that must grow does so by this fraction of its length, so that it seldom has to.
+const GROWTH_SHARE: u64 = 32;
 
 pub(super) fn segment_name(number: u64) -> String {
     format!("log-{number:08}")
@@ -73,11 +76,20 @@ pub(super) struct Closed {
 pub(super) struct Segment {
     pub number: u64,
     pub file: Box<dyn File>,
+    /// The length that it was prepared with.
     pub bytes: u64,
+    /// Its length now, which is more if it has had to grow.
+    pub length: u64,
     pub stamp: Stamp,
 }
 
 impl Segment {
+    /// The length of the segment that follows one of this length, or of a log's first.
+    pub fn bytes_after(files: &dyn Files, before: Option<u64>) -> u64 {
+        let (first, most) = files.segment_bytes().into_inner();
+        before.map_or(first, |bytes| bytes.saturating_mul(2).min(most))
+    }
+
     /// How full it is when the next is prepared: from an eighth to a half, at random, since the logs
     /// that share a disk fill at much the same rate.
     pub fn order_next_at(&self) -> u64 {
@@ -96,7 +108,20 @@ impl Segment {
         write_zeros(files, &mut *file, bytes, pace)?;
         files.open(&segment_name(number + 1))?;
         files.sync_names()?;
-        Ok(Self { number, file, bytes, stamp: files.stamp(&name)? })
+        Ok(Self { number, file, bytes, length: bytes, stamp: files.stamp(&name)? })
+    }
+
+    /// Makes sure that a sector of zeros will follow a frame that ends at `end`. A segment that ends
+    /// with anything else has therefore been cut short, and cannot pass for a torn write.
+    pub fn make_room(&mut self, end: usize) -> io::Result<()> {
+        let needed = (end.next_multiple_of(SECTOR_BYTES) + SECTOR_BYTES) as u64;
+        if needed > self.length {
+            let length = needed + self.bytes / GROWTH_SHARE;
+            self.file.write_at(self.length, &vec![0; (length - self.length) as usize])?;
+            self.file.sync()?;
+            self.length = length;
+        }
+        Ok(())
     }
 }
 

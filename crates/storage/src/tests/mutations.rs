@@ -5,7 +5,12 @@ use tollgate_consensus::Disk;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{crashes::used_disk, *};
-use crate::{MemoryDisk, files::Files, log, snapshot, whole::verified};
+use crate::{
+    MemoryDisk,
+    files::{Files, SECTOR_BYTES},
+    log, snapshot,
+    whole::verified,
+};
 
 /// Overwrites bytes, often with runs that read as huge lengths.
 fn edits() -> impl Strategy<Value = Vec<(Index, Vec<u8>)>> {
@@ -23,6 +28,23 @@ fn apply(edits: &[(Index, Vec<u8>)], bytes: &mut [u8], within: usize) {
 fn replace(disk: &MemoryDisk, name: &str, bytes: &[u8]) {
     disk.remove(name).unwrap();
     Files::open(disk, name).unwrap().write_at(0, bytes).unwrap();
+}
+
+#[test]
+fn a_segment_that_is_cut_short_at_any_sector_is_lost() {
+    for seed in 0..20 {
+        let disk = used_disk(seed, 30);
+        for name in disk.list().unwrap().iter().filter(|name| log::segment_number(name).is_some()) {
+            let bytes = disk.read(name).unwrap().unwrap();
+            let written = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
+            for length in (0..written).step_by(SECTOR_BYTES) {
+                let disk = used_disk(seed, 30);
+                replace(&disk, name, &bytes[..length]);
+                let verdict = disk.open(&cluster(3), NODE).unwrap().disk;
+                assert_eq!(verdict, Disk::Lost, "seed {seed}: {name} cut to {length} bytes");
+            }
+        }
+    }
 }
 
 proptest! {
