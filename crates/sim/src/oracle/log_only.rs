@@ -2,14 +2,11 @@
 //!
 //! The oracle knows such a replica by its records alone, and does not ask it.
 
-use tollgate_consensus::{Limits, Position};
+use tollgate_consensus::{Entry, Position};
 use tollgate_wire::Trouble;
 
 use super::{Check, Oracle, ensure};
 use crate::{paths::Path, world::Host};
-
-/// More than the workload ever puts in one entry.
-const ENTRY_BYTES_MAX: usize = 8 << 10;
 
 impl Oracle {
     /// A skip discards a copy of all before it, so a majority must be left that has that in full.
@@ -19,6 +16,7 @@ impl Oracle {
         ensure!(is_spare, "P4", "{host} skipped to {to:?}, whose history is on a minority");
         let observed = self.observed(host);
         observed.entries = observed.entries.split_off(&(to.index + 1));
+        observed.unapplied_bytes = 0;
         let path = match observed.skipped_to.replace(to.index) {
             None => Path::SkippedLog,
             Some(_) => Path::SkippedLogAgain,
@@ -40,10 +38,15 @@ impl Oracle {
             }
             return Ok(());
         }
-        let bytes: usize = observed.entries.values().map(|entry| entry.data.len()).sum();
-        let Limits { log_only_bytes, append_bytes, .. } = self.limits;
-        let bytes_max = log_only_bytes + append_bytes.max(ENTRY_BYTES_MAX);
-        ensure!(bytes <= bytes_max, "P11", "{host} holds {bytes} bytes that it cannot apply");
+        let weight = |entry: &Entry| size_of::<Entry>() + entry.data.len();
+        let bytes = observed.entries.values().map(weight).sum();
+        let before = std::mem::replace(&mut observed.unapplied_bytes, bytes);
+        let had_room = before < self.limits.log_only_bytes;
+        ensure!(
+            had_room || bytes <= before,
+            "P11",
+            "{host} took entries with {before} bytes unapplied"
+        );
         ensure!(!replica.is_leader(), "P12", "{host} leads without its shard's history");
         if let Some(Trouble::CopyingHistory { takes_entries: false, .. }) = replica.trouble() {
             self.paths.hit(Path::LogOnlyFull);

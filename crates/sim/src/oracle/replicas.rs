@@ -17,6 +17,8 @@ pub struct Observed {
     applied: u64,
     /// The index of the last entry that it has skipped to, if it has not yet applied that far.
     pub skipped_to: Option<u64>,
+    /// What it held after its last turn while log-only, unless it has skipped since.
+    pub unapplied_bytes: usize,
     events_checked: u64,
     /// The last committed entry that its seat had synced before it started.
     promised: u64,
