@@ -43,7 +43,7 @@ One shard of five, 625,000 wallets, a 30 ms round trip. Two replicas are away, a
 
 With 4 million wallets and 100,000 transfers a second, a follower was away for 25 s. Before, it installed a snapshot after about 60 s that was
 already too old, and its lag was still growing at 92 s. Now it installed one within 36 s, and then stayed 3 to 5 entries behind. In that run,
-at a load of up to 90, it gained only about 150,000 events a second, and for some seconds lost ground.
+at a load of up to 90, it gained only about 150,000 events a second, and for some seconds lost ground. A second run, on a later build, took under 15 s.
 
 ## Wrong guesses
 
