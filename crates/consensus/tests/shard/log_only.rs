@@ -54,3 +54,22 @@ fn a_restarted_leader_still_knows_how_far_a_majority_was_complete() {
     shard.commit();
     assert!(shard.process(C).consensus.is_log_only());
 }
+
+#[test]
+fn a_skip_that_a_crash_takes_back_does_not_make_the_disk_look_old() {
+    let mut shard = with_one_log_only();
+    shard.cut(&[C], &[A, B]);
+    (0..20).for_each(|_| _ = shard.commit());
+    let before = shard.machines[C].drive.clone();
+    let least_index = shard.process(C).consensus.least_useful_snapshot();
+    shard.machines[C].slowness = ms(5000);
+    shard.cuts.clear();
+    shard
+        .until("C skips again", |it| it.process(C).consensus.least_useful_snapshot() > least_index);
+    shard.run(ms(500));
+
+    shard.crash(B);
+    shard.machines[C].slowness = ms(0);
+    shard.restart_with(C, before);
+    shard.commit();
+}
