@@ -29,6 +29,8 @@ async fn the_cascade_reverts_every_dependent() {
 async fn the_hot_merchants_backlog_stops_at_the_window() {
     let report = drill("hot-merchant").await;
     assert_eq!(report["backlog_peak"], report["window"]);
+    let kib = |name: &str| report[name].as_u64().unwrap();
+    assert!(kib("memory_growth_kib") <= kib("memory_allowance_kib"), "{report}");
 }
 
 #[tokio::test]

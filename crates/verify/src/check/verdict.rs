@@ -62,7 +62,7 @@ impl Rule {
             Self::FalseRejection => "a transfer that final or named funds cover is not rejected",
             Self::Feed => "a feed misses no event, repeats none, and is the same for all",
             Self::EscrowResolves => "P10: escrow resolves within 10 s of a majority's return",
-            Self::Bounded => "P11: the backlog of escrow stays within its window",
+            Self::Bounded => "P11: escrow stays within its window, and memory levels off",
             Self::Contained => "P6: a revert takes nothing that was not built on it",
             Self::NoMajority => "P10: a shard without a majority commits nothing",
             Self::Healthy => "no replica breaks an invariant, or disagrees with its peers",

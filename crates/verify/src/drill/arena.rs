@@ -154,16 +154,19 @@ impl<'a> Arena<'a> {
 
     /// The memory of the largest replica of these shards, in MiB, where the system tells.
     pub fn resident_mib(&self, shards: impl Iterator<Item = ShardId>) -> Option<u64> {
-        let resident_kib = |node| {
-            let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.pid_of(node)?));
-            let status = status.ok()?;
-            status.split("VmRSS:").nth(1)?.split_whitespace().next()?.parse::<u64>().ok()
-        };
-        shards
-            .flat_map(|shard| self.nodes(shard))
-            .filter_map(resident_kib)
-            .max()
-            .map(|kib| kib / 1_024)
+        let nodes = shards.flat_map(|shard| self.nodes(shard));
+        nodes.filter_map(|node| self.memory_bytes(node, "VmRSS:")).max().map(|bytes| bytes >> 20)
+    }
+
+    /// A replica's resident memory without its mapped files, which come and go with the page cache.
+    pub fn heap_bytes(&self, node: Node) -> Option<u64> {
+        self.memory_bytes(node, "RssAnon:")
+    }
+
+    fn memory_bytes(&self, node: Node, field: &str) -> Option<u64> {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.cluster.pid_of(node)?));
+        let kib: u64 = status.ok()?.split(field).nth(1)?.split_whitespace().next()?.parse().ok()?;
+        Some(kib << 10)
     }
 
     /// Stops the cluster. Its folder stays if anything went wrong.

@@ -10,7 +10,9 @@ use tollgate_local::Action;
 use tollgate_wire::Settings;
 
 use super::{
-    Arena, Needs, Report, sized,
+    Arena, Needs, Report,
+    memory::{Growth, MemoryWatch, Reading},
+    sized,
     trial::{Crowd, Trial},
 };
 use crate::{
@@ -20,6 +22,8 @@ use crate::{
 
 /// Where the merchant lives.
 const VICTIM: ShardId = 0;
+/// How often the other shards' replicas are looked at while it has no majority, at the least.
+const READINGS_MIN: u32 = 12;
 
 pub fn needs(small: bool) -> Needs {
     let settings = Settings { window: sized(small, None, Some(50)), ..Settings::default() };
@@ -110,10 +114,15 @@ async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
     trial.tell(&format!("a channel's window of {window} receipts is full"));
     let memory_full = memory_mib();
     let end = (start + length).max(Instant::now() + length / 4);
-    while Instant::now() < end {
-        sleep(Duration::from_millis(250)).await;
+    let pause = ((end - Instant::now()) / READINGS_MIN).min(Duration::from_millis(250));
+    let (mut watch, mut readings) = (MemoryWatch::default(), 0);
+    while Instant::now() < end || readings < READINGS_MIN {
+        sleep(pause).await;
         peak = peak.max(backlog().await.unwrap_or(0));
+        read_memory(arena, &mut watch).await;
+        readings += 1;
     }
+    judge_memory(&watch, report);
     if peak > window {
         report.verdict.add(Rule::Bounded, format!("a channel held {peak} receipts, not {window}"));
     }
@@ -126,6 +135,30 @@ async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
         memory,
     );
     Ok(())
+}
+
+/// Looks once at every replica of the shards that pay the merchant.
+async fn read_memory(arena: &Arena<'_>, watch: &mut MemoryWatch) {
+    for status in arena.statuses((1..arena.shards()).flat_map(|shard| arena.nodes(shard))).await {
+        if let Some(resident_bytes) = arena.heap_bytes(status.node) {
+            watch.record(status.node, Reading { resident_bytes, last_event: status.last_event });
+        }
+    }
+}
+
+/// Once the windows are full, further payments to the merchant must cost no memory.
+fn judge_memory(watch: &MemoryWatch, report: &mut Report) {
+    let Some(Growth { node, bytes, allowed_bytes }) = watch.worst() else {
+        return report.verdict.add(Rule::Bounded, "no replica's memory could be read".into());
+    };
+    let (kib, allowed_kib) = (bytes >> 10, allowed_bytes >> 10);
+    report.figure("memory_growth_kib", "growth of a source replica once full, KiB", kib);
+    report.figure("memory_allowance_kib", "what it was allowed, KiB", allowed_kib);
+    if bytes > allowed_bytes {
+        let finding =
+            format!("replica {node} kept growing: by {kib} KiB, of {allowed_kib} allowed");
+        report.verdict.add(Rule::Bounded, finding);
+    }
 }
 
 /// Compares the traffic between other shards before any fault and during the outage.

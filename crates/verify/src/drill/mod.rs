@@ -10,6 +10,7 @@ mod blackout;
 mod cascade;
 mod exposure;
 mod hot_merchant;
+mod memory;
 mod mischief;
 mod onlooker;
 mod random;
