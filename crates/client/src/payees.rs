@@ -8,6 +8,7 @@
 //! packet. So the table is small, takes no lock, and is shared by all of a process's clients.
 
 use std::{
+    hash::BuildHasher,
     sync::{
         LazyLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -15,6 +16,7 @@ use std::{
     time::Instant,
 };
 
+use foldhash::quality::RandomState;
 use tollgate_ledger::{ShardId, WalletId};
 
 /// How long a payment is remembered, which is longer than leaders gather by default.
@@ -25,13 +27,16 @@ pub(crate) static PAYEES: LazyLock<Payees> = LazyLock::new(Payees::new);
 
 pub(crate) struct Payees {
     began: Instant,
+    /// Seeded at random, so that no caller can pick a wallet that displaces another's.
+    hasher: RandomState,
     /// Each has 32 bits of a wallet's hash, 16 of the time in ms, and the payer's shard.
     slots: Box<[AtomicU64]>,
 }
 
 impl Payees {
     fn new() -> Self {
-        Self { began: Instant::now(), slots: (0..1 << SLOT_BITS).map(|_| 0.into()).collect() }
+        let slots = (0..1 << SLOT_BITS).map(|_| 0.into()).collect();
+        Self { began: Instant::now(), hasher: RandomState::default(), slots }
     }
 
     pub fn note(&self, now: Instant, payee: WalletId, from: ShardId) {
@@ -50,7 +55,7 @@ impl Payees {
     }
 
     fn slot(&self, wallet: WalletId) -> (&AtomicU64, u64) {
-        let hash = wallet.get().wrapping_mul(0x9E37_79B9_7F4A_7C15);
+        let hash = self.hasher.hash_one(wallet);
         (&self.slots[(hash >> (64 - SLOT_BITS)) as usize], u64::from((hash >> 16) as u32 | 1))
     }
 
