@@ -24,8 +24,8 @@ use super::{
 };
 use crate::{Caller, Context, Haste};
 
-/// The most clients waiting for transfers. Lookups have a budget that keeps them to a sixth of it.
-const WATCHERS_MAX: usize = 200_000;
+/// The most transfers under way. Those who join one, by a lookup or a resend, have budgets of their own.
+const FILES_MAX: usize = 200_000;
 /// How long an acknowledged transfer is followed before its client is told to ask again.
 const FOLLOW_UP: Duration = Duration::from_secs(10);
 
@@ -33,7 +33,6 @@ const FOLLOW_UP: Duration = Duration::from_secs(10);
 pub(super) struct Desk {
     /// Packed together, so that they stay in the processor's cache.
     files: IndexMap<TransferId, File, RandomState>,
-    watchers: usize,
 }
 
 /// A transfer that is not in the books, or one in escrow that somebody is waiting for.
@@ -124,7 +123,7 @@ impl Watcher {
 
 impl Desk {
     pub fn is_full(&self) -> bool {
-        self.watchers >= WATCHERS_MAX
+        self.files.len() >= FILES_MAX
     }
 
     /// The IDs that have been taken, and are not in the books.
@@ -146,7 +145,6 @@ impl Desk {
             watchers: SmallVec::new(),
         };
         let file = self.files.entry(id).or_insert_with(new);
-        self.watchers += usize::from(watcher.is_some());
         file.watchers.extend(watcher);
         file
     }
@@ -164,9 +162,7 @@ impl Desk {
 
     /// Gives up the ID of a transfer that waited in vain, and hands back those who had joined it.
     pub fn abandon(&mut self, id: &TransferId) -> impl Iterator<Item = Watcher> + use<> {
-        let watchers = self.files.swap_remove(id).map(|file| file.watchers).unwrap_or_default();
-        self.watchers -= watchers.len();
-        watchers.into_iter()
+        self.files.swap_remove(id).into_iter().flat_map(|file| file.watchers)
     }
 
     /// The fundings that are named by the resends which have joined this transfer.
@@ -202,9 +198,7 @@ impl Desk {
         };
         let (file, news) = (entry.get_mut(), Answer::from(status));
         (file.tentative, file.credit, file.debited) = (None, None, true);
-        self.watchers -= file.watchers.len();
         file.watchers.retain(|watcher| watcher.tell(cx, transfer, &news));
-        self.watchers += file.watchers.len();
         let awaited =
             file.awaited || file.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
         if file.watchers.is_empty() {
@@ -226,7 +220,6 @@ impl Desk {
         });
         // A burst must not leave a table that outgrows the cache.
         self.files.shrink_to(2 * self.files.len() + 256);
-        self.watchers -= expired.len();
         expired.sort_unstable();
         expired.into_iter().for_each(|caller| cx.out.answer(caller, Err(Refusal::Undecided)));
     }
@@ -412,12 +405,9 @@ impl Leader {
     ) {
         let news = self.tentative(&transfer, depends_on);
         let file = self.desk.attach(transfer.id.clone(), false, Some(sender));
-        let before = file.watchers.len();
         file.watchers.retain(|watcher| watcher.tell(cx, &transfer, &news));
-        let gone = before - file.watchers.len();
         file.credit = transfer.payee().map(|payee| (payee, transfer.amount));
         file.tentative = Some(Box::new((transfer, news.depends_on)));
-        self.desk.watchers -= gone;
 
         let (exposure, counters) = (self.speculation.exposure(), &mut *cx.counters);
         counters.exposure_peak = counters.exposure_peak.max(exposure.total);
