@@ -14,8 +14,9 @@ pub const VERSION: u32 = 3;
 /// The largest frame that a replica takes from a client.
 pub const CALL_BYTES_MAX: usize = 256 << 10;
 
-/// The largest frame that anyone takes from a replica.
-pub const FRAME_BYTES_MAX: usize = 32 << 20;
+/// The largest frame that anyone takes from a replica. It must hold the first frame of a link between
+/// shards, which has every unreported receipt and live offer, under any settings.
+pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
 const HEADER_BYTES: usize = size_of::<u32>();
 

@@ -1,11 +1,13 @@
 //! What a leader does in corners that no story reaches.
 
 use tollgate_consensus::{Disk, Position, Recovered};
-use tollgate_ledger::{Attempt, Kind, MemoryArchive, Tier, Transfer};
+use tollgate_ledger::{Attempt, Head, Kind, MemoryArchive, Receipt, Tier, Transfer, TransferId};
 use tollgate_speculation::{News, Offer};
-use tollgate_wire::{Call, Cluster, Counters, FeedItem, Node, Placement, Shard, Token};
+use tollgate_wire::{
+    Call, Caps, Cluster, Counters, FeedItem, Node, Placement, Shard, Token, frame::FRAME_BYTES_MAX,
+};
 
-use super::*;
+use super::{exchange::Item, *};
 use crate::{Boot, Replica, TokenId};
 
 fn caller(request: u64) -> Caller {
@@ -151,6 +153,30 @@ fn bulk_reads_leave_room_for_a_single_one() {
         while read(BATCH_MAX).is_ok() {}
         assert_eq!(read(1), Ok(()));
     });
+}
+
+/// A link whose first frame is refused never opens, so its escrow would never resolve.
+#[test]
+fn a_link_can_open_with_the_longest_keys_under_the_widest_settings() {
+    let (window, offers) = (100_000, 200_000);
+    let is_allowed = |window, count| {
+        let caps = Caps { count, ..Caps::default() };
+        Settings { window: Some(window), caps, ..Settings::default() }.flaw().is_none()
+    };
+    assert!(!is_allowed(window + 1, offers) && !is_allowed(window, offers + 1));
+
+    let id: TransferId = format!("{}:{}", u64::MAX, "k".repeat(64)).parse().unwrap();
+    let transfer = Transfer { kind: Kind::Payment(id.wallet), id, amount: Amount(u64::MAX) };
+    let attempt = Attempt { term: u64::MAX, number: u64::MAX };
+    let head = Head { sequence: u64::MAX, hash: 0 };
+    let receipt =
+        Receipt { head, transfer: transfer.clone(), attempt: Some(attempt), refund: None };
+    let bytes = |item: Item| postcard::to_stdvec(&item).unwrap().len();
+    let offer = bytes(Item::Offer(Offer { attempt, transfer, depth: 1 }));
+    // A channel holds a window of payments, and the refunds of the peer's window.
+    let total = 2 * window as usize * bytes(Item::Receipt(receipt, true))
+        + offers as usize * (offer + bytes(Item::Offers(vec![attempt])));
+    assert!(total < FRAME_BYTES_MAX, "it would take {total} bytes");
 }
 
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
