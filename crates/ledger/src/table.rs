@@ -56,17 +56,20 @@ impl Table {
         slot.id.map(|_| &mut slot.wallet)
     }
 
-    /// Adds a wallet, unless it exists.
-    pub fn add(&mut self, id: WalletId, wallet: Wallet) {
-        let place = self.place(id);
-        if self.slots[place].id.is_none() {
-            self.slots[place] = Slot { id: Some(id), wallet };
-            self.len += 1;
-            // Beyond three quarters, searches get long quickly.
-            if self.len * 4 >= self.slots.len() * 3 {
-                self.grow();
-            }
+    /// Adds a wallet, or replaces it.
+    pub fn put(&mut self, id: WalletId, wallet: Wallet) {
+        let slot = &mut self.slots[self.place(id)];
+        self.len += usize::from(slot.id.is_none());
+        *slot = Slot { id: Some(id), wallet };
+        // Beyond three quarters, searches get long quickly.
+        if self.len * 4 >= self.slots.len() * 3 {
+            self.grow();
         }
+    }
+
+    /// A number from 0 to `most` that differs from table to table.
+    pub fn jitter(&self, most: usize) -> usize {
+        self.hasher.hash_one(self.slots.len()) as usize % (most + 1)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
@@ -96,8 +99,27 @@ impl Table {
     }
 
     fn grow(&mut self) {
-        let mut grown = Self::with_slots(self.slots.len() * 3 / 2);
-        self.iter().for_each(|(id, wallet)| grown.add(id, *wallet));
+        // By a half on average. Tables fill evenly, and must not all grow at the same moment.
+        let slots = self.slots.len();
+        let mut grown = Self::with_slots(slots * 11 / 8 + self.jitter(slots / 4));
+        self.iter().for_each(|(id, wallet)| grown.put(id, *wallet));
         *self = grown;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn tables_that_fill_alike_do_not_grow_together() {
+        let slots = |_| {
+            let mut table = Table::default();
+            (1..1_000).filter_map(WalletId::new).for_each(|id| table.put(id, Wallet::default()));
+            table.slots.len()
+        };
+        assert!((0..100).map(slots).collect::<BTreeSet<_>>().len() > 20);
     }
 }

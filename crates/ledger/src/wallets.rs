@@ -3,8 +3,10 @@
 //! It is split into buckets, so a snapshot or a checkpoint freezes the whole table by copying a few
 //! thousand pointers, and no single write or rehash ever touches more than one bucket.
 //!
-//! While a frozen copy lives, the wallets that change are kept beside their bucket. So freezing
-//! costs memory and time for the wallets that are written meanwhile, and not for the whole table.
+//! While a frozen copy lives, the wallets that change or are added are kept beside their bucket. So
+//! freezing costs memory and time for the wallets that are written meanwhile, and not for the whole
+//! table. One log entry can touch every bucket, so nothing costly may fall due in all of them at once:
+//! each is copied, and grows, at a size of its own, and takes its changes back a few at a time.
 //!
 //! A bucket is also a [page](crate::pages), so none may be much larger than the others. Clients pick
 //! wallets' numbers, so a wallet's bucket follows from a hash that is keyed by the shard's secret.
@@ -19,8 +21,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{Amount, WalletId, table::Table};
 
 pub(crate) const BUCKETS: usize = 1024;
-/// Once one in this many of a frozen bucket's wallets has changed, the bucket is copied after all.
+/// Once one in this many of a frozen bucket's wallets has changed, or up to twice as many have, the
+/// bucket is copied after all.
 const WALLETS_PER_CHANGE_MIN: usize = 8;
+/// How many changes each write moves into a table that is no longer shared.
+const MERGED_PER_WRITE: usize = 4;
 
 /// One wallet, as the books know it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +43,7 @@ type Changes = HashMap<WalletId, Wallet>;
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bucket {
     table: Arc<Table>,
-    /// Newer values for some of the wallets in `table`, written while that was shared.
+    /// Wallets that were written or added while `table` was shared. They take precedence.
     changes: Option<Arc<Changes>>,
 }
 
@@ -52,36 +57,57 @@ impl Bucket {
     }
 
     fn get_mut(&mut self, id: WalletId) -> Option<&mut Wallet> {
-        let has_room =
-            |changes: &Changes| changes.len() * WALLETS_PER_CHANGE_MIN < self.table.len();
-        if Arc::strong_count(&self.table) > 1 && self.changes.as_deref().is_none_or(has_room) {
-            let frozen = *self.table.get(id)?;
-            return Some(
-                Arc::make_mut(self.changes.get_or_insert_default()).entry(id).or_insert(frozen),
-            );
+        if self.is_frozen() {
+            let frozen = *self.get(id)?;
+            return Some(self.changes_mut().entry(id).or_insert(frozen));
         }
-        self.thaw().get_mut(id)
+        self.thaw(id).get_mut(id)
     }
 
-    /// The table, up to date and ours alone.
-    fn thaw(&mut self) -> &mut Table {
+    /// Adds a wallet that does not exist.
+    fn add(&mut self, id: WalletId, wallet: Wallet) {
+        if self.is_frozen() {
+            self.changes_mut().insert(id, wallet);
+        } else {
+            self.thaw(id).put(id, wallet);
+        }
+    }
+
+    /// Whether the table is shared, and not yet worth copying.
+    fn is_frozen(&self) -> bool {
+        let has_room = |changes: &Changes| {
+            let least = self.table.len() / WALLETS_PER_CHANGE_MIN;
+            changes.len() < least + self.table.jitter(least)
+        };
+        Arc::strong_count(&self.table) > 1 && self.changes.as_deref().is_none_or(has_room)
+    }
+
+    fn changes_mut(&mut self) -> &mut Changes {
+        Arc::make_mut(self.changes.get_or_insert_default())
+    }
+
+    /// The table, ours alone, and up to date for this wallet.
+    fn thaw(&mut self, id: WalletId) -> &mut Table {
         let table = Arc::make_mut(&mut self.table);
-        if let Some(changes) = self.changes.take() {
-            for (&id, &wallet) in changes.iter() {
-                *table.get_mut(id).expect("a change is to a wallet of the table") = wallet;
-            }
+        if let Some(changes) = self.changes.as_mut().map(Arc::make_mut) {
+            let own = changes.remove_entry(&id);
+            let others = changes.extract_if(|_, _| true).take(MERGED_PER_WRITE);
+            own.into_iter().chain(others).for_each(|(id, wallet)| table.put(id, wallet));
+            self.changes.take_if(|changes| changes.is_empty());
         }
         table
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (WalletId, &Wallet)> {
-        self.table.iter().map(|(id, wallet)| (id, self.change(id).unwrap_or(wallet)))
+        let unchanged = self.table.iter().filter(|&(id, _)| self.change(id).is_none());
+        let changed = self.changes.iter().flat_map(|changes| changes.iter());
+        unchanged.chain(changed.map(|(&id, wallet)| (id, wallet)))
     }
 }
 
 impl PartialEq for Bucket {
     fn eq(&self, other: &Self) -> bool {
-        self.table.len() == other.table.len()
+        self.iter().count() == other.iter().count()
             && self.iter().all(|(id, wallet)| other.get(id) == Some(wallet))
     }
 }
@@ -130,10 +156,11 @@ impl Wallets {
     /// Adds a wallet, unless it exists.
     pub fn add(&mut self, id: WalletId, wallet: Wallet) {
         let bucket = self.bucket_of(id);
-        let table = self.buckets[bucket].thaw();
-        let before = table.len();
-        table.add(id, wallet);
-        self.len += table.len() - before;
+        let bucket = &mut self.buckets[bucket];
+        if bucket.get(id).is_none() {
+            bucket.add(id, wallet);
+            self.len += 1;
+        }
     }
 
     #[inline]
@@ -174,7 +201,7 @@ mod tests {
 
     fn bucket_with(wallets: u64) -> Bucket {
         let mut bucket = Bucket::default();
-        (1..=wallets).for_each(|number| bucket.thaw().add(id(number), Wallet::default()));
+        (1..=wallets).for_each(|number| bucket.add(id(number), Wallet::default()));
         bucket
     }
 
@@ -184,6 +211,24 @@ mod tests {
         let frozen = bucket.clone();
         (1..=50).for_each(|number| bucket.get_mut(id(number)).unwrap().last_event = number);
         assert!(Arc::ptr_eq(&bucket.table, &frozen.table));
+    }
+
+    /// A batch of new wallets touches every bucket, and is applied in one step of every replica.
+    #[test]
+    fn opening_wallets_copies_frozen_buckets_a_few_at_a_time() {
+        let (mut wallets, mut numbers) = (Wallets::default(), (1..).map(id));
+        let mut open = |wallets: &mut Wallets, count| {
+            numbers.by_ref().take(count).for_each(|id| wallets.add(id, Wallet::default()));
+        };
+        open(&mut wallets, 1_000_000);
+        let (frozen, mut copied) = (wallets.clone(), 0);
+        while copied < BUCKETS {
+            open(&mut wallets, 4_000);
+            let pairs = wallets.buckets.iter().zip(&frozen.buckets);
+            let now = pairs.filter(|(ours, old)| !Arc::ptr_eq(&ours.table, &old.table)).count();
+            assert!(now - copied < BUCKETS / 10, "one batch copied {} buckets", now - copied);
+            copied = now;
+        }
     }
 
     proptest! {
@@ -197,7 +242,7 @@ mod tests {
                 match step {
                     0 => frozen.push((bucket.clone(), model.clone())),
                     1 if !frozen.is_empty() => _ = frozen.remove(number as usize % frozen.len()),
-                    2 => _ = (bucket.thaw().add(id, Wallet::default()), model.entry(id).or_default()),
+                    2 if !model.contains_key(&id) => _ = (bucket.add(id, Wallet::default()), model.entry(id).or_default()),
                     _ => [bucket.get_mut(id), model.get_mut(&id)].into_iter().flatten().for_each(|it| it.last_event += time),
                 }
                 for (bucket, model) in frozen.iter().map(|(a, b)| (a, b)).chain([(&bucket, &model)]) {
