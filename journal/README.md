@@ -48,6 +48,8 @@ in the repository.
 | [security](security.md) | An authority for each cluster, a certificate for each machine, and tokens in the books |
 | [live-settings](live-settings.md) | Caps change through each shard's log, and status asks the leaders what they enforce |
 | [saying-why](saying-why.md) | A replica says why it is not serving; founding judges a folder by its contents; an unreadable entry stops its replica |
+| [budgets](budgets.md) | Reads get budgets of bytes and of work, shared among tokens |
+| [chosen-numbers](chosen-numbers.md) | No choice of wallet numbers makes a page large, and a shard's wallets have a limit |
 | [supervision](supervision.md) | No process outlives its supervisor, or loses its port while it is down |
 | **Checking** | |
 | [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines |
