@@ -23,7 +23,7 @@ use crate::{Amount, WalletId, table::Table};
 pub(crate) const BUCKETS: usize = 1024;
 /// Once one in this many of a frozen bucket's wallets has changed, or up to twice as many have, the
 /// bucket is copied after all.
-const WALLETS_PER_CHANGE_MIN: usize = 8;
+const WALLETS_PER_CHANGE_MIN: usize = 12;
 /// How many changes each write moves into a table that is no longer shared.
 const MERGED_PER_WRITE: usize = 4;
 
