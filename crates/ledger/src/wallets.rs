@@ -12,7 +12,7 @@
 //! wallets' numbers, so a wallet's bucket follows from a hash that is keyed by the shard's secret.
 //! Every replica has that secret, and so the same pages.
 
-use std::sync::Arc;
+use std::{collections::hash_map::Entry, sync::Arc};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize, Serializer};
@@ -57,11 +57,14 @@ impl Bucket {
     }
 
     fn get_mut(&mut self, id: WalletId) -> Option<&mut Wallet> {
-        if self.is_frozen() {
-            let frozen = *self.get(id)?;
-            return Some(self.changes_mut().entry(id).or_insert(frozen));
+        if !self.is_frozen() {
+            return self.thaw(id).get_mut(id);
         }
-        self.thaw(id).get_mut(id)
+        let frozen = self.table.get(id).copied();
+        match self.changes_mut().entry(id) {
+            Entry::Occupied(change) => Some(change.into_mut()),
+            Entry::Vacant(place) => Some(place.insert(frozen?)),
+        }
     }
 
     /// Adds a wallet that does not exist.
@@ -77,7 +80,7 @@ impl Bucket {
     fn is_frozen(&self) -> bool {
         let has_room = |changes: &Changes| {
             let least = self.table.len() / WALLETS_PER_CHANGE_MIN;
-            changes.len() < least + self.table.jitter(least)
+            changes.len() < least || changes.len() < least + self.table.jitter(least)
         };
         Arc::strong_count(&self.table) > 1 && self.changes.as_deref().is_none_or(has_room)
     }
