@@ -4,7 +4,7 @@
 1.9 s and a leader of 1 GiB. Forty bulk reads of a busy wallet made turns of 360 to 680 ms, and three elections in three tries. Lookups that waited for a dead shard had half of
 the payments inside a healthy one refused.
 
-There were limits already, eight of them, and each counted something other than the cost. Feeds were charged for events, and copied notices for nothing. Bulk reads were
+There were many limits already, and each counted something other than the cost. Feeds were charged for events, and copied notices for nothing. Bulk reads were
 counted in wallets, and a wallet's answer could have 3 KB. The network bounded what was *taken* in a turn, but reads then piled up behind a barrier and were all *answered* in
 one. Lookups, bulk openings and the revocation of a token shared their limits with payments.
 
@@ -48,9 +48,13 @@ which by itself moves p99 between 3 and 14 ms, so only large differences mean an
 
 None of the three attacks of the first paragraph now causes an election, a revert or a refused payment. During the burst of feeds, instant payments had a p99 of 34 ms and at worst 319 before, and 4 and 13 after.
 
-THROUGHPUT
+**What it costs a plain transfer.** The machine was too busy to compare throughput: the best of five runs at saturation was 463,000 a second just before this change and 449,000 just after, but
+the worst were near 100,000. So we timed one replica without sockets or disk, with a million wallets, taking the quickest of five passes, which repeats to within about 3%. A transfer took
+690 ns at `a3ffacb`. The [keyed hash of wallets](chosen-numbers.md) added 35 ns, this change 40, and other changes of the same time about 45. While the books are frozen, the gentler copying of buckets
+adds another 90. Together that is 5 to 9% of the 2.3 µs that a leader spends on a transfer. Eight pairs of runs of whole clusters on the busy machine suggested more, 10 to 20%, so it should be measured again
+on a quiet one. We guessed that the larger watcher was the cause, and shrinking it gained nothing.
 
-**What is left.** A status, a checkpoint's answer and the list of lots are each one step, whose size follows escrow. A turn takes at most two of them. Payments themselves are
+**What is left.** A status, a checkpoint's answer and the list of lots are each one step, whose size follows escrow. A turn takes only a few of them. Payments themselves are
 shared among tokens only as they are taken from the network.
 
 ## What it taught

@@ -30,7 +30,7 @@ The same 200 requests now stop at the limit, with 300 to 380 MiB.
 |---|---|---|
 | The first page held all of escrow | 1.7 MB for 20,000 receipts with long keys, and without a bound that a frame could be sure to hold | Receipts are spread over all pages |
 | The first frame of a link | 56 MB under the widest settings, where a frame could have 32 MiB | A frame may have 64 MiB, and a test holds the two together |
-| Opening a few thousand wallets while the books were frozen | It copied every bucket in one step. With 4.9 million wallets, turns took up to 211 and 343 ms in two runs, and the leader 1.2 to 1.4 GiB | New wallets wait beside their bucket, and buckets are copied and grown at different sizes: up to 33 and 38 ms, and 730 MiB |
+| Opening a few thousand wallets while the books were frozen | It copied every bucket in one step. With 4.9 million wallets, turns took up to 211 and 343 ms in two runs, and the leader 1.2 to 1.4 GiB | New wallets wait beside their bucket, and buckets are copied and grown at different sizes: up to 32 to 38 ms in three runs, and 730 to 830 MiB |
 | The client's table of recent payees | An unkeyed hash, so a caller could displace another's hint | Seeded at random |
 
 Those runs had a checkpoint every second, on a machine with twice as much work as cores. The tables within a bucket, the archive's batches and its filters in memory were already seeded at random.
