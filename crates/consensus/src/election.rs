@@ -15,6 +15,7 @@
 //!
 //! A term is worth ending only if the next could do better. So a pre-vote against a term that is
 //! still being counted, or against a stalled leader, counts only if it comes with a quick enough disk.
+//! And a candidate that gets a vote for a term that it has abandoned gives the next ones longer.
 //!
 //! A candidate that crashes or is cut off again and again may always be the first to ask. So one
 //! that had our vote and committed nothing must wait until the others have had their turns. So must
@@ -39,6 +40,8 @@ const LEADERLESS_TIMEOUTS: u32 = 4;
 /// A stalled leader is given this many times as long as a sync takes. Its entry may have had to
 /// wait for one sync, and then needed another.
 const STALL_SYNCS: u32 = 3;
+/// The most that late votes make us wait for a term. That is time for two syncs of a second.
+const PATIENCE_MAX: Duration = Duration::from_millis(2_500);
 
 /// After how many timeouts without a leader a candidate takes its ballot as lost.
 const LOST_TIMEOUTS: u32 = 8;
@@ -56,7 +59,11 @@ pub(crate) struct Election {
     /// When to ask for votes again, and how many more times.
     repeat: Option<(Instant, u32)>,
     phase: Phase,
+    /// When we first voted since a leader was last heard, and when we last did.
+    first_voted_at: Option<Instant>,
     voted_at: Instant,
+    /// For how long after voting we do not help to end that term, because votes have come late.
+    patience: Duration,
     /// When a leader was last heard, or our last vote reached the disk.
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
@@ -92,7 +99,9 @@ impl Election {
             held_until: now,
             repeat: None,
             phase: Phase::Idle,
+            first_voted_at: None,
             voted_at: now,
+            patience: Duration::ZERO,
             quiet_since: now,
             unproven: BySeat::default(),
             last_leader: None,
@@ -146,6 +155,7 @@ impl Election {
         self.due = now + self.timeout + self.turn_after(leader);
         (self.loyal_until, self.last_leader) = (now + self.loyalty(), Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
+        (self.first_voted_at, self.patience) = (None, Duration::ZERO);
         (self.yielded, self.overslept) = (BySeat::default(), false);
     }
 
@@ -164,7 +174,13 @@ impl Election {
     /// We have voted for `candidate`, who may be ourselves.
     pub fn voted(&mut self, now: Instant, candidate: Seat) {
         (self.phase, self.voted_at, self.stall) = (Phase::Voting, now, None);
+        self.first_voted_at.get_or_insert(now);
         self.unproven[usize::from(candidate)] = true;
+    }
+
+    /// A vote has come for a term that we have left, so we may not have waited long enough.
+    pub fn note_late_vote(&mut self, now: Instant) {
+        self.patience = self.first_voted_at.map_or(Duration::ZERO, |at| now - at).min(PATIENCE_MAX);
     }
 
     pub fn is_voting(&self) -> bool {
@@ -217,7 +233,7 @@ impl Election {
             false => wait,
         };
         let backs_another = self.backed.is_some_and(|(seat, until)| seat != from && now < until);
-        now >= self.quiet_since + wait && !backs_another
+        now >= self.quiet_since + wait && now >= self.voted_at + self.patience && !backs_another
     }
 
     /// Whether to count a pre-vote from a peer whose syncs take `sync_time`, if one has ever ended.
@@ -227,7 +243,7 @@ impl Election {
             (_, Phase::Voting | Phase::Counting) => now - self.voted_at,
             (_, Phase::Idle) => return true,
         };
-        sync_time.is_some_and(|time| time <= limit)
+        now >= self.voted_at + self.patience && sync_time.is_some_and(|time| time <= limit)
     }
 
     /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.

@@ -193,6 +193,9 @@ impl Consensus {
 
     pub(super) fn handle_vote(&mut self, from: Seat, vote: Vote) {
         self.node.observe(vote.term);
+        if vote.granted && vote.term < self.term() {
+            self.election.note_late_vote(self.now);
+        }
         if let Some(tally) = self.votes.as_mut().filter(|it| vote.granted && it.term == vote.term) {
             tally.grant(from);
         }

@@ -175,3 +175,25 @@ fn a_quick_leader_that_keeps_crashing_after_a_commit_is_not_elected_again() {
         assert_ne!(shard.leader(), Some(0), "seed {seed}");
     }
 }
+
+/// Each time it starts, it has spent its vote in the present term and would gladly see the next.
+#[test]
+fn a_replica_that_keeps_crashing_does_not_hurry_a_candidate_past_its_slow_voter() {
+    for seed in 0..20 {
+        let mut shard = Shard::format(seed, Config::new(0, 3));
+        for (id, sync_time) in [(0, 400), (1, 1000), (2, 100)] {
+            slow_down(&mut shard, &[id], ms(sync_time));
+        }
+        shard.start_all();
+        let (end, mut term) = (shard.now + ms(10_000), 0);
+        while shard.oracle.committed() == 0 {
+            assert!(shard.now < end, "seed {seed}\n{}", shard.describe());
+            shard.run(ms(5));
+            if shard.process(0).consensus.term() > term {
+                term = shard.process(0).consensus.term();
+                shard.crash(2);
+                shard.start(2);
+            }
+        }
+    }
+}
