@@ -15,7 +15,8 @@
 //!
 //! A term is worth ending only if the next could do better. So a pre-vote against a term that is
 //! still being counted, or against a stalled leader, counts only if it comes with a quick enough disk.
-//! And a candidate that gets a vote for a term that it has abandoned gives the next ones longer.
+//! And a candidate gives its own term as long as its backers say that they need, or longer once a
+//! vote has come for a term that it had abandoned.
 //!
 //! A candidate that crashes or is cut off again and again may always be the first to ask. So one
 //! that had our vote and committed nothing must wait until the others have had their turns. So must
@@ -40,7 +41,7 @@ const LEADERLESS_TIMEOUTS: u32 = 4;
 /// A stalled leader is given this many times as long as a sync takes. Its entry may have had to
 /// wait for one sync, and then needed another.
 const STALL_SYNCS: u32 = 3;
-/// The most that late votes make us wait for a term. That is time for two syncs of a second.
+/// The most that slow voters make us wait for a term. That is time for two syncs of a second.
 const PATIENCE_MAX: Duration = Duration::from_millis(2_500);
 
 /// After how many timeouts without a leader a candidate takes its ballot as lost.
@@ -62,8 +63,10 @@ pub(crate) struct Election {
     /// When we first voted since a leader was last heard, and when we last did.
     first_voted_at: Option<Instant>,
     voted_at: Instant,
-    /// For how long after voting we do not help to end that term, because votes have come late.
+    /// For how long after voting we do not help to end that term, because its voters are slow.
     patience: Duration,
+    /// What that will be if we win our present pre-vote.
+    backers_need: Duration,
     /// When a leader was last heard, or our last vote reached the disk.
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
@@ -102,6 +105,7 @@ impl Election {
             first_voted_at: None,
             voted_at: now,
             patience: Duration::ZERO,
+            backers_need: Duration::ZERO,
             quiet_since: now,
             unproven: BySeat::default(),
             last_leader: None,
@@ -175,12 +179,21 @@ impl Election {
     pub fn voted(&mut self, now: Instant, candidate: Seat) {
         (self.phase, self.voted_at, self.stall) = (Phase::Voting, now, None);
         self.first_voted_at.get_or_insert(now);
+        if candidate == self.seat {
+            self.patience = self.patience.max(self.backers_need);
+        }
         self.unproven[usize::from(candidate)] = true;
     }
 
     /// A vote has come for a term that we have left, so we may not have waited long enough.
     pub fn note_late_vote(&mut self, now: Instant) {
-        self.patience = self.first_voted_at.map_or(Duration::ZERO, |at| now - at).min(PATIENCE_MAX);
+        let waited = self.first_voted_at.map_or(Duration::ZERO, |at| now - at);
+        self.patience = self.patience.max(waited.min(PATIENCE_MAX));
+    }
+
+    /// A peer that backs us takes `sync_time` for each sync, and may have one to finish first.
+    pub fn note_backer(&mut self, sync_time: Duration) {
+        self.backers_need = self.backers_need.max(2 * sync_time.min(PATIENCE_MAX / 2));
     }
 
     pub fn is_voting(&self) -> bool {
@@ -288,7 +301,7 @@ impl Election {
         }
         // After a pause the silence was our own, and the leader's messages may lie unread.
         self.overslept = !self.overslept && now > self.due(is_busy) + self.timeout / 2;
-        self.due = now + self.percent(30, 50);
+        (self.due, self.backers_need) = (now + self.percent(30, 50), Duration::ZERO);
         !self.overslept
     }
 

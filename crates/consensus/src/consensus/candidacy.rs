@@ -188,6 +188,7 @@ impl Consensus {
         if let Some(tally) = self.pre_votes.as_mut().filter(|it| counts && it.term == pre_vote.term)
         {
             tally.grant(from);
+            self.election.note_backer(pre_vote.sync_time.unwrap_or_default());
         }
     }
 
