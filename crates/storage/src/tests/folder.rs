@@ -103,9 +103,10 @@ fn every_way_of_restoring_a_copy_shows() {
     ];
     for (restore, running) in restores.iter().flat_map(|it| [(it, false), (it, true)]) {
         let (_root, dir) = used_folder();
-        let (parent, opened) = (dir.parent().unwrap(), running.then(|| open(&dir)));
+        // Only the log stays open: `cp` fails if the archive removes a file that it has listed.
+        let (parent, log) = (dir.parent().unwrap(), running.then(|| open(&dir).log));
         shell(parent, "cp -a 0.0 copy");
-        opened.unwrap_or_else(|| open(&dir)).log.append(&write([entry(11, 100)])).unwrap();
+        log.unwrap_or_else(|| open(&dir).log).append(&write([entry(11, 100)])).unwrap();
         // File times are coarse.
         thread::sleep(Duration::from_millis(50));
         shell(parent, restore);
