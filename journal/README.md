@@ -56,4 +56,6 @@ in the repository.
 | **Checking** | |
 | [load-generator](load-generator.md) | An open loop that is punctual, and checks every wallet across machines |
 | [checker](checker.md) | A history is judged by bounding each read, with no search for an order |
+| [simulator](simulator.md) | A whole cluster runs on one thread from a seed, under an oracle that sees everything |
+| [liveness](liveness.md) | The simulator demands progress from a majority while the other replicas' faults go on |
 | [review](review.md) | What a second reader found that the simulator could not, and the tests that could not fail |

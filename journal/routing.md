@@ -25,6 +25,22 @@ flood, so an ordinary failover causes none. A flood makes followers open connect
 cluster starts every link is down at once. So a link with no escrow waits five seconds, and a leader starts at most
 sixteen floods a second.
 
+The simulator found one gap. The cluster file spread between shards only over live links, so a shard could not answer
+if its one way back led to a seat that had moved. A flood now carries the file, at most every three seconds.
+
+## On real sockets
+
+Twenty shards of five ran with TLS as five machines on loopback, under 1,000 transfers a second. The kernel then
+dropped all traffic between three of the ten pairs of machines, for about 17 s.
+
+| | links down at the end | oldest escrow |
+|---|--:|---|
+| before | 96 of 380 | 16.5 s, and growing |
+| with relays | 0, with 78 relayed | 2.4 s at the worst, then under 10 ms |
+
+Two seconds after the paths returned, no link was relayed. The history checker found no violation in either run. The
+floods left more connections open, all idle: 4,670 sockets against 1,832.
+
 ## Who may say what
 
 TLS proves the seat of the last hop only. That is enough, because a link speaks for a shard and not for a seat:

@@ -5,8 +5,10 @@ use std::process::ExitCode;
 use clap::Parser;
 use tollgate_sim::{Batch, Mode, Report, Violation};
 
-/// How many seeds are run between two looks at the results.
-const STRIDE: u64 = 250;
+/// How many seeds are run between two looks at the results, and the same in a hunt. At each look
+/// the cores wait for the slowest seed.
+const STRIDE: u64 = 10_000;
+const HUNT_STRIDE: u64 = 250;
 
 /// Runs whole clusters through faults on simulated time, and checks every promise.
 ///
@@ -38,8 +40,9 @@ fn main() -> ExitCode {
     let Args { seed, count, trace, fuzz, paths, hunt } = Args::parse();
     let mut batch = Batch::new(Mode { trace, fuzz });
     let end = seed.saturating_add(count);
-    for first in (seed..end).step_by(STRIDE as usize) {
-        batch.run(first..end.min(first.saturating_add(STRIDE)));
+    let stride = if hunt { HUNT_STRIDE } else { STRIDE };
+    for first in (seed..end).step_by(stride as usize) {
+        batch.run(first..end.min(first.saturating_add(stride)));
         if hunt && catches(&batch).iter().all(Option::is_some) {
             break;
         }

@@ -1,0 +1,44 @@
+# Demanding progress while the faults go on
+
+**Problem.** Three outages were found from outside after 100,000 seeds had passed: slow disks that never elected a
+leader, three good disks that waited for a fourth, and escrow held by one dead path. The simulator made all of those
+faults. But each ended within three seconds, and progress was checked only after healing, to everything or to a majority
+with the rest switched off. A replica that is off is the kindest kind of failure.
+
+| option | for | against |
+|---|---|---|
+| Watch the ordinary faults, and demand a commit whenever a good majority has lasted 10 s | no new phase | Faults would have to last 10 s, so every seed would cost several times as much, and a majority would rarely be left alone that long |
+| Make some faults permanent at random | simple | The oracle must then work out whether any majority is left, under `strict`, moves and doubts. A mistake there passes silently |
+| **Choose the majority first, heal only that, and afflict all the rest**, as TigerBeetle's simulator does | The premise holds by construction. The phase starts from whatever mess the other faults have left, and ends as soon as nothing is owed | a second kind of nemesis |
+
+[docs/testing.md](../docs/testing.md#liveness) has the faults and the rules. On a busy machine a seed went from 27 to 44 ms.
+
+## What it found
+
+On the old elections 86 of the first 1,000 seeds failed. Most were the known two, and these were new:
+
+- A leader whose disk hung, and which reached only a bare majority, never stepped down, since it waited for its followers to commit without it.
+- A replica that was heard by three others and heard only one of them kept them all giving way to its pre-votes.
+- Two quick candidates got a slow voter's pre-vote at the same instant, and split one term after another.
+- A replica that could not sync its own vote still raised everybody's term, again and again.
+- A follower's window opened only as it synced, so with syncs of a second it doubled every two seconds, and fifty entries took
+  eight seconds. It now opens as appends arrive.
+- A disk that was full for a moment stopped its replica seconds later, because the failure to prepare the next segment was kept until that was needed.
+- A route could not be found to [a seat that had moved](routing.md).
+
+## Wrong guesses
+
+The first version was wrong about its premise three times. It counted as running a process that had been told to stop.
+It let a flapping leader flap towards its clients, whose simulated connections die of one lost frame. And it counted on a path through a
+replica whose move the other shard had not heard of, which that shard must not believe.
+
+It also took the client's answer for the commit that is promised. With slow disks in every one of 4,000 seeds, answers took up to 18 s, and 34 took
+over 10 s. Those that we traced were chains, such as a power cut, an election, a winner that crashes, and another election, each at several syncs. No
+protocol fits any number of those into 10 s. So the 10 s now apply to the commit, and an answer gets twenty syncs more.
+
+## What it taught
+
+A test of recovery is not a test of availability. Each of these outages was a rule that waited for a particular replica or
+path, and was right to wait for a dead one only because the dead are silent. The replicas that do harm are half alive.
+And the premise of a liveness check needs as much care as its demand: every false alarm here was a sentence of the
+documents that the check had not yet read closely.
