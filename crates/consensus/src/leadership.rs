@@ -35,6 +35,8 @@ const SILENCE_TIMEOUTS: u32 = 2;
 const SYNCING_SILENCE_TIMEOUTS: u32 = 6;
 /// How long the leader's own disk may hold up entries that the others have committed without it.
 const DISK_STALL_TIMEOUTS: u32 = 4;
+/// A sync that takes longer than this is held against a leader as soon as any follower is quicker.
+const BAD_SYNC: Duration = Duration::from_millis(1_250);
 /// How long it may go without a commit for any other reason. That is time for two syncs of a second,
 /// and leaves time for an election within the 10 s that are promised.
 const COMMIT_STALL: Duration = Duration::from_millis(2_500);
@@ -258,7 +260,12 @@ impl Leadership {
         };
         let unsynced_since = node.writer.waiting_since().filter(|_| node.commit() > reached);
         let awaited_since = self.awaited.map(|(_, since)| since);
-        beyond(unsynced_since, disk_limit).max(beyond(awaited_since, COMMIT_STALL.max(disk_limit)))
+        // If every commit needs our disk, none is made without it, however bad it is.
+        let is_outrun = self.followers.iter().any(|it| node.progress(it.seat).matched > reached);
+        let bad_sync = Some(node.writer.sync_time(now, COMMIT_STALL))
+            .filter(|&time| is_outrun && time > BAD_SYNC.max(disk_limit));
+        let commit_limit = COMMIT_STALL.max(disk_limit);
+        beyond(unsynced_since, disk_limit).max(beyond(awaited_since, commit_limit)).max(bad_sync)
     }
 
     /// Sends whatever is due.

@@ -197,3 +197,13 @@ fn a_replica_that_keeps_crashing_does_not_hurry_a_candidate_past_its_slow_voter(
         }
     }
 }
+
+/// It needs its own disk for every commit, and so never sees one made without it.
+#[test]
+fn a_slow_leader_that_reaches_only_a_bare_majority_gives_way_too() {
+    let mut shard = five(1);
+    shard.cut(&[0], &[3, 4]);
+    slow_down(&mut shard, &[0], ms(2000));
+    load(&mut shard, ms(5000));
+    assert!(shard.leader().is_some_and(|leader| leader != 0), "{}", shard.describe());
+}
