@@ -21,10 +21,13 @@ On the old elections 86 of the first 1,000 seeds failed. Most were the known two
 - A replica that was heard by three others and heard only one of them kept them all giving way to its pre-votes.
 - Two quick candidates got a slow voter's pre-vote at the same instant, and split one term after another.
 - A replica that could not sync its own vote still raised everybody's term, again and again.
+- A leader with syncs of 2.6 s, which reached only a bare majority, was called stalled only for the last moments of each sync, and so kept two quick disks under it.
 - A follower's window opened only as it synced, so with syncs of a second it doubled every two seconds, and fifty entries took
   eight seconds. It now opens as appends arrive.
 - A disk that was full for a moment stopped its replica seconds later, because the failure to prepare the next segment was kept until that was needed.
 - A route could not be found to [a seat that had moved](routing.md).
+
+The three known outages are kept as planted bugs. Of 500 seeds, 99 catch `no-relays`, 24 `election-outruns-disks` and 16 `wait-for-longest-log`.
 
 ## Wrong guesses
 
