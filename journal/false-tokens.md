@@ -29,6 +29,9 @@ real caller is unauthenticated too until its first answer.
 Under the same flood, all 60 tries now succeed, and all 20 with one shard down. The replicas still spent 1.8 cores on it, against 2.1 before, in
 one run each on a busy machine. So a flood costs CPU as it did, and no longer takes anybody's place.
 
+A later review found one more place that a false token could take. A lookup that waits for a dead shard does so in the gateway, and the only
+leader that would have checked its token was the dead one. It now asks another shard first.
+
 ## What it taught
 
 The tests asked whether a false token is refused, and it always was. None asked what it holds until then. The order must be: check the

@@ -2,16 +2,17 @@
 //!
 //! Its caller may ask to wait for a minute, and during an outage many will. So it waits for a dead
 //! shard in the gateway and not at a healthy leader, and only while it holds one of a limited number
-//! of places. It asks in slices, so that a caller who hangs up leaves nothing behind for long.
+//! of places, which only a token that may ask can take. It asks in slices, so that a caller who hangs
+//! up leaves nothing behind for long.
 
 use std::time::{Duration, Instant};
 
 use tokio::{sync::Semaphore, time::timeout_at};
 use tollgate_client::{Client, Error, ErrorKind, Outcome};
-use tollgate_ledger::{ShardId, Status, Tier, TransferId};
+use tollgate_ledger::{Scope, ShardId, Status, Tier, TransferId};
 use tollgate_wire::Ticket;
 
-use crate::{DEADLINE, api::Problem};
+use crate::{DEADLINE, api::Problem, tokens};
 
 /// How long a lookup may wait for healthy shards without a place.
 const SHORT_WAIT: Duration = Duration::from_secs(1);
@@ -52,7 +53,14 @@ impl LongPoll<'_> {
                 Slice::WaitsFor(shard) => shard,
             };
             if waits && place.is_none() {
-                place = places.try_acquire().ok();
+                // A shard that is down has not checked the token.
+                let scope = if self.ticket.is_some() { Scope::Transfer } else { Scope::Read };
+                let caller = self.client.with_deadline(time_left().min(DEADLINE));
+                place = match tokens::authorize(&caller, scope).await {
+                    Ok(()) => places.try_acquire().ok(),
+                    Err(problem) if problem.is_transient() => None,
+                    Err(problem) => return Err(problem),
+                };
             }
             if place.is_none() {
                 break;

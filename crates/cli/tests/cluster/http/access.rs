@@ -117,6 +117,21 @@ async fn only_a_token_that_may_read_competes_for_the_places_of_streams() {
 }
 
 #[tokio::test]
+async fn only_a_token_that_may_ask_takes_a_place_to_wait_for_a_dead_shard() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let (reader, payer) =
+        (caller_with(&dev, Scope::Read).await, caller_with(&dev, Scope::Transfer).await);
+    let guesser = Http::new(&dev).with("authorization", "Bearer guess");
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+
+    // The shard that would have refused these tokens is the one that is down.
+    let lookup = "/v1/transfers/1:k?wait=safe&timeout_ms=3000";
+    reader.once("GET /v1/wallets/1", "").await.problem(503, "unavailable");
+    guesser.once(&format!("GET {lookup}"), "").await.problem(401, "unauthenticated");
+    payer.once(&format!("GET {lookup}"), "").await.problem(403, "forbidden");
+}
+
+#[tokio::test]
 async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
     let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
     let (nobody, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 0).await);
