@@ -39,6 +39,10 @@ That list stopped at the gateway, and was still short. With it all in place, two
 debited transfer now ends with its answer, and none of 86 was refused. Lookups that waited there for a dead payee crowded out other lookups
 in the same way, and now wait in the gateway.
 
+One wait was left. A new leader of the payer's shard cannot say `debited` of escrow that it inherited, because its predecessor may have said `completed`.
+So after a failover there, each resend of such a payment again waited 5 s. The leader now refuses it at once while the payee's shard is absent.
+The gateway passes that on as a 503, and a native client goes on asking until its deadline.
+
 Lookups could have been refused at once too. But a caller who asks to wait for a minute wants to hear the moment that the shard is back,
 and one who is told `debited` at once asks again at once.
 

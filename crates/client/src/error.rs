@@ -80,7 +80,9 @@ impl Error {
             )
             | ErrorKind::Refused(Refusal::NotLeader(_) | Refusal::Deposed(_)) => 100,
             ErrorKind::Refused(Refusal::WindowFull) | ErrorKind::Backlog => 500,
-            ErrorKind::Deadline | ErrorKind::Unreachable(_) => 1_000,
+            ErrorKind::Refused(Refusal::PayeeUnreachable(_))
+            | ErrorKind::Deadline
+            | ErrorKind::Unreachable(_) => 1_000,
             _ => return None,
         };
         Some(Duration::from_millis(wait_ms))

@@ -7,15 +7,20 @@
 
 use std::time::{Duration, Instant};
 
-use tokio::{sync::Semaphore, time::timeout_at};
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout_at},
+};
 use tollgate_client::{Client, Error, ErrorKind, Outcome};
 use tollgate_ledger::{Scope, ShardId, Status, Tier, TransferId};
-use tollgate_wire::Ticket;
+use tollgate_wire::{Refusal, Ticket};
 
 use crate::{DEADLINE, api::Problem, tokens};
 
 /// How long a lookup may wait for healthy shards without a place.
 const SHORT_WAIT: Duration = Duration::from_secs(1);
+/// Between two slices. The gateway may reach a shard that the payer's leader cannot.
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// For the present status, once a wait has run out.
 const LAST_LOOK: Duration = Duration::from_secs(1);
 
@@ -65,7 +70,11 @@ impl LongPoll<'_> {
             if place.is_none() {
                 break;
             }
-            _ = timeout_at(end.into(), self.client.until_reachable(shard)).await;
+            let pause = async {
+                sleep(RETRY_PAUSE).await;
+                self.client.until_reachable(shard).await;
+            };
+            _ = timeout_at(end.into(), pause).await;
         }
         Ok(self.ask(Tier::Instant, LAST_LOOK).await?)
     }
@@ -91,6 +100,9 @@ impl LongPoll<'_> {
         match answer {
             Err(Error { kind: ErrorKind::Deadline | ErrorKind::Unreachable(_), .. }) => {
                 Slice::WaitsFor(self.client.shard_of(self.id.wallet))
+            }
+            Err(Error { kind: ErrorKind::Refused(Refusal::PayeeUnreachable(shard)), .. }) => {
+                Slice::WaitsFor(shard)
             }
             answer => Slice::Answered(answer),
         }

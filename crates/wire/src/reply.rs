@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Cut, Event, Grant, Scope, Status, Term, Transfer, TransferId, WalletId,
+    Amount, Attempt, Cut, Event, Grant, Scope, ShardId, Status, Term, Transfer, TransferId,
+    WalletId,
 };
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
@@ -206,4 +207,9 @@ pub enum Refusal {
          an operator can raise the setting wallets_max"
     )]
     WalletLimit(u64),
+    #[error(
+        "the payee's shard {0} cannot be reached, and the payment is in escrow or has been \
+         credited; ask again under the same ID"
+    )]
+    PayeeUnreachable(ShardId),
 }

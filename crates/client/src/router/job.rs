@@ -147,12 +147,17 @@ impl Job {
     }
 
     /// Takes a refusal of the present sending, and gives the error unless it is worth another.
-    pub fn refused(&mut self, refusal: Refusal) -> Option<Error> {
-        self.in_doubt |= matches!(refusal, Refusal::Deposed(_) | Refusal::Undecided);
+    /// A router that `fails_fast` does not wait for a shard that is down.
+    pub fn refused(&mut self, refusal: Refusal, fails_fast: bool) -> Option<Error> {
+        self.in_doubt |= matches!(
+            refusal,
+            Refusal::Deposed(_) | Refusal::Undecided | Refusal::PayeeUnreachable(_)
+        );
         // An earlier order may have paid it, and nobody can tell any more.
         self.in_doubt |= matches!(refusal, Refusal::Expired | Refusal::UndatedKey);
         let again = match refusal {
             Refusal::NotLeader(_) | Refusal::Deposed(_) | Refusal::Undecided => true,
+            Refusal::PayeeUnreachable(_) => !fails_fast || self.is_acknowledged(),
             // In doubt, "back off" would leave the caller not knowing, with time left to find out.
             Refusal::Overloaded
             | Refusal::WindowFull

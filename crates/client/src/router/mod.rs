@@ -293,7 +293,7 @@ impl Router {
             Refusal::NotLeader(opinion) | Refusal::Deposed(opinion) => Some(opinion),
             _ => None,
         };
-        if let Some(error) = self.jobs[slot].refused(refusal) {
+        if let Some(error) = self.jobs[slot].refused(refusal, self.breaker.is_some()) {
             let job = self.jobs.remove(slot);
             self.fail(&job, error);
         } else if let Some(opinion) = opinion {

@@ -509,6 +509,18 @@ mod circuit_breaker {
     }
 
     #[test]
+    fn only_a_router_with_a_breaker_gives_up_on_a_payee_that_cannot_be_reached() {
+        for (mut stage, gives_up) in [(stage(), true), (Stage::new(10), false)] {
+            stage.pay(1, Tier::Fast);
+            let sent = stage.only_sent();
+            stage.respond(&sent, Err(Refusal::PayeeUnreachable(1)));
+            stage.wait(10);
+            assert_eq!(stage.sent.is_empty(), gives_up);
+            assert!(!gives_up || stage.last().unwrap_err().effect == Effect::Unknown);
+        }
+    }
+
+    #[test]
     fn an_idle_router_knows_of_an_outage_and_of_its_end_before_it_is_asked() {
         // Every replica is silent, or a minority answers.
         for opinion in [None, LEADERLESS] {

@@ -200,6 +200,7 @@ impl From<Refusal> for Problem {
             Refusal::NotLeader(_)
             | Refusal::Deposed(_)
             | Refusal::Undecided
+            | Refusal::PayeeUnreachable(_)
             | Refusal::CheckpointGone(_) => Code::Unavailable,
             Refusal::Overloaded => Code::Overloaded,
             Refusal::WindowFull => Code::WindowFull,

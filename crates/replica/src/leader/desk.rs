@@ -116,6 +116,16 @@ impl Watcher {
         stays
     }
 
+    /// Whether it asks about this very transfer, and would be content to hear of its debit.
+    fn awaits_only_debit_of(&self, transfer: &Transfer) -> bool {
+        let is_same = match &self.claim {
+            Claim::Resender(resent, ..) => **resent == *transfer,
+            Claim::Ticket(ticket) => ticket.transfer == *transfer,
+            Claim::Sender | Claim::None => true,
+        };
+        is_same && self.wait < Tier::Safe
+    }
+
     fn awaits(&self, tier: Tier) -> bool {
         !self.told && self.wait >= tier
     }
@@ -339,6 +349,14 @@ impl Leader {
                 Some(sequence) => self.escrow_status(cx.books, &transfer, sequence),
                 None => Some(status),
             };
+            // Only the payee's shard can end this doubt, and the caller did not ask to wait for it.
+            if status.is_none()
+                && watcher.awaits_only_debit_of(&transfer)
+                && let Some(peer) = transfer.payee().and_then(|payee| cx.books.remote(payee))
+                && self.roll.is_absent(cx.now, peer)
+            {
+                return cx.out.answer(watcher.caller, Err(Refusal::PayeeUnreachable(peer)));
+            }
             let waits = status.is_none_or(|status| watcher.tell(cx, &transfer, &status.into()));
             if waits && watcher.told {
                 // A resend has what it asked for. If it stayed, the retries of payments to a dead

@@ -132,3 +132,28 @@ async fn those_who_ask_again_about_escrow_hold_nothing_at_the_healthy_leader() {
     healed.unwrap();
     assert_eq!(found.ok()["status"], "completed");
 }
+
+#[tokio::test]
+async fn escrow_for_a_dead_shard_is_not_waited_for_under_the_payers_next_leader_either() {
+    let dev = Dev::start(2, 1).await;
+    let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+    http.pay("k", alice, bob, 10, "fast").await;
+    let payers_leader = Node { shard: 0, seat: 0 };
+    dev.kill(payers_leader).await;
+    dev.resume(payers_leader).await;
+    http.get(&format!("/v1/wallets/{alice}")).await.ok();
+    http.once(&format!("GET /v1/wallets/{bob}"), "").await.problem(503, "unavailable");
+
+    // Its predecessor may have said `completed`, so this leader cannot say `debited`.
+    let batch = json!([payment("k", alice, bob, "fast"), payment("k", alice, bob, "safe")]);
+    for result in http.post("/v1/transfers/batch", &batch).await.ok()["results"].as_array().unwrap()
+    {
+        assert_unavailable(result, "the payee's shard 1 cannot be reached");
+    }
+
+    let lookup = format!("GET /v1/transfers/{alice}:k?wait=safe&timeout_ms=60000");
+    let (found, healed) = tokio::join!(http.once(&lookup, ""), dev.fault(Action::Heal, 1));
+    healed.unwrap();
+    assert_eq!(found.ok()["status"], "completed");
+}
