@@ -26,7 +26,7 @@ cannot be prevented. We considered three answers:
   `Supersede`. The books record `reverted` with the reason `superseded`, and leave the decision alone.
 
 The event is indexed under its ID and a hash of its payee and amount, so it is written once however often the ticket is shown, and
-once for each transfer that lost the ID. The leader keeps no state for it: it answers "ask again" until the event is there. Our first version queued the
+once for each transfer that lost the ID. The leader remembers only that it has proposed the op, so that the log has it once too, and it answers "ask again" until the event is there. Our first version queued the
 caller among the admin requests, and needed a special case for an ID that expired meanwhile. Asking again costs about 10 ms.
 
 The price is that one ID can have two terminal events, and a reader must compare `to` and `amount`, or look at the reason.

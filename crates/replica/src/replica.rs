@@ -306,7 +306,9 @@ impl<A: Archive> Replica<A> {
             Op::Cut(_) => {
                 self.checkpoints.begin(self.now, checkpoint, books, self.leader.is_some())
             }
-            Op::Revert(..) if self.leader.is_some() => counters.last_revert_ms = wall_ms,
+            Op::Revert(..) | Op::Supersede(_) if self.leader.is_some() => {
+                counters.last_revert_ms = wall_ms
+            }
             Op::Set(changes) => {
                 tracing::info!(?changes, "an operator has changed settings");
                 let settings = self.settings();

@@ -7,12 +7,12 @@
 
 use std::time::{Duration, Instant};
 
-use foldhash::fast::RandomState;
+use foldhash::{HashSet, fast::RandomState};
 use indexmap::{IndexMap, map::Entry};
 use smallvec::SmallVec;
 use tollgate_ledger::{Amount, Kind, Op, Reason, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::Cap;
-use tollgate_wire::{Answer, Refusal, Reply, Seal, Ticket, after_flaw};
+use tollgate_wire::{Answer, Counters, Refusal, Reply, Seal, Ticket, after_flaw};
 
 use super::{
     FOLLOW_UP_BYTES, Leader, PATIENCE,
@@ -33,6 +33,8 @@ const FOLLOW_UP: Duration = Duration::from_secs(10);
 pub(super) struct Desk {
     /// Packed together, so that they stay in the processor's cache.
     files: IndexMap<TransferId, File, RandomState>,
+    /// The lost transfers whose reverts as superseded have been proposed, and have not committed.
+    superseding: HashSet<Transfer>,
 }
 
 /// A transfer that is not in the books, or one in escrow that somebody is waiting for.
@@ -318,7 +320,7 @@ impl Leader {
             cx.out.answer(caller, Ok(Reply::Answer(answer)));
             return Ok(());
         }
-        if !self.is_overloaded(cx) {
+        if !self.is_overloaded(cx) && self.desk.superseding.insert(transfer.clone()) {
             self.propose(Op::Supersede(transfer));
             self.rounds.hurry();
         }
@@ -440,26 +442,32 @@ impl Leader {
 
     /// A rejection or a revert has committed.
     pub(super) fn undone(&mut self, cx: &mut Context, op: &Op) {
-        let counters = &mut *cx.counters;
         match op {
             Op::Reject(transfer, reason) => {
-                counters.rejected += 1;
+                cx.counters.rejected += 1;
                 self.desk.tell(cx, transfer, Status::Rejected(*reason));
             }
             Op::Revert(transfer, reason, cause) => {
-                counters.reverted_value = counters.reverted_value.saturating_add(transfer.amount.0);
-                match reason {
-                    Reason::LeaderLost => counters.reverted_roots += 1,
-                    _ => counters.reverted_dependents += 1,
-                }
-                self.desk.tell(
-                    cx,
-                    transfer,
-                    Status::Reverted { reason: *reason, cause: cause.clone() },
-                );
+                count_revert(cx.counters, transfer, *reason);
+                let status = Status::Reverted { reason: *reason, cause: cause.clone() };
+                self.desk.tell(cx, transfer, status);
+            }
+            // Whoever showed its ticket is asking again.
+            Op::Supersede(transfer) => {
+                count_revert(cx.counters, transfer, Reason::Superseded);
+                self.desk.superseding.remove(transfer);
             }
             _ => unreachable!("{op:?} undoes nothing"),
         }
+    }
+}
+
+fn count_revert(counters: &mut Counters, transfer: &Transfer, reason: Reason) {
+    counters.reverted_value = counters.reverted_value.saturating_add(transfer.amount.0);
+    if matches!(reason, Reason::LeaderLost | Reason::Superseded) {
+        counters.reverted_roots += 1;
+    } else {
+        counters.reverted_dependents += 1;
     }
 }
 

@@ -393,7 +393,7 @@ impl Leader {
                     self.send_receipts(cx, peer, links::Priority::of(awaited, attempt.is_none()));
                 }
             }
-            Op::Reject(..) | Op::Revert(..) => self.undone(cx, op),
+            Op::Reject(..) | Op::Revert(..) | Op::Supersede(_) => self.undone(cx, op),
             Op::Credit { source, receipt, .. } => self.credited(cx, *source, receipt),
             Op::Open(_) | Op::Close(_) | Op::Grant(_) | Op::Set(_) => {
                 let (permit, mut wallets) = self.errands.pop_front().expect("it was asked for");
@@ -405,8 +405,6 @@ impl Leader {
                     self.feeds.dismiss();
                 }
             }
-            // Whoever showed its ticket is asking again.
-            Op::Supersede(_) => {}
             Op::Move(_) => {
                 cx.out.answer(self.mover.take().expect("it was asked for"), Ok(Reply::Done));
             }

@@ -1,10 +1,13 @@
 //! What a leader does in corners that no story reaches.
 
 use tollgate_consensus::{Disk, Position, Recovered};
-use tollgate_ledger::{Attempt, Head, Kind, MemoryArchive, Receipt, Tier, Transfer, TransferId};
+use tollgate_ledger::{
+    Attempt, Head, Kind, MemoryArchive, Reason, Receipt, Tier, Transfer, TransferId,
+};
 use tollgate_speculation::{News, Offer};
 use tollgate_wire::{
-    Call, Caps, Cluster, Counters, FeedItem, Node, Placement, Shard, Token, frame::FRAME_BYTES_MAX,
+    Call, Caps, Cluster, Counters, FeedItem, Node, Placement, Seal, Shard, Ticket, Token,
+    frame::FRAME_BYTES_MAX,
 };
 
 use super::{exchange::Item, *};
@@ -248,4 +251,24 @@ fn a_status_claims_no_office_that_consensus_does_not_hold() {
     let now = Instant::now();
     let status = linked_replica(now, &Token::from("root"), 1).status(now);
     assert!(status.leader.is_none() && status.role != tollgate_wire::Role::Leader);
+}
+
+#[test]
+fn a_superseded_ticket_is_proposed_once_and_counted_once_however_often_it_is_shown() {
+    let (id, payee) = ("2:k".parse().unwrap(), "1".parse().unwrap());
+    let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(80) };
+    lead(&Op::Reject(transfer.clone(), Reason::InsufficientFunds), |leader, cx| {
+        let seal = Seal::new(&leader.secret, 0, &transfer, None);
+        let ticket = Ticket { transfer: transfer.clone(), seal };
+        for request in 0..10 {
+            let permit = leader.budgets.admit(caller(request), Class::FollowUp, 0).unwrap();
+            let shown = Some(ticket.clone().into());
+            let verdict = leader.lookup(cx, permit, transfer.id.clone(), shown, Tier::Safe);
+            assert_eq!(verdict, Err(Refusal::Undecided));
+        }
+        let op = Op::Supersede(transfer);
+        assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&op));
+        leader.applied(cx, &op);
+        assert_eq!((cx.counters.reverted_roots, cx.counters.reverted_value), (1, 80));
+    });
 }
