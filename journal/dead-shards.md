@@ -52,7 +52,8 @@ A new stream starts on a leaderless shard from the furthest event that any repli
 The first one that we wrote passed against a gateway that skipped an event on purpose, because the surviving follower was one event behind. It
 now lets the followers catch up first, and fails against that gateway. The real gateway skipped nothing. But with a retention, event 0 is long
 forgotten, so the shard's return ended the whole stream with `cursor_expired`. A start that was a guess now moves up to the oldest event kept,
-provided that too little time has passed for anything newer than the stream to have been forgotten.
+provided that too little time has passed for anything newer than the stream to have been forgotten. The cursor carries the time of the guess, so this holds
+for a reader that reconnects during the outage too.
 
 ## Results
 

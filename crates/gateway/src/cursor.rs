@@ -3,7 +3,7 @@
 //! The reader keeps it, so any gateway can resume a stream. Its text ends in a checksum that is
 //! seeded with the cluster's ID, because a mangled or foreign cursor would skip events silently.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use tollgate_ledger::ShardId;
@@ -17,12 +17,24 @@ pub struct StreamCursor {
     seed: u64,
     first: ShardId,
     events: Vec<u64>,
+    /// The shards whose place is a guess that no leader has confirmed, and its Unix time.
+    guessed_at_ms: BTreeMap<ShardId, u64>,
 }
 
 impl StreamCursor {
     /// Just after these events, one for each shard from `first` on.
     pub fn new(cluster_id: &str, first: ShardId, events: Vec<u64>) -> Self {
-        Self { seed: xxh3_64(cluster_id.as_bytes()), first, events }
+        Self { seed: xxh3_64(cluster_id.as_bytes()), first, events, guessed_at_ms: BTreeMap::new() }
+    }
+
+    /// Notes that the place on `shard` was guessed at this Unix time, until it next advances.
+    pub fn mark_guess(&mut self, shard: ShardId, at_ms: u64) {
+        self.guessed_at_ms.insert(shard, at_ms);
+    }
+
+    /// When the place on `shard` was guessed, if it was.
+    pub fn guessed_at_ms(&self, shard: ShardId) -> Option<u64> {
+        self.guessed_at_ms.get(&shard).copied()
     }
 
     /// The part of the cursor in `text` that is about `shards`, if it covers them.
@@ -33,9 +45,14 @@ impl StreamCursor {
         }
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| start.sum(body) == **sum)?;
-        let (first, events): (ShardId, Vec<u64>) = postcard::from_bytes(body).ok()?;
+        let (first, events, guessed_at_ms): (ShardId, Vec<u64>, _) =
+            postcard::from_bytes(body).ok()?;
         let skip = usize::from(shards.start.checked_sub(first)?);
-        Some(Self { events: events.get(skip..skip + shards.len())?.to_vec(), ..start })
+        Some(Self {
+            events: events.get(skip..skip + shards.len())?.to_vec(),
+            guessed_at_ms,
+            ..start
+        })
     }
 
     /// The last event seen on `shard`.
@@ -47,11 +64,13 @@ impl StreamCursor {
     pub fn advance(&mut self, shard: ShardId, event: u64) {
         let seen = &mut self.events[usize::from(shard - self.first)];
         *seen = event.max(*seen);
+        self.guessed_at_ms.remove(&shard);
     }
 
     /// What the reader is given.
     pub fn text(&self) -> String {
-        let mut bytes = postcard::to_stdvec(&(self.first, &self.events)).expect("only numbers");
+        let mut bytes = postcard::to_stdvec(&(self.first, &self.events, &self.guessed_at_ms))
+            .expect("only numbers");
         bytes.extend(self.sum(&bytes));
         BASE64_URL_SAFE_NO_PAD.encode(bytes)
     }
@@ -73,6 +92,15 @@ mod tests {
         assert_eq!(part(3..4), Some(vec![30]));
         assert_eq!(part(1..3), None);
         assert_eq!(part(4..6), None);
+    }
+
+    #[test]
+    fn a_guess_is_kept_until_its_shard_has_answered() {
+        let mut cursor = StreamCursor::new("a", 0, vec![0, 0]);
+        (0..2).for_each(|shard| cursor.mark_guess(shard, 7));
+        cursor.advance(0, 0);
+        let cursor = StreamCursor::parse(&cursor.text(), "a", 0..2).unwrap();
+        assert_eq!([0, 1].map(|shard| cursor.guessed_at_ms(shard)), [None, Some(7)]);
     }
 
     #[test]

@@ -4,10 +4,7 @@
 //! page a shard and falls behind in the shard's archive instead of in the gateway's memory. Every
 //! page is asked for by event number, which is the same under any leader, so none is skipped.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -15,7 +12,10 @@ use tollgate_client::{Client, PendingTracker};
 use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Node, Refusal, Reply, Request};
 
-use crate::api::{Code, Problem};
+use crate::{
+    api::{Code, Problem},
+    unix_ms,
+};
 
 /// The most feeds followed at once. A stream follows one for each shard that it covers.
 const FEEDS_MAX: usize = 2_048;
@@ -43,8 +43,8 @@ pub enum News {
 /// Where a reader begins on one shard.
 pub struct Start {
     pub cursor: Cursor,
-    /// When the gateway chose it, if no leader could say where to begin. It may then be too early.
-    pub guessed_at: Option<Instant>,
+    /// When a gateway chose it, in Unix time, if no leader could say. It may then be too early.
+    pub guessed_at_ms: Option<u64>,
 }
 
 /// Where a shard's feed ends now. Asking also checks the reader's token.
@@ -97,13 +97,21 @@ impl Feeds {
         &self,
         client: Client,
         shard: ShardId,
-        Start { cursor, guessed_at }: Start,
+        Start { cursor, guessed_at_ms }: Start,
         wallet: Option<WalletId>,
     ) -> impl Stream<Item = News> + use<> {
         let feeds = self.clone();
         let pending = PendingTracker::default();
-        let follower =
-            Follower { feeds, client, shard, cursor, guessed_at, wallet, pending, stalled: false };
+        let follower = Follower {
+            feeds,
+            client,
+            shard,
+            cursor,
+            guessed_at_ms,
+            wallet,
+            pending,
+            stalled: false,
+        };
         let pages = stream::unfold(follower, |mut follower| async {
             let (items, last) = follower.next_page().await;
             Some((stream::iter(items.into_iter().map(News::Item).chain([last])), follower))
@@ -122,7 +130,7 @@ struct Follower {
     shard: ShardId,
     cursor: Cursor,
     /// Set until the first page, if the start was a guess.
-    guessed_at: Option<Instant>,
+    guessed_at_ms: Option<u64>,
     wallet: Option<WalletId>,
     pending: PendingTracker,
     stalled: bool,
@@ -131,10 +139,11 @@ struct Follower {
 impl Follower {
     /// A guess may lie among events that were already forgotten, which the reader never asked for.
     /// Nothing that it did ask for can have been forgotten before a retention has passed. Half of
-    /// that leaves room for a leader whose clock is ahead.
+    /// that leaves room for clocks that differ.
     fn may_skip_forgotten_events(&self) -> bool {
         let retention = self.client.cluster().settings.retention().unwrap_or(Duration::MAX);
-        self.guessed_at.is_some_and(|at| at.elapsed() < retention / 2)
+        let age = |at_ms| Duration::from_millis(unix_ms().saturating_sub(at_ms));
+        self.guessed_at_ms.is_some_and(|at_ms| age(at_ms) < retention / 2)
     }
 
     async fn next_page(&mut self) -> (Vec<FeedItem>, News) {
@@ -150,7 +159,7 @@ impl Follower {
             }
             match page.map_err(Problem::from) {
                 Ok(page) => {
-                    (self.cursor, self.stalled, self.guessed_at) = (page.cursor, false, None);
+                    (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
                     let items = self.pending.complete(page.items, limit.into());
                     return (items, News::Through(page.cursor.event));
                 }

@@ -23,7 +23,13 @@ mod routes;
 mod survey;
 mod tokens;
 
-use std::{net::SocketAddr, num::NonZeroU32, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    num::NonZeroU32,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
@@ -133,6 +139,10 @@ pub async fn status(client: &Client) -> anyhow::Result<api::ClusterStatus> {
         status = survey().await;
     }
     status.map_err(|problem| anyhow::anyhow!(problem.detail))
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 impl Options {

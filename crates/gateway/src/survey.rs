@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use futures::{
@@ -148,7 +148,7 @@ impl Surveyor {
         let (refresher, node) = (caller.clone(), self.take_turn(&cluster));
         tokio::spawn(async move { refresher.refresh_cluster(node).await });
 
-        let at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let at_ms = crate::unix_ms();
         let replicas =
             join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();
         let mut survey = Survey { at_ms, replicas, checkpoint: None, finished: Instant::now() };

@@ -3,12 +3,7 @@
 //! Every message's `id` is a cursor that covers exactly what has been sent up to and including it,
 //! so a reader that resumes from the last `id` that it saw misses nothing and repeats nothing.
 
-use std::{
-    convert::Infallible,
-    ops::Range,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use axum::{
     extract::State,
@@ -37,7 +32,7 @@ use crate::{
     cursor::{START, StreamCursor},
     extract::{Caller, Query},
     feed::{self, News, Start},
-    tokens,
+    tokens, unix_ms,
 };
 
 /// How often the cursor is repeated, which also shows that the stream is alive.
@@ -88,7 +83,11 @@ pub async fn events(
     let room = gateway.feeds.reserve(shards.len())?;
     let starts = starts(&client, shards.clone(), resumed.as_ref(), from_start).await?;
     let events = starts.iter().map(|start| start.cursor.event).collect();
-    let feeds = shards.clone().zip(starts).map(|(shard, start)| {
+    let mut cursor = StreamCursor::new(&cluster.id, shards.start, events);
+    for (shard, start) in shards.clone().zip(&starts) {
+        start.guessed_at_ms.inspect(|&at_ms| cursor.mark_guess(shard, at_ms));
+    }
+    let feeds = shards.zip(starts).map(|(shard, start)| {
         gateway
             .feeds
             .follow(client.clone(), shard, start, wallet)
@@ -97,7 +96,7 @@ pub async fn events(
     });
     let reader = Reader {
         feeds: stream::select_all(feeds),
-        cursor: StreamCursor::new(&cluster.id, shards.start, events),
+        cursor,
         heartbeat: heartbeat(),
         wallet,
         types,
@@ -160,9 +159,11 @@ async fn starts(
             (None, Ok(end)) => end.event,
             (None, Err(_)) => feed::before_end(client, shard).await,
         };
-        let is_guess = end.is_err() && (from_start || resumed.is_none());
-        let cursor = Cursor { event, ..end.unwrap_or_default() };
-        Start { cursor, guessed_at: is_guess.then(Instant::now) }
+        let guessed_at_ms = match resumed {
+            Some(resumed) if !from_start => resumed.guessed_at_ms(shard),
+            Some(_) | None => end.is_err().then(unix_ms),
+        };
+        Start { cursor: Cursor { event, ..end.unwrap_or_default() }, guessed_at_ms }
     };
     Ok(join_all(shards.zip(ends).map(start)).await)
 }

@@ -131,7 +131,9 @@ async fn a_stream_that_is_opened_while_a_shard_is_gone_does_not_expire_when_it_r
     let dev = start(1.0).await;
     let (http, node) = (Http::new(&dev), Node { shard: 1, seat: 0 });
     dev.kill(node).await;
-    let streams = [http.events("").await, http.events("cursor=start").await];
+    let (first, from_start) = (http.events("").await, http.events("cursor=start").await);
+    let reconnected = http.events(&format!("cursor={}", first.last_id)).await;
+    let streams = [first, from_start, reconnected];
     let (paid, _) = dev.pay(alice, bob, 10, Tier::Fast).await;
     dev.resume(node).await;
     for mut events in streams {
