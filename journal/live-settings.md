@@ -19,7 +19,7 @@ An override beats the cluster file until it is reset, and `tollgate set` with no
 **Status no longer infers anything.** Each replica reports the settings that it goes by, and the gateway shows the leader's. The one figure for the
 whole cluster is the loosest among the shards, because that is the bound on what a revert can take.
 
-Only limits that a leader alone enforces can change: the caps, `window`, `wallets_max` and `checkpoint_interval_ms`. The timeouts of consensus cannot,
+Only limits that a leader alone enforces can change: the caps, `pending_timeout_ms`, `funds_wait_ms`, `window`, `wallets_max` and `checkpoint_interval_ms`. The timeouts of consensus cannot,
 because a leader's lease is sound only if its followers go by the same timeout as it does.
 
 Two details were easy to miss. Other shards hold allowances against `caps.incoming`, so lowering it must tell each of them at once. And a shard that is overloaded

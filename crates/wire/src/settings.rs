@@ -97,6 +97,8 @@ impl Settings {
         "caps.age_ms",
         "caps.depth",
         "caps.incoming",
+        "pending_timeout_ms",
+        "funds_wait_ms",
         "window",
         "wallets_max",
         "checkpoint_interval_ms",

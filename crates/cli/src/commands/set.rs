@@ -75,7 +75,8 @@ fn in_force(statuses: &[Result<Reply, Error>]) -> BTreeMap<String, Values> {
     let mut all = BTreeMap::<_, Values>::new();
     for reply in statuses {
         let Ok(Reply::Status(status)) = reply else { continue };
-        for (name, value) in status.settings.values() {
+        let window = Some(status.settings.window(statuses.len() as u16));
+        for (name, value) in (Settings { window, ..status.settings.clone() }).values() {
             let key = (value, status.overridden.contains(&name));
             all.entry(name).or_default().entry(key).or_default().push(status.node.shard);
         }

@@ -88,6 +88,7 @@ async fn set_changes_a_cap_with_no_restart_and_status_shows_only_what_is_enforce
     let refused = dev.client.ask(1, flawed).await.unwrap_err();
     assert!(matches!(refused.refusal(), Some(Refusal::Invalid(_))), "{refused}");
     dev.run("set --reset caps.amount").await.says(0, "caps.amount = 1000  (cluster file)");
+    dev.run("set --reset window").await.says(0, "window = 32768  (cluster file)");
     dev.run("set").await.says(0, "heartbeat_ms = ");
 }
 

@@ -136,7 +136,6 @@ impl Leader {
         settings: &Settings,
     ) -> Self {
         let (now, books) = (cx.now, cx.books);
-        let funds_wait = Duration::from_millis(settings.funds_wait_ms);
         let mut speculation = Speculation::new(term, limits(settings, books), books);
         let retention = Retention::new(now, settings, books, &mut speculation.effects.ops);
         Self {
@@ -147,7 +146,7 @@ impl Leader {
             speculation,
             desk: Desk::default(),
             waiting: Waiting::new(now, books.shards()),
-            roll: Roll::new(now, (books.shard(), books.shards()), funds_wait * ABSENT_AFTER_WAITS),
+            roll: Roll::new(now, (books.shard(), books.shards()), absent_after(settings)),
             rounds: Rounds::new(now, settings),
             links: Links::new(now, term, seats, books, settings),
             peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),
@@ -177,6 +176,7 @@ impl Leader {
     /// Goes by `settings` from now on. They differ from the last in the changeable ones at most.
     pub fn reconfigure(&mut self, cx: &Context, settings: Settings) {
         self.speculation.set_limits(limits(&settings, cx.books));
+        self.roll.set_patience(absent_after(&settings));
         if settings.caps.incoming != self.settings.caps.incoming {
             self.inlets = Inlets::new(settings.caps.incoming, cx.books.shards());
             self.links.peers().for_each(|peer| self.answer_probe(cx.now, peer));
@@ -525,6 +525,10 @@ fn limits(settings: &Settings, books: &Books) -> Limits {
         window: settings.window(books.shards()),
         pending_timeout: Duration::from_millis(settings.pending_timeout_ms),
     }
+}
+
+fn absent_after(settings: &Settings) -> Duration {
+    Duration::from_millis(settings.funds_wait_ms) * ABSENT_AFTER_WAITS
 }
 
 fn check_overrides(settings: &Settings, changes: &[(String, Option<u64>)]) -> Result<(), String> {

@@ -68,6 +68,11 @@ impl Roll {
         self.patience
     }
 
+    /// It counts from the next [`review`](Self::review) on.
+    pub fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
+    }
+
     fn member(&mut self, peer: ShardId) -> &mut Member {
         self.members[usize::from(peer)].as_mut().expect("a shard does not call itself")
     }

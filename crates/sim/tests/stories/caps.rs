@@ -86,6 +86,26 @@ stories! {
         pay alice bob 200 instant only  => refused by allowance
         pay alice bob 100 instant only  => tentative
     "
+    a_lowered_timeout_binds_the_pending_value_that_is_already_shown: "
+        fund alice 100
+        fund bob 1
+        isolate leader of alice
+        pay alice bob 80 instant        => tentative
+        wait 200ms
+        balance bob                     => final 1, pending 80, depends on alice:1
+        override pending_timeout_ms 100 for bob
+        balance bob                     => final 1
+    "
+    a_raised_wait_for_funds_outlasts_a_slow_commit: "
+        set caps.age_ms 5000
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        override funds_wait_ms 1000 for bob
+        stall alice towards bob for 1500ms
+        pay alice bob 80 fast           => debited
+        pay bob carol 50 safe           => completed
+    "
     without_a_link_there_is_no_allowance: "
         fund alice 100
         fund bob 1

@@ -17,7 +17,7 @@ use anyhow::{Result, bail, ensure};
 pub use args::Args;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::WalletId;
-use tollgate_wire::{Caps, Reply, Request, Settings};
+use tollgate_wire::{Reply, Request, Settings};
 
 use self::{
     args::Via,
@@ -69,21 +69,27 @@ async fn connect(args: &Args) -> Result<(Rig, Recording)> {
     ensure!(args.gateways.is_empty() || args.via == Via::Http, "--gateways needs --via http");
     // A replay is in memory already, so its history can be too.
     let (recorder, recording) = Recorder::start(args.history.as_deref(), args.replay.is_some())?;
-    let settings = Settings { caps: caps_in_force(&client).await, ..cluster.settings.clone() };
+    let settings = settings_in_force(&client).await;
     recorder.record(|| Record::Header(Header::new(cluster.shard_count(), &settings, false)));
     let gateways = if args.via == Via::Http { plan::gateways(args, &cluster) } else { Vec::new() };
     let (follows_hints, tick_us) = (!args.ignore_hints, args.tick_us);
     Ok((Rig { gateways, follows_hints, tick_us, ..Rig::new(client, options, recorder) }, recording))
 }
 
-/// The loosest caps that any leader enforces, or the cluster file's if none will say.
-async fn caps_in_force(client: &Client) -> Caps {
+/// The loosest caps and the longest timeout that any leader goes by, or the cluster file's if none
+/// will say.
+async fn settings_in_force(client: &Client) -> Settings {
     let replies = client.ask_all(Request::Status).await.into_iter();
-    let caps = replies.filter_map(|reply| match reply {
-        Ok(Reply::Status(status)) => Some(status.settings.caps),
+    let all = replies.filter_map(|reply| match reply {
+        Ok(Reply::Status(status)) => Some(status.settings),
         _ => None,
     });
-    caps.reduce(Caps::loosest).unwrap_or(client.cluster().settings.caps)
+    let loosest = all.reduce(|one, other| Settings {
+        caps: one.caps.loosest(other.caps),
+        pending_timeout_ms: one.pending_timeout_ms.max(other.pending_timeout_ms),
+        ..one
+    });
+    loosest.unwrap_or_else(|| client.cluster().settings.clone())
 }
 
 async fn set_up(args: &Args, rig: &Rig, accounts: &Arc<Accounts>) -> Result<Setup> {
