@@ -6,7 +6,7 @@
 
 use strum::EnumIter;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Caps, Request};
+use tollgate_wire::{Request, Settings};
 
 use crate::{
     agenda::{Agenda, FOREVER, MS, Micros, SECOND},
@@ -65,7 +65,7 @@ pub enum Fault {
     /// One seat and generation are given to two machines.
     Twin,
     HandOver,
-    /// An operator lowers one of a shard's caps, or puts it back.
+    /// An operator lowers one of a shard's caps or its timeout of lots, or puts it back.
     SetCap,
     Terminate,
 }
@@ -219,7 +219,7 @@ impl Nemesis {
                 world.operate(world.leader(node.shard).unwrap_or(id), Request::HandOver(to));
             }
             Fault::SetCap => {
-                let change = self.cap_change(world.shape.settings.caps);
+                let change = self.cap_change(&world.shape.settings);
                 world.operate(world.leader(node.shard).unwrap_or(id), Request::Set(vec![change]));
             }
             Fault::Terminate => world.terminate(id, lasting / 4),
@@ -230,8 +230,9 @@ impl Nemesis {
         made
     }
 
-    /// No cap rises above the cluster file's, since the history checker knows only those.
-    fn cap_change(&mut self, caps: Caps) -> (String, Option<u64>) {
+    /// No value rises above the cluster file's, since the history checker knows only those.
+    fn cap_change(&mut self, settings: &Settings) -> (String, Option<u64>) {
+        let caps = settings.caps;
         let (name, most) = self.dice.pick(&[
             ("caps.amount", caps.amount.0),
             ("caps.total", caps.total.0),
@@ -239,8 +240,10 @@ impl Nemesis {
             ("caps.age_ms", caps.age_ms),
             ("caps.depth", caps.depth.into()),
             ("caps.incoming", caps.incoming.0),
+            ("pending_timeout_ms", settings.pending_timeout_ms),
         ]);
-        (name.into(), self.dice.chance(0.7).then(|| self.dice.within(0..most.min(200) + 1)))
+        let least = u64::from(name == "pending_timeout_ms");
+        (name.into(), self.dice.chance(0.7).then(|| self.dice.within(least..most.min(200) + 1)))
     }
 
     fn storm(&mut self) -> Weather {

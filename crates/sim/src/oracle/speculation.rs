@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use tollgate_client::Checkpoint;
 use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId};
-use tollgate_wire::{Answer, Caps, Lot};
+use tollgate_wire::{Answer, Caps, Lot, Settings};
 
 use super::{Check, Oracle, ensure};
 use crate::{paths::Path, world::Host};
@@ -31,8 +31,9 @@ struct Acknowledged {
 /// One leader's term of office, on its own clock.
 pub struct Tenure {
     term: Term,
-    /// The caps that its books gave at the end of its last turn.
+    /// The caps and the timeout of lots that its books gave at the end of its last turn.
     caps: Caps,
+    timeout: Duration,
     /// What it has acknowledged and not seen committed; and when, if nothing held it back.
     exposed: Vec<(Transfer, Option<Instant>)>,
     /// The lots that it shows, and since when.
@@ -97,15 +98,15 @@ impl Oracle {
         depths.max().unwrap_or(0) + 1
     }
 
-    /// The caps in a host's books, with what an operator has overridden.
-    fn committed_caps(&self, host: &Host) -> Caps {
+    /// The settings with what an operator has overridden in a host's books.
+    fn committed_settings(&self, host: &Host) -> Settings {
         let books = host.replica().expect("it is running").books();
-        self.settings.with_overrides(books.overrides()).caps
+        self.settings.with_overrides(books.overrides())
     }
 
     /// The caps that held all through a host's turn, in which it may have applied a change.
     fn caps(&mut self, host: &Host) -> Caps {
-        let now = self.committed_caps(host);
+        let now = self.committed_settings(host).caps;
         self.observed(host).tenure.as_ref().map_or(now, |tenure| tenure.caps.loosest(now))
     }
 
@@ -142,10 +143,12 @@ impl Oracle {
     pub(super) fn check_lots(&mut self, host: &Host, now: Instant) -> Check {
         let replica = host.replica().expect("it is running");
         let term = replica.is_leader().then(|| replica.applied().term);
-        let timeout = Duration::from_millis(self.settings.pending_timeout_ms);
-        let (cap, caps) = (self.caps(host).incoming, self.committed_caps(host));
+        let Settings { caps, pending_timeout_ms, .. } = self.committed_settings(host);
+        let (cap, timeout) = (self.caps(host).incoming, Duration::from_millis(pending_timeout_ms));
         let (shown, mut tenure) = (replica.lots(), self.observed(host).tenure.take());
-        if let Some(Tenure { term, lots, .. }) = &mut tenure {
+        if let Some(Tenure { term, lots, timeout: earlier, .. }) = &mut tenure {
+            // Either may have been in force during the turn.
+            let timeout = timeout.min(*earlier);
             for (lot, since) in
                 lots.extract_if(.., |(old, _)| !shown.iter().any(|it| is_same(it, old)))
             {
@@ -156,7 +159,7 @@ impl Oracle {
             }
         }
         let Some(term) = term else { return Ok(()) };
-        let new = || Tenure { term, caps, exposed: Vec::new(), lots: Vec::new() };
+        let new = || Tenure { term, caps, timeout, exposed: Vec::new(), lots: Vec::new() };
         let mut tenure = tenure.filter(|tenure| tenure.term == term).unwrap_or_else(new);
 
         self.funding.showed((host.node.shard, term), &shown, self.tick);
@@ -177,7 +180,7 @@ impl Oracle {
         }
         // Lowering the cap withdraws nothing, so it binds only when another lot is shown.
         ensure!(incoming <= cap || !has_grown, "P9", "{host} shows {incoming} incoming");
-        self.observed(host).tenure = Some(Tenure { caps, ..tenure });
+        self.observed(host).tenure = Some(Tenure { caps, timeout, ..tenure });
         Ok(())
     }
 
