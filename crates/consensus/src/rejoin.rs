@@ -63,7 +63,8 @@ pub enum Mute {
 pub struct PeerSummary {
     /// The peers that have not reported lately.
     pub silent: Vec<Seat>,
-    /// Neither this replica nor any peer that has reported has ever held an entry.
+    /// Neither this replica nor any peer that has reported has ever held an entry, and no other
+    /// shard has told of a commit here.
     pub all_blank: bool,
     /// So many disks are in doubt that reports from every peer would not be enough.
     pub beyond_repair: bool,
@@ -258,7 +259,8 @@ impl Rejoin {
         };
         PeerSummary {
             silent: config.peers().filter(is_silent).collect(),
-            all_blank: last.index == 0 && self.reports().all(|report| report.last.index == 0),
+            all_blank: last.max(self.witnessed).index == 0
+                && self.reports().all(|report| report.last.index == 0),
             beyond_repair: self.is_beyond_repair(config),
             evidence: match (self.doubt, self.first_doubt) {
                 (Doubt::None, _) => None,

@@ -24,7 +24,7 @@ pub enum Trouble {
     DoubtedDisk { evidence: DiskEvidence, silent: Vec<Node> },
     /// Every peer answers, but most of the shard's disks are empty, copied or old.
     DoubtedMajority,
-    /// Its disk is empty, and no peer that it hears from has ever held an entry.
+    /// Its disk is empty, and nobody that it hears from knows of any entry in its shard.
     NeverFounded { silent: Vec<Node> },
     /// Another shard knows of a commit that no replica within reach has.
     MissingCommit { silent: Vec<Node> },

@@ -10,8 +10,9 @@ use std::{
 };
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use tollgate_ledger::Tier;
 use tollgate_local::State;
-use tollgate_wire::Node;
+use tollgate_wire::{Node, Reply, Request, Trouble};
 
 use crate::harness::{BINARY, Dev, Load, copy_folder, files_in, until};
 
@@ -150,4 +151,25 @@ async fn a_whole_shard_runs_out_of_room_and_carries_on_once_there_is_some() {
     nodes.into_iter().for_each(|node| allow(node, None));
 
     recovers(&dev, load).await;
+}
+
+/// To found it again would start its history afresh.
+#[tokio::test]
+async fn a_shard_that_has_lost_every_disk_is_not_called_new_if_another_has_seen_it_commit() {
+    let dev = Dev::start(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    dev.pay(alice, bob, 10, Tier::Safe).await;
+    let nodes = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    for node in nodes {
+        dev.kill(node).await;
+        fs::remove_dir_all(dev.dir_of(node)).unwrap();
+    }
+    for node in nodes {
+        dev.resume(node).await;
+    }
+    let trouble = async || match dev.client.ask_node(VICTIM, Request::Status).await {
+        Ok(Reply::Status(status)) => status.trouble,
+        _ => None,
+    };
+    until(trouble, |trouble| *trouble == Some(Trouble::DoubtedMajority)).await;
 }
