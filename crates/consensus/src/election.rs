@@ -2,8 +2,8 @@
 //!
 //! Followers notice a dead leader at nearly the same moment, so random timeouts alone often
 //! collide. Here they take turns by seat, counted from the leader's, with a little jitter. Whoever
-//! backs another's pre-vote holds back, but only once, so that a candidate who cannot win does not
-//! keep out one who can.
+//! backs another's pre-vote holds back, but only once unless it is backed in return, so that a
+//! candidate who hears nobody does not keep out one who can win.
 //!
 //! **No timer runs while a vote is on its way to disk.** Until it is there, and for as long as the
 //! count could then take, a voter neither stands nor grants a pre-vote. A candidate whose time is up
@@ -280,11 +280,16 @@ impl Election {
     pub fn try_yield(&mut self, now: Instant, seat: Seat, sync_time: Duration) -> bool {
         let yields = !std::mem::replace(&mut self.yielded[usize::from(seat)], true);
         if yields {
-            self.due = self.due.max(now + self.percent(50, 80));
+            self.hold_back(now);
             // Rivals who got it at once would split the term, and that costs another sync.
             self.backed = Some((seat, now + sync_time.min(self.timeout / 2)));
         }
         yields
+    }
+
+    /// Leaves a rival the time to win.
+    pub fn hold_back(&mut self, now: Instant) {
+        self.due = self.due.max(now + self.percent(50, 80));
     }
 
     /// One with a worse log than ours has found the leader gone, so our turn need not wait.
@@ -321,11 +326,13 @@ pub(crate) struct Tally {
     pub term: u64,
     pub kind: Ballot,
     granted: BySeat<bool>,
+    /// The peers with better claims whose own requests we have granted meanwhile.
+    rivals: BySeat<bool>,
 }
 
 impl Tally {
     pub fn new(term: u64, kind: Ballot) -> Self {
-        Self { term, kind, granted: BySeat::default() }
+        Self { term, kind, granted: BySeat::default(), rivals: BySeat::default() }
     }
 
     pub fn grant(&mut self, seat: Seat) {
@@ -335,6 +342,18 @@ impl Tally {
     /// Another process holds `seat` now, and what the last one granted no longer counts.
     pub fn forget(&mut self, seat: Seat) {
         self.granted[usize::from(seat)] = false;
+    }
+
+    pub fn note_rival(&mut self, seat: Seat) {
+        self.rivals[usize::from(seat)] = true;
+    }
+
+    /// Whether we and a better rival have granted each other's requests, so that both might stand.
+    pub fn is_crossed(&self) -> bool {
+        self.rivals
+            .iter()
+            .zip(&self.granted)
+            .any(|(is_rival, has_granted)| *is_rival && *has_granted)
     }
 
     pub fn has(&self, seat: Seat) -> bool {

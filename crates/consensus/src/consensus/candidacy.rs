@@ -48,6 +48,9 @@ impl Consensus {
             }
             self.seek_pre_votes(Ballot::Trial);
         }
+        if self.pre_votes.take_if(|it| it.is_crossed()).is_some() {
+            self.election.hold_back(now);
+        }
         if let Some(pre_votes) = self.pre_votes.take_if(|it| it.is_won(&self.config)) {
             self.stand(match pre_votes.kind {
                 Ballot::HandoverTrial(recalls) | Ballot::Handover(recalls) => {
@@ -149,6 +152,9 @@ impl Consensus {
         let answer = PreVote { term, granted, sync_time: has_synced.then_some(sync_time) };
         self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
+        if let Some(ours) = self.pre_votes.as_mut().filter(|_| granted && their_claim_is_better) {
+            ours.note_rival(from);
+        }
         let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
         if is_outranked && !self.is_willing() {
             // We will not stand with our better log, so the candidate must learn of it to copy it.

@@ -28,9 +28,10 @@ impl Consensus {
         let has_leader = self.leader().is_some();
         let patience = if has_leader { LONG_SYNC } else { self.config.election_timeout };
         let sync_time = self.node.writer.sync_time(self.now, patience);
-        if sync_time > patience {
+        let is_stalled = self.leadership.as_ref().is_some_and(|it| it.is_stalled());
+        if sync_time > patience || (is_stalled && self.node.synced().index < self.commit_index()) {
             Some(WaitingFor::Disk(sync_time))
-        } else if self.leadership.as_ref().is_some_and(|it| it.is_stalled()) {
+        } else if is_stalled {
             let is_late = |&seat: &Seat| self.node.progress(seat).matched < self.last_index();
             let late = Vec::from_iter(peers().filter(is_late));
             (!late.is_empty()).then_some(WaitingFor::Followers(late))

@@ -207,3 +207,16 @@ fn a_slow_leader_that_reaches_only_a_bare_majority_gives_way_too() {
     load(&mut shard, ms(5000));
     assert!(shard.leader().is_some_and(|leader| leader != 0), "{}", shard.describe());
 }
+
+/// Both have long been asking, and have used up their one chance of being given way to.
+#[test]
+fn rivals_that_get_the_last_pre_vote_at_the_same_instant_do_not_split_the_term() {
+    for seed in 0..100 {
+        let mut shard = five(seed);
+        [0, 1].into_iter().for_each(|id| shard.crash(id));
+        shard.act(4, |process, now| process.consensus.hold_elections(now + ms(60_000)));
+        shard.pause(4, ms(1500 + seed));
+        shard.commit();
+        assert_eq!(shard.process(4).consensus.term(), 2, "seed {seed}");
+    }
+}
