@@ -76,6 +76,8 @@ pub(crate) struct Election {
     yielded: BySeat<bool>,
     /// The last of them, and until when nobody else gets our pre-vote.
     backed: Option<(Seat, Instant)>,
+    /// Until when each peer with a better claim than ours may hold a pre-vote of ours.
+    rivals: BySeat<Option<Instant>>,
     overslept: bool,
 }
 
@@ -111,6 +113,7 @@ impl Election {
             last_leader: None,
             yielded: BySeat::default(),
             backed: None,
+            rivals: BySeat::default(),
             overslept: false,
         }
     }
@@ -287,6 +290,16 @@ impl Election {
         yields
     }
 
+    /// We have granted a pre-vote to `seat`, whose claim is better. It keeps that until its next turn.
+    pub fn note_rival(&mut self, now: Instant, seat: Seat) {
+        self.rivals[usize::from(seat)] = Some(now + self.timeout / 2);
+    }
+
+    /// Whether one of our `pre_votes` is from a better rival that holds ours, so that both might stand.
+    pub fn is_crossed(&self, now: Instant, pre_votes: &Tally) -> bool {
+        (0..).zip(self.rivals).any(|(seat, until)| Some(now) < until && pre_votes.has(seat))
+    }
+
     /// Leaves a rival the time to win.
     pub fn hold_back(&mut self, now: Instant) {
         self.due = self.due.max(now + self.percent(50, 80));
@@ -326,13 +339,11 @@ pub(crate) struct Tally {
     pub term: u64,
     pub kind: Ballot,
     granted: BySeat<bool>,
-    /// The peers with better claims whose own requests we have granted meanwhile.
-    rivals: BySeat<bool>,
 }
 
 impl Tally {
     pub fn new(term: u64, kind: Ballot) -> Self {
-        Self { term, kind, granted: BySeat::default(), rivals: BySeat::default() }
+        Self { term, kind, granted: BySeat::default() }
     }
 
     pub fn grant(&mut self, seat: Seat) {
@@ -342,18 +353,6 @@ impl Tally {
     /// Another process holds `seat` now, and what the last one granted no longer counts.
     pub fn forget(&mut self, seat: Seat) {
         self.granted[usize::from(seat)] = false;
-    }
-
-    pub fn note_rival(&mut self, seat: Seat) {
-        self.rivals[usize::from(seat)] = true;
-    }
-
-    /// Whether we and a better rival have granted each other's requests, so that both might stand.
-    pub fn is_crossed(&self) -> bool {
-        self.rivals
-            .iter()
-            .zip(&self.granted)
-            .any(|(is_rival, has_granted)| *is_rival && *has_granted)
     }
 
     pub fn has(&self, seat: Seat) -> bool {

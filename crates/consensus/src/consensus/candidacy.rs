@@ -48,7 +48,7 @@ impl Consensus {
             }
             self.seek_pre_votes(Ballot::Trial);
         }
-        if self.pre_votes.take_if(|it| it.is_crossed()).is_some() {
+        if self.pre_votes.take_if(|it| self.election.is_crossed(now, it)).is_some() {
             self.election.hold_back(now);
         }
         if let Some(pre_votes) = self.pre_votes.take_if(|it| it.is_won(&self.config)) {
@@ -152,8 +152,8 @@ impl Consensus {
         let answer = PreVote { term, granted, sync_time: has_synced.then_some(sync_time) };
         self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
-        if let Some(ours) = self.pre_votes.as_mut().filter(|_| granted && their_claim_is_better) {
-            ours.note_rival(from);
+        if granted && their_claim_is_better {
+            self.election.note_rival(self.now, from);
         }
         let gives_way = granted && (self.pre_votes.is_none() || their_claim_is_better);
         if is_outranked && !self.is_willing() {
