@@ -59,7 +59,8 @@ The first version passed every scenario that we had thought of, and failed 12 of
 And we took office in the poll and not on the last vote, which cost every new term a second sync before its first payment.
 
 **What remains.** With syncs of a second, each leader or candidate that is lost costs about 3 s. Two unruly replicas that win
-and vanish in turn can therefore still take a shard past 10 s, though it then commits.
+and vanish in turn can therefore still take a shard past 10 s, though it then commits. Of the last 32,000 seeds of the
+liveness check, about half of which make a run, one did so: an outsider with a slower disk ended a term just before it was won.
 
 ## What this taught
 

@@ -163,6 +163,7 @@ impl Election {
         (self.loyal_until, self.last_leader) = (now + self.loyalty(), Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
         (self.first_voted_at, self.patience) = (None, Duration::ZERO);
+        self.rivals = BySeat::default();
         (self.yielded, self.overslept) = (BySeat::default(), false);
     }
 
