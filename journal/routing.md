@@ -28,6 +28,11 @@ sixteen floods a second.
 The simulator found one gap. The cluster file spread between shards only over live links, so a shard could not answer
 if its one way back led to a seat that had moved. A flood now carries the file, at most every three seconds.
 
+It also found that a leader which loses half its messages, and still keeps its followers, could take over ten seconds to
+finish the three floods, since one lost flood meant starting again a second later. With the simulator bent towards such leaders,
+12 of 3,000 seeds failed. Keeping the old detour and knocking along it left 4. Repeating the reply four times a second,
+for as long as the other leader has lately been heard, left none. Both trials also repeated a link's unanswered probe.
+
 ## On real sockets
 
 Twenty shards of five ran with TLS as five machines on loopback, under 1,000 transfers a second. The kernel then

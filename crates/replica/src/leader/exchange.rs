@@ -464,11 +464,13 @@ impl Leader {
             match state.probed_at {
                 _ if !open || state.halted => {}
                 Some(at) if cx.now >= at + ANSWER_TIMEOUT => self.drop_link(cx.now, peer),
+                // One lost frame is no reason to give a link up.
+                Some(_) => self.links.send(cx.now, peer, Priority::Awaited, [Item::Probe]),
                 None if cx.now >= state.heard_at + if owes { ANSWER_TIMEOUT } else { idle } => {
                     (state.probed_at, state.withdrew) = (Some(cx.now), false);
                     self.links.send(cx.now, peer, Priority::Awaited, [Item::Probe]);
                 }
-                _ => {}
+                None => {}
             }
             if open && self.roll.is_owed(cx.now, peer) && !self.peer(peer).halted {
                 self.call_roll(cx.now, peer);

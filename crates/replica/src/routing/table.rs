@@ -17,8 +17,11 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(250);
 /// The first outlasts a failover. The second outlasts the start of a cluster, when all links are down.
 const REQUEST_AFTER: Duration = Duration::from_secs(1);
 const REQUEST_IDLE_AFTER: Duration = Duration::from_secs(5);
-/// The most requests in one review. A flood makes followers open connections, which takes work.
-const REQUESTS_MAX: usize = 4;
+/// For how long after a leader's flood our reply is repeated at every review, while the link is down.
+/// That leader is alive, so it may be only lost messages that keep us apart.
+const REPLY_FOR: Duration = Duration::from_secs(3);
+/// The most floods in one review. A flood makes followers open connections, which takes work.
+const FLOODS_MAX: usize = 4;
 /// How often a flood for one shard carries the cluster file, which may be large.
 const CLUSTER_INTERVAL: Duration = Duration::from_secs(3);
 /// How often the direct path is tried while a detour is in use.
@@ -48,6 +51,8 @@ pub(crate) struct RouteTable {
     review_at: Instant,
     /// For each link that is down: since when, or when a route was last looked for.
     down_since: BTreeMap<ShardId, Instant>,
+    /// For each shard whose leader has lately sent us a flood: when, and by which path.
+    heard: BTreeMap<ShardId, (Instant, Route)>,
     /// When each shard was last sent the cluster file.
     cluster_sent_at: BTreeMap<ShardId, Instant>,
     detours: BTreeMap<ShardId, Detour>,
@@ -55,8 +60,8 @@ pub(crate) struct RouteTable {
 
 impl RouteTable {
     pub fn new(now: Instant, node: Node, term: Term) -> Self {
-        let (down_since, cluster_sent_at, detours) = Default::default();
-        Self { node, term, floods: 0, review_at: now, down_since, cluster_sent_at, detours }
+        let (down_since, heard, cluster_sent_at, detours) = Default::default();
+        Self { node, term, floods: 0, review_at: now, down_since, heard, cluster_sent_at, detours }
     }
 
     /// The shards that are reached through relays.
@@ -86,6 +91,7 @@ impl RouteTable {
             return;
         }
         self.review_at = now + REVIEW_INTERVAL;
+        self.heard.retain(|_, (at, _)| now < *at + REPLY_FOR);
         let mut overdue = Vec::new();
         for shard in (0..cluster.shard_count()).filter(|&shard| shard != self.node.shard) {
             let Peer { leader, has_escrow } = peer(shard);
@@ -99,13 +105,20 @@ impl RouteTable {
                 // A link that has needed a detour is likely to need another.
                 let is_urgent = has_escrow || self.detours.contains_key(&shard);
                 let due = since + if is_urgent { REQUEST_AFTER } else { REQUEST_IDLE_AFTER };
+                let due = if self.heard.contains_key(&shard) { since } else { due };
                 overdue.extend((due <= now).then_some((due, shard)));
             }
         }
         overdue.sort_unstable();
-        for &(_, shard) in overdue.iter().take(REQUESTS_MAX) {
-            self.detours.remove(&shard);
-            self.begin_flood(now, cluster, shard, Step::Request, out);
+        for &(_, shard) in overdue.iter().take(FLOODS_MAX) {
+            let step = match self.heard.get(&shard) {
+                Some((_, path)) => Step::Reply(path.clone()),
+                None => {
+                    self.detours.remove(&shard);
+                    Step::Request
+                }
+            };
+            self.begin_flood(now, cluster, shard, step, out);
         }
         for detour in self.detours.values_mut().filter(|detour| detour.ping_at <= now) {
             detour.ping_at = now + PING_INTERVAL;
@@ -127,6 +140,7 @@ impl RouteTable {
         if self.detours.get(&origin.shard).is_some_and(|detour| detour.term > term) {
             return None;
         }
+        self.heard.insert(origin.shard, (now, path.clone()));
         let route = match step {
             Step::Request => {
                 self.begin_flood(now, cluster, origin.shard, Step::Reply(path), out);
@@ -143,9 +157,11 @@ impl RouteTable {
             }
             Step::Confirmation(route) => route,
         };
-        self.detours.remove(&origin.shard);
+        let before = self.detours.remove(&origin.shard);
         if route.has_relays() {
-            tracing::warn!(leader = %origin, %route, "cannot reach a leader directly; using relays");
+            if before.is_none() {
+                tracing::warn!(leader = %origin, %route, "cannot reach a leader directly; using relays");
+            }
             self.detours.insert(origin.shard, Detour { to: origin, term, route, ping_at: now });
         }
         Some(term)

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tollgate_wire::{Placement, Settings, Shard};
 
 use super::*;
-use crate::message::Body;
+use crate::{PeerMessage, message::Body};
 
 fn cluster(shards: usize) -> Cluster {
     let seat = Placement::first("m", 1);
@@ -116,4 +116,22 @@ fn a_leader_that_has_lost_every_link_looks_for_each_in_turn() {
     let requests = requests(|_| Peer { leader: None, has_escrow: true });
     assert_eq!(requests[..63], Vec::from_iter(1..64));
     assert_eq!(requests.len(), 9 * 16, "sixteen a second, from the second second on");
+}
+
+#[test]
+fn a_reply_is_repeated_for_a_while_if_the_link_stays_down() {
+    let (start, cluster, mut out) = (Instant::now(), cluster(2), Vec::new());
+    let mut table = RouteTable::new(start, node("0.0"), 1);
+    let (path, step) = (route("1.0 1.1 0.0"), Step::Request);
+    let request = Discovery { target: 0, id: (1, 1), path, step, cluster: None };
+    table.handle_discovery(start, &cluster, node("1.0"), request, &mut out);
+    for ms in 1..10_000 {
+        let down = |_| Peer { leader: None, has_escrow: false };
+        table.poll(start + Duration::from_millis(ms), &cluster, down, &mut out);
+    }
+    let replies = out.iter().filter(|(to, PeerMessage(body))| {
+        *to == node("1.0")
+            && matches!(body, Body::Routing(RoutingMessage::Discovery(it)) if matches!(it.step, Step::Reply(_)))
+    });
+    assert_eq!(replies.count(), 1 + 3 * 4);
 }
