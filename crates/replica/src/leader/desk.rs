@@ -203,6 +203,13 @@ impl Desk {
         })
     }
 
+    /// Takes note that a transfer's debit has committed, and tells nobody yet.
+    fn note_debit(&mut self, id: &TransferId) {
+        if let Some(file) = self.files.get_mut(id) {
+            (file.tentative, file.credit, file.debited) = (None, None, true);
+        }
+    }
+
     /// Tells a committed status to those waiting. Says whether somebody awaits its credit.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
         let Entry::Occupied(mut entry) = self.files.entry(transfer.id.clone()) else {
@@ -436,8 +443,14 @@ impl Leader {
 
     /// A debit has committed. Says whether somebody is waiting for its credit.
     pub(super) fn posted(&mut self, cx: &mut Context, transfer: &Transfer) -> bool {
-        let crosses = transfer.payee().is_some_and(|payee| cx.books.remote(payee).is_some());
-        self.desk.tell(cx, transfer, if crosses { Status::Debited } else { Status::Completed })
+        match transfer.payee().and_then(|payee| cx.books.remote(payee)) {
+            None => self.desk.tell(cx, transfer, Status::Completed),
+            Some(peer) if self.peers[usize::from(peer)].awaits_first_contact() => {
+                self.desk.note_debit(&transfer.id);
+                true
+            }
+            Some(_) => self.desk.tell(cx, transfer, Status::Debited),
+        }
     }
 
     /// A rejection or a revert has committed.

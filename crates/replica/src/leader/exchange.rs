@@ -29,6 +29,8 @@ use crate::{Context, message::Body};
 
 /// How long a link may owe us an answer before it is probed, and a probe before it is given up.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a new leader looks for another shard before it acknowledges debits towards it anyway.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a link that owes us nothing may be silent before it is probed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least time between two requests for a larger allowance.
@@ -75,6 +77,10 @@ pub(super) struct Peer {
     /// The last receipt written by an earlier leader, and the last put on the present link.
     inherited: u64,
     queued: u64,
+    /// Set until the peer first answers in this term, or this time has come. It may have counted this
+    /// shard as absent, and would reject a spend of money that it has not heard of. So until then no
+    /// client is told `debited` of a payment to it.
+    first_contact_by: Option<Instant>,
     /// The last of the peer's receipts that a client is waiting for.
     awaited: u64,
     report_owed: bool,
@@ -102,6 +108,7 @@ impl Peer {
         Self {
             inherited: channel.sent.sequence,
             queued: channel.sent.sequence,
+            first_contact_by: Some(now + FIRST_CONTACT_TIMEOUT),
             awaited: 0,
             report_owed: false,
             strain_owed: false,
@@ -120,6 +127,10 @@ impl Peer {
 
     pub fn owe_strain(&mut self) {
         self.strain_owed = true;
+    }
+
+    pub fn awaits_first_contact(&self) -> bool {
+        self.first_contact_by.is_some()
     }
 
     pub fn is_halted(&self) -> bool {
@@ -165,6 +176,9 @@ impl Leader {
             self.links.change(peer, |link| link.handle(cx.now, self.term, from.seat, message));
         if let Some((seat, reply)) = reaction.reply {
             cx.out.peers.push((Node { seat, ..from }, Body::Link(reply).into()));
+        }
+        if reaction.is_new_term {
+            self.roll.expect_back(cx.now, peer);
         }
         if reaction.open {
             self.open_link(cx, peer);
@@ -338,6 +352,7 @@ impl Leader {
                     let state = self.peer(peer);
                     (state.answered, state.heard_at, state.probed_at) = (link, now, None);
                     self.speculation.outlet_mut(peer).allow(allowance);
+                    self.acknowledge_debits(cx, peer);
                 }
                 Item::Allowance(..) => {}
                 Item::Ask(wanted) => {
@@ -384,6 +399,19 @@ impl Leader {
     pub(super) fn confirm_queries(&mut self, cx: &Context, peer: ShardId, through: u64) {
         while let Some(query) = self.peer(peer).unconfirmed.pop(through) {
             self.answer_query(cx, peer, query, true);
+        }
+    }
+
+    /// Ends the wait for the first contact with `peer`, and tells the debits that it has held back.
+    fn acknowledge_debits(&mut self, cx: &mut Context, peer: ShardId) {
+        let state = &mut self.peers[usize::from(peer)];
+        if state.first_contact_by.take().is_some() {
+            let settled = state.inherited.max(self.speculation.outlet(peer).reported());
+            let receipts = cx.books.channel(peer).after(settled);
+            for escrowed in receipts.filter(|each| each.receipt.refund.is_none() && !each.refunded)
+            {
+                self.desk.tell(cx, &escrowed.receipt.transfer, Status::Debited);
+            }
         }
     }
 
@@ -447,13 +475,17 @@ impl Leader {
         if sequence <= self.speculation.outlet(peer).reported() {
             Some(Status::Completed)
         } else {
-            (sequence > self.peers[usize::from(peer)].inherited).then_some(Status::Debited)
+            let state = &self.peers[usize::from(peer)];
+            (sequence > state.inherited && !state.awaits_first_contact()).then_some(Status::Debited)
         }
     }
 
     /// Probes the links that have gone quiet, and gives up those that do not answer.
-    pub(super) fn tend_peers(&mut self, cx: &Context) {
+    pub(super) fn tend_peers(&mut self, cx: &mut Context) {
         for peer in self.links.peers() {
+            if self.peer(peer).first_contact_by.is_some_and(|limit| cx.now >= limit) {
+                self.acknowledge_debits(cx, peer);
+            }
             let unreported =
                 self.speculation.outlet(peer).reported() < cx.books.channel(peer).sent.sequence;
             let (open, live) = (self.links.link(peer).is_open(), self.is_live(peer));

@@ -53,6 +53,8 @@ pub(crate) struct Frame {
 /// What to do about a message.
 #[derive(Default)]
 pub(super) struct Reaction {
+    /// The peer has a leader that we had not heard from.
+    pub is_new_term: bool,
     /// Open a new link to the peer.
     pub open: bool,
     /// Show the peer that our link is there.
@@ -152,7 +154,7 @@ impl Link {
         from: Seat,
         message: LinkMessage,
     ) -> Reaction {
-        let mut reaction = Reaction::default();
+        let (mut reaction, known_term) = (Reaction::default(), self.peer_term);
         match message {
             LinkMessage::Knock(theirs) if theirs >= self.peer_term => {
                 reaction.open = self.meet(from, theirs);
@@ -180,6 +182,7 @@ impl Link {
             }
             _ => {}
         }
+        reaction.is_new_term = self.peer_term > known_term;
         if reaction.open {
             self.number += 1;
             self.state = State::Open { next_frame: 0 };

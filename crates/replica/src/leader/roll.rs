@@ -7,7 +7,8 @@
 //!
 //! A call costs two frames a shard, so one serves all who wait, and calls have a budget. A shard that
 //! has long owed an answer is *absent*, and nobody waits for it: one that is down must not keep the
-//! others from rejecting overdrafts.
+//! others from rejecting overdrafts. It stops being absent as soon as a new leader of it is heard
+//! from, and that leader acknowledges no payment to this shard before it has tried to be heard.
 
 use std::time::{Duration, Instant};
 
@@ -125,6 +126,11 @@ impl Roll {
         self.member(peer).silent_since.get_or_insert(now);
     }
 
+    /// `peer` has a new leader, which has as long to answer as if its shard had never been away.
+    pub fn expect_back(&mut self, now: Instant, peer: ShardId) {
+        self.member(peer).silent_since = Some(now);
+    }
+
     /// Whether `peer` owes an answer to a call that is due to be repeated.
     pub fn is_owed(&mut self, now: Instant, peer: ShardId) -> bool {
         let member = self.member(peer);
@@ -145,6 +151,19 @@ impl Roll {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_absent_shard_is_waited_for_again_before_its_new_leader_has_answered() {
+        let (start, patience) = (Instant::now(), Duration::from_secs(1));
+        let (mut roll, now) = (Roll::new(start, (0, 2), patience), start + 2 * patience);
+        roll.review(now);
+        assert!(roll.covers(now));
+        roll.expect_back(now, 1);
+        roll.review(now);
+        assert!(!roll.covers(now));
+        roll.review(now + patience);
+        assert!(roll.covers(now));
+    }
 
     #[test]
     fn a_flood_of_overdrafts_costs_a_thousand_calls_a_second_at_most() {

@@ -68,4 +68,42 @@ stories! {
         pay alice bob 80 fast          => debited
         pay bob carol 50 safe          => completed
     "
+    a_new_leader_looks_for_the_payees_shard_before_it_says_debited: "
+        fund alice 100
+        stop shard of bob
+        kill leader of alice
+        balance alice                  => final 100
+        send alice bob 80 fast
+        heard alice:1                  => nothing
+        send alice bob 80 fast as 1
+        heard alice:1                  => nothing
+        balance alice                  => final 20
+        wait 600ms
+        heard alice:1                  => debited
+        send alice bob 10 fast
+        heard alice:2                  => debited
+    "
+}
+
+/// Bob's shard has given up on Alice's, whose new leader tries two dead seats before it finds his.
+#[test]
+fn the_first_payment_of_a_shard_that_is_back_can_be_spent_at_once() {
+    for away_ms in (3_000..4_000).step_by(50) {
+        tollgate_sim::tell(&format!(
+            "
+            five seats
+            fund alice 100
+            fund bob 1
+            fund carol 1
+            stop seat 0 of bob
+            stop seat 1 of bob
+            stop shard of alice
+            pay bob carol 50 safe          => rejected, insufficient_funds
+            wait {away_ms}ms
+            restart shard of alice
+            pay alice bob 80 fast          => debited
+            pay bob carol 50 safe          => completed
+            "
+        ));
+    }
 }
