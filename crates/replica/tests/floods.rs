@@ -41,6 +41,7 @@ struct CountingArchive {
     inner: MemoryArchive,
     calls: Cell<usize>,
     events: Cell<usize>,
+    finds: Cell<usize>,
 }
 
 impl Archive for CountingArchive {
@@ -57,6 +58,7 @@ impl Archive for CountingArchive {
     }
 
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
+        self.finds.update(|finds| finds + 1);
         self.inner.find(mark, id)
     }
 
@@ -319,6 +321,25 @@ fn a_flood_of_openings_keeps_out_neither_payments_nor_its_own_revocation() {
     (0..50).for_each(|_| leader.turn());
     for number in [revocation, opening, payment] {
         assert!(leader.answers.iter().any(|answer| answer.1 == number && answer.2.is_ok()));
+    }
+}
+
+/// Each refusal gives the next resend its turn, and must not cost a look at all the others.
+#[test]
+fn a_flood_of_resends_of_a_payment_that_waits_in_vain() {
+    let (mut leader, resends) = (Leader::start(Scope::Transfer), 2_000);
+    let mut overdraft = pay("short", BOB, Tier::Safe);
+    if let Request::Submit { transfer, after, .. } = &mut overdraft {
+        transfer.amount = Amount(1 << 50);
+        after.push(TransferId { wallet: wallet(AWAY), ..id("funding") });
+    }
+    leader.answers.clear();
+    leader.replica.archive().finds.take();
+    leader.flood(&overdraft, resends);
+    while leader.answers.len() < resends {
+        leader.turn();
+        let finds = leader.replica.archive().finds.get();
+        assert!(finds < 10 * resends, "{finds} searches for {resends} resends");
     }
 }
 

@@ -16,8 +16,10 @@ use super::{
 };
 use crate::Context;
 
-/// Once a poll has visited this many waiting transfers, it leaves the other lines to the next.
+/// How many waiting transfers one poll visits. Each funding that one names counts as another.
 const REVIEW_STEP_MAX: usize = 1_024;
+/// How many of those who had joined a refused transfer are served. The others are told to ask again.
+const JOINED_SERVED_MAX: usize = 8;
 
 /// The end of a transfer's admission.
 enum Decision {
@@ -121,9 +123,11 @@ impl Leader {
                 cx.counters.refused += 1;
                 cx.out.answer(submission.sender.caller, Err(refusal));
                 // The ID is free again. A resend that had joined now has a turn of its own.
-                for watcher in self.desk.abandon(&transfer.id) {
+                let mut joined = self.desk.abandon(&transfer.id);
+                for watcher in joined.by_ref().take(JOINED_SERVED_MAX) {
                     self.answer_inquiry(cx, transfer.id.clone(), watcher);
                 }
+                joined.for_each(|watcher| cx.out.answer(watcher.caller, Err(Refusal::Undecided)));
             }
         }
     }
@@ -136,18 +140,20 @@ impl Leader {
         self.roll.review(cx.now);
         let mut visited = 0;
         while visited < REVIEW_STEP_MAX
-            && let Some((wallet, waiters)) = self.waiting.begin_review(cx.now)
+            && let Some(wallet) = self.waiting.begin_step(cx.now)
         {
-            visited += waiters.len();
             let mut awaits_lots = false;
-            for waiter in waiters {
+            while visited < REVIEW_STEP_MAX
+                && let Some(waiter) = self.waiting.visit(wallet)
+            {
+                visited += 1 + waiter.submission.after.len();
                 awaits_lots |=
                     self.review(cx, waiter) == Some(Delay::Blocked(Obstacle::PendingFunds));
             }
             if awaits_lots {
                 self.waiting.hurry_lots(cx.now, wallet, self.speculation.lots_of(wallet));
             }
-            self.waiting.end_review(wallet);
+            self.waiting.end_step(cx.now, wallet);
         }
         self.send_queries(cx);
         let links = &self.links;

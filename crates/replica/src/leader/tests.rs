@@ -91,6 +91,41 @@ fn overdrafts_leave_room_for_other_wallets_for_other_callers_and_for_funded_paym
 }
 
 #[test]
+fn a_long_line_is_reviewed_in_steps_and_keeps_its_order_between_them() {
+    let payment = |id: &str, to: &str, amount| Transfer {
+        id: id.parse().unwrap(),
+        kind: Kind::Payment(to.parse().unwrap()),
+        amount: Amount(amount),
+    };
+    lead(&Op::Open(vec!["2".parse().unwrap(), "4".parse().unwrap()]), |leader, cx| {
+        let pay = |leader: &mut Leader, cx: &mut Context, transfer: &Transfer| {
+            leader.submit(cx, caller(0), transfer.clone(), Tier::Safe, false, Vec::new()).unwrap();
+        };
+        let salaries: Vec<_> = (0..5_000).map(|n| payment(&format!("2:{n}"), "4", 1)).collect();
+        salaries.iter().for_each(|salary| pay(leader, cx, salary));
+        // The money arrives when a review has got part of the way along the line.
+        leader.review_waiting(cx);
+        let funding = Transfer { kind: Kind::Issue, ..payment("2:funding", "2", 5_000) };
+        pay(leader, cx, &funding);
+
+        let mut paid = Vec::new();
+        for turn in 0..100 {
+            cx.now += Duration::from_millis(1);
+            pay(leader, cx, &payment(&format!("2:later{turn}"), "4", 1));
+            leader.review_waiting(cx);
+            let ops = std::mem::take(&mut leader.speculation.effects.ops);
+            assert!(ops.len() < 1_100, "one turn decided {} transfers", ops.len());
+            paid.extend(ops.into_iter().map(|op| match op {
+                Op::Post(transfer, _) => transfer,
+                other => panic!("{other:?} was proposed"),
+            }));
+        }
+        assert_eq!(paid.len(), 1 + salaries.len());
+        assert!(salaries.iter().all(|salary| paid.contains(salary)));
+    });
+}
+
+#[test]
 fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
     let ids = |numbers: &[u64]| numbers.iter().copied().filter_map(WalletId::new).collect();
     lead(&Op::Open(ids(&[2, 4])), |leader, cx| {

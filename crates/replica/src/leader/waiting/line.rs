@@ -3,6 +3,9 @@
 //! Each claims its amount if the wallet's expected money, less the claims before it, covers that.
 //! One that could not be paid anyway claims nothing, so an overdraft holds up nobody. A later
 //! transfer may take only what is unclaimed.
+//!
+//! A review visits every waiter once. On a long line it takes several steps, in different turns of
+//! the leader, so that a flood of overdrafts does not hold up the payments of other wallets.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +21,13 @@ const PAUSE_EACH: Duration = Duration::from_micros(20);
 const PAUSE_MAX: Duration = Duration::from_millis(20);
 
 pub(super) struct Line {
-    waiters: VecDeque<Waiter>,
+    /// The front of the line: those that the review under way has visited, and that wait on.
+    visited: VecDeque<Waiter>,
+    /// The rest of the line, and how many of them that review has yet to visit.
+    rest: VecDeque<Waiter>,
+    unvisited: usize,
+    /// During a step of a review, the line seems to end at the waiter that is being visited.
+    is_in_step: bool,
     /// The claims of the first so many waiters.
     claims: Claims,
     pub fundings: Fundings,
@@ -57,7 +66,10 @@ impl Claims {
 impl Line {
     pub fn new(now: Instant) -> Self {
         Self {
-            waiters: VecDeque::with_capacity(1),
+            visited: VecDeque::with_capacity(1),
+            rest: VecDeque::with_capacity(1),
+            unvisited: 0,
+            is_in_step: false,
             claims: Claims::NONE,
             fundings: Fundings::default(),
             has_news: false,
@@ -67,13 +79,18 @@ impl Line {
     }
 
     pub fn push(&mut self, waiter: Waiter) {
-        self.waiters.push_back(waiter);
+        if self.is_in_step { &mut self.visited } else { &mut self.rest }.push_back(waiter);
     }
 
     pub fn remove(&mut self, id: &TransferId) -> Option<Waiter> {
-        let place = self.waiters.iter().position(|waiter| waiter.submission.transfer.id == *id)?;
+        let is_it = |waiter: &Waiter| waiter.submission.transfer.id == *id;
         self.claims = Claims::NONE;
-        self.waiters.remove(place)
+        if let Some(place) = self.visited.iter().position(is_it) {
+            return self.visited.remove(place);
+        }
+        let place = self.rest.iter().position(is_it)?;
+        self.unvisited -= usize::from(place < self.unvisited);
+        self.rest.remove(place)
     }
 
     /// What is left of the `expected` money after every claim.
@@ -82,30 +99,44 @@ impl Line {
         if !(self.claims.holds_from..self.claims.holds_below).contains(&expected) {
             self.claims = Claims::NONE;
         }
-        for waiter in self.waiters.range(self.claims.counted..) {
+        let rest = self.rest.range(..if self.is_in_step { 0 } else { self.rest.len() });
+        for waiter in self.visited.iter().chain(rest).skip(self.claims.counted) {
             self.claims.count(waiter, expected);
         }
         Amount(expected.saturating_sub(self.claims.total) as u64)
     }
 
-    /// Takes out all the waiters. If there is news, each of them is due.
-    pub fn begin_review(&mut self, now: Instant) -> VecDeque<Waiter> {
-        let mut waiters = std::mem::take(&mut self.waiters);
-        self.waiters.reserve_exact(waiters.len());
-        if std::mem::take(&mut self.has_news) {
-            waiters.iter_mut().for_each(|waiter| waiter.retry_at = now);
+    /// Goes on with the review under way, or begins one. If there is news, every waiter is due in it.
+    pub fn begin_step(&mut self, now: Instant) {
+        if self.unvisited == 0 && self.visited.is_empty() {
+            self.unvisited = self.rest.len();
+            if std::mem::take(&mut self.has_news) {
+                self.rest.iter_mut().for_each(|waiter| waiter.retry_at = now);
+            }
         }
+        self.is_in_step = true;
         self.claims = Claims::NONE;
-        self.due = None;
-        self.paused_until = now + PAUSE_MAX.min(PAUSE_EACH * waiters.len() as u32);
-        waiters
     }
 
-    pub fn next_retry(&self) -> Option<Instant> {
-        self.waiters.iter().map(|waiter| waiter.retry_at).min()
+    pub fn visit(&mut self) -> Option<Waiter> {
+        self.unvisited = self.unvisited.checked_sub(1)?;
+        self.rest.pop_front()
     }
 
-    pub fn into_waiters(self) -> VecDeque<Waiter> {
-        self.waiters
+    /// Says when the next step is wanted, unless nobody waits any more.
+    pub fn end_step(&mut self, now: Instant) -> Option<Instant> {
+        self.is_in_step = false;
+        if self.unvisited > 0 {
+            return Some(now);
+        }
+        self.visited.append(&mut self.rest);
+        std::mem::swap(&mut self.visited, &mut self.rest);
+        self.paused_until = now + PAUSE_MAX.min(PAUSE_EACH * self.rest.len() as u32);
+        let retry_at = self.rest.iter().map(|waiter| waiter.retry_at).min()?;
+        Some(if self.has_news { now } else { retry_at })
+    }
+
+    pub fn into_waiters(self) -> impl Iterator<Item = Waiter> {
+        self.visited.into_iter().chain(self.rest)
     }
 }

@@ -23,7 +23,7 @@ mod fundings;
 mod line;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::BTreeSet,
     time::{Duration, Instant},
 };
 
@@ -204,12 +204,17 @@ impl Waiting {
         self.queries.pop()
     }
 
-    /// Empties the next line that is due. Each waiter must be given in turn to [`Self::keep`] or
-    /// to [`Self::leave`], so that it is tried against the claims of those before it alone.
-    pub fn begin_review(&mut self, now: Instant) -> Option<(WalletId, VecDeque<Waiter>)> {
+    /// Begins or resumes the review of the next line that is due, until [`Self::end_step`].
+    pub fn begin_step(&mut self, now: Instant) -> Option<WalletId> {
         let &(_, wallet) = self.agenda.first().filter(|(due, _)| *due <= now)?;
-        self.agenda.pop_first();
-        Some((wallet, self.line(wallet).begin_review(now)))
+        self.line(wallet).begin_step(now);
+        Some(wallet)
+    }
+
+    /// Takes out the next waiter, so that it is tried against the claims of those before it alone.
+    /// It must be given to [`Self::keep`] or to [`Self::leave`] before another is taken.
+    pub fn visit(&mut self, wallet: WalletId) -> Option<Waiter> {
+        self.line(wallet).visit()
     }
 
     pub fn keep(&mut self, waiter: Waiter) {
@@ -221,11 +226,13 @@ impl Waiting {
         submission
     }
 
-    pub fn end_review(&mut self, wallet: WalletId) {
-        if let Some(retry_at) = self.line(wallet).next_retry() {
-            self.schedule(wallet, retry_at);
-        } else if let Some(due) = self.lines.remove(&wallet).and_then(|line| line.due) {
-            self.agenda.remove(&(due, wallet));
+    pub fn end_step(&mut self, now: Instant, wallet: WalletId) {
+        let line = self.line(wallet);
+        let (due, next) = (line.due.take(), line.end_step(now));
+        due.map(|due| self.agenda.remove(&(due, wallet)));
+        match next {
+            Some(next) => self.schedule(wallet, next),
+            None => _ = self.lines.remove(&wallet),
         }
     }
 
