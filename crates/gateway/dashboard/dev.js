@@ -59,10 +59,11 @@ async function stageCascade() {
   try {
     const [a, b, c, d, e] = wallets;
     const paid = [];
-    for (const [from, to, amount] of [[a, b, 80], [b, c, 50], [c, d, 20], [b, e, 10]]) {
+    // Pending value is spent only while it is fresh, so no payment comes long after its funding.
+    for (const [from, to, amount] of [[a, b, 80], [b, c, 50], [b, e, 10], [c, d, 20]]) {
       paid.push(await pay({ key: newKey(), from, to, amount, tier: "instant", downgrade: false }));
     }
-    location.hash = paid[2].id;
+    location.hash = paid[3].id;
     for (const { id, ticket } of paid) if (ticket) await get(`transfers/${id}?wait=safe&ticket=${ticket}`);
     return `Shard ${shard}'s leader was cut off, and what it had accepted unwound. The shard is healed.`;
   } finally {
