@@ -57,6 +57,31 @@ budget of its own, shared out by token, connection and wallet. The first version
 A plain transfer pays two lookups in the table of lines, which is usually empty. At 60,000 transfers a second on two shards, the replicas' CPU time
 for each was 17.3, 10.9 and 10.6 µs before, and 13.9, 10.7 and 11.2 µs after. The machine was busy, so that shows only that the cost is small.
 
+That bounded the memory, and a review found that the time was still unbounded. A line was reviewed whole in one turn of the leader, and each refusal
+looked at every resend that had joined it. A review now takes steps of 1,024 visits, and a refusal serves eight of those who had joined and tells
+the others to ask again. These are another caller's instant payments over HTTP, on a busy machine, while three connections flood their shard:
+
+| the flood | before, p50 and p99 | now |
+|---|---|---|
+| Overdrafts of one wallet | 2.1 and 20 ms | 0.8 and 5.6 ms |
+| The same, each naming eight fundings | 20 and 43 ms | 3.3 and 11 ms |
+| Resends of one payment whose funding's shard is down | 6.4 and 13 ms | 0.7 and 5.1 ms |
+
+## A shard that has just come back
+
+The payee's leader stops waiting for a shard that has been silent for a second. That shard's next leader did not know this, and could answer `debited`
+before it had found the payee's leader. A spend was then rejected, though both shards were up and could reach each other. A story with two dead seats on the
+payee's shard showed it at one of twenty timings. 115,000 salaries that were each spent at once, while leaders were killed and paused, had not.
+
+| option | verdict |
+|---|---|
+| Greet every seat of every shard at once | It only narrows the race, and costs a new leader 315 connections at 64 shards of 5 |
+| Ask the absent shard again before each rejection | Nothing says how long to wait for a shard that is most likely still down |
+| Make the payment wait for the link before it is accepted | A backlog would fill the room for waiting payments, and be refused |
+| **Commit the debit, and hold back only the answer** | Chosen. It is given when the payee's shard first answers, or after half a second |
+
+The payee's leader in turn waits for a shard again as soon as it hears of a new leader there, and not only once that has answered a roll call.
+
 ## More of the same kind
 
 - An offer that was not shown as pending value was forgotten: when its lot timed out, when it was beyond the cap, and when the payee's shard had a new leader
