@@ -113,7 +113,7 @@ impl Server {
                 | Incoming::PeerLost(node)
                 | Incoming::PeerGone(node, _)
                     if is_cut_off(node) => {}
-                Incoming::Peer(node, message) => self.replica.handle_peer(now, node, message),
+                Incoming::Peer(node, message) => self.replica.handle_peer(now, node, *message),
                 Incoming::PeerLost(node) => self.replica.handle_peer_lost(now, node),
                 Incoming::PeerGone(node, generation) => {
                     self.replica.handle_peer_gone(now, node, generation);

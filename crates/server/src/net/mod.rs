@@ -66,7 +66,8 @@ impl<M: Serialize + DeserializeOwned> Message for M {}
 /// What a turn brings.
 #[derive(Debug, PartialEq)]
 pub enum Incoming<M> {
-    Peer(Node, M),
+    /// Boxed, because a message is twice the size of a call, and every call would be copied at that size.
+    Peer(Node, Box<M>),
     /// Its last connection was closed or reset.
     PeerLost(Node),
     /// There is no connection with it, and a dial was refused: nothing listens at the address

@@ -72,7 +72,7 @@ impl Shardlet {
     }
 
     fn run_until_heard(&mut self, seat: usize, from: u8, text: &str) {
-        let expected = Incoming::Peer(node(from), text.to_owned());
+        let expected = Incoming::Peer(node(from), Box::new(text.to_owned()));
         self.run_until(|all| all.received[seat].contains(&expected));
     }
 
@@ -180,7 +180,7 @@ fn one_connection_carries_both_directions_in_order() {
         let texts = ["first".to_owned(), "long".repeat(1 << 20), "last".to_owned()];
         texts.iter().for_each(|text| all.send(1, 0, text));
         all.run_until_heard(0, 1, "last");
-        assert!(all.received[0] == texts.map(|text| Incoming::Peer(node(1), text)));
+        assert!(all.received[0] == texts.map(|text| Incoming::Peer(node(1), Box::new(text))));
         all.send(0, 1, "answer");
         all.run_until_heard(1, 0, "answer");
         // The other is the one by which seat 0 dialled back.
