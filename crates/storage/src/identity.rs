@@ -19,7 +19,7 @@ use crate::{
 pub(crate) const IDENTITY: &str = "identity";
 
 /// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 3;
+const FORMAT: u32 = 4;
 const TITLE: &str = "Tollgate data folder, format ";
 
 pub(crate) struct Identity {
