@@ -62,14 +62,16 @@ impl Cluster {
         self.id == other.id && identity(self) == identity(other)
     }
 
-    /// This copy, with all that is newer in `other`. Where the counters are equal, this one stands.
+    /// This copy, with all that is newer in `other`. Where the counters are equal this one stands,
+    /// except that a removal outranks a new address, which a dead machine may take without knowing.
     ///
     /// # Panics
     /// If they are not of the [same cluster](Self::is_same_cluster). Both must have been checked.
     #[must_use]
     pub fn merged(&self, other: &Self) -> Self {
         assert!(self.is_same_cluster(other), "only copies of one cluster file can be merged");
-        let is_newer = |name: &str| other.machine_version(name) > self.machine_version(name);
+        let rank = |copy: &Self, name: &str| (copy.machine_version(name), copy.has_removed(name));
+        let is_newer = |name: &str| rank(other, name) > rank(self, name);
         let mut merged = self.clone();
         let seats = merged.shards.iter_mut().flat_map(|shard| &mut shard.seats);
         for (ours, theirs) in seats.zip(other.shards.iter().flat_map(|shard| &shard.seats)) {

@@ -117,6 +117,14 @@ fn a_newcomer_is_believed_only_with_its_shards_seal_and_never_from_a_removed_mac
 }
 
 #[test]
+fn a_removed_machine_stays_out_though_it_is_started_at_another_address() {
+    let given = edited(&first(), |file| file.machines[0].host.push_str(".new"));
+    let on_a = first().restarted_with(&given, "a").unwrap();
+    assert!(on_a.merged(&replaced()).has_removed("a"));
+    assert!(replaced().merged(&on_a).has_removed("a"));
+}
+
+#[test]
 fn changes_that_collide_leave_a_file_that_can_be_read() {
     let mut base = first();
     base.add_machine(machine("f"));
