@@ -43,7 +43,8 @@ argument is at the top of `crates/consensus/src/roster.rs`.
 
 A clone of a whole volume shows no evidence, and makes no claim. Nothing that it says can give it away, but only one process answers at
 the seat's address. So a replica dials each new process of its shard back before it reads from it. That also keeps out an old copy while the real
-machine is down, which comparing two callers would not. It costs one idle connection for each pair in a shard. What is left is a traceless clone at the same address,
+machine is down, which comparing two callers would not. It costs one idle connection for each pair in a shard. And two replicas no longer talk
+if only one can dial the other, because a caller that cannot be dialled looks just like a clone. What is left is a traceless clone at the same address,
 where no peer reaches both.
 
 ## Missed moves
@@ -59,6 +60,11 @@ An empty disk has no secret at all, and the simulator left one stranded after al
 - `status` with an old file called moved replicas down.
 - An interrupted `replace`, run again, could finish without waiting for the replicas that it had already moved.
 - A leader that had missed the move of another shard's leader had nobody to tell it. A follower that redirects it now does.
+- A review on real processes with TLS found four more:
+  - `replace` without `--with`, run again, said "Done" while a replica that it had moved was still down.
+  - A machine that learnt of its own new ports was told to keep its live folders only "until" they served.
+  - A removal and a dead machine's new address could get the same version, and that machine then never exited. The removal now wins.
+  - A machine at a new host had a gateway that no client accepted, and nothing could renew its certificate. `tollgate certify` does.
 - Two operators do pick the same port when they move seats to one machine at once. We let that stop one replica and not the cluster, and running the move again repairs it.
 
 ## What this class of defect taught

@@ -19,6 +19,8 @@
 //!    acknowledgment strikes the earlier holder out. What it helped to commit before then is below
 //!    the floor.
 //!
+//! An operator's `trust-disk` waives step 3, and with it this argument.
+//!
 //! A clone that shows no sign of being one makes no claim, and is taken for a restart. The server
 //! deals with that, by hearing only the process that listens at the seat's address.
 

@@ -89,7 +89,17 @@ impl Host {
             names.join(", "),
         );
         if let Some(secrets) = &launch.secrets {
-            SecretsDir::new(secrets).replica(&launch.machine)?;
+            let secrets = SecretsDir::new(secrets);
+            secrets.replica(&launch.machine)?;
+            let machine = cluster.machine(&launch.machine).expect("it was just found");
+            // If the file cannot be read the gateway says so, and the replicas run all the same.
+            if secrets.gateway_names_host(machine).is_ok_and(|names| !names) {
+                tracing::warn!(
+                    "the gateway's certificate is not for {}, so clients will refuse it; make a new \
+                     one with `tollgate certify`",
+                    machine.host,
+                );
+            }
         }
         let supervisor = Supervisor::new().context("cannot start the supervisor")?;
         Ok(Self {
@@ -264,6 +274,10 @@ impl Host {
         join_all(moved.iter().map(|node| self.replicas[node].terminate())).await;
         for node in moved {
             self.replicas.remove(&node);
+            if revised.generation(node) == self.cluster.generation(node) {
+                tracing::info!("replica {node} restarts on another port, with the same folder");
+                continue;
+            }
             let data = self.folder().replica(&self.cluster, node);
             tracing::info!(
                 "replica {node} has moved; keep {} until `tollgate status` shows that it serves",
@@ -304,8 +318,10 @@ impl Launch {
             known.revision + 1,
         );
         let cluster = known.restarted_with(given, &self.machine)?;
-        let hosts = |file: &Cluster| file.machine(&self.machine).map(|it| it.host.clone());
-        if cluster.settings != given.settings || hosts(&cluster) != hosts(given) {
+        let is_overruled = |node| {
+            cluster.generation(node) == given.generation(node) && cluster.has_moved(node, given)
+        };
+        if cluster.settings != given.settings || cluster.nodes().any(is_overruled) {
             tracing::warn!(
                 "the cluster file is an old copy, so its settings and addresses are ignored; to \
                  change them, edit a copy of {}, which is up to date",

@@ -110,10 +110,31 @@ impl Reshaper {
         Ok(())
     }
 
+    /// Waits for the replicas that an interrupted command may have left to catch up: those that
+    /// have been moved, are on a machine that is up, and do not serve.
+    pub async fn finish_moves(&mut self) -> Result<()> {
+        for machine in self.destinations(None).await? {
+            let mut nodes = placement::nodes_on(&self.cluster, &machine.name);
+            nodes.retain(|&node| self.cluster.generation(node) > Some(0));
+            let statuses = survey::statuses(&self.client, nodes.clone()).await;
+            for status in statuses.iter().filter(|status| status.role != Role::Rejoining) {
+                nodes.retain(|&node| node != status.node);
+            }
+            for node in &nodes {
+                (self.say)(format!(
+                    "Replica {node} has moved to {}, and does not serve yet.",
+                    machine.name
+                ));
+            }
+            self.move_seats(nodes, Some(&machine.name)).await?;
+        }
+        Ok(())
+    }
+
     /// Says that the folder which `node` had `before` is no longer needed. Its replacement must have
     /// been seen to catch up.
     fn release_folder(&self, node: Node, before: &Cluster) {
-        if generation(&self.cluster, node) > generation(before, node) {
+        if self.cluster.generation(node) > before.generation(node) {
             let folder = Folder::new("").replica(before, node);
             let machine = &before.machine_of(node).expect("it was checked").name;
             let folder = folder.display();
@@ -144,7 +165,7 @@ impl Reshaper {
         self.refresh().await?;
         results.into_iter().collect::<Result<()>>()?;
         // A leader may have stopped just after it answered, and its successor not yet know.
-        let is_unheard = |now: &Cluster, node| generation(now, node) == generation(&before, node);
+        let is_unheard = |now: &Cluster, node| now.generation(node) == before.generation(node);
         while movers.iter().any(|&node| is_unheard(&self.cluster, node)) {
             sleep(POLL).await;
             self.refresh().await?;
@@ -274,10 +295,6 @@ impl Reshaper {
         let nodes = self.cluster.nodes().filter(|node| node.shard == shard);
         survey::statuses(&self.client, nodes).await
     }
-}
-
-fn generation(cluster: &Cluster, node: Node) -> u32 {
-    cluster.placement(node).expect("it was checked").generation
 }
 
 /// Whether `tollgate up` runs there, which its gateway shows.

@@ -35,8 +35,8 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     })?;
     let mut saved_cluster = SavedCluster::read(dir);
     let cluster = saved_cluster.combine(given, &placement.machine)?;
-    if cluster.placement(node).map(|latest| latest.generation) != Some(placement.generation) {
-        log_departure(&cluster, node);
+    if cluster.generation(node) != given.generation(node) {
+        log_departure(given, &cluster, node);
         return Ok(None);
     }
     let tls = tls(options, &cluster)?;

@@ -150,7 +150,7 @@ impl Server {
         info!(revision = new.revision, "the cluster file has been revised");
         let has_moved = new.has_moved(node, old);
         if has_moved {
-            log_departure(new, node);
+            log_departure(old, new, node);
         } else {
             self.network.reconfigure(Instant::now(), new.clone());
         }
@@ -207,10 +207,17 @@ impl Server {
     }
 }
 
-/// Says why this process no longer serves as `node`.
-pub fn log_departure(cluster: &Cluster, node: Node) {
-    let (host, port) = cluster.address(node).expect("the cluster has that seat");
-    info!("this seat has moved to {host}:{port}; keep this data folder until that replica serves");
+/// Says why a process that was started by the file `old` no longer serves as `node`.
+pub fn log_departure(old: &Cluster, new: &Cluster, node: Node) {
+    let (host, port) = new.address(node).expect("the cluster has that seat");
+    if new.generation(node) == old.generation(node) {
+        // It may be restarted there, with this very folder.
+        info!("this replica now belongs at {host}:{port}");
+    } else {
+        info!(
+            "this seat has moved to {host}:{port}; keep this data folder until that replica serves"
+        );
+    }
 }
 
 /// Everything on the shard waits for a leader's turn, so a long one is worth a line in the log.

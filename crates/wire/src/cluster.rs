@@ -164,6 +164,11 @@ impl Cluster {
         self.shards.get(usize::from(node.shard))?.seats.get(usize::from(node.seat))
     }
 
+    /// How often a replica's seat has moved, if there is such a replica.
+    pub fn generation(&self, node: Node) -> Option<u32> {
+        self.placement(node).map(|placement| placement.generation)
+    }
+
     /// The machine with this name.
     pub fn machine(&self, name: &str) -> Option<&Machine> {
         self.machines.iter().find(|machine| machine.name == name)

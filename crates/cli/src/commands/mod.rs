@@ -2,6 +2,7 @@
 
 mod audit;
 mod backup;
+mod certify;
 mod dev;
 mod drill;
 mod export;
@@ -70,6 +71,8 @@ pub enum Command {
     Move(relocate::MoveArgs),
     /// Move every replica off a machine, and take it out of the cluster
     Replace(relocate::ReplaceArgs),
+    /// Make new certificates for machines whose hosts have changed
+    Certify(certify::Args),
     /// Let a replica that cannot reach its peers go by its own disk
     TrustDisk(trust_disk::Args),
     /// Make trouble for a shard of a dev cluster
@@ -117,6 +120,7 @@ impl Command {
             Self::Export(args) => light(export::run(args)),
             Self::Move(args) => light(relocate::run_move(args)),
             Self::Replace(args) => light(relocate::replace(args)),
+            Self::Certify(args) => certify::run(args),
             Self::TrustDisk(args) => light(trust_disk::run(args)),
             Self::Fault(args) => light(fault::run(args)),
             Self::Bench(args) => light(async { bench::run(&args).await.map(Exit::unless) }),

@@ -59,7 +59,7 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
     common
         .reshape(async |reshaper| {
             if reshaper.cluster().has_removed(&machine) {
-                return Ok(());
+                return reshaper.finish_moves().await;
             }
             reshaper.machine(&machine)?;
             let mut to = None;
@@ -73,6 +73,7 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
                 reshaper.move_seats(nodes_on(reshaper.cluster(), to), Some(to)).await?;
             }
             reshaper.move_seats(nodes_on(reshaper.cluster(), &machine), to.as_deref()).await?;
+            reshaper.finish_moves().await?;
             reshaper.remove_machine(&machine).await
         })
         .await
@@ -108,7 +109,7 @@ impl Common {
             (&machine.name, file.display().to_string(), " --insecure");
         if reshaper.cluster().root_token_hash.is_some() {
             let dir = self.secrets.clone().unwrap_or_else(|| file.with_file_name("secrets"));
-            SecretsDir::new(&dir).add_machine(reshaper.cluster(), machine)?;
+            SecretsDir::new(&dir).certify(reshaper.cluster(), machine)?;
             let dir = dir.display();
             (files, flags) = (format!("{files}, {dir}/ca.pem and {dir}/machines/{name}/"), "");
         }

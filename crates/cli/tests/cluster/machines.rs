@@ -297,8 +297,15 @@ async fn old_files_old_copies_and_wrong_folders_harm_no_other_machine() {
     let host = &mut moved.machines.iter_mut().find(|it| it.name == "c").unwrap().host;
     *host = format!("{}.200", host.rsplit_once('.').unwrap().0);
     write_cluster(&dir.join("cluster.toml"), &moved).unwrap();
+    let mut new_c = Daemon::start(site.command("up --machine c --dir c2"));
+    new_c.prints("tollgate certify").await;
+    new_c.stop(Signal::TERM).await;
+    site.run("certify").await.says(0, "Give c secrets/machines/c/");
     let _new_c = Daemon::start(site.command("up --machine c --dir c2"));
     site.healthy().await;
+    let url = format!("https://{}", moved.machine("c").unwrap().gateway());
+    let options = site.options();
+    until(async || ask_gateway(&url, "/v1/status", None, &options).await.is_ok(), |&ok| ok).await;
     site.run("up --machine c --dir c --cluster first.toml").await.says(1, "an old copy");
 
     site.healthy().await;
@@ -354,4 +361,51 @@ async fn a_machines_seats_are_shared_among_the_others() {
     site.run("status --check").await.says(0, "9 of 9 replicas up");
     let told = load.finish().await;
     assert_eq!((told.reverted(), told.errors), (0, vec![]));
+}
+
+#[tokio::test]
+async fn an_interrupted_replace_that_is_run_again_waits_for_the_replicas_that_it_had_moved() {
+    for with in ["", "--with a"] {
+        let (mut site, load) = Site::found().await;
+        // Their replicas and gateways run on, but they start no new replica.
+        let signal_hosts = |signal| ["a", "b"].map(|name| site.machines[name].signal(signal));
+        signal_hosts(Signal::STOP);
+        let replace = format!("replace c {with}");
+        let first = Daemon::start(site.command(&replace));
+        until(async || nodes_on(&site.cluster(), "c"), Vec::is_empty).await;
+        first.stop(Signal::KILL).await;
+        site.run(&format!("{replace} --timeout 2s")).await.says(1, "took too long");
+
+        signal_hosts(Signal::CONT);
+        site.run(&replace).await.says(0, "Done");
+        site.run("status").await.says(0, "9 of 9 replicas up");
+        assert_eq!(site.machines.get_mut("c").unwrap().ended().await, Some(0));
+        load.finish().await;
+    }
+}
+
+#[tokio::test]
+async fn a_machine_that_missed_its_own_change_of_ports_is_not_told_to_give_up_its_folders() {
+    let (mut site, load) = Site::found().await;
+    let dir = site.scratch.path().to_owned();
+    site.stop("a", Signal::TERM).await;
+    let mut edited = Cluster { revision: 2, ..site.cluster() };
+    let seats = edited.shards.iter_mut().flat_map(|shard| &mut shard.seats);
+    seats.filter(|seat| seat.machine == "a").for_each(|seat| seat.port += 100);
+    write_cluster(&dir.join("cluster.toml"), &edited).unwrap();
+    fs::rename(dir.join("a"), dir.join("before")).unwrap();
+    site.up("a", "");
+    site.healthy().await;
+    site.stop("a", Signal::TERM).await;
+
+    fs::remove_dir_all(dir.join("a")).unwrap();
+    fs::rename(dir.join("before"), dir.join("a")).unwrap();
+    site.up("a", "--cluster first.toml");
+    site.machines.get_mut("a").unwrap().prints("restarts on another port").await;
+    site.healthy().await;
+    for node in nodes_on(&edited, "a") {
+        let log = fs::read_to_string(dir.join(format!("a/logs/replica-{node}.log"))).unwrap();
+        assert!(!log.contains("keep this data folder until"), "{log}");
+    }
+    load.finish().await;
 }

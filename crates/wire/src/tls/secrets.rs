@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! ca.pem                        public: every machine and every client
-//! ca.key                        the operator alone, and only to add a machine
+//! ca.key                        the operator alone, and only for a new machine or host
 //! machines/NAME/replica.pem     that machine alone: a certificate and its key
 //! machines/NAME/gateway.pem     likewise
 //! ```
@@ -21,8 +21,9 @@ use rcgen::{
 };
 use rustls::{
     ServerConfig,
-    client::{WebPkiServerVerifier, danger::ServerCertVerifier},
-    pki_types::UnixTime,
+    client::{WebPkiServerVerifier, danger::ServerCertVerifier, verify_server_name},
+    pki_types::{ServerName, UnixTime},
+    server::ParsedCertificate,
 };
 
 use super::{Identity, REPLICA, ReplicaTls, TlsError, provider, replica_name, roots};
@@ -124,15 +125,35 @@ impl SecretsDir {
         super::client_config(&self.ca_pem()?)
     }
 
-    /// Gives a machine that joins later its certificates, unless it has them. Needs `ca.key`.
-    pub fn add_machine(&self, cluster: &Cluster, machine: &Machine) -> Result<(), TlsError> {
-        if !self.0.join(machine_folder(&machine.name)?).exists() {
+    /// Whether the certificate of a machine's gateway is for the host that it has now.
+    pub fn gateway_names_host(&self, machine: &Machine) -> Result<bool, TlsError> {
+        let path = self.0.join(machine_folder(&machine.name)?).join(GATEWAY_IDENTITY);
+        let Identity { chain, .. } = Identity::from_pem(&read(&path)?)?;
+        let own = chain.first().ok_or(rustls::Error::NoCertificatesPresented)?;
+        let own = ParsedCertificate::try_from(own)?;
+        let host = ServerName::try_from(machine.host.as_str());
+        Ok(host.is_ok_and(|host| verify_server_name(&own, &host).is_ok()))
+    }
+
+    /// Gives a machine its certificates if it has none, or a new one for its gateway if its host has
+    /// changed. Returns whether it made any, for which it needs `ca.key`.
+    pub fn certify(&self, cluster: &Cluster, machine: &Machine) -> Result<bool, TlsError> {
+        let folder = self.0.join(machine_folder(&machine.name)?);
+        let is_new = !folder.exists();
+        let is_due = is_new || !self.gateway_names_host(machine)?;
+        if is_due {
             let key = KeyPair::from_pem(&String::from_utf8_lossy(&read(&self.0.join(CA_KEY))?))?;
             let mut secrets = Secrets { files: Vec::new() };
             secrets.issue(&Issuer::new(authority(cluster), key), machine)?;
-            secrets.write(&self.0)?;
+            if is_new {
+                secrets.write(&self.0)?;
+            } else {
+                let (_, text) = secrets.files.pop().expect("the gateway's comes last");
+                let path = folder.join(GATEWAY_IDENTITY);
+                replace_private(&path, &text).map_err(|error| TlsError::Unwritable(path, error))?;
+            }
         }
-        self.replica(&machine.name).map(drop)
+        self.replica(&machine.name).map(|_| is_due)
     }
 }
 
@@ -180,6 +201,15 @@ fn write_private(path: &Path, text: &str) -> io::Result<()> {
     let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()
+}
+
+fn replace_private(path: &Path, text: &str) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    if draft.exists() {
+        fs::remove_file(&draft)?;
+    }
+    write_private(&draft, text)?;
+    fs::rename(draft, path)
 }
 
 /// Not the library's default, P-384: `ring` has no fast code for that curve, and a burst of

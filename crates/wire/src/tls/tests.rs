@@ -111,11 +111,26 @@ fn nothing_of_another_cluster_is_accepted() {
 fn a_machine_can_be_added_later_and_needs_only_its_own_keys() {
     let (dir, secrets) = secrets();
     let old = secrets.replica("a").unwrap();
-    secrets.add_machine(&cluster(), &machine("c")).unwrap();
+    secrets.certify(&cluster(), &machine("c")).unwrap();
     fs::remove_file(dir.path().join("ca.key")).unwrap();
     fs::remove_dir_all(dir.path().join("machines/a")).unwrap();
     let peer = shake(secrets.replica("c").unwrap().dial, replica_name(None), old.accept).unwrap();
     assert!(is_replica_on(&peer, "c"));
+}
+
+#[test]
+fn a_machine_with_a_new_host_gets_a_new_certificate_for_its_gateway_alone() {
+    let (dir, secrets) = secrets();
+    let replica_pem = || fs::read(dir.path().join("machines/a/replica.pem")).unwrap();
+    let (before, moved) = (replica_pem(), Machine { host: "a.test".into(), ..machine("a") });
+    assert!(secrets.gateway_names_host(&machine("a")).unwrap());
+    assert!(!secrets.gateway_names_host(&moved).unwrap());
+    for is_new in [true, false] {
+        assert_eq!(secrets.certify(&cluster(), &moved).unwrap(), is_new);
+    }
+    let gateway = Arc::new(secrets.gateway("a").unwrap());
+    shake(secrets.client().unwrap(), "a.test".try_into().unwrap(), gateway).unwrap();
+    assert_eq!(replica_pem(), before);
 }
 
 #[test]

@@ -45,7 +45,7 @@ async fn only_the_replica_certificate_of_its_machine_speaks_for_a_seat() {
     // Another authority, though the same in ID, machines and all else.
     Secrets::generate(dev.cluster()).unwrap().write(&theirs).unwrap();
     let other = Machine { name: "other".into(), ..dev.cluster().machines[0].clone() };
-    secrets(&dev).add_machine(dev.cluster(), &other).unwrap();
+    secrets(&dev).certify(dev.cluster(), &other).unwrap();
 
     for tls in [tls(&dev), showing(&dev, &ours.join("machines/other/replica.pem"))] {
         let why = pose_as_replica(&dev, tls).await.unwrap().unwrap_err();
@@ -65,7 +65,7 @@ async fn a_certificate_takes_no_seat_by_claiming_a_move_that_never_was() {
     let dev = secure(1, 3).await;
     dev.wallet(0, 1).await;
     let other = Machine { name: "other".into(), ..dev.cluster().machines[0].clone() };
-    secrets(&dev).add_machine(dev.cluster(), &other).unwrap();
+    secrets(&dev).certify(dev.cluster(), &other).unwrap();
     let (mut forged, seat) = (dev.cluster().clone(), Node { seat: 1, ..VICTIM });
     forged.add_machine(other);
     forged.move_seat(seat, "other", 1, &[0; 32]);
