@@ -173,7 +173,8 @@ impl Run {
     }
 
     fn recover(&mut self, plan: &Plan, dice: &mut Dice) {
-        self.world.reintroduce_shards();
+        let down = if plan.heals_bare_majority { plan.shape.seats / 2 } else { 0 };
+        self.world.reintroduce_shards(down.into());
         self.world.heal();
         if plan.heals_bare_majority {
             self.keep_minorities_down(dice);

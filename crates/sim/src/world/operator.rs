@@ -231,17 +231,17 @@ impl World {
         self.oracle.misled = true;
     }
 
-    /// Gives the latest file to each shard that has missed the moves of most seats of another. It may
-    /// have nobody left there whom it knows, and then nothing else would help.
-    pub fn reintroduce_shards(&mut self) {
+    /// Gives the latest file to each shard that may know no living replica of another, if `down`
+    /// replicas of every shard stay down. Nothing else would help it.
+    pub fn reintroduce_shards(&mut self, down: usize) {
         for shard in 0..self.shape.shards {
-            let knows_most = |id: HostId, other| {
+            let knows_enough = |id: HostId, other| {
                 let known = self.seated(other).into_iter().filter(|&it| self.knows(id, it));
-                other == shard || known.count() > usize::from(self.shape.seats / 2)
+                other == shard || known.count() > down
             };
             let mut lost = self.seated(shard);
-            lost.retain(|&id| !(0..self.shape.shards).all(|other| knows_most(id, other)));
-            if lost.len() > usize::from(self.shape.seats / 2) {
+            lost.retain(|&id| !(0..self.shape.shards).all(|other| knows_enough(id, other)));
+            if lost.len() + down >= usize::from(self.shape.seats) {
                 let file = Cluster { revision: self.next_revision(), ..self.cluster.clone() };
                 lost.into_iter().for_each(|id| self.restart_with(id, &file));
             }
