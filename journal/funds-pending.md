@@ -82,6 +82,13 @@ payee's shard showed it at one of twenty timings. 115,000 salaries that were eac
 
 The payee's leader in turn waits for a shard again as soon as it hears of a new leader there, and not only once that has answered a roll call.
 
+## One dead path to a healthy shard
+
+On real machines, cutting only the path between two leaders rejected 45 to 148 funded payments each time. The roll call gave up on the silent shard after a second, and
+the relay around the path began after 2.4 s. Refusing overdrafts for that much longer would have made every real outage worse for callers. So a shard that has been silent
+for 600 ms is now searched for at once, which is after most failovers and leaves 400 ms for its answer to come by the new route. Only four searches begin in 250 ms, so
+when many shards fall silent together, each is waited for until its own search has had 350 ms.
+
 ## More of the same kind
 
 - An offer that was not shown as pending value was forgotten: when its lot timed out, when it was beyond the cap, and when the payee's shard had a new leader

@@ -189,6 +189,11 @@ impl Leader {
         self.links.hurry(now, peer);
     }
 
+    /// A shard that will soon count as absent, unless a route to it is found.
+    pub fn poll_silent_shard(&mut self, now: Instant) -> Option<ShardId> {
+        self.roll.poll_search(now)
+    }
+
     pub fn strain(&self) -> Option<Duration> {
         self.rounds.strain.get()
     }
@@ -442,6 +447,7 @@ impl Leader {
         self.reads.expire(cx);
         self.budgets.trim();
         self.tend_peers(cx);
+        self.roll.review(cx.now);
         self.tend_horizon(cx);
         if self.rounds.strain.poll(cx.now) {
             self.peers.iter_mut().for_each(Peer::owe_strain);

@@ -9,8 +9,14 @@
 //! has long owed an answer is *absent*, and nobody waits for it: one that is down must not keep the
 //! others from rejecting overdrafts. It stops being absent as soon as a new leader of it is heard
 //! from, and that leader acknowledges no payment to this shard before it has tried to be heard.
+//!
+//! The silence may also be that of one dead path to a healthy shard. So a route around it is looked
+//! for while there is still time for an answer to come that way.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::ShardId;
@@ -20,6 +26,10 @@ const PAUSE_EACH: Duration = Duration::from_millis(1);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 /// When a shard that has not answered is called again. Nothing else would show a lost frame soon.
 const REPEAT_AFTER: Duration = Duration::from_millis(50);
+/// How long a shard is silent before a route to it is looked for. That outlasts most failovers.
+const SEARCH_AFTER: Duration = Duration::from_millis(600);
+/// How long that search is given at least, however late it begins.
+const SEARCH_TIME_MIN: Duration = Duration::from_millis(350);
 
 /// When a call was made, in nanoseconds of the caller's term. The answer echoes it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -36,6 +46,8 @@ pub(super) struct Roll {
     /// When the latest transfer arrived that needs a call.
     wanted: Option<Instant>,
     next_call: Instant,
+    /// The shards to which a route should be looked for.
+    searches: VecDeque<ShardId>,
 }
 
 struct Member {
@@ -44,17 +56,37 @@ struct Member {
     answered: Instant,
     /// Since when it has owed an answer, or had no link.
     silent_since: Option<Instant>,
+    search: Search,
+}
+
+/// How far the search for a route to a shard has got in its present silence.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Search {
+    NotYet,
+    /// Only a few can begin at a time. The shard is not given up before its turn.
+    Queued,
+    Begun(Instant),
 }
 
 impl Member {
     fn is_absent(&self, now: Instant, patience: Duration) -> bool {
-        self.silent_since.is_some_and(|since| now >= since + patience)
+        let is_searched_for = match self.search {
+            Search::NotYet => false,
+            Search::Queued => true,
+            Search::Begun(at) => now < at + SEARCH_TIME_MIN,
+        };
+        !is_searched_for && self.silent_since.is_some_and(|since| now >= since + patience)
     }
 }
 
 impl Roll {
     pub fn new(now: Instant, (own, shards): (ShardId, u16), patience: Duration) -> Self {
-        let member = || Member { called: now, answered: now, silent_since: Some(now) };
+        let member = || Member {
+            called: now,
+            answered: now,
+            silent_since: Some(now),
+            search: Search::NotYet,
+        };
         Self {
             began: now,
             patience,
@@ -62,6 +94,7 @@ impl Roll {
             answered: (shards > 1).then_some(now),
             wanted: None,
             next_call: now,
+            searches: VecDeque::new(),
         }
     }
 
@@ -93,11 +126,36 @@ impl Roll {
         self.wanted = self.wanted.max(Some(time));
     }
 
-    /// Works out who is absent by now, and forgets what was wanted if that is covered.
+    /// Works out who is absent or to be searched for, and forgets what was wanted if that is covered.
     pub fn review(&mut self, now: Instant) {
+        for (peer, member) in (0..).zip(&mut self.members) {
+            // All are silent while a cluster starts, so one that has never answered must be needed.
+            if let Some(member) = member
+                && (member.answered > self.began || self.wanted.is_some())
+                && member.silent_since.is_some_and(|since| now >= since + SEARCH_AFTER)
+                && member.search == Search::NotYet
+            {
+                member.search = Search::Queued;
+                self.searches.push_back(peer);
+            }
+        }
         let present = self.members.iter().flatten().filter(|it| !it.is_absent(now, self.patience));
         self.answered = present.map(|it| it.answered).min();
         self.wanted = self.wanted.filter(|&time| !self.covers(time));
+    }
+
+    /// The next shard to which a route should be looked for. Each is given once in a silence.
+    pub fn poll_search(&mut self, now: Instant) -> Option<ShardId> {
+        let peer = self.searches.pop_front()?;
+        self.member(peer).search = Search::Begun(now);
+        Some(peer)
+    }
+
+    /// `peer` has been heard from, and is silent again from this time, if any.
+    fn end_silence(&mut self, peer: ShardId, silent_since: Option<Instant>) {
+        self.searches.retain(|&other| other != peer);
+        let member = self.member(peer);
+        (member.silent_since, member.search) = (silent_since, Search::NotYet);
     }
 
     /// The shards to call now, of those that `can_call`.
@@ -128,7 +186,7 @@ impl Roll {
 
     /// `peer` has a new leader, which has as long to answer as if its shard had never been away.
     pub fn expect_back(&mut self, now: Instant, peer: ShardId) {
-        self.member(peer).silent_since = Some(now);
+        self.end_silence(peer, Some(now));
     }
 
     /// Whether `peer` owes an answer to a call that is due to be repeated.
@@ -141,9 +199,9 @@ impl Roll {
         let made = self.began + Duration::from_nanos(nanos).min(now - self.began);
         let member = self.member(peer);
         member.answered = member.answered.max(made);
-        member.silent_since = (member.answered < member.called).then_some(now);
+        let (answered, owes_more) = (member.answered, member.answered < member.called);
+        self.end_silence(peer, owes_more.then_some(now));
         // One that was absent counts again.
-        let answered = member.answered;
         self.answered = Some(self.answered.map_or(answered, |all| all.min(answered)));
     }
 }
@@ -151,6 +209,20 @@ impl Roll {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shard_is_not_absent_until_the_search_for_it_has_had_its_time() {
+        let (start, patience) = (Instant::now(), Duration::from_secs(1));
+        let (mut roll, late) = (Roll::new(start, (0, 3), patience), start + 2 * patience);
+        roll.want(start);
+        roll.review(start + SEARCH_AFTER);
+        assert_eq!(roll.poll_search(start + SEARCH_AFTER), Some(1));
+        assert!(roll.is_absent(start + patience, 1) && !roll.is_absent(late, 2));
+
+        roll.review(late);
+        assert_eq!([roll.poll_search(late), roll.poll_search(late)], [Some(2), None]);
+        assert!(!roll.is_absent(late, 2) && roll.is_absent(late + SEARCH_TIME_MIN, 2));
+    }
 
     #[test]
     fn an_absent_shard_is_waited_for_again_before_its_new_leader_has_answered() {

@@ -58,12 +58,14 @@ impl<A: Archive> Replica<A> {
     }
 
     fn review_routes(&mut self) {
-        let Some(leader) = &self.leader else { return };
+        let Some(leader) = &mut self.leader else { return };
+        let (cluster, out) = (&self.gossip.cluster, &mut self.state.out.peers);
+        self.routes.request_now(self.now, cluster, || leader.poll_silent_shard(self.now), out);
         let peer = |shard| Peer {
             leader: leader.neighbour(shard),
             has_escrow: !self.state.books.channel(shard).outbox.is_empty(),
         };
-        self.routes.poll(self.now, &self.gossip.cluster, peer, &mut self.state.out.peers);
+        self.routes.poll(self.now, cluster, peer, out);
     }
 
     /// Hands over if another seat should lead.

@@ -49,6 +49,8 @@ pub(crate) struct RouteTable {
     term: Term,
     floods: u64,
     review_at: Instant,
+    /// How many more requests may be made ahead of the next review.
+    early_requests_left: usize,
     /// For each link that is down: since when, or when a route was last looked for.
     down_since: BTreeMap<ShardId, Instant>,
     /// For each shard whose leader has lately sent us a flood: when, and by which path.
@@ -61,7 +63,17 @@ pub(crate) struct RouteTable {
 impl RouteTable {
     pub fn new(now: Instant, node: Node, term: Term) -> Self {
         let (down_since, heard, cluster_sent_at, detours) = Default::default();
-        Self { node, term, floods: 0, review_at: now, down_since, heard, cluster_sent_at, detours }
+        Self {
+            node,
+            term,
+            floods: 0,
+            review_at: now,
+            early_requests_left: 0,
+            down_since,
+            heard,
+            cluster_sent_at,
+            detours,
+        }
     }
 
     /// The shards that are reached through relays.
@@ -91,6 +103,7 @@ impl RouteTable {
             return;
         }
         self.review_at = now + REVIEW_INTERVAL;
+        self.early_requests_left = FLOODS_MAX;
         self.heard.retain(|_, (at, _)| now < *at + REPLY_FOR);
         let mut overdue = Vec::new();
         for shard in (0..cluster.shard_count()).filter(|&shard| shard != self.node.shard) {
@@ -123,6 +136,20 @@ impl RouteTable {
         for detour in self.detours.values_mut().filter(|detour| detour.ping_at <= now) {
             detour.ping_at = now + PING_INTERVAL;
             out.push((detour.to, Body::Routing(RoutingMessage::Ping).into()));
+        }
+    }
+
+    /// Looks for routes to the shards that `next` gives, without waiting for their links to be down.
+    pub fn request_now(
+        &mut self,
+        now: Instant,
+        cluster: &Cluster,
+        next: impl FnMut() -> Option<ShardId>,
+        out: &mut Vec<(Node, PeerMessage)>,
+    ) {
+        for shard in std::iter::from_fn(next).take(self.early_requests_left) {
+            self.early_requests_left -= 1;
+            self.begin_flood(now, cluster, shard, Step::Request, out);
         }
     }
 

@@ -107,3 +107,25 @@ fn the_first_payment_of_a_shard_that_is_back_can_be_spent_at_once() {
         ));
     }
 }
+
+/// The path dies just before the payment, or while nothing is on it.
+#[test]
+fn a_dead_path_to_a_healthy_shard_is_routed_around_before_anything_is_rejected() {
+    let cuts =
+        ["0 of alice from 0 of bob", "0 of alice towards 0 of bob", "0 of bob from 0,1,2 of alice"];
+    for cut in cuts {
+        for idle_ms in (0..14_000).step_by(700) {
+            tollgate_sim::tell(&format!(
+                "
+                fund alice 100
+                fund bob 1
+                fund carol 1
+                cut {cut}
+                wait {idle_ms}ms
+                pay alice bob 80 fast      => debited
+                pay bob carol 50 safe      => completed
+                "
+            ));
+        }
+    }
+}
