@@ -21,6 +21,8 @@ pub struct Process {
     pub wake: Instant,
     /// A peer's snapshot, and when it will have arrived.
     pub fetching: Option<(Instant, State)>,
+    /// Its own snapshot, until consensus releases it for saving.
+    pub frozen: Option<State>,
     /// Each barrier with the highest index that anyone had applied when it was set.
     barriers: VecDeque<(u64, u64)>,
     pub barriers_set: u64,
@@ -41,6 +43,7 @@ impl Process {
             paused_until: now,
             wake: now,
             fetching: None,
+            frozen: None,
             barriers: VecDeque::new(),
             barriers_set: 0,
             retired: false,

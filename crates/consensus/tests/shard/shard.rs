@@ -185,11 +185,12 @@ impl Shard {
     pub fn snapshot(&mut self, id: Id) {
         let most = self.rng.random_range(0..200);
         let Machine { drive, process: Some(process), .. } = &mut self.machines[id] else { return };
-        if self.allows_skips && !process.consensus.release_snapshot(process.state.position) {
-            return;
+        if self.allows_skips {
+            process.frozen.get_or_insert(process.state);
+        } else {
+            drive.save(process.state, most);
+            process.consensus.compact(process.state.position);
         }
-        drive.save(process.state, most);
-        process.consensus.compact(process.state.position);
     }
 
     /// Calls into a process, if it is running, and has it polled.
@@ -352,6 +353,11 @@ impl Shard {
             } + machine.slowness;
             process.unsynced.push_back((done, write));
         }
+        let consensus = &mut process.consensus;
+        if let Some(own) = process.frozen.take_if(|it| consensus.release_snapshot(it.position)) {
+            machine.drive.save(own, self.rng.random_range(0..200));
+            consensus.compact(own.position);
+        }
         if out.need_snapshot.is_some() && self.allows_skips {
             process.consensus.allow_skip();
             let trimmed = self.rng.random_range(0..200);
@@ -399,7 +405,7 @@ impl Shard {
         let news = arrived.filter(|state| state.position.index > process.state.position.index);
         let Some(snapshot) = news else { return false };
         drive.save(snapshot, self.rng.random_range(0..200));
-        process.state = snapshot;
+        (process.state, process.frozen) = (snapshot, None);
         process.consensus.install(self.now, snapshot.position);
         self.installs += 1;
         true
