@@ -23,7 +23,8 @@ pub struct Config {
     pub lazy_feed: Duration,
     /// Never trust a disk on the mere absence of evidence against it.
     pub strict: bool,
-    /// How long a restarted replica that hears from a majority looks for such evidence.
+    /// How long a restarted replica that hears from a majority looks for such evidence. Never less
+    /// than `election_timeout`.
     pub grace: Duration,
     /// Whether there are other shards, which may have some.
     pub has_witnesses: bool,
@@ -67,7 +68,7 @@ pub struct Limits {
     /// Held by a replica that cannot apply them until it has a snapshot. At least half of this is
     /// what a shard can commit while its majority depends on such a replica.
     pub log_only_bytes: usize,
-    /// In one message.
+    /// In one append.
     pub append_bytes: usize,
     /// Sent to one follower and not yet known to have arrived.
     pub flight_bytes: usize,

@@ -102,8 +102,10 @@ impl Consensus {
     ///
     /// # Panics
     /// If the shard does not have 1, 3 or 5 seats, or `config.seat` is not one of them.
-    pub fn new(config: Config, recovered: Recovered, incarnation: u64, now: Instant) -> Self {
+    pub fn new(mut config: Config, recovered: Recovered, incarnation: u64, now: Instant) -> Self {
         assert!(matches!(config.seats, 1 | 3 | 5) && config.seat < config.seats, "no such seat");
+        // A leader that we cannot reach may hold a lease that rests on our word from before the restart.
+        config.grace = config.grace.max(config.election_timeout);
         let complete = recovered.standing.as_ref().map_or(0, |standing| standing.complete);
         let mut consensus = Self {
             limits: Limits::default(),

@@ -272,7 +272,7 @@ impl Follower {
                 if ack.holding == Holding::Complete {
                     self.complete_through = self.complete_through.max(index);
                 }
-                self.land_flights(now, config, index);
+                self.land_flights(now, config, ack.round, index);
                 if before.0 == ProgressState::Probe {
                     self.end_probe(node, before.1, index);
                 }
@@ -299,16 +299,19 @@ impl Follower {
         }
     }
 
-    fn land_flights(&mut self, now: Instant, config: &Config, index: u64) {
+    fn land_flights(&mut self, now: Instant, config: &Config, round: u64, index: u64) {
         let mut newest = None;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.index <= index) {
             self.flight_bytes -= flight.bytes;
             self.arrived -= 1;
             self.arrived_bytes -= flight.bytes;
             newest = Some(flight.sent_at);
+            // It may be answering an earlier sending of the same entries, and never have got this one.
+            if flight.round <= round {
+                self.followed_at = self.followed_at.max(newest);
+            }
         }
         let Some(sent_at) = newest else { return };
-        self.followed_at = self.followed_at.max(newest);
         let sample = now.saturating_duration_since(sent_at).min(config.election_timeout);
         self.latency = Some(self.latency.map_or((sample, sample / 2), |(mean, spread)| {
             ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)

@@ -146,6 +146,39 @@ fn a_handover_that_was_given_up_and_arrives_late_replaces_no_leader_within_its_t
     outlive_tenure(&mut shard);
 }
 
+/// The followers sync an entry slowly, and never get the copy of it that is sent after a reset.
+#[test]
+fn an_answer_to_an_earlier_sending_does_not_renew_the_tenure() {
+    let mut shard = five();
+    (1..5).for_each(|id| shard.machines[id].slowness = ms(200));
+    shard.propose(0);
+    shard.run(ms(30));
+    shard.cuts.extend((1..5).map(|id| (0, id)));
+    shard.run(ms(160));
+    for seat in 1..5 {
+        shard.act(0, |process, now| process.consensus.handle_peer_lost(now, seat));
+        shard.machines[usize::from(seat)].slowness = ms(0);
+    }
+    shard.run(ms(40));
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    outlive_tenure(&mut shard);
+}
+
+#[test]
+fn followers_that_restart_replace_no_leader_within_its_tenure_however_short_the_grace() {
+    let mut shard = Shard::found(1, Config { grace: ms(0), ..Config::new(0, 5) });
+    shard.act(0, |process, now| process.consensus.hand_over(now, Some(1)));
+    shard.until("seat 1 leads", |shard| shard.leader() == Some(1));
+    shard.commit();
+    shard.run(ms(500));
+    shard.cut(&[1], &[0, 2, 3, 4]);
+    for id in [0, 2, 3, 4] {
+        shard.restart_with(id, shard.machines[id].drive.clone());
+    }
+    shard.until("another leads", |shard| shard.leader() != Some(1));
+    assert!(shard.process(1).consensus.tenure() <= Some(shard.now));
+}
+
 #[test]
 fn a_healthy_leader_outlasts_whatever_befalls_one_follower() {
     let mut shard = five();
