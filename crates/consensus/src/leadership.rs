@@ -217,13 +217,17 @@ impl Leadership {
     }
 
     /// The highest committed index that a majority has synced in this term while complete.
+    ///
+    /// As for a commit, a replica counts only once it has an entry of this term. Until then it may
+    /// give up what it has synced for another log that ends in an earlier term.
     pub fn complete_index(&self, node: &Node) -> u64 {
         let all =
             || self.followers.iter().map(Follower::complete_through).chain([node.synced().index]);
         let is_on_majority = |&index: &u64| {
             all().filter(|&through| through >= index).count() >= self.config.majority()
         };
-        all().filter(is_on_majority).max().unwrap_or(0).min(node.commit())
+        let highest = all().filter(|&index| index >= self.first.index).filter(is_on_majority).max();
+        highest.unwrap_or(0).min(node.commit())
     }
 
     /// Whether to step down, because a majority has long been silent.

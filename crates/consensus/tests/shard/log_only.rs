@@ -1,27 +1,38 @@
 //! A replica that has skipped ahead, and cannot get a snapshot.
 
-use tollgate_consensus::{Config, Limits, Role};
+use std::time::Duration;
 
+use tollgate_consensus::{Config, Disk, Limits, Mute, Role};
+
+use crate::disk::Drive;
 use crate::ms;
 use crate::shard::{Id, Shard};
 
 const A: Id = 0;
 const B: Id = 1;
 const C: Id = 2;
+const D: Id = 3;
+const E: Id = 4;
 
 /// A leads, B is complete, and C is log-only.
 fn with_one_log_only() -> Shard {
-    let mut shard = Shard::format(1, Config::new(0, 3));
-    shard.limits = Limits { kept_entries: 4, ..Limits::default() };
+    with_last_seat_log_only(3, Limits::default())
+}
+
+fn with_last_seat_log_only(seats: u8, limits: Limits) -> Shard {
+    let mut shard =
+        Shard::format(1, Config { eager_followers: seats - 1, ..Config::new(0, seats) });
+    shard.limits = Limits { kept_entries: 4, ..limits };
     shard.allows_skips = true;
     shard.withholds_snapshots = true;
     shard.start_all();
     shard.commit();
     shard.run(ms(500));
-    shard.cut(&[C], &[A, B]);
+    let last = Id::from(seats - 1);
+    shard.cut(&[last], &Vec::from_iter(0..last));
     (0..20).for_each(|_| _ = shard.commit());
     shard.cuts.clear();
-    shard.until("C skips", |shard| shard.process(C).consensus.is_log_only());
+    shard.until("it skips", |shard| shard.process(last).consensus.is_log_only());
     shard.run(ms(500));
     shard
 }
@@ -71,5 +82,43 @@ fn a_skip_that_a_crash_takes_back_does_not_make_the_disk_look_old() {
     shard.crash(B);
     shard.machines[C].slowness = ms(0);
     shard.restart_with(C, before);
+    shard.commit();
+}
+
+/// Stops sooner after `done` than a message can arrive.
+fn until_just(shard: &mut Shard, done: impl Fn(&Shard) -> bool) {
+    let end = shard.now + ms(10_000);
+    while !done(shard) {
+        assert!(shard.now < end, "{}", shard.describe());
+        shard.run(Duration::from_micros(10));
+    }
+}
+
+/// Figure 8 of the Raft paper. B has synced entries of term 1, which the others then commit in term 3.
+/// B does not learn that, and gives them up for a log of term 2. So nobody may skip on B's account.
+#[test]
+fn entries_of_an_earlier_term_do_not_make_a_replica_complete() {
+    let limits = Limits { append_bytes: 0, log_only_bytes: 3000, ..Limits::default() };
+    let mut shard = with_last_seat_log_only(5, limits);
+    for id in [B, C] {
+        shard.act(id, |process, now| process.consensus.hold_elections(now + ms(5000)));
+    }
+    shard.cut(&[A], &[B, C, D, E]);
+    let last_old = (0..40).filter_map(|_| shard.propose(A)).last().unwrap();
+    until_just(&mut shard, |shard| shard.role(D) == Some(Role::Leader));
+    shard.cuts.clear();
+    shard.cut(&[D], &[A, B, C, E]);
+    shard.machines[C].slowness = ms(100);
+    until_just(&mut shard, |shard| shard.process(B).consensus.last_index() == last_old - 1);
+    shard.cuts.insert((A, B));
+    shard.commit();
+    shard.run(ms(100));
+    assert!(shard.process(B).consensus.last_index() <= last_old);
+
+    [A, C].into_iter().for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    shard.cut(&[E], &[B, D]);
+    shard.run(ms(8000));
+    shard.cuts.clear();
     shard.commit();
 }
