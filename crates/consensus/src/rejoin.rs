@@ -5,6 +5,7 @@
 //! could have been committed with its help. With the floor comes a term, in which it takes its vote
 //! as spent. From then on it appends, and votes for logs at or above the floor, which is all that
 //! an honest disk would have allowed. Once its own log is there too, it is a replica like any other.
+//! A disk that is known to have forgotten does not vote at all until then, and needs the history too.
 //!
 //! There are three ways to a floor. The first two ask nothing of this disk:
 //!
@@ -167,7 +168,15 @@ impl Rejoin {
         matches!(self.stage, Stage::Halted(_))
     }
 
+    /// Whether the disk was empty, damaged or shown to be old, and has not caught up since.
+    pub fn has_forgotten(&self) -> bool {
+        self.doubt == Doubt::Forgot
+    }
+
     pub fn may_vote_for(&self, last: Position) -> bool {
+        if self.has_forgotten() && !self.overridden {
+            return false;
+        }
         match self.stage {
             Stage::CatchingUp(floor) => last >= floor.position,
             Stage::Joined => true,

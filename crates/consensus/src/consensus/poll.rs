@@ -72,7 +72,8 @@ impl Consensus {
                 self.boot_write = Some(self.node.writer.next());
             }
         }
-        if self.rejoin.try_join(self.node.synced()) {
+        let lacks_history = self.rejoin.has_forgotten() && self.is_log_only();
+        if !lacks_history && self.rejoin.try_join(self.node.synced()) {
             self.election.joined(self.now);
             self.config.peers().for_each(|seat| self.owe_report(seat, Ask::No));
         } else if self.now >= self.greet_at {

@@ -122,3 +122,39 @@ fn entries_of_an_earlier_term_do_not_make_a_replica_complete() {
     shard.cuts.clear();
     shard.commit();
 }
+
+fn with_a_wiped_log_only_replica() -> Shard {
+    let mut shard = with_one_log_only();
+    shard.restart_with(C, Drive::empty(Disk::Lost));
+    shard.until("C skips", |shard| shard.process(C).consensus.is_log_only());
+    shard.commit();
+    shard.run(ms(500));
+    shard
+}
+
+#[test]
+fn a_wiped_disk_votes_only_once_it_has_the_history() {
+    let mut shard = with_a_wiped_log_only_replica();
+    shard.crash(A);
+    shard.run(ms(10_000));
+    assert_eq!(shard.leader(), None);
+    shard.withholds_snapshots = false;
+    shard.commit();
+}
+
+#[test]
+fn or_on_the_operators_word() {
+    let mut shard = with_a_wiped_log_only_replica();
+    shard.crash(A);
+    shard.act(C, |process, _| process.consensus.trust_disk());
+    shard.commit();
+}
+
+#[test]
+fn a_restart_does_not_launder_a_wiped_disk_that_lacks_the_history() {
+    let mut shard = with_a_wiped_log_only_replica();
+    [A, C].into_iter().for_each(|id| shard.crash(id));
+    shard.start(C);
+    assert_eq!(shard.try_commit(ms(10_000)), None);
+    assert_eq!(shard.process(C).consensus.mute(), Some(Mute::Suspect));
+}
