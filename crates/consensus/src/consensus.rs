@@ -135,6 +135,7 @@ impl Consensus {
             config,
         };
         consensus.raise_complete_index(complete);
+        consensus.note_snapshot();
         consensus.check_own_seat();
         consensus
     }
@@ -223,6 +224,7 @@ impl Consensus {
         (self.applied, self.snapshot) = (snapshot.index, snapshot.index);
         self.need_snapshot = None;
         self.node.install(snapshot);
+        self.note_snapshot();
         self.track_leadership();
     }
 

@@ -25,6 +25,9 @@ pub(crate) struct Writer {
     /// Each seat's holder as last written, and the write that first held it.
     holders: BySeat<(Holder, u64)>,
     commit: u64,
+    /// The complete index that a restart would find, and one that is written as soon as it is reached.
+    synced_complete: u64,
+    wanted_complete: u64,
     /// When the disk began the sync that it is busy with.
     busy_since: Option<Instant>,
     /// When its last sync ended, and how long that took.
@@ -36,6 +39,7 @@ pub(crate) struct Writer {
 struct Unsynced {
     /// How much of the *present* log is durable once this write is.
     index: u64,
+    complete: u64,
     issued_at: Instant,
 }
 
@@ -68,6 +72,15 @@ impl Writer {
         self.standing = None;
     }
 
+    /// Writes the standing as soon as its complete index has reached `index`.
+    pub fn want_complete(&mut self, index: u64) {
+        self.wanted_complete = self.wanted_complete.max(index);
+    }
+
+    pub fn synced_complete(&self) -> u64 {
+        self.synced_complete
+    }
+
     fn limit_unsynced(&mut self, index: u64) {
         for write in &mut self.unsynced {
             write.index = write.index.min(index);
@@ -89,9 +102,11 @@ impl Writer {
                 let has_changed = promises_more(&standing, written);
                 let is_binding =
                     (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
+                let is_wanted =
+                    (written.complete + 1..=standing.complete).contains(&self.wanted_complete);
                 (
-                    is_binding || (has_changed && has_leader && self.is_at_rest(now)),
-                    has_changed || now >= *at + STANDING_EVERY,
+                    is_binding || is_wanted || (has_changed && has_leader && self.is_at_rest(now)),
+                    has_changed || is_wanted || now >= *at + STANDING_EVERY,
                 )
             });
         if !is_urgent && self.records.is_empty() {
@@ -114,7 +129,8 @@ impl Writer {
             records.push(Record::Commit(commit));
             self.commit = commit;
         }
-        self.unsynced.push_back(Unsynced { index: last, issued_at: now });
+        let complete = self.standing.as_ref().map_or(0, |(written, _)| written.complete);
+        self.unsynced.push_back(Unsynced { index: last, complete, issued_at: now });
         Some(Write { number: self.issued, records })
     }
 
@@ -148,7 +164,9 @@ impl Writer {
         let count = number.saturating_sub(self.synced);
         self.synced += count;
         self.has_synced |= count > 0;
-        self.unsynced.drain(..count as usize).next_back().map(|write| write.index)
+        let newest = self.unsynced.drain(..count as usize).next_back()?;
+        self.synced_complete = newest.complete;
+        Some(newest.index)
     }
 
     pub fn issued(&self) -> u64 {

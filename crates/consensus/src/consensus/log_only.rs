@@ -13,6 +13,9 @@
 //! commit is in the logs of a majority, as always in Raft. So any majority has a complete replica
 //! that can take the rest from the longest log, and that can supply every log-only replica.
 //!
+//! An empty or old disk has lost its copy of the history. It skips like any other, and what it then
+//! syncs counts. But it remains a bad disk, and has no vote, until it is complete (see `rejoin`).
+//!
 //! A log-only replica never stands for election. If it has the longest log, a complete replica
 //! copies that first (see `log_fetch`).
 //!
@@ -64,14 +67,23 @@ impl Consensus {
         self.skipping.is_allowed = true;
     }
 
-    /// Whether the caller may now save its own snapshot, and so drop the log before it.
+    /// Whether the caller may now save its own snapshot, and so drop the log before it. Ask again
+    /// after each poll.
+    ///
+    /// After a restart the log begins at the snapshot, and we may have to offer a skip to it. So the
+    /// disk must first show that the complete index has reached it.
     pub fn release_snapshot(&mut self, snapshot: Position) -> bool {
-        let is_released = snapshot.index <= self.skipping.complete;
-        if is_released {
-            // After a restart the log begins at the snapshot, and we may have to offer a skip to it.
-            self.node.writer.restate();
+        self.node.writer.want_complete(snapshot.index);
+        snapshot.index <= self.node.writer.synced_complete()
+    }
+
+    /// Brings the complete index up to the durable snapshot, which may be a peer's, as soon as it can.
+    pub(super) fn note_snapshot(&mut self) {
+        self.node.writer.want_complete(self.snapshot);
+        // The donor is complete that far, and now so are we.
+        if self.config.majority() <= 2 {
+            self.raise_complete_index(self.snapshot);
         }
-        is_released
     }
 
     pub(super) fn holding(&self) -> Holding {

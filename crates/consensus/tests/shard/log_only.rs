@@ -158,3 +158,47 @@ fn a_restart_does_not_launder_a_wiped_disk_that_lacks_the_history() {
     assert_eq!(shard.try_commit(ms(10_000)), None);
     assert_eq!(shard.process(C).consensus.mute(), Some(Mute::Suspect));
 }
+
+/// The last seat gets a snapshot, and B is left far behind. The power fails `after` that, and only
+/// those two and `others` return.
+fn lead_from_a_fetched_snapshot(seats: u8, after: Duration, others: &[Id]) {
+    let mut shard = with_last_seat_log_only(seats, Limits::default());
+    let last = Id::from(seats - 1);
+    shard.crash(B);
+    if seats == 5 {
+        (0..20).for_each(|_| _ = shard.commit());
+        shard.crash(C);
+    }
+    (0..20).for_each(|_| _ = shard.commit());
+    shard.run(ms(100));
+    shard.withholds_snapshots = false;
+    until_just(&mut shard, |shard| shard.installs > 0);
+    shard.withholds_snapshots = true;
+    shard.run(after);
+    (A..=last).for_each(|id| shard.crash(id));
+    others.iter().chain(&[B, last]).for_each(|&id| shard.start(id));
+    shard.commit();
+}
+
+#[test]
+fn of_three_a_replica_can_offer_a_skip_as_soon_as_it_has_fetched_a_snapshot() {
+    lead_from_a_fetched_snapshot(3, ms(0), &[]);
+}
+
+#[test]
+fn of_five_it_can_once_its_leader_has_heard_of_that_even_if_the_shard_is_idle() {
+    lead_from_a_fetched_snapshot(5, ms(200), &[C]);
+}
+
+#[test]
+fn a_crash_just_after_a_snapshot_was_saved_does_not_keep_a_leader_from_offering_a_skip() {
+    let mut shard = with_last_seat_log_only(5, Limits::default());
+    [D, E].into_iter().for_each(|id| shard.crash(id));
+    (0..20).for_each(|_| _ = shard.commit());
+    shard.run(ms(100));
+    shard.snapshot(A);
+    until_just(&mut shard, |shard| shard.machines[A].drive.snapshot.position.index > 0);
+    [A, B, C].into_iter().for_each(|id| shard.crash(id));
+    [A, D, E].into_iter().for_each(|id| shard.start(id));
+    shard.commit();
+}
