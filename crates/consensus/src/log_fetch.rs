@@ -49,6 +49,8 @@ struct Transfer {
     /// The last position of ours that the peer's log may hold.
     after: Position,
     ask_at: Instant,
+    /// How long to wait for an answer. Once chunks arrive, asking again would queue large duplicates.
+    retry: Duration,
     /// When it last answered, and last sent entries. Both start when we first ask.
     answered_at: Instant,
     delivered_at: Instant,
@@ -85,6 +87,7 @@ impl LogFetch {
             let transfer = source.transfer.get_or_insert(Transfer {
                 after: ours,
                 ask_at: now,
+                retry: self.retry,
                 answered_at: now,
                 delivered_at: now,
                 out_of_reach: None,
@@ -94,7 +97,7 @@ impl LogFetch {
                 transfer.after = ours;
             }
             if now >= transfer.ask_at {
-                transfer.ask_at = now + self.retry;
+                transfer.ask_at = now + transfer.retry;
                 outbox.send(After::Nothing, seat, Body::FetchLog { after: transfer.after });
             }
         }
@@ -163,7 +166,7 @@ impl LogFetch {
         }
         transfer.out_of_reach = chunk.entries.is_empty().then_some(chunk.last);
         let Some(end) = chunk.entries.last() else { return false };
-        transfer.delivered_at = now;
+        (transfer.delivered_at, transfer.retry) = (now, self.patience / 2);
         if awaits_better {
             return false;
         }

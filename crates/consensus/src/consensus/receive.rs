@@ -10,6 +10,9 @@ use crate::outbox::After;
 use crate::record::{BySeat, Known};
 use crate::{Message, Mute, Position, Seat};
 
+/// A log is copied one chunk in each round trip, and that of a log-only replica can be very long.
+const APPENDS_PER_CHUNK: usize = 8;
+
 impl Consensus {
     /// Takes a message from the process in seat `from`.
     pub fn handle_message(&mut self, now: Instant, from: Seat, message: Message) {
@@ -159,7 +162,7 @@ impl Consensus {
     }
 
     fn handle_fetch_log(&mut self, from: Seat, after: Position) {
-        let bytes = self.limits.append_bytes;
+        let bytes = self.limits.append_bytes * APPENDS_PER_CHUNK;
         self.log_fetch.serve(self.now, (from, after), &self.node, bytes, &mut self.outbox);
     }
 

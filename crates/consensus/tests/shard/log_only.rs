@@ -202,3 +202,20 @@ fn a_crash_just_after_a_snapshot_was_saved_does_not_keep_a_leader_from_offering_
     [A, D, E].into_iter().for_each(|id| shard.start(id));
     shard.commit();
 }
+
+/// Its limit is scaled down together with the size of a message.
+#[test]
+fn a_full_log_is_copied_in_time_over_a_long_path() {
+    let Limits { append_bytes, log_only_bytes, .. } = Limits::default();
+    let (append_bytes, log_only_bytes) = (append_bytes >> 10, log_only_bytes >> 10);
+    let mut shard =
+        with_last_seat_log_only(3, Limits { append_bytes, log_only_bytes, ..Limits::default() });
+    shard.crash(B);
+    for _ in 0..log_only_bytes / 64 {
+        shard.commit();
+    }
+    shard.crash(A);
+    shard.weather.delay = ms(15)..ms(16);
+    shard.start(B);
+    shard.commit();
+}
