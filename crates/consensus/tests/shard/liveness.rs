@@ -24,8 +24,18 @@ const STEP: Duration = Duration::from_millis(10);
 
 #[test]
 fn a_good_majority_commits_within_10_s_whatever_the_others_do() {
+    sweep("0..300", false);
+}
+
+#[test]
+fn it_does_so_however_long_a_snapshot_takes() {
+    sweep("0..200", true);
+}
+
+fn sweep(usual_seeds: &str, withholds_snapshots: bool) {
     let mut stalls = Vec::new();
-    for_each_seed("0..300", |seed| stalls.extend(Siege::new(seed).map(Siege::run)));
+    let run = |seed| Siege::new(seed, withholds_snapshots).map(Siege::run);
+    for_each_seed(usual_seeds, |seed| stalls.extend(run(seed)));
     stalls.sort();
     let at = |share: usize| stalls.get(stalls.len().saturating_sub(1) * share / 100);
     println!(
@@ -60,8 +70,9 @@ struct Siege {
 
 impl Siege {
     /// Gives none under `strict`, which promises less, or if there is no minority.
-    fn new(seed: u64) -> Option<Self> {
-        let (mut shard, mut good) = after_faults(seed, seed as usize % 400);
+    fn new(seed: u64, withholds_snapshots: bool) -> Option<Self> {
+        let (mut shard, mut good) = after_faults(seed, seed as usize % 400, withholds_snapshots);
+        shard.withholds_snapshots = withholds_snapshots;
         let config = shard.machines[0].config.clone();
         if config.strict || config.seats == 1 {
             return None;

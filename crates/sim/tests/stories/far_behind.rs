@@ -104,6 +104,20 @@ stories! {
         wait 1000ms
         balance alice                          => final 30
     "
+    a_wiped_one_has_no_vote_until_it_has_the_history: "
+        keep a short log
+        fund alice 100
+        keep busy alice for 30 payments
+        withhold history from seat 2 of alice
+        wipe seat 2 of alice
+        start seat 2 of alice
+        wait 2500ms
+        stop seat 0 of alice
+        balance alice                          => no answer
+        give history to seat 2 of alice
+        wait 2500ms
+        pay alice bob 10 safe                  => completed
+    "
     it_holds_only_so_much_and_then_the_shard_waits_for_its_copy: "
         keep a short log and 4000 bytes unapplied
         fund alice 1000
