@@ -52,6 +52,21 @@ at a load of up to 90, it gained only about 150,000 events a second, and for som
 - **That a log-only replica with the longest log must win the election and hand over.** That was built, and worked. It was removed when replicas learned
   to copy a longer log without a leader, which takes one election and not two. A candidate that had lost could not copy, and waited for ever. It now can.
 
+## What a second reading found
+
+Each of these was shown by a scenario in the consensus crate's tests. No random test had found any of them.
+
+- **The complete index had the flaw of Raft's Figure 8.** It counted a follower that held only entries of an earlier term. Such a follower
+  may still copy a log of a term in between, and give those entries up. By then another replica could have skipped them on its account, so a
+  commit was left on two disks of five, and the other three waited for ever. A replica now counts only with an entry of the leader's term, as for a commit.
+- **A wiped disk voted before it had any history**, and the evidence against it was erased. That lost nothing, but it is not what P12 says. It now
+  stays doubted, and has no vote, until it is complete. The price is that a shard which needs that vote waits for the copy, as P12 always said.
+- **A restart could lose the right to offer a skip**, because the complete index reached the disk later than the snapshot. It now goes first.
+  Of three replicas, a fetched snapshot is itself on a majority. Of five, [a narrow case](../docs/limits.md#disks) is left. Keeping the log on disk
+  from the complete index, whatever the snapshot, would close most of it, and was not built.
+
+A second index that stands for "on a majority" needs every rule that the first one has.
+
 ## What this taught
 
 The simulator demanded a commit within 10 s, and always got one, because its histories are a few hundred events long. A step whose time grows with
