@@ -54,7 +54,7 @@ at a load of up to 90, it gained only about 150,000 events a second, and for som
 
 ## What a second reading found
 
-Each of these was shown by a scenario in the consensus crate's tests. No random test had found any of them.
+Each of these was shown by a scenario in the consensus crate's tests. The random tests had found none of them.
 
 - **The complete index had the flaw of Raft's Figure 8.** It counted a follower that held only entries of an earlier term. Such a follower
   may still copy a log of a term in between, and give those entries up. By then another replica could have skipped them on its account, so a
@@ -62,8 +62,9 @@ Each of these was shown by a scenario in the consensus crate's tests. No random 
 - **A wiped disk voted before it had any history**, and the evidence against it was erased. That lost nothing, but it is not what P12 says. It now
   stays doubted, and has no vote, until it is complete. The price is that a shard which needs that vote waits for the copy, as P12 always said.
 - **A restart could lose the right to offer a skip**, because the complete index reached the disk later than the snapshot. It now goes first.
-  Of three replicas, a fetched snapshot is itself on a majority. Of five, [a narrow case](../docs/limits.md#disks) is left. Keeping the log on disk
-  from the complete index, whatever the snapshot, would close most of it, and was not built.
+  Of three replicas, a fetched snapshot is itself on a majority. Of five, [a narrow case](../docs/limits.md#disks) is left:
+  `it_does_so_however_long_a_snapshot_takes` meets it in one of its first 9,000 seeds, number 4329. To close it, a replica would have to hold the log
+  from the complete index on, on disk too, whatever snapshot it installs. That was not built.
 
 A second index that stands for "on a majority" needs every rule that the first one has.
 
