@@ -5,12 +5,13 @@
 //! owed is sent to another, which the transfer's key makes harmless.
 
 use std::{
+    pin::pin,
     sync::{Arc, Mutex, MutexGuard},
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use tokio::time::sleep;
 use tollgate_client::HttpAnswer;
 use tollgate_ledger::ShardId;
@@ -58,9 +59,10 @@ impl Gateways {
     /// Posts a transfer whose payer is on `shard`.
     pub async fn post(&self, shard: ShardId, json: &str) -> Result<Answered, Unanswered> {
         let first = self.choice().pick(shard, Instant::now());
+        let mut first_answer = pin!(self.ask(first, json).fuse());
         let was_sent = tokio::select! {
             biased;
-            answer = self.ask(first, json) => match answer {
+            answer = &mut first_answer => match answer {
                 Ok(answer) => return Ok(Answered { answer, is_resend: false }),
                 Err(why) if self.pools.len() == 1 => return Err(why),
                 Err(why) => why == Unanswered::Lost,
@@ -68,7 +70,13 @@ impl Gateways {
             () = self.silence(first), if self.pools.len() > 1 => true,
         };
         let second = self.choice().instead_of(first, Instant::now());
-        match self.ask(second, json).await {
+        // The first may only have been slow, and the second be the one that hangs.
+        let answer = tokio::select! {
+            biased;
+            answer = self.ask(second, json) => answer,
+            Ok(answer) = first_answer => Ok(answer),
+        };
+        match answer {
             Ok(answer) => Ok(Answered { answer, is_resend: was_sent }),
             Err(why) => Err(if was_sent { Unanswered::Lost } else { why }),
         }
