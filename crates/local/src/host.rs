@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use tokio::{process::Command, time::sleep};
 use tollgate_client::{Client, Options};
-use tollgate_wire::{Cluster, Node, Reply, Request, tls::SecretsDir};
+use tollgate_wire::{BadCluster, Cluster, Node, Reply, Request, tls::SecretsDir};
 
 use crate::{
     Folder, Process,
@@ -60,7 +60,14 @@ impl Host {
     /// knows nothing, so the replicas that are running are asked instead. Nothing runs yet.
     pub async fn open(launch: Launch, given: Cluster) -> Result<Self> {
         let lock = launch.folder.lock()?;
-        let known = match launch.folder.saved_cluster()? {
+        let saved = match launch.folder.saved_cluster() {
+            Err(error) if error.is::<BadCluster>() => {
+                tracing::warn!("asking the other machines, since this copy is damaged: {error:#}");
+                None
+            }
+            saved => saved?,
+        };
+        let known = match saved {
             Some(saved) => Some(saved),
             None => {
                 let copies = survey::cluster_files(&launch.client(&given)?).await;

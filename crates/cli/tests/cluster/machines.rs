@@ -173,6 +173,11 @@ async fn a_new_cluster_that_was_started_without_found_says_so_and_can_still_be_f
         site.run("up --machine a --dir a --found").await.says(1, "without --found");
     }
     assert_eq!(fs::read_dir(lost.parent().unwrap()).unwrap().count(), 2);
+
+    // A damaged copy of the cluster file does not keep the machine down.
+    fs::write(site.scratch.path().join("a/cluster.toml"), "").unwrap();
+    site.up("a", "");
+    site.healthy().await;
 }
 
 #[tokio::test]
