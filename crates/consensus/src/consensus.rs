@@ -17,6 +17,7 @@ use self::log_only::Skipping;
 use crate::election::{Election, Tally};
 use crate::leadership::Leadership;
 use crate::log_fetch::LogFetch;
+use crate::loss::LossWindow;
 use crate::message::Recalls;
 use crate::node::Node;
 use crate::outbox::Outbox;
@@ -72,6 +73,7 @@ pub struct Consensus {
     boot_write: Option<u64>,
     /// The generation of the process that we last followed. Its seat may have moved on since.
     followed: u32,
+    loss: LossWindow,
     leadership: Option<Leadership>,
     outbox: Outbox,
     /// The seats that are owed a report, and whether to ask for theirs.
@@ -118,6 +120,7 @@ impl Consensus {
             log_fetch: LogFetch::new(&config),
             boot_write: None,
             followed: 0,
+            loss: LossWindow::default(),
             leadership: None,
             outbox: Outbox::default(),
             reports_due: BySeat::default(),
@@ -258,7 +261,7 @@ impl Consensus {
     }
 
     /// How much the time of the answers from `seat` varies, if it [is caught up](Self::is_caught_up)
-    /// and its disk is quick enough for it to be worth handing over to.
+    /// and its disk and network are good enough for it to be worth handing over to.
     pub fn jitter(&self, seat: Seat) -> Option<Duration> {
         self.leadership.as_ref().filter(|_| self.is_caught_up(seat))?.jitter(seat)
     }

@@ -45,6 +45,8 @@ pub(crate) struct Follower {
     pub heard_round: u64,
     /// When we sent the latest message that it has answered. It followed us at some time after that.
     pub followed_at: Option<Instant>,
+    /// Whether it says that much of what we send is lost.
+    pub is_lossy: bool,
     willing: bool,
     /// Whether it is log-only, and has no room for more entries.
     is_full: bool,
@@ -87,6 +89,7 @@ impl Follower {
             heard_at: None,
             heard_round: 0,
             followed_at: None,
+            is_lossy: false,
             willing: false,
             is_full: false,
             complete_through: 0,
@@ -105,10 +108,11 @@ impl Follower {
         self.latency.map_or(config.heartbeat, |(mean, _)| mean)
     }
 
-    /// Gives none if it takes about an election timeout to sync, which is the most that is measured.
+    /// Gives none if it takes about an election timeout to sync, which is the most that is measured,
+    /// or if it loses messages.
     pub fn jitter(&self, config: &Config) -> Option<Duration> {
         let (mean, spread) = self.latency.unwrap_or_default();
-        (mean < config.election_timeout * 9 / 10).then_some(spread)
+        (mean < config.election_timeout * 9 / 10 && !self.is_lossy).then_some(spread)
     }
 
     /// Whether it has been sent entries that it has not answered for, on a connection that is whole.
@@ -220,6 +224,7 @@ impl Follower {
         Append {
             term: node.term(),
             round,
+            beat: 0,
             previous,
             oldest: previous == base,
             entries: Vec::new(),
@@ -250,6 +255,7 @@ impl Follower {
         self.heard_at = Some(now);
         self.heard_round = self.heard_round.max(ack.round);
         self.willing = ack.willing;
+        self.is_lossy = ack.is_lossy;
         self.is_full = matches!(ack.holding, Holding::LogOnlyAndFull(_));
         if let Holding::LogOnlyAndFull(skipped_to) = ack.holding {
             // Nothing may commit until it has a snapshot from there, and we may be its only donor.

@@ -10,6 +10,7 @@
 //! A leader that is held up cannot tell whether another would do better, for it knows nothing of
 //! the seats that it does not reach. So it goes on leading, but gives up its lease and says for how
 //! long it has been *stalled*. Followers with quicker disks then elect another, if they are a majority.
+//! A leader does the same when its majority depends on followers that [lose](crate::loss) many of its messages.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -17,9 +18,11 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 
 use crate::follower::Follower;
+use crate::loss::BeatCounter;
 use crate::message::{Ack, Append, Body, Outcome, Recalls};
 use crate::node::Node;
 use crate::outbox::{After, Outbox};
+use crate::record::BySeat;
 use crate::roster::Roster;
 use crate::{Config, Limits, Position, Seat};
 
@@ -48,6 +51,7 @@ pub(crate) struct Leadership {
     first: Position,
     followers: Vec<Follower>,
     round: u64,
+    beats: BySeat<BeatCounter>,
     barriers: VecDeque<Barrier>,
     handover: Option<Handover>,
     recalls: Recalls,
@@ -82,6 +86,7 @@ impl Leadership {
             first: node.log().last(),
             followers: config.peers().map(|seat| Follower::new(now, seat, node)).collect(),
             round: 0,
+            beats: BySeat::default(),
             barriers: VecDeque::new(),
             handover: None,
             recalls: 0,
@@ -251,11 +256,12 @@ impl Leadership {
     }
 
     /// For how long we have been held up, if that is too long. With no majority heard, it is for ever.
+    /// A follower that loses many of our messages counts as unheard.
     fn measure_stall(&mut self, now: Instant, node: &Node) -> Option<Duration> {
         let (reached, last) = (node.reached().index, node.log().last().index);
         self.awaited.take_if(|(index, _)| *index < reached);
         self.awaited = self.awaited.or((reached < last).then_some((reached, now)));
-        if !self.hears_majority(now, |_| SILENCE_TIMEOUTS) {
+        if !self.hears_majority(now, |it| if it.is_lossy { 0 } else { SILENCE_TIMEOUTS }) {
             return Some(Duration::MAX);
         }
         let disk_limit = self.config.election_timeout * DISK_STALL_TIMEOUTS;
@@ -306,6 +312,7 @@ impl Leadership {
             let mut send = |follower: &mut Follower, mut append: Append| {
                 (append.recalls, append.stall) = (recalls, stall);
                 append.complete = complete;
+                append.beat = self.beats[usize::from(follower.seat)].stamp(now, heartbeat);
                 if follower.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
                     follower.gossiped_at = Some(now);
                     append.known = Some(Box::new(*roster.known()));

@@ -14,6 +14,7 @@
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
 //! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |
+//! | `loss` | a leader whose messages often go missing is replaced, though it is never long silent |
 //! | `consensus::log_only` | a replica that is far behind counts toward commits before it has a snapshot |
 //! | `writer`, `outbox` | no promise leaves before it is on disk |
 //!
@@ -27,6 +28,7 @@ mod follower;
 mod leadership;
 mod log;
 mod log_fetch;
+mod loss;
 mod message;
 mod node;
 mod outbox;

@@ -83,6 +83,8 @@ pub(crate) struct Append {
     pub term: u64,
     /// Echoed by the answer, which so proves that the sender still led after it sent this.
     pub round: u64,
+    /// Lets the follower see how much is [lost](crate::loss).
+    pub beat: u64,
     pub previous: Position,
     /// The leader has nothing before `previous`, so whoever lacks that needs a snapshot.
     pub oldest: bool,
@@ -104,6 +106,8 @@ pub(crate) struct Ack {
     pub round: u64,
     /// The sender would accept leadership.
     pub willing: bool,
+    /// Much of what the leader has lately sent it has not arrived.
+    pub is_lossy: bool,
     pub holding: Holding,
     pub outcome: Outcome,
 }

@@ -104,6 +104,7 @@ impl Consensus {
         self.track_leadership();
         self.followed = self.roster.holder_of(from).generation;
         self.recalled = self.recalled.max((append.term, append.recalls));
+        self.loss.note_arrival(append.term, append.beat);
         self.hear_leader(from, append.stall);
         if let Some(known) = &append.known {
             self.learn(known);
@@ -148,8 +149,9 @@ impl Consensus {
     }
 
     fn acknowledge(&mut self, after: After, to: Seat, round: u64, outcome: Outcome) {
-        let (willing, holding) = (self.is_willing(), self.holding());
-        let ack = Ack { term: self.term(), round, willing, holding, outcome };
+        let (willing, is_lossy, holding) =
+            (self.is_willing(), self.loss.is_lossy(), self.holding());
+        let ack = Ack { term: self.term(), round, willing, is_lossy, holding, outcome };
         self.outbox.send(after, to, Body::Ack(ack));
     }
 
