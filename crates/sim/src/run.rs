@@ -146,6 +146,11 @@ impl Run {
     }
 
     fn check_history(&mut self, plan: &Plan) -> Option<Violation> {
+        // Only the oracle sees a move commit. Once it has stopped, the newcomer is never started, and
+        // the checker would blame the system for an outage of the simulator's making.
+        if self.world.oracle.violation.is_some() && self.world.has_uncommitted_move() {
+            return None;
+        }
         let mut header = Header::new(plan.shape.shards, &plan.shape.settings, true);
         // A lot's timeout runs on its host's clock, which may be slow.
         header.pending_timeout_ms = header.pending_timeout_ms * 1_000 / (1_000 - plan.shape.drift);
