@@ -32,7 +32,7 @@ pub enum LastingFault {
     /// Its syncs take many seconds.
     HangingDisk,
     FullDisk,
-    /// Its paths to all other replicas come and go. Clients reach it, as they must whoever leads.
+    /// Its network comes and goes.
     Flapping,
     Pausing,
     CrashLoop,
@@ -238,7 +238,7 @@ impl Faults {
         let (lasting, respite) = (self.dice.within(0..period), self.dice.within(0..period));
         trace!(world, "{fault:?} strikes {} for {} ms", world.hosts[id], lasting / MS);
         if fault == LastingFault::Flapping {
-            world.cut(Ends::of([id]), !(Ends::of([id]) | Ends::CLIENTS), lasting);
+            world.cut(Ends::of([id]), !Ends::of([id]), lasting);
         } else if fault == LastingFault::Pausing {
             world.pause(id, lasting);
         } else {
