@@ -53,6 +53,8 @@ pub enum Path {
     OldCopyLeft,
     HealedWithBareMajority,
     SettledThroughRelays,
+    CoreHadSlowestSyncs,
+    DoubtedOutsiderHadLongestLog,
     GentleRun,
     RestoredWithEscrow,
     ResendExpired,

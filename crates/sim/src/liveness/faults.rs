@@ -9,7 +9,7 @@ use super::Core;
 use crate::{
     agenda::{Agenda, FOREVER, MS, Micros, SECOND},
     dice::Dice,
-    paths::Counted,
+    paths::{Counted, Path},
     world::{Damage, Ends, HostId, Moment, Stop, World, trace},
 };
 
@@ -142,6 +142,23 @@ impl Faults {
             for (place, one) in cores.iter().enumerate() {
                 cores[..place].iter().for_each(|other| self.cut_between(world, one, other));
             }
+        }
+    }
+
+    /// Counts the hardest cases, which no single fault shows to have been drawn.
+    pub fn count_hard_cases(&self, world: &mut World, core: &Core) {
+        if self.slowest_sync(core) == SLOW_SYNC_MAX {
+            world.oracle.paths.hit(Path::CoreHadSlowestSyncs);
+        }
+        let last_index = |&id: &HostId| Some(world.status(id)?.last_index);
+        let longest: Option<Vec<_>> = core.members.iter().map(last_index).collect();
+        let is_ahead = |id: &HostId| {
+            let is_doubted = self.of(*id).contains(&LastingFault::Doubted);
+            is_doubted
+                && longest.as_ref().is_some_and(|it| it.iter().copied().max() < last_index(id))
+        };
+        if core.outsiders(world).iter().any(is_ahead) {
+            world.oracle.paths.hit(Path::DoubtedOutsiderHadLongestLog);
         }
     }
 

@@ -39,6 +39,9 @@ pub fn check(world: &mut World, workload: &mut Workload, mut dice: Dice) {
     let duration = if dice.chance(0.1) { 12 * SECOND } else { dice.scale(MS..3 * SECOND) };
     let load_until = world.now + if dice.chance(0.3) { duration.min(3 * SECOND) } else { 0 };
     let mut deadlines = Deadlines::new(world, &cores, &faults, duration, dice);
+    // A replica's log shows only once it has started again.
+    pass(world, workload, &mut faults, world.now + MS);
+    cores.iter().for_each(|core| faults.count_hard_cases(world, core));
     while !deadlines.are_met(world.now) && world.oracle.violation.is_none() {
         if world.now >= load_until {
             workload.wind_down();
