@@ -36,6 +36,9 @@ const REPEATS: u32 = 6;
 const REPEATS_PER_TIMEOUT: u32 = 20;
 /// For how many timeouts the others go ahead of a candidate that has failed us.
 const PENALTY_TIMEOUTS: u32 = 6;
+/// For how many timeouts that is so of a leader that lost many messages. It outlasts the term of a
+/// second such leader, or the two could take turns for ever.
+const LOSSY_TIMEOUTS: u32 = 16;
 /// After how many timeouts without a leader or a vote an election is not expected to bring one.
 const LEADERLESS_TIMEOUTS: u32 = 4;
 /// A stalled leader is given this many times as long as a sync takes. Its entry may have had to
@@ -71,6 +74,8 @@ pub(crate) struct Election {
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
     unproven: BySeat<bool>,
+    /// Until when each seat is remembered for the messages that it lost as leader.
+    lossy_until: BySeat<Option<Instant>>,
     last_leader: Option<Seat>,
     /// The seats that we have held back for since the last vote or leader.
     yielded: BySeat<bool>,
@@ -110,6 +115,7 @@ impl Election {
             backers_need: Duration::ZERO,
             quiet_since: now,
             unproven: BySeat::default(),
+            lossy_until: BySeat::default(),
             last_leader: None,
             yielded: BySeat::default(),
             backed: None,
@@ -172,6 +178,11 @@ impl Election {
     pub fn blame_leader(&mut self, now: Instant, stall: Duration, sync_time: Duration) -> bool {
         (self.quiet_since, self.stall) = (now, Some((now, stall)));
         sync_time < stall / STALL_SYNCS
+    }
+
+    /// Many of the messages from `leader` are being lost.
+    pub fn note_loss(&mut self, now: Instant, leader: Seat) {
+        self.lossy_until[usize::from(leader)] = Some(now + self.timeout * LOSSY_TIMEOUTS);
     }
 
     pub fn lost_leader(&mut self, now: Instant, leader: Seat) {
@@ -242,6 +253,7 @@ impl Election {
         let wait = match self.phase {
             Phase::Voting => return false,
             _ if self.unproven[usize::from(from)] => penalty,
+            _ if Some(now) < self.lossy_until[usize::from(from)] => penalty,
             Phase::Counting => self.timeout * 3 / 20,
             Phase::Idle => Duration::ZERO,
         };

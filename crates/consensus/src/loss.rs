@@ -60,6 +60,7 @@ impl LossWindow {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{Config, election::Election};
 
     fn window(beats: impl IntoIterator<Item = u64>) -> LossWindow {
         let mut window = LossWindow::default();
@@ -81,5 +82,19 @@ mod tests {
         let mut window = window((0..100).step_by(2));
         window.note_arrival(2, 1);
         assert!(!window.is_lossy());
+    }
+
+    #[test]
+    fn a_leader_that_lost_messages_stands_after_the_others_for_a_while() {
+        let start = Instant::now();
+        let mut election = Election::new(&Config::new(4, 5), 0, start);
+        election.note_loss(start, 0);
+        let mut heard_after = |seconds| {
+            let now = start + Duration::from_secs(seconds);
+            election.heard_leader(now, 2);
+            [0, 1].map(|seat| election.hears_pre_vote(now, seat, Duration::ZERO))
+        };
+        assert_eq!(heard_after(2), [false, true]);
+        assert_eq!(heard_after(5), [true, true]);
     }
 }

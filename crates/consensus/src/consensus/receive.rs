@@ -105,6 +105,9 @@ impl Consensus {
         self.followed = self.roster.holder_of(from).generation;
         self.recalled = self.recalled.max((append.term, append.recalls));
         self.loss.note_arrival(append.term, append.beat);
+        if self.loss.is_lossy() {
+            self.election.note_loss(self.now, from);
+        }
         self.hear_leader(from, append.stall);
         if let Some(known) = &append.known {
             self.learn(known);
