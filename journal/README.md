@@ -58,4 +58,5 @@ in the repository.
 | [checker](checker.md) | A history is judged by bounding each read, with no search for an order |
 | [simulator](simulator.md) | A whole cluster runs on one thread from a seed, under an oracle that sees everything |
 | [liveness](liveness.md) | The simulator demands progress from a majority while the other replicas' faults go on |
+| [lossy-leaders](lossy-leaders.md) | Followers count the heartbeats that they miss, and a leader that loses many is replaced |
 | [review](review.md) | What a second reader found that the simulator could not, and the tests that could not fail |

@@ -38,6 +38,7 @@ replica whose move the other shard had not heard of, which that shard must not b
 It also took the client's answer for the commit that is promised. With slow disks in every one of 4,000 seeds, answers took up to 18 s, and 34 took
 over 10 s. Those that we traced were chains, such as a power cut, an election, a winner that crashes, and another election, each at several syncs. No
 protocol fits any number of those into 10 s. So the 10 s now apply to the commit, and an answer gets twenty syncs more.
+That is generous: in 10,000 later seeds, no answer or receipt needed more than five of them.
 
 ## What it taught
 

@@ -32,6 +32,7 @@ It also found that a leader which loses half its messages, and still keeps its f
 finish the three floods, since one lost flood meant starting again a second later. With the simulator bent towards such leaders,
 12 of 3,000 seeds failed. Keeping the old detour and knocking along it left 4. Repeating the reply four times a second,
 for as long as the other leader has lately been heard, left none, and 3 in the next 7,000. Both trials also repeated a link's unanswered probe.
+Such a leader is now [replaced](lossy-leaders.md).
 
 ## On real sockets
 
