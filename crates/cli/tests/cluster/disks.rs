@@ -11,7 +11,7 @@ use std::{
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tollgate_ledger::Tier;
-use tollgate_local::State;
+use tollgate_local::{State, read_cluster};
 use tollgate_wire::{Node, Reply, Request, Trouble};
 
 use crate::harness::{BINARY, Dev, Load, copy_folder, files_in, until};
@@ -60,6 +60,10 @@ fn log(dir: &Path) -> PathBuf {
 }
 
 fn largest_of_archive(dir: &Path) -> PathBuf {
+    // A kill can leave a table that is half written or has just been merged. Harming one is no
+    // damage, since the archive does not list it. Opening the folder removes those.
+    let cluster = read_cluster(&dir.join("cluster.toml")).unwrap();
+    drop(tollgate_storage::open(dir, &cluster, VICTIM).unwrap());
     files_in(&dir.join("archive"))
         .into_iter()
         .max_by_key(|file| file.metadata().unwrap().len())
