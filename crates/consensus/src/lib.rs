@@ -25,6 +25,7 @@ mod config;
 mod consensus;
 mod election;
 mod follower;
+mod group_commit;
 mod leadership;
 mod log;
 mod log_fetch;

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use crate::group_commit::GroupCommit;
 use crate::record::{BySeat, Holder};
 use crate::{Entry, Position, Record, Seat, Standing, Write};
 
@@ -18,7 +19,10 @@ const STANDING_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Writer {
     records: Vec<Record>,
     unsynced: VecDeque<Unsynced>,
+    group_commit: GroupCommit,
     issued: u64,
+    /// The last write that the caller has been given.
+    released: u64,
     synced: u64,
     /// The standing last written, and when.
     standing: Option<(Standing, Instant)>,
@@ -97,6 +101,29 @@ impl Writer {
         has_leader: bool,
     ) -> Option<Write> {
         self.time_syncs(now);
+        if let Some(write) = self.issue(now, standing, last, commit, has_leader) {
+            self.group_commit.push(write);
+        }
+        let sync_time = self.sync_time(now, Duration::MAX);
+        let write = self.group_commit.pop(now, sync_time, self.busy_since.is_some())?;
+        self.released = write.number;
+        self.busy_since.get_or_insert(now);
+        Some(write)
+    }
+
+    /// When to flush again, because a write is being held.
+    pub fn next_wake(&self) -> Option<Instant> {
+        self.group_commit.next_wake()
+    }
+
+    fn issue(
+        &mut self,
+        now: Instant,
+        standing: Standing,
+        last: u64,
+        commit: u64,
+        has_leader: bool,
+    ) -> Option<Write> {
         let (is_urgent, rides_along) =
             self.standing.as_ref().map_or((true, true), |(written, at)| {
                 let has_changed = promises_more(&standing, written);
@@ -113,7 +140,6 @@ impl Writer {
             return None;
         }
         self.issued += 1;
-        self.busy_since.get_or_insert(now);
         for (written, holder) in self.holders.iter_mut().zip(holders(&standing)) {
             if written.0 != holder {
                 *written = (holder, self.issued);
@@ -142,7 +168,7 @@ impl Writer {
     fn time_syncs(&mut self, now: Instant) {
         if std::mem::take(&mut self.has_synced) {
             self.last_sync = self.busy_since.map(|since| (now, now - since));
-            self.busy_since = (!self.unsynced.is_empty()).then_some(now);
+            self.busy_since = (self.synced < self.released).then_some(now);
         }
     }
 
@@ -160,7 +186,7 @@ impl Writer {
 
     /// Returns the index up to which the log is now durable, if the sync is news.
     pub fn handle_synced(&mut self, number: u64) -> Option<u64> {
-        assert!(number <= self.issued, "write {number} was never issued");
+        assert!(number <= self.released, "write {number} was never issued");
         let count = number.saturating_sub(self.synced);
         self.synced += count;
         self.has_synced |= count > 0;

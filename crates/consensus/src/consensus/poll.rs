@@ -41,7 +41,7 @@ impl Consensus {
             None if self.rejoin.is_under_way() => Some(self.greet_at),
             None => self.election.next_wake(self.may_stand(), !self.node.writer.is_idle()),
         };
-        timer.unwrap_or(self.now + IDLE_WAKE)
+        timer.into_iter().chain(self.node.writer.next_wake()).min().unwrap_or(self.now + IDLE_WAKE)
     }
 
     fn can_apply(&self) -> bool {
