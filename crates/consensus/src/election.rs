@@ -15,8 +15,10 @@
 //!
 //! A term is worth ending only if the next could do better. So a pre-vote against a term that is
 //! still being counted, or against a stalled leader, counts only if it comes with a quick enough disk.
-//! And a candidate gives its own term as long as its backers say that they need, or longer once a
-//! vote has come for a term that it had abandoned.
+//!
+//! Those who have finished voting may be a majority while the term is still about to be won. So a
+//! voter whose vote is slow to sync keeps telling its candidate so. While such votes would elect it,
+//! the candidate keeps telling everybody, and whoever hears that helps nobody to end the term.
 //!
 //! A candidate that crashes or is cut off again and again may always be the first to ask. So one
 //! that had our vote and committed nothing must wait until the others have had their turns. So must
@@ -44,9 +46,10 @@ const LEADERLESS_TIMEOUTS: u32 = 4;
 /// A stalled leader is given this many times as long as a sync takes. Its entry may have had to
 /// wait for one sync, and then needed another.
 const STALL_SYNCS: u32 = 3;
-/// The most that slow voters make us wait for a term. That is time for two syncs of a second.
-const PATIENCE_MAX: Duration = Duration::from_millis(2_500);
-
+/// How often in one timeout a vote that is being synced is announced, and for how many of those
+/// intervals an announcement holds.
+const NOTICES_PER_TIMEOUT: u32 = 5;
+const NOTICE_INTERVALS: u32 = 3;
 /// After how many timeouts without a leader a candidate takes its ballot as lost.
 const LOST_TIMEOUTS: u32 = 8;
 
@@ -63,13 +66,13 @@ pub(crate) struct Election {
     /// When to ask for votes again, and how many more times.
     repeat: Option<(Instant, u32)>,
     phase: Phase,
-    /// When we first voted since a leader was last heard, and when we last did.
-    first_voted_at: Option<Instant>,
     voted_at: Instant,
-    /// For how long after voting we do not help to end that term, because its voters are slow.
-    patience: Duration,
-    /// What that will be if we win our present pre-vote.
-    backers_need: Duration,
+    /// Until when we do not say again that votes are being synced.
+    next_notice: Option<Instant>,
+    /// Until when each peer is taken to be syncing a vote for us.
+    syncing_until: BySeat<Option<Instant>>,
+    /// Until when we help nobody to end the term, because it is about to be won.
+    patient_until: Instant,
     /// When a leader was last heard, or our last vote reached the disk.
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
@@ -109,10 +112,10 @@ impl Election {
             held_until: now,
             repeat: None,
             phase: Phase::Idle,
-            first_voted_at: None,
             voted_at: now,
-            patience: Duration::ZERO,
-            backers_need: Duration::ZERO,
+            next_notice: None,
+            syncing_until: BySeat::default(),
+            patient_until: now,
             quiet_since: now,
             unproven: BySeat::default(),
             lossy_until: BySeat::default(),
@@ -131,7 +134,7 @@ impl Election {
 
     pub fn next_wake(&self, may_stand: bool, is_busy: bool) -> Option<Instant> {
         let turn = (may_stand && !self.is_voting()).then(|| self.due(is_busy));
-        turn.into_iter().chain(self.repeat.map(|(at, _)| at)).min()
+        [turn, self.next_notice, self.repeat.map(|(at, _)| at)].into_iter().flatten().min()
     }
 
     /// For how long after hearing from a leader a follower backs nobody else. It is short of the
@@ -168,7 +171,7 @@ impl Election {
         self.due = now + self.timeout + self.turn_after(leader);
         (self.loyal_until, self.last_leader) = (now + self.loyalty(), Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
-        (self.first_voted_at, self.patience) = (None, Duration::ZERO);
+        (self.next_notice, self.patient_until) = (None, now);
         self.rivals = BySeat::default();
         (self.yielded, self.overslept) = (BySeat::default(), false);
     }
@@ -193,22 +196,47 @@ impl Election {
     /// We have voted for `candidate`, who may be ourselves.
     pub fn voted(&mut self, now: Instant, candidate: Seat) {
         (self.phase, self.voted_at, self.stall) = (Phase::Voting, now, None);
-        self.first_voted_at.get_or_insert(now);
-        if candidate == self.seat {
-            self.patience = self.patience.max(self.backers_need);
-        }
+        (self.next_notice, self.patient_until) = (Some(now + self.notice_interval()), now);
+        self.syncing_until = BySeat::default();
         self.unproven[usize::from(candidate)] = true;
     }
 
-    /// A vote has come for a term that we have left, so we may not have waited long enough.
-    pub fn note_late_vote(&mut self, now: Instant) {
-        let waited = self.first_voted_at.map_or(Duration::ZERO, |at| now - at);
-        self.patience = self.patience.max(waited.min(PATIENCE_MAX));
+    fn notice_interval(&self) -> Duration {
+        self.timeout / NOTICES_PER_TIMEOUT
     }
 
-    /// A peer that backs us takes `sync_time` for each sync, and may have one to finish first.
-    pub fn note_backer(&mut self, sync_time: Duration) {
-        self.backers_need = self.backers_need.max(2 * sync_time.min(PATIENCE_MAX / 2));
+    /// Whether to say now that votes are being synced, if they are. Quick disks are done before that.
+    pub fn take_notice(&mut self, now: Instant, are_syncing: bool) -> bool {
+        self.next_notice.take_if(|at| now >= *at);
+        let is_due = are_syncing && self.next_notice.is_none();
+        if is_due {
+            self.next_notice = Some(now + self.notice_interval());
+        }
+        is_due
+    }
+
+    /// The peer in `seat` has voted for us, and is syncing that vote.
+    pub fn note_syncing(&mut self, now: Instant, seat: Seat) {
+        let until = now + self.notice_interval() * NOTICE_INTERVALS;
+        self.syncing_until[usize::from(seat)] = Some(until);
+    }
+
+    pub fn is_syncing(&self, now: Instant, seat: Seat) -> bool {
+        Some(now) < self.syncing_until[usize::from(seat)]
+    }
+
+    /// The present term will be won once the votes that have been cast are on disk.
+    pub fn expect_winner(&mut self, now: Instant) {
+        self.patient_until = now + self.notice_interval() * NOTICE_INTERVALS;
+    }
+
+    fn is_winner_expected(&self, now: Instant) -> bool {
+        now < self.patient_until
+    }
+
+    /// Whether our own vote, or one that would decide the term, is on its way to disk.
+    fn awaits_disk(&self, now: Instant) -> bool {
+        self.is_voting() || self.is_winner_expected(now)
     }
 
     pub fn is_voting(&self) -> bool {
@@ -239,12 +267,12 @@ impl Election {
 
     /// Whether no leader has been heard for long, and no election of ours is under way.
     pub fn is_leaderless(&self, now: Instant) -> bool {
-        !self.is_voting() && now >= self.quiet_since + self.timeout * LEADERLESS_TIMEOUTS
+        !self.awaits_disk(now) && now >= self.quiet_since + self.timeout * LEADERLESS_TIMEOUTS
     }
 
     /// Whether a candidate has waited so long that even votes from slow disks would be in.
     pub fn has_lost(&self, now: Instant) -> bool {
-        !self.is_voting() && now >= self.quiet_since + self.timeout * LOST_TIMEOUTS
+        !self.awaits_disk(now) && now >= self.quiet_since + self.timeout * LOST_TIMEOUTS
     }
 
     /// Whether to consider a pre-vote. One granted during a count would depose the winner.
@@ -262,17 +290,18 @@ impl Election {
             false => wait,
         };
         let backs_another = self.backed.is_some_and(|(seat, until)| seat != from && now < until);
-        now >= self.quiet_since + wait && now >= self.voted_at + self.patience && !backs_another
+        now >= self.quiet_since + wait && !self.is_winner_expected(now) && !backs_another
     }
 
     /// Whether to count a pre-vote from a peer whose syncs take `sync_time`, if one has ever ended.
     pub fn counts_pre_vote(&self, now: Instant, sync_time: Option<Duration>) -> bool {
         let limit = match (self.stall, self.phase) {
+            _ if self.is_winner_expected(now) => return false,
             (Some((_, stall)), _) if self.is_leader_heard(now) => stall / STALL_SYNCS,
             (_, Phase::Voting | Phase::Counting) => now - self.voted_at,
             (_, Phase::Idle) => return true,
         };
-        now >= self.voted_at + self.patience && sync_time.is_some_and(|time| time <= limit)
+        sync_time.is_some_and(|time| time <= limit)
     }
 
     /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.
@@ -332,7 +361,7 @@ impl Election {
         }
         // After a pause the silence was our own, and the leader's messages may lie unread.
         self.overslept = !self.overslept && now > self.due(is_busy) + self.timeout / 2;
-        (self.due, self.backers_need) = (now + self.percent(30, 50), Duration::ZERO);
+        self.due = now + self.percent(30, 50);
         !self.overslept
     }
 
@@ -374,6 +403,12 @@ impl Tally {
 
     /// Whether they make a majority with ourselves.
     pub fn is_won(&self, config: &Config) -> bool {
-        1 + config.peers().filter(|&seat| self.has(seat)).count() >= config.majority()
+        self.is_won_with(config, |_| false)
+    }
+
+    /// Whether they would, if the peers that are `expected` granted it too.
+    pub fn is_won_with(&self, config: &Config, expected: impl Fn(Seat) -> bool) -> bool {
+        let peers = config.peers().filter(|&seat| self.has(seat) || expected(seat));
+        1 + peers.count() >= config.majority()
     }
 }

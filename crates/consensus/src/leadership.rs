@@ -39,7 +39,7 @@ const SYNCING_SILENCE_TIMEOUTS: u32 = 6;
 /// How long the leader's own disk may hold up entries that the others have committed without it.
 const DISK_STALL_TIMEOUTS: u32 = 4;
 /// A sync that takes longer than this is held against a leader as soon as any follower is quicker.
-const BAD_SYNC: Duration = Duration::from_millis(1_250);
+pub(crate) const BAD_SYNC: Duration = Duration::from_millis(1_250);
 /// How long it may go without a commit for any other reason. That is time for two syncs of a second,
 /// and leaves time for an election within the 10 s that are promised.
 const COMMIT_STALL: Duration = Duration::from_millis(2_500);

@@ -62,6 +62,14 @@ pub(crate) enum Body {
         after: Position,
     },
     LogChunk(LogChunk),
+    /// The sender has voted for the receiver in `term`, and is still syncing that. It is no vote.
+    SyncingVote {
+        term: u64,
+    },
+    /// The sender will win `term` once the votes that have been cast are on disk.
+    AboutToWin {
+        term: u64,
+    },
 }
 
 /// The answer to [`Body::FetchLog`].
@@ -212,6 +220,8 @@ impl Body {
             | Self::Canvass(Canvass { term, .. })
             | Self::PreVote(PreVote { term, .. })
             | Self::Vote(Vote { term, .. })
+            | Self::SyncingVote { term }
+            | Self::AboutToWin { term }
             | Self::TakeOver { term, .. } => is_term(*term),
             Self::Report(report) => report.term < MAX_COUNTER,
         }

@@ -13,7 +13,7 @@ use raft::StateRole;
 use super::{Ask, Consensus};
 use crate::Seat;
 use crate::election::Tally;
-use crate::leadership::Leadership;
+use crate::leadership::{BAD_SYNC, Leadership};
 use crate::message::{Ballot, Body, Canvass, PreVote, Vote};
 use crate::outbox::After;
 
@@ -39,6 +39,7 @@ impl Consensus {
         if self.election.is_voting() && self.node.is_vote_synced() {
             self.election.await_outcome(now);
         }
+        self.announce_syncing_votes();
         if self.node.reached().term == term {
             self.election.note_commit();
         }
@@ -61,6 +62,28 @@ impl Consensus {
         }
         if self.election.take_repeat(now, self.votes.is_some() || self.pre_votes.is_some()) {
             self.request_votes();
+        }
+    }
+
+    /// Asks for the term to be given time, unless our own disk is too slow to be worth waiting for.
+    fn announce_syncing_votes(&mut self) {
+        let (now, term) = (self.now, self.term());
+        let is_voting = self.election.is_voting();
+        let is_too_slow = is_voting && self.node.writer.sync_time(now, SYNC_MEMORY) > BAD_SYNC;
+        let candidate = self.node.vote().filter(|&seat| is_voting && seat != self.config.seat);
+        let is_about_to_win = self.votes.as_ref().is_some_and(|votes| {
+            votes.is_won_with(&self.config, |seat| self.election.is_syncing(now, seat))
+        });
+        if !self.election.take_notice(now, !is_too_slow && (candidate.is_some() || is_about_to_win))
+        {
+            return;
+        }
+        if let Some(candidate) = candidate {
+            return self.outbox.send(After::Nothing, candidate, Body::SyncingVote { term });
+        }
+        self.election.expect_winner(now);
+        for to in self.config.peers() {
+            self.outbox.send(After::Nothing, to, Body::AboutToWin { term });
         }
     }
 
@@ -194,15 +217,11 @@ impl Consensus {
         if let Some(tally) = self.pre_votes.as_mut().filter(|it| counts && it.term == pre_vote.term)
         {
             tally.grant(from);
-            self.election.note_backer(pre_vote.sync_time.unwrap_or_default());
         }
     }
 
     pub(super) fn handle_vote(&mut self, from: Seat, vote: Vote) {
         self.node.observe(vote.term);
-        if vote.granted && vote.term < self.term() {
-            self.election.note_late_vote(self.now);
-        }
         if let Some(tally) = self.votes.as_mut().filter(|it| vote.granted && it.term == vote.term) {
             tally.grant(from);
         }

@@ -48,6 +48,9 @@ impl Consensus {
             Body::Canvass(canvass) => self.handle_canvass(from, canvass),
             Body::PreVote(pre_vote) => self.handle_pre_vote(from, pre_vote),
             Body::Vote(vote) => self.handle_vote(from, vote),
+            Body::SyncingVote { term } | Body::AboutToWin { term } if term != self.term() => {}
+            Body::SyncingVote { .. } => self.election.note_syncing(now, from),
+            Body::AboutToWin { .. } => self.election.expect_winner(now),
             Body::TakeOver { term, recalls } => self.handle_take_over(from, term, recalls),
         }
         self.track_leadership();
