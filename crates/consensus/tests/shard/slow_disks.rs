@@ -151,6 +151,7 @@ fn a_winner_can_propose_before_its_first_write() {
     slow_down(&mut shard, &[0], ms(1000));
     shard.start_all();
     shard.until("it stands", |shard| shard.process(0).consensus.term() == 1);
+    shard.until("its vote is being synced", |shard| !shard.process(0).unsynced.is_empty());
     shard.act(0, |process, _| {
         process.consensus.handle_synced(process.unsynced.back().unwrap().1.number);
         assert!(process.consensus.propose(Default::default()).is_some());
