@@ -18,7 +18,8 @@
 //!
 //! Those who have finished voting may be a majority while the term is still about to be won. So a
 //! voter whose vote is slow to sync keeps telling its candidate so. While such votes would elect it,
-//! the candidate keeps telling everybody, and whoever hears that helps nobody to end the term.
+//! the candidate keeps telling everybody. Then neither it nor any replica with a slow disk helps to
+//! end the term.
 //!
 //! A candidate that crashes or is cut off again and again may always be the first to ask. So one
 //! that had our vote and committed nothing must wait until the others have had their turns. So must
@@ -201,7 +202,8 @@ impl Election {
         self.unproven[usize::from(candidate)] = true;
     }
 
-    fn notice_interval(&self) -> Duration {
+    /// How often a vote that is being synced is announced. A disk that needs less is quick.
+    pub fn notice_interval(&self) -> Duration {
         self.timeout / NOTICES_PER_TIMEOUT
     }
 
@@ -263,6 +265,12 @@ impl Election {
     /// Whether the leader is still heard, so that if we stand, it is because it commits nothing.
     pub fn is_leader_heard(&self, now: Instant) -> bool {
         self.stall.is_some_and(|(at, _)| now < at + self.timeout)
+    }
+
+    /// Whether we have just backed a candidate against a leader that is still heard.
+    pub fn is_replacing_leader(&self, now: Instant) -> bool {
+        let is_backing = self.backed.is_some_and(|(_, until)| now < until);
+        is_backing && self.is_leader_heard(now)
     }
 
     /// Whether no leader has been heard for long, and no election of ours is under way.

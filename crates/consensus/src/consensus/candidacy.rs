@@ -85,6 +85,8 @@ impl Consensus {
         for to in self.config.peers() {
             self.outbox.send(After::Nothing, to, Body::AboutToWin { term });
         }
+        // A vote that is lost must be asked for again before anybody's patience ends.
+        self.request_votes();
     }
 
     /// Takes office if the votes are in. That is not left to the next poll, so that the caller's
@@ -217,6 +219,13 @@ impl Consensus {
         if let Some(tally) = self.pre_votes.as_mut().filter(|it| counts && it.term == pre_vote.term)
         {
             tally.grant(from);
+        }
+    }
+
+    /// A majority of quick disks does better to elect one of its own than to wait for slow ones.
+    pub(super) fn handle_about_to_win(&mut self) {
+        if self.node.writer.sync_time(self.now, SYNC_MEMORY) >= self.election.notice_interval() {
+            self.election.expect_winner(self.now);
         }
     }
 

@@ -50,7 +50,7 @@ impl Consensus {
             Body::Vote(vote) => self.handle_vote(from, vote),
             Body::SyncingVote { term } | Body::AboutToWin { term } if term != self.term() => {}
             Body::SyncingVote { .. } => self.election.note_syncing(now, from),
-            Body::AboutToWin { .. } => self.election.expect_winner(now),
+            Body::AboutToWin { .. } => self.handle_about_to_win(),
             Body::TakeOver { term, recalls } => self.handle_take_over(from, term, recalls),
         }
         self.track_leadership();
@@ -112,6 +112,10 @@ impl Consensus {
             self.election.note_loss(self.now, from);
         }
         self.hear_leader(from, append.stall);
+        if self.election.is_replacing_leader(self.now) {
+            // One more entry would make us refuse the vote that our pre-vote has just invited.
+            return;
+        }
         if let Some(known) = &append.known {
             self.learn(known);
         }

@@ -221,3 +221,74 @@ fn rivals_that_get_the_last_pre_vote_at_the_same_instant_do_not_split_the_term()
         assert_eq!(shard.process(4).consensus.term(), 2, "seed {seed}");
     }
 }
+
+#[test]
+fn a_proposal_that_closely_follows_an_election_shares_the_terms_first_sync() {
+    let mut shard = five(1);
+    slow_down(&mut shard, &ALL, ms(1000));
+    shard.crash(0);
+    shard.until("one is elected", |shard| shard.leader().is_some());
+    shard.run(ms(20));
+    assert!(shard.try_commit(ms(1500)).is_some(), "it waited for a second sync");
+}
+
+#[test]
+fn voters_that_have_synced_wait_for_a_candidate_that_is_about_to_win() {
+    let mut shard = five(1);
+    slow_down(&mut shard, &[1], ms(1000));
+    slow_down(&mut shard, &[2, 3, 4], ms(400));
+    shard.crash(0);
+    shard.until("one is elected", |shard| shard.leader().is_some());
+    assert_eq!((shard.leader(), shard.process(1).consensus.term()), (Some(1), 2));
+}
+
+#[test]
+fn but_a_majority_of_quick_disks_does_not() {
+    let mut shard = five(1);
+    slow_down(&mut shard, &[1], ms(1000));
+    shard.crash(0);
+    shard.until("the slow one stands", |shard| shard.process(1).consensus.term() == 2);
+    shard.until("one is elected", |shard| shard.leader().is_some());
+    assert_ne!(shard.leader(), Some(1));
+}
+
+/// The voter's last sync was quick, so its pre-vote gave no warning.
+#[test]
+fn a_candidate_that_is_about_to_win_does_not_give_way_to_a_longer_log() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    slow_down(&mut shard, &[2], ms(1000));
+    shard.cut(&[0], &[1, 2]);
+    shard.propose(0);
+    shard.until("the slow one votes", |shard| shard.process(2).consensus.term() == 2);
+    shard.cuts.clear();
+    shard.run(ms(3000));
+    assert_eq!((shard.leader(), shard.process(1).consensus.term()), (Some(1), 2));
+}
+
+#[test]
+fn a_slow_vote_that_is_lost_is_asked_for_again_before_the_term_is_given_up() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    slow_down(&mut shard, &[1, 2], ms(1000));
+    shard.crash(0);
+    shard.until("it votes", |shard| !shard.process(2).unsynced.is_empty());
+    shard.run(ms(990));
+    shard.cuts.insert((2, 1));
+    shard.run(ms(20));
+    shard.cuts.clear();
+    shard.run(ms(100));
+    assert_eq!(shard.leader(), Some(1));
+}
+
+/// The leader goes on sending entries, which reach its followers at different times.
+#[test]
+fn a_stalled_leader_under_load_is_replaced_in_one_term() {
+    for seed in 0..30 {
+        let mut shard = five(seed);
+        shard.weather.delay = ms(15)..ms(18);
+        slow_down(&mut shard, &[0], ms(60_000));
+        slow_down(&mut shard, &[1, 2, 3], ms(1000));
+        shard.crash(4);
+        load(&mut shard, ms(8000));
+        assert_eq!(shard.process(1).consensus.term(), 2, "seed {seed}");
+    }
+}
