@@ -167,6 +167,11 @@ impl Follower {
             && self.flight_bytes / MAX_UNSYNCED_WINDOWS < limits.flight_bytes
     }
 
+    /// Whether the entry at `index` has yet to be sent to it.
+    pub fn awaits(&self, node: &Node, index: u64) -> bool {
+        node.progress(self.seat).next_idx <= index
+    }
+
     /// How many bytes to send in one step. One that is in step gets all there is, and one that is
     /// behind gains at any rate, without taking so much of the leader's time that clients wait.
     pub fn ration(&self, node: &Node) -> usize {

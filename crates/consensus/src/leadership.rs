@@ -11,6 +11,8 @@
 //! the seats that it does not reach. So it goes on leading, but gives up its lease and says for how
 //! long it has been *stalled*. Followers with quicker disks then elect another, if they are a majority.
 //! A leader does the same when its majority depends on followers that [lose](crate::loss) many of its messages.
+//! Meanwhile it sends new entries only once in each election timeout. A steady stream would make every
+//! candidate's log look out of date by the time that its request arrived.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -61,6 +63,8 @@ pub(crate) struct Leadership {
     /// The last entry that is committed and synced here, and since when we have waited for the next.
     awaited: Option<(u64, Instant)>,
     is_stalled: bool,
+    /// When new entries were last let out, and up to which index. In a stall that is not often.
+    streamed: (Instant, u64),
     /// Silence from before this moment is not held against the followers.
     listening_since: Instant,
     fed_at: Instant,
@@ -93,6 +97,7 @@ impl Leadership {
             released_until: None,
             awaited: None,
             is_stalled: false,
+            streamed: (now, 0),
             listening_since: now,
             fed_at: now,
         }
@@ -297,8 +302,11 @@ impl Leadership {
         if self.is_stalled {
             self.released_until = Some(now + Duration::from_nanos(1));
         }
+        if !self.is_stalled || now >= self.streamed.0 + self.config.election_timeout {
+            self.streamed = (now, node.log().last().index);
+        }
         self.choose_eager(now, node);
-        let Self { round, limits, recalls, .. } = *self;
+        let Self { round, limits, recalls, streamed: (_, streamed), .. } = *self;
         let wanted_round = self.wanted_round().unwrap_or(0);
         let heartbeat = self.config.heartbeat;
         // When one heartbeat is due, those nearly due go with it, so that they share a wake-up.
@@ -308,7 +316,10 @@ impl Leadership {
                 || (follower.eager && follower.sent_round < wanted_round)
                 || follower.sent_round == 0;
             let batch_due = now >= follower.sent_at + self.config.lazy_feed;
-            let due = beat || batch_due || follower.eager || !follower.is_streaming(node);
+            let due = match stall {
+                Some(_) => follower.awaits(node, streamed),
+                None => beat || batch_due || follower.eager || !follower.is_streaming(node),
+            };
             let mut send = |follower: &mut Follower, mut append: Append| {
                 (append.recalls, append.stall) = (recalls, stall);
                 append.complete = complete;
@@ -368,8 +379,9 @@ impl Leadership {
         let has_lazy = self.followers.iter().any(|follower| !follower.eager);
         let wake = |follower: &Follower| {
             let heartbeat = follower.sent_at + self.config.heartbeat;
-            let batch =
-                follower.can_send(node, &self.limits).then(|| follower.send_at(&self.config));
+            let is_resting = self.is_stalled && !follower.awaits(node, self.streamed.1);
+            let has_batch = follower.can_send(node, &self.limits) && !is_resting;
+            let batch = has_batch.then(|| follower.send_at(&self.config));
             let late =
                 follower.late_at(&self.config).filter(|_| follower.eager && in_a_hurry && has_lazy);
             [batch, late].into_iter().flatten().fold(heartbeat, Instant::min)

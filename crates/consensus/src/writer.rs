@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use crate::group_commit::GroupCommit;
-use crate::record::{BySeat, Holder};
+use crate::record::{BySeat, Doubt, Holder};
 use crate::{Entry, Position, Record, Seat, Standing, Write};
 
 /// How often a standing that holds no new promise rides along with entries.
@@ -101,10 +101,13 @@ impl Writer {
         has_leader: bool,
     ) -> Option<Write> {
         self.time_syncs(now);
+        let is_doubted = self.standing.as_ref().is_some_and(|(it, _)| it.doubt != Doubt::None);
         if let Some(write) = self.issue(now, standing, last, commit, has_leader) {
             self.group_commit.push(write);
         }
-        let sync_time = self.sync_time(now, Duration::MAX);
+        // The shard is one good disk short until a doubt has been cleared, so that is not delayed.
+        let sync_time =
+            if is_doubted { Duration::ZERO } else { self.sync_time(now, Duration::MAX) };
         let write = self.group_commit.pop(now, sync_time, self.busy_since.is_some())?;
         self.released = write.number;
         self.busy_since.get_or_insert(now);

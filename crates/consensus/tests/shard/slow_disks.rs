@@ -279,14 +279,14 @@ fn a_slow_vote_that_is_lost_is_asked_for_again_before_the_term_is_given_up() {
     assert_eq!(shard.leader(), Some(1));
 }
 
-/// The leader goes on sending entries, which reach its followers at different times.
+/// It takes proposals more often than a message takes to arrive.
 #[test]
 fn a_stalled_leader_under_load_is_replaced_in_one_term() {
-    for seed in 0..30 {
+    for (seed, sync_time) in (0..60).zip([0, 1000].map(ms).into_iter().cycle()) {
         let mut shard = five(seed);
         shard.weather.delay = ms(15)..ms(18);
         slow_down(&mut shard, &[0], ms(60_000));
-        slow_down(&mut shard, &[1, 2, 3], ms(1000));
+        slow_down(&mut shard, &[1, 2, 3], sync_time);
         shard.crash(4);
         load(&mut shard, ms(8000));
         assert_eq!(shard.process(1).consensus.term(), 2, "seed {seed}");
