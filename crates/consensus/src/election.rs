@@ -286,15 +286,17 @@ impl Election {
     /// Whether to consider a pre-vote. One granted during a count would depose the winner.
     pub fn hears_pre_vote(&self, now: Instant, from: Seat, sync_time: Duration) -> bool {
         let penalty = self.timeout * PENALTY_TIMEOUTS;
+        let disk_time = penalty.min(2 * sync_time);
         let wait = match self.phase {
             Phase::Voting => return false,
-            _ if self.unproven[usize::from(from)] => penalty,
+            // The others may have to sync a copy of its log before they can stand.
+            _ if self.unproven[usize::from(from)] => penalty + disk_time,
             _ if Some(now) < self.lossy_until[usize::from(from)] => penalty,
             Phase::Counting => self.timeout * 3 / 20,
             Phase::Idle => Duration::ZERO,
         };
         let wait = match self.last_leader == Some(from) {
-            true => wait.max(penalty.min(2 * sync_time)),
+            true => wait.max(disk_time),
             false => wait,
         };
         let backs_another = self.backed.is_some_and(|(seat, until)| seat != from && now < until);

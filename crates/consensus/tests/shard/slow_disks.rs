@@ -292,3 +292,21 @@ fn a_stalled_leader_under_load_is_replaced_in_one_term() {
         assert_eq!(shard.process(1).consensus.term(), 2, "seed {seed}");
     }
 }
+
+/// They cannot stand until they have copied its log and synced that.
+#[test]
+fn a_failed_candidate_with_the_longest_log_leaves_slow_disks_time_for_their_turn() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    shard.cut(&[0], &[1, 2]);
+    shard.propose(0);
+    shard.run(ms(10));
+    (0..3).for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    slow_down(&mut shard, &[1, 2], ms(1000));
+    shard.start_all();
+    shard.until("they vote for it", |shard| shard.process(1).consensus.term() == 2);
+    shard.crash(0);
+    shard.start(0);
+    shard.until("one is elected", |shard| shard.leader().is_some());
+    assert_ne!(shard.leader(), Some(0));
+}
