@@ -12,7 +12,8 @@ simulator bent towards such leaders, escrow took over 10 s in 6 of 30,000 seeds,
 | **Followers count the heartbeats that never arrive, and the leader gives up its lease** | Only real loss counts. A stalled leader already does this, and the followers elect another only if they are a majority | a counter in each append, and a flag in each answer |
 
 A follower that has missed 16 of the last 64 heartbeats says so, and no longer counts toward the majority that the leader must hear. At
-50% loss that takes under two seconds. A minute at 1% and another at 5% moved no leader. Leadership does not return to a preferred seat that says so.
+50% loss that takes under two seconds. A minute at 1% and another at 5% moved no leader. None of 30,000 bent seeds now fails.
+Leadership does not return to a preferred seat that says so.
 
 ## What failed
 
