@@ -62,11 +62,31 @@ Each of these was shown by a scenario in the consensus crate's tests. The random
 - **A wiped disk voted before it had any history**, and the evidence against it was erased. That lost nothing, but it is not what P12 says. It now
   stays doubted, and has no vote, until it is complete. The price is that a shard which needs that vote waits for the copy, as P12 always said.
 - **A restart could lose the right to offer a skip**, because the complete index reached the disk later than the snapshot. It now goes first.
-  Of three replicas, a fetched snapshot is itself on a majority. Of five, [a narrow case](../docs/limits.md#disks) is left:
-  `it_does_so_however_long_a_snapshot_takes` meets it in one of its first 9,000 seeds, number 4329. To close it, a replica would have to hold the log
-  from the complete index on, on disk too, whatever snapshot it installs. That was not built.
+  Of three replicas, a fetched snapshot is itself on a majority. Of five it is not, which the next section is about.
 
 A second index that stands for "on a majority" needs every rule that the first one has.
+
+## A leader whose log begins at a fetched snapshot
+
+`it_does_so_however_long_a_snapshot_takes` failed in one of its first 9,000 seeds, number 4329. A log-only replica of five, with a log that ended at 106,
+installed a snapshot from 115 while it had no leader, and then won the election. It needed a follower whose log ended at 114. It could not send
+entry 115, and it could not offer a skip, because it knew of no complete index beyond 106. Its other follower had the entry all along.
+
+1. **Skip to the leader's snapshot anyway.** This is unsafe. The followers that skip may be part of the majority that holds the history. If two
+   of them do, only the leader and its donor still have it.
+2. **Count the donor as complete, and lend only up to the complete index.** The first half does not help when the donor is the one complete follower. The
+   second half deadlocks: while the shard depends on a log-only replica, the complete index waits for that replica's snapshot.
+3. **Keep the log from the complete index on disk, whatever snapshot is installed.** This changes what storage may drop and how a log is recovered.
+   It would not have helped in this seed, where the leader had never held the entries.
+4. **Ask a peer.** The leader learns the peer's complete index, and copies the entries from there to its own snapshot. It then offers the log or a skip as any leader does.
+
+We built 4, because it adds no rule about what may be discarded. The complete index is a fact about the past, so it is as true from a follower as from a
+leader. The copied entries are committed, by Raft's log matching, and the leader counts nobody on their account, so Figure 8 does not arise.
+`consensus/src/backfill.rs` has the argument. With this change alone, the seed's longest stall fell to 2.8 s, and no seed of the first 30,000 lacked a skip.
+Two of them stalled for another reason, as they did before: several elections in a row on disks that take a second to sync.
+
+[One case is left](../docs/limits.md#disks), in which no replica within reach has those entries. `lead_from_a_fetched_snapshot(5, ms(0), &[C])` in the consensus crate's
+tests shows it: the leader held them, and lost them in a restart. Only 3 would help there, and it was not built.
 
 ## What this taught
 

@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
+use crate::backfill::Backfill;
 use crate::follower::Follower;
 use crate::loss::BeatCounter;
 use crate::message::{Ack, Append, Body, Outcome, Recalls};
@@ -52,6 +53,7 @@ pub(crate) struct Leadership {
     /// The term's first entry. Until it commits, the commit index may be out of date.
     first: Position,
     followers: Vec<Follower>,
+    pub backfill: Backfill,
     round: u64,
     beats: BySeat<BeatCounter>,
     barriers: VecDeque<Barrier>,
@@ -89,6 +91,7 @@ impl Leadership {
             limits,
             first: node.log().last(),
             followers: config.peers().map(|seat| Follower::new(now, seat, node)).collect(),
+            backfill: Backfill::new(now, config),
             round: 0,
             beats: BySeat::default(),
             barriers: VecDeque::new(),

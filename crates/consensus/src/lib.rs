@@ -13,6 +13,7 @@
 //! | `roster` | which disk and process hold each seat, and how far each seat is known to have got |
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
+//! | `backfill` | a leader whose log begins at a fetched snapshot gets the part before from a peer |
 //! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |
 //! | `loss` | a leader whose messages often go missing is replaced, though it is never long silent |
 //! | `consensus::log_only` | a replica that is far behind counts toward commits before it has a snapshot |
@@ -21,6 +22,7 @@
 //! Left out on purpose: configuration changes (seats are fixed, and a replica moves by taking over
 //! its seat under a higher generation), leases on reads, and the bytes of snapshots.
 
+mod backfill;
 mod config;
 mod consensus;
 mod election;

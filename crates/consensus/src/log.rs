@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
+use crate::backfill::Prefix;
 use crate::{Entry, Limits, Position};
 
 /// A log that outgrows the first is given the second at once, since doubling would come to copy
@@ -85,6 +86,15 @@ impl Log {
             self.entries.reserve(ROOM_ENTRIES - SHORT_ENTRIES);
         }
         self.entries.push_back(entry);
+    }
+
+    /// Makes the log begin earlier. The prefix must end at its base.
+    pub fn prepend(&mut self, prefix: Prefix) {
+        self.base = prefix.base;
+        for entry in prefix.entries.into_iter().rev() {
+            self.bytes += entry.weight();
+            self.entries.push_front(entry);
+        }
     }
 
     pub fn reset(&mut self, snapshot: Position) {

@@ -109,6 +109,7 @@ impl LogFetch {
         now: Instant,
         (from, after): (Seat, Position),
         node: &Node,
+        complete: u64,
         bytes: usize,
         outbox: &mut Outbox,
     ) {
@@ -118,7 +119,7 @@ impl LogFetch {
         outbox.send(
             After::Holders,
             from,
-            Body::LogChunk(LogChunk { after, previous, entries, last }),
+            Body::LogChunk(LogChunk { after, previous, entries, last, complete }),
         );
         // Each hop is to a better log, so a request cannot go round in a circle.
         if let Some((_, to)) = self.relay_source(now).filter(|it| it.0 > last && it.1 != from) {

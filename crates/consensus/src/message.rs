@@ -57,7 +57,7 @@ pub(crate) enum Body {
         recalls: Recalls,
     },
     Report(Box<Report>),
-    /// The sender has no leader, and asks for what follows `after` in the receiver's better log.
+    /// Asks for what follows `after` in the receiver's log (see `log_fetch` and `backfill`).
     FetchLog {
         after: Position,
     },
@@ -83,6 +83,8 @@ pub(crate) struct LogChunk {
     pub entries: Vec<Entry>,
     /// Where the whole log that they come from ends.
     pub last: Position,
+    /// The complete index, as far as that log's holder knows. It may have trimmed the log that far.
+    pub complete: u64,
 }
 
 /// Entries from the leader. With none, it is the heartbeat, and shows up any earlier loss.

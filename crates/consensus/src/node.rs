@@ -8,6 +8,7 @@ use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{Progress, Raft, StateRole};
 
+use crate::backfill::Prefix;
 use crate::log::{Log, to_raft};
 use crate::message::{Append, Canvass, LogChunk, Outcome, Vote};
 use crate::writer::Writer;
@@ -277,6 +278,11 @@ impl Node {
     pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
         let applied = applied.min(self.reached().index);
         self.raft.mut_store().trim(applied, snapshot, limits);
+    }
+
+    /// Takes back entries that our durable snapshot covers, and that therefore need no write.
+    pub fn prepend(&mut self, prefix: Prefix) {
+        self.raft.mut_store().prepend(prefix);
     }
 
     /// Takes a peer's word that `position` is committed, if it is in our log.

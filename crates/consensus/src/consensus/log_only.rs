@@ -21,11 +21,12 @@
 //!
 //! No replica trims its log beyond the complete index, so a leader can offer each follower either
 //! the log or a skip. That is bounded, because a commit beyond the complete index needs a log-only
-//! replica, which takes only [`Limits::log_only_bytes`](crate::Limits::log_only_bytes).
+//! replica, which takes only [`Limits::log_only_bytes`](crate::Limits::log_only_bytes). A leader whose log
+//! begins later, at a snapshot that it fetched, asks its peers for the part before (see `backfill`).
 
 use super::Consensus;
-use crate::Position;
-use crate::message::{Append, Holding};
+use crate::message::{Append, Holding, LogChunk};
+use crate::{Position, Seat};
 
 #[derive(Default)]
 pub(super) struct Skipping {
@@ -107,6 +108,16 @@ impl Consensus {
         self.step_down();
         self.node.skip(target);
         true
+    }
+
+    /// Takes a peer's answer to a leader whose log begins beyond the complete index.
+    pub(super) fn backfill_log(&mut self, from: Seat, chunk: LogChunk) {
+        self.raise_complete_index(chunk.complete);
+        let (now, base) = (self.now, self.node.log().base());
+        let backfill = self.leadership.as_mut().map(|leadership| &mut leadership.backfill);
+        if let Some(prefix) = backfill.and_then(|it| it.accept(now, from, chunk, base)) {
+            self.node.prepend(prefix);
+        }
     }
 
     pub(super) fn raise_complete_index(&mut self, index: u64) {

@@ -88,7 +88,11 @@ impl Consensus {
             return self.step_down();
         }
         self.skipping.raise(leadership.complete_index(&self.node));
-        let complete = self.node.log().position(self.skipping.complete());
+        let (complete, base) = (self.skipping.complete(), self.node.log().base());
+        if let Some((peer, after)) = leadership.backfill.poll(self.now, complete, base) {
+            self.outbox.send(After::Nothing, peer, Body::FetchLog { after });
+        }
+        let complete = self.node.log().position(complete);
         leadership.feed(self.now, &mut self.node, &self.roster, complete, &mut self.outbox);
         while let Some(seat) = self.leadership.as_mut().and_then(|l| l.take_admitted(&self.node)) {
             self.owe_report(seat, Ask::No);

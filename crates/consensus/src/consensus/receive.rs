@@ -175,11 +175,15 @@ impl Consensus {
 
     fn handle_fetch_log(&mut self, from: Seat, after: Position) {
         let bytes = self.limits.append_bytes * APPENDS_PER_CHUNK;
-        self.log_fetch.serve(self.now, (from, after), &self.node, bytes, &mut self.outbox);
+        let (node, complete) = (&self.node, self.skipping.complete());
+        self.log_fetch.serve(self.now, (from, after), node, complete, bytes, &mut self.outbox);
     }
 
     fn handle_log_chunk(&mut self, from: Seat, chunk: LogChunk) {
         self.log_fetch.relay(&chunk, &mut self.outbox);
+        if self.leadership.is_some() {
+            return self.backfill_log(from, chunk);
+        }
         if !self.may_fetch_log() || !self.log_fetch.accept(self.now, from, &chunk, &self.node) {
             return;
         }

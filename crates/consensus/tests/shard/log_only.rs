@@ -190,6 +190,45 @@ fn of_five_it_can_once_its_leader_has_heard_of_that_even_if_the_shard_is_idle() 
     lead_from_a_fetched_snapshot(5, ms(200), &[C]);
 }
 
+/// E fetches a snapshot while it is cut off from the log, and then leads. It needs B, which is far
+/// behind. Of those that are up, only D has entries from before that snapshot.
+fn lead_from_beyond_the_complete_index(commits_beyond: usize) {
+    let mut shard = with_last_seat_log_only(5, Limits { append_bytes: 0, ..Limits::default() });
+    shard.crash(B);
+    shard.cut(&[E], &[A, B, C, D]);
+    (0..20).for_each(|_| _ = shard.commit());
+    shard.run(ms(100));
+    // D syncs these, and never hears that they have committed.
+    let last = (0..commits_beyond).filter_map(|_| shard.propose(A)).last();
+    if let Some(last) = last {
+        until_just(&mut shard, |shard| shard.process(D).consensus.last_index() == last);
+        shard.cuts.insert((A, D));
+        shard.run(ms(20));
+    }
+    let state = shard.process(A).state;
+    shard.act(E, |process, now| process.fetching = Some((now, state)));
+    shard.run(ms(100));
+    assert_eq!(shard.applied(E), state.position.index);
+
+    [A, C, E].into_iter().for_each(|id| shard.crash(id));
+    shard.act(D, |process, _| process.consensus.retire());
+    shard.cuts.clear();
+    [B, E].into_iter().for_each(|id| shard.start(id));
+    shard.commit();
+    assert_eq!(shard.leader(), Some(E));
+    assert!(shard.process(B).consensus.is_log_only());
+}
+
+#[test]
+fn a_leader_learns_from_a_peer_that_the_complete_index_has_reached_its_fetched_snapshot() {
+    lead_from_beyond_the_complete_index(0);
+}
+
+#[test]
+fn or_else_it_copies_the_log_in_between_from_that_peer() {
+    lead_from_beyond_the_complete_index(5);
+}
+
 #[test]
 fn a_crash_just_after_a_snapshot_was_saved_does_not_keep_a_leader_from_offering_a_skip() {
     let mut shard = with_last_seat_log_only(5, Limits::default());

@@ -1,0 +1,133 @@
+//! How a leader gets back the part of the log that a fetched snapshot stands in for.
+//!
+//! A leader offers each follower either the log or a skip to the complete index (see `log_only`).
+//! If its log begins beyond that index, at a snapshot that it fetched, it can offer neither. So it
+//! copies the entries in between from a peer, and puts them in front of its log, in memory only.
+//!
+//! **Why this is safe.** The copy is used only if its chunks connect, and it ends in the very position
+//! at which our log begins. Two logs that share a position share all before it, so these are the
+//! committed entries. Nothing is discarded or acknowledged, and a skip is still to the complete index.
+
+use std::time::{Duration, Instant};
+
+use crate::message::LogChunk;
+use crate::{Config, Entry, Position, Seat};
+
+pub(crate) struct Backfill {
+    peers: Vec<Seat>,
+    /// Counts the peers that have been asked in vain.
+    turn: usize,
+    patience: Duration,
+    ask_at: Instant,
+    /// The position in the request that is not yet answered.
+    asked: Option<Position>,
+    copy: Option<Prefix>,
+}
+
+/// Consecutive entries that come before a log.
+pub(crate) struct Prefix {
+    /// The position just before `entries`.
+    pub base: Position,
+    pub entries: Vec<Entry>,
+}
+
+impl Prefix {
+    fn last(&self) -> Position {
+        self.entries.last().map_or(self.base, |entry| entry.position)
+    }
+}
+
+impl Backfill {
+    /// It waits at first, because the term's first commit usually raises the complete index far enough.
+    pub fn new(now: Instant, config: &Config) -> Self {
+        let (peers, patience) = (config.peers().collect(), config.election_timeout);
+        Self { peers, turn: 0, patience, ask_at: now + patience, asked: None, copy: None }
+    }
+
+    /// The peer to ask now, and the position after which entries are wanted. Our log begins after
+    /// `base`. This needs no timer, because a leader is polled for every heartbeat.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        complete: u64,
+        base: Position,
+    ) -> Option<(Seat, Position)> {
+        if complete >= base.index {
+            (self.asked, self.copy) = (None, None);
+            return None;
+        }
+        if now < self.ask_at {
+            return None;
+        }
+        // We do not know the term at the complete index. The peer takes this as an upper bound.
+        let after = self.copy.as_ref().map_or(Position { index: complete, ..base }, Prefix::last);
+        self.turn += usize::from(self.asked.replace(after).is_some());
+        self.ask_at = now + self.patience;
+        Some((self.peers[self.turn.checked_rem(self.peers.len())?], after))
+    }
+
+    /// Takes a peer's answer, and returns the copy once it reaches `base`.
+    pub fn accept(
+        &mut self,
+        now: Instant,
+        from: Seat,
+        chunk: LogChunk,
+        base: Position,
+    ) -> Option<Prefix> {
+        let may_hold_base = chunk.previous.index < base.index && chunk.last >= base;
+        if self.asked != Some(chunk.after) || chunk.entries.is_empty() || !may_hold_base {
+            return None;
+        }
+        self.turn = self.peers.iter().position(|&peer| peer == from)?;
+        let start = || Prefix { base: chunk.previous, entries: Vec::new() };
+        let mut copy = self.copy.take().unwrap_or_else(start);
+        if copy.last() != chunk.previous {
+            // The chunks so far came from a log that has parted from this one. Begin again.
+            (self.asked, self.ask_at) = (None, now);
+            return None;
+        }
+        copy.entries.extend(chunk.entries.into_iter().filter(|it| it.position.index <= base.index));
+        if copy.last().index < base.index {
+            (self.asked, self.ask_at, self.copy) = (None, now, Some(copy));
+            return None;
+        }
+        (copy.last() == base).then_some(copy)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BASE: Position = Position { term: 3, index: 4 };
+
+    /// Answers each request with the next chunk: an index, the term there, and the terms that follow.
+    fn copied_terms(chunks: &[(u64, u64, &[u64])]) -> Option<Vec<u64>> {
+        let (config, mut now) = (Config::new(0, 5), Instant::now());
+        let mut backfill = Backfill::new(now, &config);
+        let copy = chunks.iter().find_map(|&(index, term, terms)| {
+            now += config.election_timeout;
+            let (peer, after) = backfill.poll(now, 1, BASE).unwrap();
+            let entry =
+                |(index, &term)| Entry { position: Position { term, index }, data: [][..].into() };
+            let chunk = LogChunk {
+                after,
+                previous: Position { term, index },
+                entries: (index + 1..).zip(terms).map(entry).collect(),
+                last: Position { term: 9, index: 9 },
+                complete: 0,
+            };
+            backfill.accept(now, peer, chunk, BASE)
+        })?;
+        Some(copy.entries.iter().map(|entry| entry.position.term).collect())
+    }
+
+    #[test]
+    fn only_a_copy_that_connects_and_ends_where_our_log_begins_is_used() {
+        assert_eq!(copied_terms(&[(1, 1, &[1]), (2, 1, &[3, 3, 4])]), Some(vec![1, 3, 3]));
+        assert_eq!(copied_terms(&[(1, 1, &[1, 4, 4])]), None);
+        assert_eq!(copied_terms(&[(1, 1, &[2]), (2, 1, &[3, 3])]), None);
+        let begun_again = [(1, 1, &[2][..]), (2, 1, &[3, 3]), (1, 1, &[1, 3, 3])];
+        assert_eq!(copied_terms(&begun_again), Some(vec![1, 3, 3]));
+    }
+}
