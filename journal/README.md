@@ -27,6 +27,7 @@ in the repository.
 | [tenure](tenure.md) | A leader stops speculating before it can have a successor |
 | [failover](failover.md) | Candidates ask again, voters wait for the count, and a client leaves a leader that commits nothing |
 | [slow-elections](slow-elections.md) | No election timer counts time spent on a disk, and a term is ended only for one that could do better |
+| [lost-terms](lost-terms.md) | On slow disks a sync starts a little late, and a candidate says when it is about to win |
 | [longest-log](longest-log.md) | A log whose holder cannot lead is copied by those who can, and is never ignored |
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |

@@ -51,14 +51,14 @@ The first version passed every scenario that we had thought of, and failed 12 of
 | Two quick rivals both got the slow voter's pre-vote as its sync ended, in every term | A voter backs one at a time |
 | A replica that is heard but hears nothing made the others give way for ever | Each rival is given way to once |
 | A replica with a stuck disk, or one that crashed when elected, was always first to stand | The first does not stand, and the second waits for the others |
-| A replica that kept crashing helped a candidate to abandon each term too soon | A candidate waits as long as its backers need, and longer after a late vote |
+| A replica that kept crashing helped a candidate to abandon each term too soon | A candidate waits as long as its backers need, and longer after a late vote. [Since replaced](lost-terms.md) |
 | Rivals whose waits ended at the same instant split every term, even on quick disks | Of two who grant each other's pre-votes, the worse claim always withdraws |
 | Leadership was handed back every 5 s to a seat that reached only the leader | An heir asks for pre-votes first, and failed returns are tried less often |
 
 **Wrong guesses.** We first called a leader stalled when its own write had waited 1.2 s, which on a disk of one second is normal.
 And we took office in the poll and not on the last vote, which cost every new term a second sync before its first payment.
 
-**What remains.** With syncs of a second, each leader or candidate that is lost costs about 3 s. Two unruly replicas that win
+**What remained**, until [lost-terms](lost-terms.md). With syncs of a second, each leader or candidate that is lost costs about 3 s. Two unruly replicas that win
 and vanish in turn can therefore still take a shard past 10 s, though it then commits. Of the last 32,000 seeds of the
 liveness check, about half of which make a run, one did so: an outsider with a slower disk ended a term just before it was won.
 
