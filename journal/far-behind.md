@@ -88,6 +88,14 @@ Two of them stalled for another reason, as they did before: several elections in
 [One case is left](../docs/limits.md#disks), in which no replica within reach has those entries. `lead_from_a_fetched_snapshot(5, ms(0), &[C])` in the consensus crate's
 tests shows it: the leader held them, and lost them in a restart. Only 3 would help there, and it was not built.
 
+## A skip whose write is torn
+
+After later changes to elections, seeds 3431 and 7532 of the same test fail, because a good disk is taken for an old one. The test's disk may keep a `Skip` record
+and lose the `Reset` that follows it in the same write. Recovery then ignores that skip, but the disk later drops the older log on the strength of it.
+Real storage puts a whole write in one checksummed frame, so it cannot part the two. Consensus does not demand that of storage, however, and this is still open.
+Letting recovery take such a skip as a reset mended both seeds and broke another, probably because the reset was still missing once a snapshot had
+reached the skip. That was not kept. One record that says both things would close it.
+
 ## What this taught
 
 The simulator demanded a commit within 10 s, and always got one, because its histories are a few hundred events long. A step whose time grows with
