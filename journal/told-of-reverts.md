@@ -63,3 +63,9 @@ threw uncommitted events away. The oracle now has its own rule, and follows each
 The outside check's random load did not reach a rejected resend in an 80 s run, so it has a fault that stages one. Our first two versions of that
 fault lost nothing, and only running it against the defective build showed that. The third made that build fail five times out of five.
 It also showed that our new rule had a comparison backwards, which no run had exercised until then.
+
+## One more, from the long run
+
+One seed in 100,000 left a `pending` without an end. The reader had seen a new term begin, and then happened to ask the deposed leader, which did not know yet and showed it
+a payment. The term that would have ended that payment was already behind the reader. A leader now gives no notices to a reader whose cursor is beyond its own last event, or is
+from a later term. We had assumed that a reader meets leaders in the order of their terms.

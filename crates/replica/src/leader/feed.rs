@@ -34,6 +34,8 @@ pub(super) struct Reader {
     wallet: Option<WalletId>,
     items_max: usize,
     until: Instant,
+    /// Whether its cursor came from a later leader than this one.
+    knows_successor: bool,
     /// How many times readers had been dismissed when it came.
     dismissals: u64,
 }
@@ -96,13 +98,21 @@ impl Feeds {
             cx.out.answer(caller, Ok(Reply::Feed(Feed { items: Vec::new(), cursor })));
             return None;
         };
-        if cursor.notice.0 != term {
+        let knows_successor = cursor.notice.0 > term;
+        if cursor.notice.0 < term {
             // An older notice could show as pending what the reader has seen end.
             let older = self.notices.partition_point(|(after, ..)| *after < cursor.event);
             cursor.notice = (term, self.dropped_notices() + older as u64);
         }
         let (items_max, until) = (usize::from(limit).clamp(1, PAGE_EVENTS), cx.now + LINGER);
-        Some(Reader { cursor, wallet, items_max, until, dismissals: self.dismissals })
+        Some(Reader {
+            cursor,
+            wallet,
+            items_max,
+            until,
+            knows_successor,
+            dismissals: self.dismissals,
+        })
     }
 
     /// Keeps a new reader for the next round of answers.
@@ -180,8 +190,11 @@ impl Feeds {
         reader: &mut Reader,
         cost: &mut Cost,
     ) -> Result<Vec<FeedItem>, Refusal> {
-        let &mut Reader { ref mut cursor, wallet, items_max, .. } = reader;
+        let &mut Reader { ref mut cursor, wallet, items_max, knows_successor, .. } = reader;
         let end = cx.books.last_event();
+        // A reader takes a new term as the end of all that earlier leaders showed it. If it has
+        // seen one already, nothing would end what this leader showed it now.
+        let gets_notices = !knows_successor && cursor.event <= end;
         let newest = wallet.and_then(|id| cx.books.wallet(id)).map(|wallet| wallet.last_event);
         if newest.is_some_and(|newest| newest.max(first_event) <= cursor.event) {
             cursor.event = cursor.event.max(end);
@@ -197,7 +210,9 @@ impl Feeds {
             if missing > 0 { cx.archive.read(cursor.event + 1, missing) } else { Vec::new() };
         let (events_seen, first_notice) = (events.len(), cursor.notice.1);
         for event in events {
-            self.take_notices(cursor, wallet, items_max, &mut items);
+            if gets_notices {
+                self.take_notices(cursor, wallet, items_max, &mut items);
+            }
             if items.len() == items_max {
                 break;
             }
@@ -207,7 +222,9 @@ impl Feeds {
                 items.push(FeedItem::Event(cursor.event, event));
             }
         }
-        self.take_notices(cursor, wallet, items_max, &mut items);
+        if gets_notices {
+            self.take_notices(cursor, wallet, items_max, &mut items);
+        }
         let notices_seen = cursor.notice.1.saturating_sub(first_notice).min(NOTICES_MAX as u64);
         *cost += ITEM_COST * (events_seen + notices_seen as usize);
         Ok(items)
@@ -257,5 +274,36 @@ impl Feeds {
 
     pub fn into_callers(self) -> impl Iterator<Item = Caller> {
         self.parked.into_iter().map(|(permit, _)| permit.caller)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Amount, Kind, MemoryArchive, Op};
+    use tollgate_wire::Counters;
+
+    use super::*;
+    use crate::{Output, TokenId};
+
+    #[test]
+    fn a_deposed_leader_shows_nothing_to_a_reader_that_has_seen_its_successor() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        books.apply(&Op::Begin(6, [0; 32]), 0, &mut archive).unwrap();
+        let (counters, out, now) =
+            (&mut Counters::default(), &mut Output::default(), Instant::now());
+        let cx = &mut Context { now, books: &books, archive: &archive, counters, out };
+        let (id, payee) = ("1:gift".parse().unwrap(), "2".parse().unwrap());
+        let gift = Transfer { id, kind: Kind::Payment(payee), amount: Amount(5) };
+
+        let mut shown_after = |event, term| {
+            let (mut feeds, caller) =
+                (Feeds::new(now), Caller { session: 0, request: 0, token: TokenId::default() });
+            let cursor = Cursor { event, notice: (term, 0) };
+            let mut reader = feeds.open(cx, caller, 6, Some(cursor), None, 10).unwrap();
+            feeds.poll(cx, 1, &mut Some(vec![(Notice::Pending, gift.clone())]));
+            feeds.page(cx, 1, &mut reader, &mut Cost::default()).unwrap().len()
+        };
+        assert_eq!([shown_after(1, 6), shown_after(1, 0)], [1, 1]);
+        assert_eq!([shown_after(2, 7), shown_after(2, 0), shown_after(1, 7)], [0, 0, 0]);
     }
 }
