@@ -245,7 +245,8 @@ fn a_flood_of_feeds_that_copy_every_event() {
 #[test]
 fn a_flood_of_feeds_that_copy_every_notice() {
     let mut leader = Leader::start(Scope::Read);
-    let after = Cursor { event: 1 << 60, notice: (leader.feed_end().notice.0, 0) };
+    let end = leader.feed_end();
+    let after = Cursor { notice: (end.notice.0, 0), ..end };
     leader.withstand(&Request::Feed { after: Some(after), wallet: None, limit: u16::MAX }, 10_000);
 }
 
