@@ -30,8 +30,7 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn new(seats: u8, snapshot: Position, entries: VecDeque<Entry>) -> Self {
-        // `raft` searches backwards for a lower term, and would run off the start of the log.
-        let base = if snapshot.index == 0 { Position::default() } else { snapshot };
+        let base = as_base(snapshot);
         Self { seats, base, bytes: entries.iter().map(Entry::weight).sum(), bytes_put: 0, entries }
     }
 
@@ -90,7 +89,7 @@ impl Log {
 
     /// Makes the log begin earlier. The prefix must end at its base.
     pub fn prepend(&mut self, prefix: Prefix) {
-        self.base = prefix.base;
+        self.base = as_base(prefix.base);
         for entry in prefix.entries.into_iter().rev() {
             self.bytes += entry.weight();
             self.entries.push_front(entry);
@@ -124,6 +123,11 @@ impl Log {
     fn count_to(&self, index: u64) -> usize {
         (index - self.base.index) as usize
     }
+}
+
+/// Index 0 gets term 0. `raft` searches backwards for a lower term, and would run off the start of the log.
+fn as_base(position: Position) -> Position {
+    if position.index == 0 { Position::default() } else { position }
 }
 
 pub(crate) fn to_raft(entry: Entry) -> eraftpb::Entry {

@@ -353,4 +353,16 @@ mod tests {
         });
         assert_eq!(granted, [false, true]);
     }
+
+    #[test]
+    fn a_prefix_that_gives_index_zero_a_term_does_not_derail_the_search_for_a_match() {
+        let at = |index| Position { term: 3, index };
+        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Founding, at(1)));
+        node.become_candidate();
+        node.win();
+        let entries = vec![Entry { position: at(1), data: Bytes::new() }];
+        node.prepend(Prefix { base: at(0), entries });
+        node.handle_outcome(1, Outcome::Refused { index: 1, hint: Position { term: 1, index: 1 } });
+        assert_eq!(node.log().base(), Position::default());
+    }
 }
