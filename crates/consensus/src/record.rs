@@ -140,6 +140,6 @@ pub(crate) struct Known {
 pub struct Write {
     /// Counts from 1 in each process. Report it back once the records are on disk.
     pub number: u64,
-    /// Never empty. A crash may keep any prefix of them.
+    /// Never empty. A crash must keep all of them or none: a skip is not valid without its reset.
     pub records: Vec<Record>,
 }

@@ -122,12 +122,16 @@ impl Shard {
         self.holders.clone().into_iter().for_each(|id| self.start(id));
     }
 
-    /// Cuts the power: any prefix of the unsynced records may survive.
+    /// Cuts the power: any prefix of the unsynced writes may survive, but no part of a write.
     pub fn crash(&mut self, id: Id) {
         let Some(process) = self.machines[id].process.take() else { return };
-        let mut torn: Vec<_> = process.unsynced.into_iter().flat_map(|(_, w)| w.records).collect();
-        torn.truncate(self.rng.random_range(0..=torn.len()));
-        self.machines[id].drive.records.extend(torn);
+        let writes = Vec::from_iter(process.unsynced.into_iter().map(|(_, write)| write.records));
+        let mut reach = self.rng.random_range(0..=writes.iter().map(Vec::len).sum());
+        for records in writes {
+            let Some(rest) = reach.checked_sub(records.len()) else { break };
+            reach = rest;
+            self.machines[id].drive.records.extend(records);
+        }
     }
 
     pub fn restart_with(&mut self, id: Id, drive: Drive) {
