@@ -88,13 +88,17 @@ Two of them stalled for another reason, as they did before: several elections in
 [One case is left](../docs/limits.md#disks), in which no replica within reach has those entries. `lead_from_a_fetched_snapshot(5, ms(0), &[C])` in the consensus crate's
 tests shows it: the leader held them, and lost them in a restart. Only 3 would help there, and it was not built.
 
-## A skip whose write is torn
+## A skip whose write was torn
 
-After later changes to elections, seeds 3431 and 7532 of the same test fail, because a good disk is taken for an old one. The test's disk may keep a `Skip` record
-and lose the `Reset` that follows it in the same write. Recovery then ignores that skip, but the disk later drops the older log on the strength of it.
-Real storage puts a whole write in one checksummed frame, so it cannot part the two. Consensus does not demand that of storage, however, and this is still open.
-Letting recovery take such a skip as a reset mended both seeds and broke another, probably because the reset was still missing once a snapshot had
-reached the skip. That was not kept. One record that says both things would close it.
+After later changes to elections, seeds 3431 and 7532 of the same test failed, because a good disk was taken for an old one. The test's disk kept a `Skip` record
+and lost the `Reset` that followed it in the same write. Recovery ignored that skip, but the disk later dropped the older log on the strength of it.
+In seed 3431 a disk with a snapshot at 19 and entries up to 37 was left with nothing but a skip to 46.
+
+Real storage cannot do that. It puts a whole write in one frame, which recovery takes whole or not at all, and it removes old segments only after that frame is synced.
+The mistake was in the contract: the comment on `Write` allowed a crash to keep any prefix of its records, though consensus needed more. The comment now demands all or none,
+and the test's disk keeps whole writes. It draws the same random number as before. Both seeds pass whether the torn write is lost or kept, and so do the first 10,000.
+
+We first tried to let recovery take such a skip as a reset. That mended both seeds and broke another, and was not kept.
 
 ## What this taught
 
