@@ -67,3 +67,19 @@ liveness check, about half of which make a run, one did so: an outsider with a s
 Our checks healed every fault before they asked for progress, so a shard that merely waited for its disks to recover passed them
 all. Their slow disk also added a delay to each write, while a real one is busy, and a write that arrives during a sync waits for two.
 Liveness has to be demanded while the faults go on. And a timeout on anything that includes a sync is a limit on how slow a disk may be.
+
+## Starting on a slow disk
+
+Every test above begins with a process that is already running, and the simulator opens a folder in no time. A check on five real machines cut the power to all of them,
+with six replicas on each disk and the disks capped at 40 operations a second. The first commit came after 16 to 18 s, and 8 to 13 s of that went on opening intact folders.
+
+Tracing a start showed six syncs in a row before a replica listened. Three were needless: the supervisor wrote its cluster file again unchanged, and the archive synced a name that had just been synced.
+On one machine, with every sync of a shard of three delayed by 1 s, this is the time from starting the processes to the first commit:
+
+| | all three return | two return |
+|---|---|---|
+| before | 10.4 s | 11.3 s |
+| after (two runs) | 7.4, 7.4 s | 8.4, 8.4 s |
+
+The other three syncs make durable what a killed process may have left in memory, so they stay. We have not repeated the run on real machines, and do not expect it to meet
+the 10 s: there the disk is short of operations, and each replica reads about fifteen files of its own. That needs replicas to share their files.

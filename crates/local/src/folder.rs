@@ -88,11 +88,7 @@ impl Folder {
 
     /// Records which machine runs here.
     pub(crate) fn save_machine(&self, name: &str) -> Result<()> {
-        let (path, line) = (self.machine_file(), format!("{name}\n"));
-        if fs::read_to_string(&path).is_ok_and(|saved| saved == line) {
-            return Ok(());
-        }
-        write_whole(&path, &line)
+        write_whole(&self.machine_file(), &format!("{name}\n"))
     }
 
     fn machine_file(&self) -> PathBuf {
@@ -141,7 +137,11 @@ pub fn write_cluster(path: &Path, cluster: &Cluster) -> Result<()> {
     write_whole(path, &cluster.to_string())
 }
 
+/// Leaves a file that is right already alone, which spares an ordinary start two syncs.
 fn write_whole(path: &Path, text: &str) -> Result<()> {
+    if fs::read_to_string(path).is_ok_and(|saved| saved == text) {
+        return Ok(());
+    }
     let write = || {
         // Two operators may be writing the same file.
         let draft = path.with_extension(format!("{}.draft", std::process::id()));

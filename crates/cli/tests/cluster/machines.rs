@@ -178,6 +178,16 @@ async fn a_new_cluster_that_was_started_without_found_says_so_and_can_still_be_f
     fs::write(site.scratch.path().join("a/cluster.toml"), "").unwrap();
     site.up("a", "");
     site.healthy().await;
+
+    // An ordinary start does not write it again, which would cost two syncs before any replica runs.
+    let written = |site: &Site| {
+        fs::metadata(site.scratch.path().join("b/cluster.toml")).unwrap().modified().unwrap()
+    };
+    let before = written(&site);
+    site.stop("b", Signal::TERM).await;
+    site.up("b", "");
+    site.healthy().await;
+    assert_eq!(written(&site), before);
 }
 
 #[tokio::test]

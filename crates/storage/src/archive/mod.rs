@@ -53,8 +53,12 @@ pub struct ArchiveHandle {
 
 impl DiskArchive {
     pub(crate) fn open(dir: &Path, folder: Folder) -> Result<Self> {
+        let is_new = !dir.try_exists()?;
         let (store, writer) = Store::open(dir)?;
-        folder.0.sync_names()?;
+        // The name of an older one was synced when the folder was opened.
+        if is_new {
+            folder.0.sync_names()?;
+        }
         let last = writer.last();
         let shared = Arc::new(Shared::new(store, &writer, folder)?);
         let workers = Arc::new(Workers::start(&shared, writer)?);
