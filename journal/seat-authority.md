@@ -78,3 +78,14 @@ split between the twins, 30 of 300 failed. With claims, 4,000 pass.
 
 **A rule in a document is not a guard.** "Never start two processes with the same seat" and "let one person at a time" were both written down. Each
 marked a place where the system should have refused.
+
+## Still open: a client that knows more than the cluster
+
+Seed 2,017,861 fails the liveness check at `28c8ead`. The operator gives a machine a new address, starts a copy of it there, and hands clients the new cluster file. The copy dies
+for good before any peer's file has that address. The old machine comes back, and its peers rightly take it for the seat's holder, so it leads and the shard commits. But the client's file
+has the later address. A follower keeps telling it that seat 0 leads, and it keeps dialling the dead copy. Merging files cannot help, because the client's own fact is the newer one.
+
+No answer is wrong, but that client cannot use the shard until the copy runs or the leader changes. We have traced this in the simulator only. Two remedies look possible, and neither is built:
+
+- A client that cannot reach the leader which a follower names asks that follower where it is, and tries that address too.
+- A new address stays out of clients' files until the shard has accepted it, as a move does.
