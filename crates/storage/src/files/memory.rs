@@ -26,6 +26,8 @@ struct State {
     synced_names: BTreeMap<String, u64>,
     /// Numbers inodes, and tells the time.
     clock: u64,
+    /// How much of that time has passed in chores, which a real disk runs in the background.
+    chore_clock: u64,
     full: bool,
     /// How many more changes and syncs succeed.
     steps_left: Option<u64>,
@@ -45,6 +47,13 @@ impl MemoryDisk {
     /// [`crash`](Self::crash) or [`heal`](Self::heal). With 1, an append writes and fails to sync.
     pub fn fail_after(&self, steps: u64) {
         self.state().steps_left = Some(steps);
+    }
+
+    /// Counts the writes, syncs and changes of name that a caller has had to wait for.
+    #[cfg(test)]
+    pub(crate) fn foreground_steps(&self) -> u64 {
+        let state = self.state();
+        state.clock - state.chore_clock
     }
 
     /// While it is full, no file can be created or grow.
@@ -222,7 +231,10 @@ impl Files for MemoryDisk {
     }
 
     fn spawn(&self, chore: Box<dyn FnOnce() + Send>) -> io::Result<()> {
+        let start = self.state().clock;
         chore();
+        let mut state = self.state();
+        state.chore_clock += state.clock - start;
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! An append is one write and one `fdatasync`, and never waits for anything else: the next segment
 //! is prepared in the background, and if that is late the present one grows, for one more sync.
-//! Only the rare append that holds a skip also removes old segments.
+//! The segments that a skip makes needless are removed in the background too.
 //!
 //! The stamps that show the files to be genuine are written in the same frame as the first records
 //! after each start. So a verdict on the disk stands exactly until consensus has recorded it.
@@ -50,6 +50,8 @@ pub struct Log {
     /// Yields it once it has been prepared.
     next_segment: Option<Receiver<io::Result<Segment>>>,
     trimmer: Trimmer,
+    /// Disconnects once the segments before the last skip have been removed.
+    trimmed: Option<Receiver<()>>,
     failed: bool,
     payload: Vec<u8>,
     frame: Vec<u8>,
@@ -126,6 +128,7 @@ impl Log {
             summary: Summary::default(),
             next_segment: None,
             trimmer: Trimmer::default(),
+            trimmed: None,
             failed: false,
             payload: Vec::new(),
             frame: Vec::new(),
@@ -149,7 +152,7 @@ impl Log {
         }
         // A log-only replica saves no snapshots, so nothing else would keep its log short.
         if self.summary.skipped_to > skipped_before {
-            self.trimmer.trim(&*self.files, self.summary.skipped_to)?;
+            self.order_trim(self.summary.skipped_to)?;
         }
         if self.next_segment.is_none() && self.end as u64 > self.active.order_next_at() {
             self.order_next()?;
@@ -206,12 +209,30 @@ impl Log {
             let _ = sender.send(segment);
         }))
     }
+
+    /// Removes the segments that end by `index` in the background, since each costs a sync.
+    fn order_trim(&mut self, index: u64) -> io::Result<()> {
+        let (files, trimmer) = (self.files.clone(), self.trimmer.clone());
+        let (sender, receiver) = mpsc::channel();
+        let earlier = self.trimmed.replace(receiver);
+        self.files.spawn(Box::new(move || {
+            earlier.iter().for_each(|earlier| _ = earlier.recv());
+            if let Err(error) = trimmer.trim(&*files, index) {
+                tracing::warn!(%error, "cannot remove old log; the next skip or snapshot will");
+            }
+            // In this order, so that the folder is unlocked once the log has been dropped.
+            drop((files, sender));
+        }))
+    }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
         if let Some(next_segment) = &self.next_segment {
             let _ = next_segment.recv();
+        }
+        if let Some(trimmed) = &self.trimmed {
+            let _ = trimmed.recv();
         }
     }
 }
