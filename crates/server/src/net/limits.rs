@@ -9,6 +9,8 @@ use tollgate_wire::{Call, Request};
 pub const STRANGERS_MAX: usize = 256;
 /// How long a connection may take over TLS and its greeting.
 pub const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
+/// The most of one turn that counts toward that time, or toward a dial's. The rest is our own stall.
+pub const TURN_COUNTED_MAX: Duration = Duration::from_millis(25);
 /// The largest hello or welcome.
 pub const GREETING_BYTES_MAX: usize = 1 << 10;
 /// Connections accepted in one turn.

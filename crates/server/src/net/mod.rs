@@ -45,7 +45,7 @@ use self::{
     agenda::Agenda,
     connection::{Connection, Party},
     hangup::{Complaints, Hangup},
-    limits::{CLIENTS_WORK_PER_TURN, GREETING_TIMEOUT, READ_BYTES},
+    limits::{CLIENTS_WORK_PER_TURN, GREETING_TIMEOUT, READ_BYTES, TURN_COUNTED_MAX},
     peers::Route,
     resolver::Resolver,
     stream::Stream,
@@ -109,6 +109,8 @@ pub struct Network<M> {
     clients_max: usize,
 
     agenda: Agenda,
+    /// When this thread last woke, or last checked whether it had stalled.
+    busy_since: Instant,
     incoming: Vec<Incoming<M>>,
     complaints: Complaints,
 }
@@ -140,6 +142,7 @@ impl<M: Message> Network<M> {
             routes: HashMap::default(),
             clients: 0,
             agenda: Agenda::new(),
+            busy_since: now,
             incoming: Vec::new(),
             complaints: Complaints::new(now),
         };
@@ -159,6 +162,7 @@ impl<M: Message> Network<M> {
     /// Sleeps until there is something to do, but not much past `until`. The kernel counts whole
     /// milliseconds and rounds up, so this never spins.
     pub fn wait(&mut self, until: Instant) -> io::Result<()> {
+        self.discount_stall();
         let until = self.agenda.wakes.first().map_or(until, |&(wake, _)| wake.min(until));
         let mut timeout = until.saturating_duration_since(Instant::now());
         if self.acceptable || self.agenda.has_reads() || !self.incoming.is_empty() {
@@ -171,10 +175,24 @@ impl<M: Message> Network<M> {
             }
             timeout = Duration::ZERO;
         }
+        self.busy_since = Instant::now();
         let events = mem::replace(&mut self.events, Events::with_capacity(0));
         events.iter().for_each(|event| self.handle_event(event));
         self.events = events;
         Ok(())
+    }
+
+    /// Postpones every greeting's deadline by the time for which this thread has not listened.
+    fn discount_stall(&mut self) {
+        let now = Instant::now();
+        let busy = now - mem::replace(&mut self.busy_since, now);
+        let Some(stall) = busy.checked_sub(TURN_COUNTED_MAX) else { return };
+        for (&id, connection) in &mut self.connections {
+            if let Some(deadline) = &mut connection.deadline {
+                *deadline += stall;
+                self.agenda.refile(id, connection);
+            }
+        }
     }
 
     fn handle_event(&mut self, event: &mio::event::Event) {
@@ -232,6 +250,7 @@ impl<M: Message> Network<M> {
 
     /// Writes once to each connection that has something due.
     pub fn flush(&mut self, now: Instant) {
+        self.discount_stall();
         let due = self.agenda.wakes.range(..=(now, Id::MAX)).map(|&(_, id)| id);
         for id in due.collect::<Vec<_>>() {
             let Some(connection) = self.connections.get(&id) else { continue };

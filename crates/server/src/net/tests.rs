@@ -387,6 +387,20 @@ fn a_silent_stranger_is_dropped_in_time() {
 }
 
 #[test]
+fn our_own_stall_is_not_held_against_a_caller() {
+    let mut all = Shardlet::open();
+    let mut socket = all.connect(&[]);
+    all.run_until(|all| all.networks[0].strangers.len() == 1);
+    socket.write_all(&[framed(&hello()), framed(&ping())].concat()).unwrap();
+    // The hello arrives during a turn that lasts as long as the timeout.
+    let network = &mut all.networks[0];
+    network.busy_since = Instant::now() - GREETING_TIMEOUT;
+    network.flush(Instant::now() + GREETING_TIMEOUT);
+    assert_eq!(network.strangers.len(), 1);
+    all.run_until(|all| all.received[0].iter().any(|each| each.call().is_some()));
+}
+
+#[test]
 fn a_peer_gets_in_past_any_number_of_strangers() {
     let mut all = Shardlet::open();
     let _sockets: Vec<_> = (0..STRANGERS_MAX + 20).map(|_| all.connect(&[])).collect();
