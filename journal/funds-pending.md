@@ -89,6 +89,22 @@ the relay around the path began after 2.4 s. Refusing overdrafts for that much l
 for 600 ms is now searched for at once, which is after most failovers and leaves 400 ms for its answer to come by the new route. Only four searches begin in 250 ms, so
 when many shards fall silent together, each is waited for until its own search has had 350 ms.
 
+## A funding in the same batch
+
+A shard waits only for a funding that has been accepted. The gateway sent all the rows of a batch at once, so a salary that named the
+batch's first row was paid only if that row reached its own shard within the 20 ms above. A script that sent such a batch while the funding's
+shard was busy, or changing its leader, saw the salaries rejected for good.
+
+| option | verdict |
+|---|---|
+| Let a shard wait for an ID that it does not know | No wait is long enough for a failover, and a mistyped ID could never be ruled out |
+| Stop the whole batch at each row that names another | It is the least code, but 5,000 independent pairs would take 5,000 round trips, and one dead shard would hold up every later row |
+| **Keep only that row in the gateway, with its payer's later rows behind it** | Chosen. Without the second part, a later row could take the money that the first is waiting to add to |
+
+Waiting is not enough when the funding ends in a 429 or a 503, because its caller will send it again. The row is then answered `funds_pending`
+without being sent, and so in turn is every row that it funds. The batch keeps its one deadline of 5 s, so a long chain cannot outlast a caller's
+timeout or a gateway's shutdown.
+
 ## More of the same kind
 
 - An offer that was not shown as pending value was forgotten: when its lot timed out, when it was beyond the cap, and when the payee's shard had a new leader

@@ -5,6 +5,7 @@
 //! at any time. A request goes from `listener` through `door` to one of the `routes`.
 
 pub mod api;
+mod batch;
 mod budget;
 mod connections;
 mod cursor;

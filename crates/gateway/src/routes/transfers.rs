@@ -46,7 +46,7 @@ pub async fn transfer(
 ) -> Result<Hinted<Outcome>, Problem> {
     let (arrived, asked) = (Instant::now(), request.tier.as_ref().map(|tier| tier.0));
     let payer = request.from.into();
-    let outcome = pay(&client, request, header)?.await?;
+    let outcome = Submission::of_payment(request, header)?.send(client.clone()).await?;
     gateway.meters.time_transfer(asked.unwrap_or(Tier::Safe), arrived.elapsed());
     Ok(Hinted::new(&client, payer, outcome))
 }
@@ -54,7 +54,8 @@ pub async fn transfer(
 /// Make many payments at once
 ///
 /// A batch is not atomic: each payment has its own outcome or problem. Each needs its own `key`,
-/// which makes the whole batch safe to send again. An `Idempotency-Key` header is refused.
+/// which makes the whole batch safe to send again. An `Idempotency-Key` header is refused. A payment
+/// that names an earlier one in `after` is sent once that one is answered.
 /// Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers/batch", tag = "transfers", request_body = Batch,
     responses((status = 200, description = "A result for each", body = BatchResults)))]
@@ -71,19 +72,16 @@ pub async fn batch(
         .writes
         .charge(items.len() * PAYMENT_BYTES)
         .map_err(Problem::without_effect)?;
-    let mut sent = Vec::with_capacity(items.len());
+    let mut rows = Vec::with_capacity(items.len());
     for item in items {
         let request = decode_object(item.get().as_bytes());
-        sent.push(request.and_then(|request| pay(&client, request, IdempotencyKey::default())));
+        rows.push(request.and_then(|it| Submission::of_payment(it, IdempotencyKey::default())));
         // Single transfers share this thread, and must not wait for a whole payroll.
         tokio::task::consume_budget().await;
     }
-    let mut results = Vec::with_capacity(sent.len());
-    for payment in sent {
-        let result = async { payment?.await }.await;
-        results.push(result.map_or_else(BatchResult::Problem, BatchResult::Outcome));
-    }
-    Ok(Json(BatchResults { results: unless_unauthorised(results)? }))
+    let answers = crate::batch::send(&client, rows).await.into_iter();
+    let results = answers.map(|it| it.map_or_else(BatchResult::Problem, BatchResult::Outcome));
+    Ok(Json(BatchResults { results: unless_unauthorised(results.collect())? }))
 }
 
 /// A batch's items, unread, so that a bad one spoils no other.
@@ -158,40 +156,49 @@ async fn submit_safely(
     after: Option<Vec<Text<TransferId>>>,
 ) -> Result<Hinted<Outcome>, Problem> {
     let wallet = transfer.id.wallet;
-    let outcome = submit(client, transfer, Tier::Safe, true, after).await?;
+    let outcome = Submission::new(transfer, Tier::Safe, true, after)?.send(client.clone()).await?;
     Ok(Hinted::new(client, wallet, outcome))
 }
 
-fn pay(
-    client: &Client,
-    mut request: TransferRequest,
-    header: IdempotencyKey,
-) -> Result<impl Future<Output = Result<Outcome, Problem>>, Problem> {
-    let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
-    let downgrade = request.downgrade.unwrap_or(true);
-    let after = request.after.take();
-    Ok(submit(client, request.into_transfer(header)?, tier, downgrade, after))
-}
-
-/// Sends a transfer at once, and gives its acknowledgment when awaited. The client library follows
-/// a ticket from there by itself, so a revert is committed and told even if nobody asks.
-fn submit(
-    client: &Client,
-    transfer: Transfer,
+/// A transfer that has been checked, and how to send it.
+pub struct Submission {
+    pub transfer: Transfer,
+    pub after: Vec<TransferId>,
     tier: Tier,
     downgrade: bool,
-    after: Option<Vec<Text<TransferId>>>,
-) -> impl Future<Output = Result<Outcome, Problem>> {
-    let id = transfer.id.clone();
-    let wait = Wait::of(client, &transfer, tier);
-    let after: Vec<_> = after.into_iter().flatten().map(|id| id.0).collect();
-    let sent = match transfer.flaw().or_else(|| after_flaw(&after)) {
-        Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
-        None => Ok(client.submit_after(transfer, wait.tier(), downgrade, after)),
-    };
-    async move {
-        let acknowledged = wait.until_over(client, sent?).await;
-        acknowledged.map(Outcome::from).map_err(|error| Problem::of_transfer(id, error))
+}
+
+impl Submission {
+    fn new(
+        transfer: Transfer,
+        tier: Tier,
+        downgrade: bool,
+        after: Option<Vec<Text<TransferId>>>,
+    ) -> Result<Self, Problem> {
+        let after: Vec<_> = after.into_iter().flatten().map(|id| id.0).collect();
+        match transfer.flaw().or_else(|| after_flaw(&after)) {
+            Some(flaw) => Err(Problem::new(Code::InvalidInput, flaw).without_effect()),
+            None => Ok(Self { transfer, after, tier, downgrade }),
+        }
+    }
+
+    fn of_payment(mut request: TransferRequest, header: IdempotencyKey) -> Result<Self, Problem> {
+        let tier = request.tier.as_ref().map_or(Tier::Safe, |tier| tier.0);
+        let downgrade = request.downgrade.unwrap_or(true);
+        let after = request.after.take();
+        Self::new(request.into_transfer(header)?, tier, downgrade, after)
+    }
+
+    /// Sends it at once, and gives its acknowledgment when awaited. The client library follows a
+    /// ticket from there by itself, so a revert is committed and told even if nobody asks.
+    pub fn send(self, client: Client) -> impl Future<Output = Result<Outcome, Problem>> {
+        let id = self.transfer.id.clone();
+        let wait = Wait::of(&client, &self.transfer, self.tier);
+        let sent = client.submit_after(self.transfer, wait.tier(), self.downgrade, self.after);
+        async move {
+            let acknowledged = wait.until_over(&client, sent).await;
+            acknowledged.map(Outcome::from).map_err(|error| Problem::of_transfer(id, error))
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Spending money that is on its way, through the gateway and the command line.
 
-use serde_json::json;
+use serde_json::{Value, json};
+use tollgate_ledger::WalletId;
 use tollgate_local::Action;
 
 use super::{Http, has};
@@ -38,4 +39,66 @@ async fn a_payment_that_names_its_funding_keeps_its_key_while_that_shard_is_away
     // What it names is no part of its identity.
     has(&http.pay("rent", bob, landlord, 900, "safe").await, json!({"status": "completed"}));
     assert_eq!(dev.finals([bob, landlord]).await, [1_100, 900]);
+}
+
+fn payment(key: &str, from: WalletId, to: WalletId, amount: u64, after: &[String]) -> Value {
+    json!({"key": key, "from": from, "to": to, "amount": amount, "after": after})
+}
+
+/// Sends a batch, and gives each row's `code`, or its `status` if it has none.
+async fn send_batch(http: &Http, rows: &[Value]) -> Vec<String> {
+    let answer = http.post("/v1/transfers/batch", json!(rows)).await.ok();
+    let word = |row: &Value| row.get("code").unwrap_or(&row["status"]).as_str().unwrap().into();
+    answer["results"].as_array().unwrap().iter().map(word).collect()
+}
+
+#[tokio::test]
+async fn a_chain_in_one_batch_keeps_its_keys_while_its_first_row_is_undecided() {
+    let dev = Dev::start(2, 1).await;
+    let (http, employer) = (Http::new(&dev), dev.wallet(0, 100).await);
+    let (bob, carol, dave) =
+        (dev.wallet(1, 0).await, dev.wallet(1, 0).await, dev.wallet(1, 0).await);
+    let (erin, shop) = (dev.wallet(1, 5).await, dev.wallet(1, 0).await);
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+
+    let rows = [
+        payment("k", employer, bob, 100, &[]),
+        payment("k", bob, carol, 100, &[format!("{employer}:k")]),
+        payment("k", carol, dave, 100, &[format!("{bob}:k")]),
+        payment("k", dave, shop, 100, &[format!("{carol}:k")]),
+        // The row that this one names pays another wallet, so it is not waited for.
+        payment("k", erin, shop, 5, &[format!("{employer}:k")]),
+    ];
+    assert_eq!(
+        send_batch(&http, &rows).await,
+        ["unavailable", "funds_pending", "funds_pending", "funds_pending", "completed"]
+    );
+
+    dev.fault(Action::Heal, 0).await.unwrap();
+    let is_decided = |word: &String| word == "completed" || word == "rejected";
+    until(async || send_batch(&http, &rows).await, |words| words.iter().all(is_decided)).await;
+    assert_eq!(dev.finals([shop]).await, [105]);
+}
+
+#[tokio::test]
+async fn a_row_goes_once_its_funding_is_decided_and_is_not_overtaken_by_its_payers_next() {
+    let dev = Dev::start(2, 1).await;
+    let (http, employer) = (Http::new(&dev), dev.wallet(0, 5).await);
+    let (bob, shop) = (dev.wallet(1, 10).await, dev.wallet(1, 0).await);
+    let rows = [
+        payment("salary", employer, bob, 5, &[]),
+        payment("bonus", employer, bob, 1_000, &[]),
+        payment(
+            "rent",
+            bob,
+            shop,
+            15,
+            &[format!("{employer}:salary"), format!("{employer}:bonus")],
+        ),
+        payment("coffee", bob, shop, 10, &[]),
+    ];
+    let is_decided = |word: &String| word == "completed" || word == "rejected";
+    let words =
+        until(async || send_batch(&http, &rows).await, |words| words.iter().all(is_decided)).await;
+    assert_eq!(words, ["completed", "rejected", "completed", "rejected"]);
 }
