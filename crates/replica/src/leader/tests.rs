@@ -54,6 +54,23 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
     });
 }
 
+#[test]
+fn a_new_transfer_is_refused_while_200_000_are_under_way() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        for number in 1..200_000 {
+            leader.desk.open(format!("2:{number}").parse().unwrap(), None);
+        }
+        let mut issue = |id: &str| {
+            let transfer =
+                Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+            leader.submit(cx, caller(0), transfer, Tier::Safe, false, Vec::new())
+        };
+        assert_eq!(issue("2:last"), Ok(()));
+        assert_eq!(issue("2:too-many"), Err(Refusal::Overloaded));
+        assert_eq!(leader.speculation.effects.ops.len(), 1);
+    });
+}
+
 /// Sends payments of 1 from these wallets in turn until one is refused, and says how many now wait.
 fn flood(
     leader: &mut Leader,
