@@ -19,8 +19,8 @@ pub struct Mode {
     pub instant: bool,
     /// Money that is on its way to the payer, and is not shown as pending value.
     pub coming: Amount,
-    /// The most that it may take, if earlier transfers are waiting for the payer's money.
-    pub unclaimed: Option<Amount>,
+    /// What earlier transfers are waiting to take from the payer. It comes out of final funds.
+    pub claimed: Amount,
 }
 
 /// What became of a transfer that was submitted.
@@ -117,14 +117,16 @@ impl Speculation {
             Some(purse) => (purse.ahead(), purse.reserved, purse.pending),
             None => (balance(books, transfer), Amount::ZERO, Pending::default()),
         };
-        let firm = amount.min(ahead - reserved);
         let covered_by_lots = |firm| amount.beyond(firm) <= pending.face_value();
-        if firm == amount || mode.instant && covered_by_lots(firm) {
-            match mode.unclaimed {
-                Some(unclaimed) if amount > unclaimed => Funding::Blocked(Obstacle::PendingFunds),
-                Some(_) | None => Funding::Firm(firm),
-            }
-        } else if amount <= ahead || mode.instant && covered_by_lots(ahead) {
+        let can_pay_with = |firm| amount <= firm || mode.instant && covered_by_lots(firm);
+        let free = ahead - reserved;
+        // Nobody knows which lots will become final. So until final funds cover the earlier
+        // transfers, they may need any lot, and this one can take nothing.
+        if mode.claimed <= free && can_pay_with(free - mode.claimed) {
+            Funding::Firm(amount.min(free - mode.claimed))
+        } else if can_pay_with(free) {
+            Funding::Blocked(Obstacle::PendingFunds)
+        } else if can_pay_with(ahead) {
             Funding::Blocked(Obstacle::ReservedFunds)
         } else if covered_by_lots(ahead.saturating_add(mode.coming)) {
             Funding::Blocked(Obstacle::PendingFunds)

@@ -101,7 +101,7 @@ impl Leader {
                 expected = expected.saturating_add(amount);
             }
         }
-        Mode { coming, unclaimed: Some(self.waiting.unclaimed(wallet, expected)), instant: false }
+        Mode { coming, claimed: self.waiting.claimed(wallet, expected), instant: false }
     }
 
     fn conclude(&mut self, cx: &mut Context, submission: Submission, decision: Decision) {

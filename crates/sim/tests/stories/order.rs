@@ -90,4 +90,73 @@ stories! {
         pay alice carol 5 fast                  => rejected, insufficient_funds
         status alice:2                          => completed
     "
+    a_waiting_payment_is_not_left_with_stale_pending_value: "
+        fund alice 100
+        fund bob 500
+        fund carol 1
+        fund dave 500
+        isolate leader of dave
+        pay dave bob 500 instant                => tentative
+        wait 2000ms
+        slow disks of alice by 100ms
+        pay alice bob 100 instant               => tentative
+        send bob carol 600 safe after alice:1
+        send bob carol 500 fast
+        elect another leader of dave
+        status dave:1                           => reverted, leader_lost
+        status bob:1                            => completed
+    "
+    nor_does_an_instant_payment_take_the_pending_value_that_it_needs: "
+        fund alice 100
+        fund bob 500
+        fund carol 1
+        fund dave 500
+        isolate leader of dave
+        pay dave bob 500 instant                => tentative
+        slow disks of alice by 100ms
+        pay alice bob 100 instant               => tentative
+        send bob carol 600 safe after alice:1
+        send bob carol 100 instant
+        elect another leader of dave
+        status dave:1                           => reverted, leader_lost
+        status bob:1                            => completed
+    "
+    even_a_small_payment_waits_though_fresh_pending_value_would_cover_both: "
+        fund alice 600
+        fund bob 100
+        fund carol 1
+        fund dave 550
+        isolate leader of alice
+        pay alice bob 600 instant               => tentative
+        stall dave towards bob for 150ms
+        pay dave bob 550 fast                   => debited
+        send bob carol 650 safe
+        send bob carol 30 safe
+        elect another leader of alice
+        status alice:1                          => reverted, leader_lost
+        status bob:1                            => completed
+    "
+}
+
+/// Bob owns 1,000, and passes on each 10 that he is paid, so some of his money is always pending.
+#[test]
+fn a_payout_is_not_starved_by_the_payments_that_pass_through_its_wallet() {
+    for tier in ["instant", "fast"] {
+        let trade = format!("pay alice bob 10 instant => tentative\nsend bob carol 10 {tier}\n");
+        let (before, after) = (trade.repeat(3), trade.repeat(6));
+        tollgate_sim::tell(&format!(
+            "
+            fund alice 1000
+            fund bob 1000
+            fund carol 1
+            slow disks of alice by 100ms
+            {before}
+            send bob carol 1000 safe
+            {after}
+            heard bob:4   => completed
+            status bob:5  => completed
+            status bob:10 => completed
+            "
+        ));
+    }
 }

@@ -1,8 +1,9 @@
 //! One wallet's waiting transfers in order of arrival, and the money that they claim.
 //!
 //! Each claims its amount if the wallet's expected money, less the claims before it, covers that.
-//! One that could not be paid anyway claims nothing, so an overdraft holds up nobody. A later
-//! transfer may take only what is unclaimed.
+//! One that could not be paid anyway claims nothing, so an overdraft holds up nobody. Claims come
+//! out of final funds, because pending value may be withdrawn. A later transfer waits until final
+//! funds cover every claim, and may then take only what is left.
 //!
 //! A review visits every waiter once. On a long line it takes several steps, in different turns of
 //! the leader, so that a flood of overdrafts does not hold up the payments of other wallets.
@@ -93,8 +94,8 @@ impl Line {
         self.rest.remove(place)
     }
 
-    /// What is left of the `expected` money after every claim.
-    pub fn unclaimed(&mut self, expected: Amount) -> Amount {
+    /// The sum of the claims, given the wallet's `expected` money.
+    pub fn claimed(&mut self, expected: Amount) -> Amount {
         let expected = u128::from(expected.0);
         if !(self.claims.holds_from..self.claims.holds_below).contains(&expected) {
             self.claims = Claims::NONE;
@@ -103,7 +104,7 @@ impl Line {
         for waiter in self.visited.iter().chain(rest).skip(self.claims.counted) {
             self.claims.count(waiter, expected);
         }
-        Amount(expected.saturating_sub(self.claims.total) as u64)
+        Amount(u64::try_from(self.claims.total).unwrap_or(u64::MAX))
     }
 
     /// Goes on with the review under way, or begins one. If there is news, every waiter is due in it.

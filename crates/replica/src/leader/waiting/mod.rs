@@ -149,9 +149,9 @@ impl Waiting {
         self.lines.get(&wallet).map_or(Amount::ZERO, |line| line.fundings.coming())
     }
 
-    /// What is left of the `expected` money after the claims of those in `wallet`'s line.
-    pub fn unclaimed(&mut self, wallet: WalletId, expected: Amount) -> Amount {
-        self.lines.get_mut(&wallet).map_or(expected, |line| line.unclaimed(expected))
+    /// The sum that those in `wallet`'s line claim, given its `expected` money.
+    pub fn claimed(&mut self, wallet: WalletId, expected: Amount) -> Amount {
+        self.lines.get_mut(&wallet).map_or(Amount::ZERO, |line| line.claimed(expected))
     }
 
     /// Puts a transfer at the end of its wallet's line.
