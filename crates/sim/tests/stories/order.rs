@@ -10,7 +10,23 @@ stories! {
         pay bob carol 5 instant                 => rejected, insufficient_funds
         status bob:1                            => completed
     "
-    what_the_remainder_covers_goes_at_once: "
+    what_the_remaining_final_funds_cover_goes_at_once: "
+        set window 1
+        fund alice 100
+        fund bob 1
+        open carol beside alice
+        stall alice towards bob for 200ms
+        pay alice bob 1 fast                    => debited
+        send alice bob 69 fast
+        send alice carol 30 safe
+        heard alice:3                           => completed
+        send alice carol 1 safe
+        heard alice:4                           => nothing
+        heard alice:2                           => nothing
+        status alice:2                          => completed
+        status alice:4                          => rejected, insufficient_funds
+    "
+    what_the_remainder_covers_goes_once_the_earlier_payment_has_its_money: "
         fund alice 600
         fund bob 100
         fund carol 1
@@ -18,10 +34,11 @@ stories! {
         pay alice bob 600 instant               => tentative
         send bob carol 650 safe
         send bob carol 30 safe
-        heard bob:2                             => completed
+        heard bob:2                             => nothing
         send bob carol 30 safe
         heard bob:3                             => nothing
         status bob:1                            => completed
+        heard bob:2                             => completed
         status bob:3                            => rejected, insufficient_funds
     "
     a_named_funding_counts_before_it_is_pending: "
@@ -32,10 +49,12 @@ stories! {
         send alice bob 600 safe
         send bob carol 650 safe after alice:1
         send bob carol 50 safe
-        heard bob:2                             => completed
+        heard bob:2                             => nothing
         send bob carol 1 instant
         heard bob:3                             => nothing
         status bob:1                            => completed
+        heard bob:2                             => completed
+        status bob:3                            => rejected, insufficient_funds
     "
     so_does_one_whose_shard_has_not_answered_yet: "
         fund alice 600
