@@ -15,7 +15,7 @@ in the repository.
 | [routing](routing.md) | Leaders that cannot reach each other are relayed by their own shards, and no leader moves |
 | [told-of-reverts](told-of-reverts.md) | A ticket is never rejected, and every `pending` is ended by name |
 | [backing](backing.md) | Each lot is held against its own debit, at the checkpoint itself |
-| [funds-pending](funds-pending.md) | A wait for money ends in a refusal that can be retried, a payment may name its funding, and a wallet's payments wait in order |
+| [funds-pending](funds-pending.md) | A wait for money ends in a refusal that can be retried, a payment may name its funding, and a wallet's payments wait in order for its final funds |
 | [id-scope](id-scope.md) | A key belongs to its wallet, and every outcome is remembered |
 | [retention](retention.md) | An ID is forgotten only once its date bars it from being paid again |
 | **Replication** | |

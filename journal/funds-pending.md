@@ -36,12 +36,26 @@ the funding itself has spent.
 | option | verdict |
 |---|---|
 | Strictly first come, first served | Every overdraft would hold up its wallet for a roll call |
-| A waiting payment takes the final funds first | A small fast payment would wait although there is enough for both |
-| **A waiting payment claims its amount if the expected money covers it** | Chosen. Later payments take what is left, in any form |
+| A waiting payment claims its amount if the expected money covers it, and later payments take what is left, in any form | Chosen at first, so that a small fast payment need not wait. It gave wrong answers |
+| The same, but only recent pending value counts | Recent value can be withdrawn too, and a payout would still starve |
+| The claim comes out of final funds, and later instant payments may spend pending value meanwhile | They could take the one lot that will become final, and leave one that will not |
+| **The claim comes out of final funds, and later payments wait until those cover it** | Chosen. It needs no guess about which pending value is good |
 
 A payment whose query has no reply yet claims its amount too, since the funding may be of any size. That lasts a round trip, or a second if
-that shard has just failed. One case is knowingly left: if part of the expected money later dies, a payment that was let by on the strength
-of it has taken what the earlier one needed.
+that shard has just failed. So a payment that names a transfer on a failing shard may hold up its own wallet for one wait of at most 1.5 s.
+
+**A wrong guess.** We knew that the first choice failed if some of the expected money was later withdrawn, and left that as a rare case.
+Two scripts on a dev cluster showed that it rejects funded payments, and that it does harm even when nothing is withdrawn. The two middle options were only argued.
+
+| what happened | in any form | out of final funds |
+|---|---|---|
+| A rent of 600 had 500 final, and named a salary of 100. The wallet also showed a gift of 500 that was later reverted. Then came a payment of 500 | The later payment took the final 500, and the rent was rejected | The rent is paid, and the later payment gets `funds_pending` |
+| A marketplace owned 1,000, and passed on 200 payments a second, so some of its money was always pending. It asked for a payout of 1,000 | 39 tries and 10.1 s, until the trading stopped | One try, and under 0.1 s |
+
+The price is that a small payment waits for the earlier one's funding to commit, although there may be enough for both. Two stories demanded that it go at once,
+and were replaced. In one, a wallet had 100 final and 600 pending, and a payment of 30 went ahead of one of 650. The story
+`even_a_small_payment_waits_though_fresh_pending_value_would_cover_both` shows why that is wrong. Its leader sees the same wallet, but the 600 is reverted
+while an acknowledged 550 is on its way, and the 650 then needs all of the 100.
 
 ## Declines crowded out payments
 
