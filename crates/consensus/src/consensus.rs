@@ -61,6 +61,7 @@ pub struct Consensus {
     limits: Limits,
     /// The latest time that the caller has told us.
     now: Instant,
+    unix_time_s: u64,
     node: Node,
     roster: Roster,
     rejoin: Rejoin,
@@ -68,6 +69,8 @@ pub struct Consensus {
     /// What we have been granted in the term that we stand in, and for the next.
     votes: Option<Tally>,
     pre_votes: Option<Tally>,
+    /// The highest term that we, or a peer that granted us a pre-vote, may have forgotten.
+    forgotten_terms: u64,
     log_fetch: LogFetch,
     /// The write that counts this start, until it is on disk.
     boot_write: Option<u64>,
@@ -112,11 +115,13 @@ impl Consensus {
         let mut consensus = Self {
             limits: Limits::default(),
             now,
+            unix_time_s: 0,
             roster: Roster::new(&config, &recovered, incarnation),
             rejoin: Rejoin::new(recovered.doubt()),
             election: Election::new(&config, incarnation, now),
             votes: None,
             pre_votes: None,
+            forgotten_terms: 0,
             log_fetch: LogFetch::new(&config),
             boot_write: None,
             followed: 0,
@@ -147,6 +152,12 @@ impl Consensus {
     #[must_use]
     pub fn with_limits(self, limits: Limits) -> Self {
         Self { limits, ..self }
+    }
+
+    /// Tells it the wall-clock time, before a poll. That is used only to choose a term after a disk
+    /// has been trusted, so that a forgotten term is not given again.
+    pub fn set_unix_time(&mut self, since_epoch: Duration) {
+        self.unix_time_s = since_epoch.as_secs();
     }
 
     /// What this replica is to its shard. A leader may have been deposed without knowing it.

@@ -27,6 +27,7 @@ mod config;
 mod consensus;
 mod election;
 mod follower;
+mod forgotten_terms;
 mod group_commit;
 mod leadership;
 mod log;

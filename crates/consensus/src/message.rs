@@ -167,6 +167,8 @@ pub(crate) struct PreVote {
     pub granted: bool,
     /// How long the sender's syncs have lately taken, unless it has finished none since it started.
     pub sync_time: Option<Duration>,
+    /// The candidate must stand above this term (see [`crate::forgotten_terms`]).
+    pub forgotten_terms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -218,9 +220,9 @@ impl Body {
                 is_term(last.term) && is_consecutive(*previous, entries, last.term)
             }
             Self::FetchLog { .. } => true,
+            Self::PreVote(answer) => is_term(answer.term) && answer.forgotten_terms < MAX_COUNTER,
             Self::Ack(Ack { term, .. })
             | Self::Canvass(Canvass { term, .. })
-            | Self::PreVote(PreVote { term, .. })
             | Self::Vote(Vote { term, .. })
             | Self::SyncingVote { term }
             | Self::AboutToWin { term }

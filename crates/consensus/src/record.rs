@@ -118,6 +118,11 @@ pub(crate) struct Holder {
 }
 
 impl Holder {
+    /// Whether the process with this incarnation made the claim, and did not find it on its disk.
+    pub(crate) fn is_claim_of(self, incarnation: u64) -> bool {
+        self.claim > 0 && self.tiebreak == incarnation as u32
+    }
+
     /// The first of a generation.
     pub fn first(generation: u32) -> Self {
         Self { generation, ..Self::default() }

@@ -16,14 +16,20 @@
 //!    the processes now seated before it wrote its report. Otherwise one could report, then help a
 //!    leader to commit with our forgotten acknowledgment, and that leader lose its disk and report.
 //! 3. **The disk is trusted**, after a majority has been heard for the whole grace and nothing
-//!    speaks against it. Only this way can be wrong, and `strict` closes it.
+//!    speaks against it. Only this way can be wrong, and `strict` closes it. The disk may have
+//!    forgotten whole terms too, so the next election skips over them (see `forgotten_terms`).
 //!
 //! A disk with any evidence against it may be the twin of one that is still in use. So its first
 //! floor only entitles it to claim the seat (see `roster`), and it takes part from a second one,
 //! given by peers that have heard the claim.
 //!
-//! Other shards are witnesses. Every majority holds what was committed, so if they know of a commit
-//! beyond all the logs here, a disk has gone back, and neither of the last two ways is taken.
+//! A doubted peer may likewise be a twin, which reports in place of a leader that still counts our
+//! forgotten acknowledgment. So a replica that makes no claim itself takes the second way only once
+//! every report shows that peer's claim, after which none of the senders would help that leader.
+//!
+//! Other shards are witnesses, and so is a peer that told of a commit before it fell silent. Every
+//! majority holds what was committed, so if a witness knows of a commit beyond all the logs here, a
+//! disk has gone back, and neither of the last two ways is taken.
 //!
 //! A floor from reports may be one replica's uncommitted tail, out of reach for ever if that replica
 //! dies. So it is worked out again and again, and the lowest stands: each is enough by itself.
@@ -45,7 +51,8 @@ pub enum Mute {
     Greeting,
     /// Its disk is empty, copied or known to be old, so it waits for a leader or for every peer.
     Suspect,
-    /// Another shard knows of a commit that no replica within reach has. It waits for one that does.
+    /// A peer or another shard has told of a commit that no replica within reach has. It waits for
+    /// one that does.
     Refuted,
     /// It knows what it must hold, and does not hold it yet.
     CatchingUp,
@@ -64,8 +71,8 @@ pub enum Mute {
 pub struct PeerSummary {
     /// The peers that have not reported lately.
     pub silent: Vec<Seat>,
-    /// Neither this replica nor any peer that has reported has ever held an entry, and no other
-    /// shard has told of a commit here.
+    /// Neither this replica nor any peer that has reported has ever held an entry, and no
+    /// witness has told of a commit here.
     pub all_blank: bool,
     /// So many disks are in doubt that reports from every peer would not be enough.
     pub beyond_repair: bool,
@@ -116,7 +123,7 @@ pub(crate) struct Rejoin {
     /// The peers that report a better log than ours, and do not send it when asked.
     unresponsive: BySeat<bool>,
     overridden: bool,
-    /// The latest commit that another shard has told of, and whether it has kept us from a floor.
+    /// The latest commit that a witness has told of, and whether it has kept us from a floor.
     witnessed: Position,
     refuted: bool,
 }
@@ -162,6 +169,11 @@ impl Rejoin {
     /// Whether this disk must claim its seat before it takes a floor.
     pub fn must_claim(&self) -> bool {
         self.needs_floor() && self.doubt != Doubt::None
+    }
+
+    /// Whether a silent peer may know of a term that this disk has forgotten, for all that `floor` shows.
+    pub fn may_have_forgotten_terms(&self, config: &Config, floor: Floor) -> bool {
+        !floor.committed && self.reports().count() < config.peers().count()
     }
 
     pub fn is_halted(&self) -> bool {
@@ -323,8 +335,20 @@ impl Rejoin {
         let beyond_repair = self.is_beyond_repair(config);
         let in_grace = self.majority_since.is_none_or(|since| now < since + config.grace);
         let awaits_witnesses = doubtful && config.has_witnesses && in_grace;
-        (agreeing == config.peers().count() && !beyond_repair && !awaits_witnesses)
+        let awaits_claim = self.doubt == Doubt::None && self.may_have_heard_a_twin();
+        (agreeing == config.peers().count() && !beyond_repair && !awaits_witnesses && !awaits_claim)
             .then(|| self.reports().map(|report| report.last).max().unwrap_or_default())
+    }
+
+    /// Whether some doubted peer has yet to claim its seat, or some report predates that claim.
+    fn may_have_heard_a_twin(&self) -> bool {
+        self.reports.iter().enumerate().any(|(seat, report)| {
+            let Some((_, report)) = report else { return false };
+            let holder = report.known[seat].holder;
+            let owes_claim = report.needs_floor && !holder.is_claim_of(report.met[seat]);
+            let is_news = self.reports().any(|other| other.known[seat].holder < holder);
+            report.doubt != Doubt::None && (owes_claim || is_news)
+        })
     }
 
     fn by_trust(&mut self, now: Instant, config: &Config) -> Option<Position> {

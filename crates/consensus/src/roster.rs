@@ -180,6 +180,11 @@ impl Roster {
         *reached = position.max(*reached);
     }
 
+    /// The latest position that any seat is known to have seen committed.
+    pub fn latest_commit(&self) -> Position {
+        self.known.iter().map(|seat| seat.reached).max().unwrap_or_default()
+    }
+
     pub fn count_boot(&mut self) {
         let boots = &mut self.known[self.own].boots;
         *boots = boots.saturating_add(1);

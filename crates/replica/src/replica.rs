@@ -243,6 +243,7 @@ impl<A: Archive> Replica<A> {
     /// Polls consensus, and does what it says.
     fn advance(&mut self, wall_ms: u64) {
         let mut work = std::mem::take(&mut self.work);
+        self.consensus.set_unix_time(Duration::from_millis(wall_ms));
         self.consensus.poll(self.now, &mut work);
         let messages = work.messages.drain(..);
         let out = &mut self.state.out;

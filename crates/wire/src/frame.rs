@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{Introduction, Node, spare::Purpose};
 
 /// Changes whenever any message does.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 
 /// The largest frame that a replica takes from a client.
 pub const CALL_BYTES_MAX: usize = 256 << 10;

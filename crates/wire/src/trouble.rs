@@ -26,7 +26,7 @@ pub enum Trouble {
     DoubtedMajority,
     /// Its disk is empty, and nobody that it hears from knows of any entry in its shard.
     NeverFounded { silent: Vec<Node> },
-    /// Another shard knows of a commit that no replica within reach has.
+    /// A peer or another shard has told of a commit that no replica within reach has.
     MissingCommit { silent: Vec<Node> },
     /// It knows what it has missed, and is fetching that.
     CatchingUp,
@@ -187,7 +187,7 @@ impl fmt::Display for Trouble {
                 ("Its disk is empty, and no peer within reach has ever held data.", silent)
             }
             Self::MissingCommit { silent } => {
-                ("Another shard knows of a commit that no replica within reach has.", silent)
+                ("It has been told of a commit that no replica within reach has.", silent)
             }
             Self::CatchingUp => ("It is catching up with its shard.", &[]),
             Self::SeekingHistory => {

@@ -120,6 +120,10 @@ impl Consensus {
 
     /// Begins the next term as its candidate.
     fn stand(&mut self, kind: Ballot) {
+        // A handover keeps to the next term, by which its leader can recall it.
+        if kind == Ballot::Real {
+            self.node.observe(self.forgotten_terms);
+        }
         self.node.become_candidate();
         self.election.voted(self.now, self.config.seat);
         (self.votes, self.pre_votes) = (Some(Tally::new(self.term(), kind)), None);
@@ -174,7 +178,12 @@ impl Consensus {
         let granted = request.term > self.term() && !is_outranked;
         let term = if granted { request.term } else { self.term() };
         let has_synced = self.node.writer.synced() > 0;
-        let answer = PreVote { term, granted, sync_time: has_synced.then_some(sync_time) };
+        let answer = PreVote {
+            term,
+            granted,
+            sync_time: has_synced.then_some(sync_time),
+            forgotten_terms: self.forgotten_terms,
+        };
         self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
         if granted && their_claim_is_better {
@@ -215,6 +224,7 @@ impl Consensus {
         if !pre_vote.granted {
             return self.node.observe(pre_vote.term);
         }
+        self.forgotten_terms = self.forgotten_terms.max(pre_vote.forgotten_terms);
         let counts = self.election.counts_pre_vote(self.now, pre_vote.sync_time);
         if let Some(tally) = self.pre_votes.as_mut().filter(|it| counts && it.term == pre_vote.term)
         {

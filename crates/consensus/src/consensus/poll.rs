@@ -7,7 +7,7 @@ use raft::StateRole;
 use super::{Ask, Consensus, Output};
 use crate::message::{Body, Report};
 use crate::outbox::{After, Outbox};
-use crate::{Seat, Standing};
+use crate::{Seat, Standing, forgotten_terms};
 
 /// How long to sleep when no timer is running.
 const IDLE_WAKE: Duration = Duration::from_secs(1);
@@ -60,6 +60,7 @@ impl Consensus {
 
     fn advance_rejoin(&mut self) {
         self.rejoin.note_unresponsive(self.log_fetch.unresponsive(self.now));
+        self.rejoin.note_testimony(self.roster.latest_commit());
         let last = self.node.log().last();
         if let Some(floor) = self.rejoin.find_floor(self.now, &self.config, &self.roster, last) {
             if self.rejoin.must_claim() && !self.roster.has_claimed() {
@@ -68,6 +69,11 @@ impl Consensus {
                 (self.outbox, self.greet_at) = (Outbox::default(), self.now);
             } else if let Some(term) = self.rejoin.take_floor(floor) {
                 self.node.spend_vote(term);
+                if self.rejoin.may_have_forgotten_terms(&self.config, floor) {
+                    let random = self.roster.met()[usize::from(self.config.seat)];
+                    self.forgotten_terms =
+                        forgotten_terms::bound(self.term(), self.unix_time_s, random);
+                }
                 self.roster.count_boot();
                 self.boot_write = Some(self.node.writer.next());
             }
