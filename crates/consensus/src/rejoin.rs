@@ -107,9 +107,9 @@ pub(crate) struct Floor {
 }
 
 impl Floor {
-    /// Its index if that is known to be committed, and otherwise 0.
-    pub fn committed_index(self) -> u64 {
-        if self.committed { self.position.index } else { 0 }
+    /// Its index if that is known to be committed.
+    pub fn committed_index(self) -> Option<u64> {
+        self.committed.then_some(self.position.index)
     }
 }
 

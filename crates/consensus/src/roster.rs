@@ -86,11 +86,16 @@ impl Roster {
     /// Claims the seat, above every claim that we know of.
     ///
     /// A process that died in mid-claim may have left a higher one with a peer that is away, which
-    /// would later fence us out for nothing. So claims start from the index of an entry that was
-    /// `committed` after we started, and thus after any which that process saw.
-    pub fn claim(&mut self, committed: u64) {
+    /// would later fence us out for nothing. So claims grow with the log. A leader's floor was
+    /// `committed` after we started, and thus after any entry which that process saw. Without one,
+    /// our claim goes between that of the latest commit that peers have told of and the next.
+    pub fn claim(&mut self, committed: Option<u64>) {
+        let least = match committed {
+            Some(index) => index.saturating_mul(2),
+            None => self.latest_commit().index.saturating_mul(2).saturating_add(1),
+        };
         let known = &mut self.known[self.own].holder;
-        known.claim = known.claim.saturating_add(1).max(committed);
+        known.claim = known.claim.saturating_add(1).max(least);
         known.tiebreak = self.met[self.own] as u32;
         (self.holder, self.has_claimed) = (*known, true);
     }
