@@ -36,6 +36,7 @@ pub enum Path {
     CheckpointWithUnbackedLot,
     CheckpointSkipped,
     TailOverwritten,
+    TermTakenFromClock,
     SnapshotFetched,
     SkippedLog,
     SkippedLogAgain,

@@ -17,6 +17,8 @@ use crate::process::Process;
 /// A machine's number. The first of each seat has the seat's own number.
 pub type Id = usize;
 
+const START_UNIX_TIME_S: i64 = 1_800_000_000;
+
 pub struct Machine {
     pub config: Config,
     pub drive: Drive,
@@ -27,6 +29,8 @@ pub struct Machine {
     pub slowness: Duration,
     /// How long each sync keeps its disk busy. Writes that arrive meanwhile share the next sync.
     pub sync_time: Duration,
+    /// How many seconds its wall clock is ahead.
+    pub clock_error_s: i64,
     pub sent: u64,
     pub received: u64,
     pub syncs: u64,
@@ -69,6 +73,7 @@ pub struct Shard {
     pub withholds_snapshots: bool,
     packets: BTreeMap<(Instant, u64), (Id, Id, Message)>,
     serial: u64,
+    began: Instant,
 }
 
 impl Shard {
@@ -80,8 +85,10 @@ impl Shard {
             let config = Config { seat, generations: generations.clone(), ..config.clone() };
             Machine::new(config, Drive::empty(Disk::Founding), holders.clone())
         };
+        let now = Instant::now();
         Self {
-            now: Instant::now(),
+            now,
+            began: now,
             rng: SmallRng::seed_from_u64(seed),
             machines: (0..config.seats).map(machine).collect(),
             holders,
@@ -345,6 +352,8 @@ impl Shard {
                 process.consensus.handle_message(now, from, message);
             }
         }
+        let unix_time_s = (START_UNIX_TIME_S + machine.clock_error_s) as u64;
+        process.consensus.set_unix_time(Duration::from_secs(unix_time_s) + (now - self.began));
         let out = process.poll(now, &mut self.oracle);
         if timers_first {
             process.wake = now + Duration::from_micros(1);
@@ -446,6 +455,7 @@ impl Machine {
             routes,
             slowness,
             sync_time,
+            clock_error_s: 0,
             sent: 0,
             received: 0,
             syncs: 0,

@@ -77,6 +77,10 @@ impl Oracle {
         if replica.is_leader() {
             self.logs[shard].led_by(applied.term, host.id)?;
         }
+        // No run holds this many elections.
+        if applied.term as u32 > 1 << 30 && applied.term > self.logs[shard].last().term {
+            self.paths.hit(Path::TermTakenFromClock);
+        }
         if applied.index != self.observed(host).applied {
             self.commit_through(host, applied.index)?;
             let committed = self.logs[shard].position(applied.index);
