@@ -30,6 +30,26 @@ stories! {
         heal
         balances                       => alice 81, bob 20
     "
+    a_commit_that_a_peer_has_told_of_is_waited_for_after_that_peer_has_gone: "
+        five seats
+        fund alice 100
+        save seat 2 of alice
+        cut 0,2,4 of alice from 1,3 of alice
+        redeem alice 70                => completed
+        redeem alice 10                => completed    # its write records the earlier commit
+        stop shard of alice
+        reconnect
+        roll back seat 2 of alice
+        start seat 1 of alice
+        start seat 3 of alice
+        start seat 0 of alice
+        wait 1500ms
+        stop seat 0 of alice
+        wait 5000ms
+        balance alice                  => no answer
+        heal
+        balances                       => alice 20
+    "
     a_disk_that_has_all_that_they_know_of_is_trusted: "
         fund alice 100
         cut off seat 2 of alice
