@@ -52,8 +52,8 @@ async fn a_capped_transfer_says_which_cap() {
     dev.run(&format!("{pay} --key a")).await.says(0, "moved to fast by the amount cap");
     dev.run(&format!("{pay} --key b --no-downgrade"))
         .await
-        .says(3, "was not made")
-        .says(3, "amount cap");
+        .says(5, "was not made")
+        .says(5, "amount cap");
 }
 
 #[tokio::test]

@@ -27,7 +27,7 @@ async fn a_payment_that_names_its_funding_keeps_its_key_while_that_shard_is_away
     let after = format!("--amount 900 --key rent --after {employer}:other,{employer}:salary");
     dev.run(&format!("transfer --from {bob} --to {landlord} {after}"))
         .await
-        .says(3, "still arrive");
+        .says(5, "still arrive");
 
     let mut too_many = rent.clone();
     too_many["after"] = json!(vec![salary; 9]);
