@@ -46,6 +46,21 @@ The gateway passes that on as a 503, and a native client goes on asking until it
 Lookups could have been refused at once too. But a caller who asks to wait for a minute wants to hear the moment that the shard is back,
 and one who is told `debited` at once asks again at once.
 
+## The Python client's batches
+
+The Python client cuts a batch into chunks of 1,000, and used to retry each chunk until its deadline before it sent the next. One row for a dead
+shard therefore held up every later chunk, however quickly the gateway refused it.
+
+| option | why or why not |
+|---|---|
+| Send the chunks from several threads | A large payroll would flood the gateway, and a payer's rows would lose their order even with every shard up |
+| **Try every row once, and then repeat those that are undecided** | Chosen |
+
+The old order had protected a row whose funding was in an earlier chunk, though only until the deadline, after which that row was sent and
+rejected. The client now keeps back a row that names an undecided row, as [the gateway does](funds-pending.md#a-funding-in-the-same-batch) within one request.
+When a whole request fails, the pass ends there, so that a gateway's failure does not reorder the chunks. The deadline counts from the last
+progress, because no single deadline suits both ten rows and ten million.
+
 ## A stream that is opened meanwhile
 
 A new stream starts on a leaderless shard from the furthest event that any replica has, or from 0. No test checked that this skips nothing.

@@ -74,6 +74,28 @@ class Renaming(httpx.HTTPTransport):
         return response
 
 
+class Watching(httpx.HTTPTransport):
+    """Shows `watch` the keys of each batch before it is sent."""
+
+    def __init__(self, watch):
+        super().__init__()
+        self.watch = watch
+
+    def handle_request(self, request):
+        self.watch([row["key"] for row in json.loads(request.content)["transfers"]])
+        return super().handle_request(request)
+
+
+def payroll(dev, rows: int) -> list[Payment]:
+    """Payments that need only shard 1."""
+    payer, payee = dev.wallet(1, rows), dev.wallet(1)
+    return [Payment(key=f"p{n}", payer=payer, payee=payee, amount=1) for n in range(rows)]
+
+
+def words(results) -> list[str]:
+    return [each.status if isinstance(each, Outcome) else each.code for each in results]
+
+
 def test_keys_are_uuidv7():
     assert uuid.UUID(new_key()).version == 7
 
@@ -154,6 +176,44 @@ def test_a_batch_goes_on_through_a_failover(dev):
     assert ends == ["invalid_input", "completed", "completed"] * 500
     assert ledger.wallet(bob).final == 1_500
     assert len(list(ledger.history(bob))) == 1_000
+
+
+def test_a_row_for_a_dead_shard_holds_up_no_later_chunk(dev):
+    def heal_at_the_last_row(keys):
+        if "p1999" in keys:
+            dev.fault("heal", 0)
+
+    stuck = Payment(key="stuck", payer=dev.wallet(0, 1), payee=dev.wallet(1), amount=1)
+    rows = [stuck, *payroll(dev, 2_000)]
+    dev.fault("lose-majority", 0)
+    results = dev.client(transport=Watching(heal_at_the_last_row)).batch(rows)
+    assert set(words(results)) == {"completed"}
+
+
+def test_a_row_is_not_sent_while_its_funding_in_an_earlier_chunk_is_undecided(dev):
+    wallets = [dev.wallet(0, 10), *(dev.wallet(1) for _ in range(4))]
+    chain = [
+        Payment(key="k", payer=payer, payee=payee, amount=10, after=[f"{funder}:k"])
+        for funder, payer, payee in zip([1, *wallets], wallets, wallets[1:])
+    ]
+    rows = [*chain[:2], *payroll(dev, 1_000), *chain[2:]]
+    dev.fault("lose-majority", 0)
+    results = words(dev.client(deadline_s=1).batch(rows))
+    assert results[:2] + results[-2:] == ["unavailable", *["funds_pending"] * 3]
+    dev.fault("heal", 0)
+    assert set(words(dev.client().batch(rows))) == {"completed"}
+
+
+def test_no_chunk_overtakes_one_whose_whole_request_failed(dev):
+    first_keys = []
+
+    def fail_once(keys):
+        first_keys.append(keys[0])
+        if len(first_keys) == 1:
+            raise httpx.ConnectError("down")
+
+    results = dev.client(transport=Watching(fail_once)).batch(payroll(dev, 1_001))
+    assert first_keys[:2] == ["p0", "p0"] and set(words(results)) == {"completed"}
 
 
 def test_settle_follows_a_ticket_to_its_revert(dev):

@@ -17,6 +17,7 @@ from urllib.parse import quote
 
 import httpx
 
+from ._batch import Batch
 from ._gateways import Gateways
 from ._types import Event, Json, Outcome, Payment, Tier, TollgateError, Wallet
 
@@ -33,7 +34,7 @@ class Client:
     """Talks to one gateway, or to whichever of several is quickest. Threads may share it.
 
     `url`, `token` and `ca` default to TOLLGATE_URL, TOLLGATE_TOKEN and TOLLGATE_CA. No new try
-    starts once `deadline_s` has passed since a call began.
+    starts once `deadline_s` has passed since a call began, or since a batch last made progress.
     """
 
     def __init__(
@@ -135,11 +136,19 @@ class Client:
         return Outcome.from_json(self._call("POST", "transfers", payer, json=payment.to_json()))
 
     def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
-        """Makes any number of payments, and gives each one's outcome or error, in order."""
-        results = []
-        for at in range(0, len(payments), _BATCH_SIZE):
-            results += self._batch(payments[at : at + _BATCH_SIZE])
-        return results
+        """Makes any number of payments, and gives each one's outcome or error, in order.
+
+        Every row is tried once before any is tried again, so rows for a dead shard do not hold up
+        the others. It gives up once `deadline_s` has passed in which no row was decided.
+        """
+        batch, left, tries = Batch(payments), list(range(len(payments))), _Tries(self._deadline_s)
+        while self._send_rows(payments, batch, left):
+            tried, left = left, [row for row in left if batch.should_retry(row)]
+            if len(left) < len(tried):
+                tries = _Tries(self._deadline_s)
+            if not left or not tries.pause():
+                break
+        return [batch.results[row] for row in range(len(payments))]
 
     def lookup(self, id: str, *, ticket: str | None = None, wait: Tier = "instant") -> Outcome:
         """A transfer's status once it satisfies `wait`, or as it is when the deadline passes."""
@@ -215,27 +224,26 @@ class Client:
         except httpx.TransportError as error:
             raise _unreachable(error) from error
 
-    def _batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
-        results: dict[int, Outcome | TollgateError] = {}
-        unsure: set[int] = set()
-        left, tries = list(range(len(payments))), _Tries(self._deadline_s)
-        while True:
-            body = {"transfers": [payments[at].to_json() for at in left]}
+    def _send_rows(self, payments: Sequence[Payment], batch: Batch, rows: list[int]) -> bool:
+        """Tries each of the rows once, a chunk at a time. Says whether it made any request."""
+        requested = False
+        for start in range(0, len(rows), _BATCH_SIZE):
+            end = start + _BATCH_SIZE
+            if not (chunk := batch.select(rows[start:end])):
+                continue
+            requested, body = True, {"transfers": [payments[row].to_json() for row in chunk]}
             try:
                 answers = self._send("POST", "transfers/batch", json=body)["results"]
             except TollgateError as error:
-                answers = [_as_problem(error)] * len(left)
-            for at, answer in zip(left, answers, strict=True):
-                if "code" not in answer:
-                    results[at] = Outcome.from_json(answer)
-                    continue
-                results[at] = failure = TollgateError.from_json(answer)
-                if failure.may_have_happened:
-                    unsure.add(at)
-                failure.may_have_happened = at in unsure
-            left = [at for at in left if getattr(results[at], "transient", False)]
-            if not left or not tries.pause():
-                return [results[at] for at in range(len(payments))]
+                batch.record_failure(chunk, error, sent=True)
+                if error.transient:
+                    # The gateway failed, and not a shard, so no later row need overtake these.
+                    batch.record_failure(rows[end:], error, sent=False)
+                    break
+            else:
+                for row, answer in zip(chunk, answers, strict=True):
+                    batch.record(row, answer)
+        return requested
 
     def _call(self, method: str, path: str, about: int | None = None, **content: Any) -> Json:
         """Tries first the gateway beside the leader of the wallet that it is `about`, if known."""
@@ -304,8 +312,3 @@ def _refusal(response: httpx.Response) -> TollgateError:
     # A proxy's answer, which proves nothing.
     detail = f"HTTP {response.status_code}"
     return TollgateError("unreachable", detail, status=response.status_code, may_have_happened=True)
-
-
-def _as_problem(error: TollgateError) -> Json:
-    effect = "unknown" if error.may_have_happened else "none"
-    return {"code": error.code, "detail": error.detail, "status": error.status, "effect": effect}

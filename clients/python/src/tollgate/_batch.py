@@ -1,0 +1,69 @@
+"""What is known of each row of a batch, over all the requests that it takes."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Sequence
+
+from ._types import Json, Outcome, Payment, TollgateError
+
+_FUNDING_UNDECIDED = {
+    "code": "funds_pending",
+    "detail": "an earlier row that it names in `after` is not decided; send both again",
+    "status": 429,
+    "effect": "none",
+}
+
+
+class Batch:
+    """The latest result of each row. A row is known by its index."""
+
+    def __init__(self, payments: Sequence[Payment]):
+        self.results: dict[int, Outcome | TollgateError] = {}
+        # For each row, the earlier rows that it names in `after` and that pay its payer.
+        self._fundings: list[list[int]] = []
+        earlier: dict[tuple[str, str], int] = {}
+        for row, payment in enumerate(payments):
+            named = [(id, str(payment.payer)) for id in payment.after]
+            self._fundings.append([earlier[each] for each in named if each in earlier])
+            earlier[f"{payment.payer}:{payment.key}", str(payment.payee)] = row
+
+    def record(self, row: int, answer: Json) -> None:
+        """Takes the gateway's answer for one row, which is a transfer or a problem."""
+        if "code" not in answer:
+            self.results[row] = Outcome.from_json(answer)
+            return
+        error, last = TollgateError.from_json(answer), self.results.get(row)
+        # One try's refusal says nothing of an earlier try whose answer was lost.
+        error.may_have_happened |= isinstance(last, TollgateError) and last.may_have_happened
+        self.results[row] = error
+
+    def record_failure(self, rows: Iterable[int], error: TollgateError, *, sent: bool) -> None:
+        """Takes the failure of a whole request, for its own rows or for those behind it."""
+        effect = "unknown" if sent and error.may_have_happened else "none"
+        problem = {"code": error.code, "detail": error.detail, "status": error.status}
+        for row in rows:
+            self.record(row, problem | {"effect": effect})
+
+    def select(self, chunk: Iterable[int]) -> list[int]:
+        """The rows of a chunk that may be sent. The others are answered `funds_pending`.
+
+        The gateway makes a row wait for a funding in the same request. It knows nothing of a
+        funding that an earlier request left undecided, so that row would be rejected for good.
+        """
+        selected: set[int] = set()
+        for row in chunk:
+            if all(each in selected or self._is_decided(each) for each in self._fundings[row]):
+                selected.add(row)
+            else:
+                self.record(row, _FUNDING_UNDECIDED)
+        return sorted(selected)
+
+    def should_retry(self, row: int) -> bool:
+        """Whether the row's last try failed for a passing reason."""
+        result = self.results[row]
+        return isinstance(result, TollgateError) and result.transient
+
+    def _is_decided(self, row: int) -> bool:
+        # This client does not send a capped row again, but its caller may.
+        result = self.results[row]
+        return isinstance(result, Outcome) or not (result.transient or result.code == "capped")
