@@ -13,8 +13,9 @@ Exit codes:
   0  done
   1  it could not be done
   2  the command line is wrong
-  3  the answer is no: rejected, refunded, reverted, refused, or a check that failed
-  4  the outcome is unknown: send it again under the same key, or look it up";
+  3  the answer is no: rejected, refunded, reverted, refused for a lasting reason, or a failed check
+  4  the outcome is unknown: send it again under the same key, or look it up
+  5  not now: nothing was done, for a reason that may pass, so send it again under the same key";
 
 /// See [`HELP`]. Code 2 is the parser's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,6 +24,7 @@ pub enum Exit {
     Failed = 1,
     No = 3,
     Unknown = 4,
+    NotNow = 5,
 }
 
 impl Exit {
@@ -50,10 +52,12 @@ pub fn report(error: &anyhow::Error) -> Exit {
         _ => "",
     };
     eprintln!("{RED}error:{RED:#} {error:#}{remedy}");
-    match cause.map(|cause| (&cause.kind, cause.effect)) {
-        Some((_, Effect::Unknown)) => Exit::Unknown,
-        Some((ErrorKind::Refused(_), Effect::None)) => Exit::No,
-        _ => Exit::Failed,
+    let Some(cause) = cause else { return Exit::Failed };
+    match (&cause.kind, cause.effect) {
+        (_, Effect::Unknown) => Exit::Unknown,
+        (ErrorKind::Refused(_), Effect::None) if cause.retry_after().is_some() => Exit::NotNow,
+        (ErrorKind::Refused(_), Effect::None) => Exit::No,
+        (_, Effect::None) => Exit::Failed,
     }
 }
 

@@ -3,13 +3,16 @@
 use std::{
     io::{self, Write},
     num::NonZeroU64,
+    time::{Duration, Instant},
 };
 
+use anstream::eprintln;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use tollgate_client::{Effect, Error, new_key};
+use tollgate_client::{Effect, Error, Handle, Outcome, new_key};
 use tollgate_ledger::{Amount, Key, Kind, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::Remote;
+use tollgate_wire::Refusal;
 
 use crate::{exit::Exit, output::Format};
 
@@ -59,7 +62,7 @@ pub struct RedeemArgs {
 #[derive(clap::Args)]
 struct Funding {
     /// Up to 8 transfers whose money this one may need. While one of them may still arrive, a lack
-    /// of funds leaves the key unused, instead of being recorded as a rejection
+    /// of funds is not recorded as a rejection: the command tries again for 10 s, and then exits with 5
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     after: Vec<TransferId>,
 }
@@ -130,12 +133,44 @@ impl Common {
             anyhow::Error::new(error).context(verdict)
         };
         let client = self.remote.connect().await?;
-        let handle = client.submit_after(transfer, tier, downgrade, after);
-        let acknowledgment = handle.acknowledged().await.map_err(failed)?;
+        let submit = || client.submit_after(transfer.clone(), tier, downgrade, after.clone());
+        let (handle, acknowledgment) =
+            retry_while_funds_pending(client.deadline(), submit).await.map_err(failed)?;
         let exit = self.format.outcome(&acknowledgment)?;
         if !follow || acknowledgment.status.is_terminal() {
             return Ok(exit);
         }
         Ok(self.format.outcome(&handle.settled().await.map_err(failed)?)?)
+    }
+}
+
+/// Sends a transfer, and again for as long as `patience` while its money may still arrive.
+async fn retry_while_funds_pending(
+    patience: Duration,
+    submit: impl Fn() -> Handle,
+) -> Result<(Handle, Outcome), Error> {
+    let (end, mut is_first, mut in_doubt) = (Instant::now() + patience, true, false);
+    loop {
+        let handle = submit();
+        let mut error = match handle.acknowledged().await {
+            Ok(acknowledgment) => return Ok((handle, acknowledgment)),
+            Err(error) => error,
+        };
+        // One try's refusal says nothing of an earlier try whose answer was lost.
+        in_doubt |= error.effect == Effect::Unknown;
+        if in_doubt {
+            error.effect = Effect::Unknown;
+        }
+        let pause = error.retry_after().unwrap_or_default();
+        if error.refusal() != Some(&Refusal::FundsPending) || Instant::now() + pause >= end {
+            return Err(error);
+        }
+        if std::mem::take(&mut is_first) {
+            eprintln!(
+                "its money may still arrive; trying again for up to {} s",
+                patience.as_secs()
+            );
+        }
+        tokio::time::sleep(pause).await;
     }
 }

@@ -32,8 +32,8 @@ pub struct TransferRequest {
     /// is refused.
     pub downgrade: Option<bool>,
     /// Up to 8 IDs of transfers whose money this one may need. While one of them may still arrive,
-    /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend may
-    /// name others.
+    /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend should
+    /// repeat them, and may name others.
     #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
     pub after: Option<Vec<Text<TransferId>>>,
 }
@@ -72,8 +72,8 @@ pub struct RedemptionRequest {
     #[schema(value_type = Option<TierName>)]
     pub tier: Option<Text<Tier>>,
     /// Up to 8 IDs of transfers whose money this one may need. While one of them may still arrive,
-    /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend may
-    /// name others.
+    /// a lack of funds is answered with `funds_pending`, and not with a rejection. A resend should
+    /// repeat them, and may name others.
     #[schema(value_type = Option<Vec<TransferIdText>>, max_items = 8)]
     pub after: Option<Vec<Text<TransferId>>>,
 }

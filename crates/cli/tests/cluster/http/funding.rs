@@ -5,7 +5,7 @@ use tollgate_ledger::WalletId;
 use tollgate_local::Action;
 
 use super::{Http, has};
-use crate::harness::{Dev, until};
+use crate::harness::{Daemon, Dev, until};
 
 #[tokio::test]
 async fn a_payment_that_names_its_funding_keeps_its_key_while_that_shard_is_away() {
@@ -39,6 +39,25 @@ async fn a_payment_that_names_its_funding_keeps_its_key_while_that_shard_is_away
     // What it names is no part of its identity.
     has(&http.pay("rent", bob, landlord, 900, "safe").await, json!({"status": "completed"}));
     assert_eq!(dev.finals([bob, landlord]).await, [1_100, 900]);
+}
+
+#[tokio::test]
+async fn the_command_line_tries_again_until_the_funding_has_arrived() {
+    let dev = Dev::start(2, 1).await;
+    let (http, employer) = (Http::new(&dev), dev.wallet(0, 100).await);
+    let (bob, landlord) = (dev.wallet(1, 0).await, dev.wallet(1, 0).await);
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+    http.pay("salary", employer, bob, 100, "fast").await;
+    dev.fault(Action::PauseLeader, 0).await.unwrap();
+    dev.fault(Action::Heal, 1).await.unwrap();
+    http.get(&format!("/v1/wallets/{bob}")).await.ok();
+
+    let rent = format!("--from {bob} --to {landlord} --amount 100 --after {employer}:salary");
+    let mut command = Daemon::start(dev.command(&format!("transfer --key rent {rent}")));
+    command.prints("trying again").await;
+    dev.fault(Action::Heal, 0).await.unwrap();
+    assert_eq!(command.ended().await, Some(0));
+    assert_eq!(dev.finals([bob, landlord]).await, [0, 100]);
 }
 
 fn payment(key: &str, from: WalletId, to: WalletId, amount: u64, after: &[String]) -> Value {
