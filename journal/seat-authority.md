@@ -79,13 +79,25 @@ split between the twins, 30 of 300 failed. With claims, 4,000 pass.
 **A rule in a document is not a guard.** "Never start two processes with the same seat" and "let one person at a time" were both written down. Each
 marked a place where the system should have refused.
 
-## Still open: a client that knows more than the cluster
+## A client that knows more than the cluster
 
-Seed 2,017,861 fails the liveness check at `28c8ead`. The operator gives a machine a new address, starts a copy of it there, and hands clients the new cluster file. The copy dies
-for good before any peer's file has that address. The old machine comes back, and its peers rightly take it for the seat's holder, so it leads and the shard commits. But the client's file
+Seed 2,017,861 failed the liveness check at `28c8ead`. The operator gives a machine a new address and starts a copy of it there. The copy dies
+for good before the shard's majority has that address. The old machine comes back, and its peers rightly take it for the seat's holder, so it leads and the shard commits. But the client
 has the later address. A follower keeps telling it that seat 0 leads, and it keeps dialling the dead copy. Merging files cannot help, because the client's own fact is the newer one.
+No answer was wrong, but that client could not use the shard. A test on real sockets showed the same.
 
-No answer is wrong, but that client cannot use the shard until the copy runs or the leader changes. We have traced this in the simulator only. Two remedies look possible, and neither is built:
+| option | verdict |
+|---|---|
+| Keep a new address out of clients' files until the shard has accepted it | A machine serves many shards, so each would have to commit the address. A stopped cluster could no longer be moved whole, and a client can be given an edited file anyway |
+| The client hands its newer file to the shard | Any client could then evict a working machine |
+| A replica's addresses replace the client's | One replica with a wrong file would mislead the client about every shard |
+| Alternate between the two addresses when a dial fails | A copy that runs but reaches no peer would keep the client, because dialling it succeeds |
+| **Ask a follower where its leader is** | Chosen |
 
-- A client that cannot reach the leader which a follower names asks that follower where it is, and tries that address too.
-- A new address stays out of clients' files until the shard has accepted it, as a move does.
+A follower listens only to the process at the address in its own file, so its address for its leader is one that works. When a leader that followers name has stayed out of reach
+for a second, the router asks them for their files, each at most once a second. If one has another address for that seat, the client dials it. That address lasts for one connection
+and never enters the client's file, so there is nothing to expire. An ordinary failover is over before any question is asked, and the protocol did not change.
+
+Our first account of the seed was not quite right. We wrote that the operator had handed the client the new file, but a simulated client has no file: it takes the latest
+address that any running replica of the shard uses. In that seed one follower had taken a call from the copy, and the simulator kept that route across the follower's restart, which the
+server would not. The defect is real all the same. The story `a_client_finds_a_leader_whose_new_address_the_shard_never_accepted` reaches it without that route.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use tollgate_wire::{
-    Buffer, Call, Node, Response,
+    Buffer, Call, Cluster, Node, Response,
     frame::{BadFrame, FRAME_BYTES_MAX, Welcome},
     spare::{PATCH_BYTES_MAX, Patch, Purpose, Turn, Turns},
 };
@@ -31,6 +31,8 @@ pub(crate) enum Incoming {
 
 pub(crate) struct Connection {
     dialer: Arc<Dialer>,
+    /// The cluster file whose address for the replica was dialled.
+    pub cluster: Arc<Cluster>,
     node: Node,
     /// What its spare calls it.
     name: u128,
@@ -49,13 +51,19 @@ struct Spare {
 
 impl Connection {
     /// It takes calls at once, and opens as it is polled.
-    pub fn new(dialer: &Arc<Dialer>, node: Node, write_gap: Duration) -> Self {
+    pub fn new(
+        dialer: &Arc<Dialer>,
+        cluster: Arc<Cluster>,
+        node: Node,
+        write_gap: Duration,
+    ) -> Self {
         let name = Uuid::new_v4().as_u128();
         Self {
             dialer: dialer.clone(),
+            cluster: cluster.clone(),
             node,
             name,
-            main: dialer.dial(node, Purpose::Main(name)),
+            main: dialer.dial(cluster, node, Purpose::Main(name)),
             welcomed: false,
             spacing: Spacing::new(write_gap),
             turns: Turns::default(),
@@ -136,7 +144,8 @@ impl Connection {
     fn try_for_spare(&mut self, cx: &Context<'_>, now: Instant) {
         let is_due = self.spare_tried_at.is_none_or(|at| at + SPARE_RETRY_GAP <= now);
         if self.welcomed && self.spare.is_none() && is_due {
-            let strand = self.dialer.dial(self.node, Purpose::Spare(self.name));
+            let strand =
+                self.dialer.dial(self.cluster.clone(), self.node, Purpose::Spare(self.name));
             (self.spare, self.spare_tried_at) =
                 (Some(Spare { strand, welcomed: false }), Some(now));
             cx.waker().wake_by_ref();

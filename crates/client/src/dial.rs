@@ -50,19 +50,22 @@ impl Dialer {
         self.cluster.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Takes what is new in a replica's copy of the cluster file.
-    pub fn learn(&self, theirs: &Cluster) {
+    /// Takes what is new in a replica's copy of the cluster file. Says whether the copy was acceptable.
+    pub fn learn(&self, theirs: &Cluster) -> bool {
         let mut ours = self.cluster.write().unwrap_or_else(PoisonError::into_inner);
-        if theirs.check().is_ok() && ours.is_same_cluster(theirs) {
+        let is_acceptable = theirs.check().is_ok() && ours.is_same_cluster(theirs);
+        if is_acceptable {
             let merged = ours.merged(theirs);
             if merged != **ours {
                 *ours = Arc::new(merged);
             }
         }
+        is_acceptable
     }
 
-    pub fn dial(&self, node: Node, purpose: Purpose) -> Strand {
-        let (cluster, tls) = (self.cluster(), self.tls.clone());
+    /// Dials `node` at the address that it has in `cluster`.
+    pub fn dial(&self, cluster: Arc<Cluster>, node: Node, purpose: Purpose) -> Strand {
+        let tls = self.tls.clone();
         let hello = Hello {
             version: VERSION,
             cluster: Some(cluster.id.clone()),

@@ -263,19 +263,35 @@ impl Task {
             Action::Send(seat, call) => {
                 let node = Node { shard: self.shard, seat };
                 let connection = &mut self.connections[usize::from(seat)];
-                let dial = || Connection::new(&self.dialer, node, self.write_gap);
+                let dial =
+                    || Connection::new(&self.dialer, self.dialer.cluster(), node, self.write_gap);
                 connection.get_or_insert_with(dial).queue(&call);
             }
             Action::HangUp(seat) => self.forget(Instant::now(), seat),
+            Action::Redirect(seat, cluster) => self.redirect(Instant::now(), seat, *cluster),
             Action::Progress(tag, progress) if progress.is_last_at(self.follow_until) => {
                 self.waiters.remove(tag as usize).progress(progress, true);
             }
             Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress, false),
             Action::Reply(tag, result) => match (self.waiters.remove(tag as usize), result) {
                 (Waiter::Reply(sender), result) => _ = sender.send(result),
-                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => self.dialer.learn(&cluster),
+                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => _ = self.dialer.learn(&cluster),
                 _ => {}
             },
+        }
+    }
+
+    /// The follower's address is used for one connection only, so it cannot outlast its truth.
+    fn redirect(&mut self, now: Instant, seat: Seat, theirs: Cluster) {
+        if !self.dialer.learn(&theirs) {
+            return;
+        }
+        let (node, ours) = (Node { shard: self.shard, seat }, self.dialer.cluster());
+        let dialled = self.connections[usize::from(seat)].as_ref().map_or(&ours, |it| &it.cluster);
+        if theirs.has_moved(node, dialled) {
+            self.lose(now, seat, Loss::Broken("its followers have another address for it".into()));
+            let connection = Connection::new(&self.dialer, theirs.into(), node, self.write_gap);
+            self.connections[usize::from(seat)] = Some(connection);
         }
     }
 

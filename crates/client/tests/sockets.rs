@@ -188,6 +188,19 @@ async fn a_move_is_learnt_of_though_no_connection_opens_or_breaks() {
 }
 
 #[tokio::test]
+async fn a_leader_is_found_though_the_client_has_a_later_address_for_it() {
+    // A copy of its machine was started there. It has died, or it runs and reaches no peer.
+    for copy in [DEAD, replica(Ok(2), 2, completes).await] {
+        let accepted = cluster(&[&[replica(Ok(1), 0, completes).await, 2, 3]]);
+        let follower = replica(Ok(1), 0, move |_| Ok(Reply::Cluster(accepted.clone().into())));
+        let mut later = cluster(&[&[copy, follower.await, 3]]);
+        later.machine_versions.insert("here".into(), 1);
+        let client = Client::new(later, Options::default()).unwrap();
+        client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn another_cluster_is_a_clear_error() {
     let client = client(&[&[replica(Err("this is cluster b".into()), 0, completes).await]]);
     let error = client.ping(0).await.unwrap_err();

@@ -33,7 +33,9 @@ use std::{
 
 pub use job::{Order, Route};
 use tollgate_ledger::{ShardId, Status, Tier};
-use tollgate_wire::{Call, Leadership, Node, Refusal, Reply, Request, Response, Seat, Token};
+use tollgate_wire::{
+    Call, Cluster, Leadership, Node, Refusal, Reply, Request, Response, Seat, Token,
+};
 
 use self::{
     breaker::{Breaker, Probe},
@@ -43,12 +45,16 @@ use self::{
 };
 use crate::{Error, ErrorKind, Progress};
 
-/// The number of the router's own pings. No order is sent under it.
+/// The number of the router's own requests, which are mostly pings. No order is sent under it.
 const PING: u64 = 0;
 
 /// How long a connection may be silent with a ping unanswered. After that it is made anew, since
 /// a machine that lost power closes nothing.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+/// How long a leader may stay out of reach before a follower that names it is asked for its
+/// address, and the least time between two such questions to one follower.
+const LOCATE_AFTER: Duration = Duration::from_secs(1);
 
 /// The caller's name for an order.
 pub type Tag = u64;
@@ -60,6 +66,12 @@ pub enum Action {
     Send(Seat, Call),
     /// Close the connection to a seat. There is no need to report it lost.
     HangUp(Seat),
+    /// A follower reaches its leader, this seat, at the address in this cluster file. If the seat
+    /// is being dialled elsewhere, report that connection lost and make the next one there.
+    ///
+    /// Merging the file is not enough, since the caller's own address for the seat may be a later
+    /// one that the shard never accepted.
+    Redirect(Seat, Box<Cluster>),
     /// News of a `Submit`. The tag is free once it [is the last](Progress::is_last_at).
     Progress(Tag, Progress),
     /// The end of any other order.
@@ -83,6 +95,8 @@ struct Line {
     silent_since: Option<Instant>,
     /// How the last connection ended, until another is heard from.
     loss: Option<Loss>,
+    /// When this seat was last asked for its leader's address, and which leader it had named.
+    asked_to_locate: Option<(Instant, Seat)>,
 }
 
 /// Routes orders to one shard's leader, and sees them through.
@@ -172,6 +186,7 @@ impl Router {
             },
             (Some(slot), Err(refusal)) => self.handle_refusal(now, seat, slot, refusal),
             (None, Ok(Reply::Leadership(opinion))) => self.hear(now, seat, opinion),
+            (None, Ok(Reply::Cluster(cluster))) => self.redirect(seat, cluster),
             (None, _) => {}
         }
         if let Some(breaker) = &mut self.breaker
@@ -321,6 +336,27 @@ impl Router {
             self.ping(now, named);
         } else if self.scout.leader().is_some_and(|leader| Some(leader) != before) {
             self.scout.reassure(now, self.jobs.awaited());
+        }
+        if let Some(named) = leader.filter(|&named| named != seat) {
+            self.locate(now, seat, named);
+        }
+    }
+
+    /// Asks a follower where its leader is, if that leader has been sought in vain for a while.
+    fn locate(&mut self, now: Instant, follower: Seat, leader: Seat) {
+        let is_lost = self.scout.sought() == Some(leader) && self.doubted_for(now) >= LOCATE_AFTER;
+        let asked = &mut self.lines[usize::from(follower)].asked_to_locate;
+        if is_lost && asked.is_none_or(|(at, _)| now >= at + LOCATE_AFTER) {
+            *asked = Some((now, leader));
+            self.actions.push_back(Action::Send(follower, Call::Request(PING, Request::Describe)));
+        }
+    }
+
+    fn redirect(&mut self, follower: Seat, cluster: Box<Cluster>) {
+        if let Some((_, leader)) = self.lines[usize::from(follower)].asked_to_locate
+            && self.scout.leader().is_none()
+        {
+            self.actions.push_back(Action::Redirect(leader, cluster));
         }
     }
 

@@ -49,6 +49,11 @@ impl Scout {
         self.confirmed.then_some(self.favourite)
     }
 
+    /// The seat that is thought to lead, while it has not said so itself.
+    pub fn sought(&self) -> Option<Seat> {
+        (!self.confirmed).then_some(self.favourite)
+    }
+
     pub fn next_round(&self) -> Option<Instant> {
         self.next_round
     }

@@ -84,7 +84,7 @@ impl Stage {
                     self.sent.push(Sent { seat, number, request, token });
                 }
                 Action::Send(seat, Call::Token(token)) => self.tokens[usize::from(seat)] = token,
-                Action::Send(_, Call::Hurry(_)) => {}
+                Action::Send(_, Call::Hurry(_)) | Action::Redirect(..) => {}
                 Action::HangUp(seat) => self.hang_ups.push(seat),
                 Action::Progress(_, progress) => self.progress.push(progress),
                 Action::Reply(_, result) => self.replies.push(result),

@@ -11,7 +11,7 @@ use tollgate_client::{
 };
 use tollgate_ledger::ShardId;
 use tollgate_replica::Session;
-use tollgate_wire::{Call, Node, Reply, Request, Response, Seat, frame};
+use tollgate_wire::{Call, Cluster, Node, Reply, Request, Response, Seat, frame};
 
 use super::{Event, HostId, Shape, World, network::CLIENTS, process::Input, trace};
 use crate::agenda::{Alarm, FOREVER, Micros};
@@ -53,6 +53,8 @@ struct Connection {
     line: usize,
     seat: Seat,
     host: HostId,
+    /// The host that the client itself knew of when it dialled. A follower may have named another.
+    known: HostId,
     /// Which start of the host accepted it.
     start: Option<u32>,
     /// When the last frame arrives at the host, and at the client.
@@ -180,6 +182,7 @@ impl World {
             match action {
                 Action::Send(seat, call) => self.send_call(line, seat, &call),
                 Action::HangUp(seat) => self.hang_up(line, seat),
+                Action::Redirect(seat, cluster) => self.redirect(line, seat, &cluster),
                 Action::Progress(tag, news) => self.news.push_back(News::Progress(tag, news)),
                 Action::Reply(tag, result) => self.news.push_back(News::Reply(tag, result)),
             }
@@ -196,27 +199,51 @@ impl World {
     }
 
     fn send_call(&mut self, line: usize, seat: Seat, call: &Call) {
-        let host = self.address(Node { shard: self.clients.lines[line].shard, seat });
-        let Clients { lines, connections } = &mut self.clients;
-        let session = *lines[line].sessions[usize::from(seat)].get_or_insert_with(|| {
-            let last_arrival = [0; 2];
-            connections.push(Connection {
-                line,
-                seat,
-                host,
-                start: None,
-                last_arrival,
-                broken: false,
-            });
-            connections.len() as Session - 1
-        });
+        let known = self.address(Node { shard: self.clients.lines[line].shard, seat });
+        let open = self.clients.lines[line].sessions[usize::from(seat)];
+        let session = open.unwrap_or_else(|| self.connect(line, seat, known));
         // Like the real client, it leaves a host once it has heard that the seat has moved on.
-        if connections[session as usize].host < host {
+        if self.clients.connections[session as usize].known < known {
             self.agenda.add(self.now, Event::Client(ClientEvent::Reset(session)));
         }
         let mut frame = self.encode(call);
         self.network.garble(self.now, &mut frame);
         self.transmit(session, Way::ToHost, ClientEvent::Call(session, frame));
+    }
+
+    fn connect(&mut self, line: usize, seat: Seat, host: HostId) -> Session {
+        let known = self.address(Node { shard: self.clients.lines[line].shard, seat });
+        let Clients { lines, connections } = &mut self.clients;
+        let (session, last_arrival) = (connections.len() as Session, [0; 2]);
+        connections.push(Connection {
+            line,
+            seat,
+            host,
+            known,
+            start: None,
+            last_arrival,
+            broken: false,
+        });
+        lines[line].sessions[usize::from(seat)] = Some(session);
+        session
+    }
+
+    /// Does what the real client does with a follower's address for its leader.
+    fn redirect(&mut self, line: usize, seat: Seat, theirs: &Cluster) {
+        let node = Node { shard: self.clients.lines[line].shard, seat };
+        let open = self.clients.lines[line].sessions[usize::from(seat)];
+        let dialled =
+            open.map_or(self.address(node), |it| self.clients.connections[it as usize].host);
+        let address = theirs.machine_of(node).map(|machine| &machine.host);
+        let is_there = |id: HostId| Some(&self.hosts[id].introduction.machine.host) == address;
+        if !is_there(dialled)
+            && let Some(host) = self.holders_of(node).iter().copied().rfind(|&id| is_there(id))
+        {
+            self.hang_up(line, seat);
+            let (now, loss) = (self.client_time(), Loss::Broken("it is elsewhere".into()));
+            self.clients.lines[line].router.handle_lost(now, seat, loss);
+            self.connect(line, seat, host);
+        }
     }
 
     /// Where a client looks for a replica. It hears of a move from any of the shard that knows.

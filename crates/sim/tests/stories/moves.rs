@@ -56,6 +56,28 @@ stories! {
         pay alice bob 10 safe          => completed
         outdated replicas              => none
     "
+    a_client_finds_a_leader_whose_new_address_the_shard_never_accepted: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of bob
+        stop shard of carol
+        stop shard of dave
+        stop seat 1 of alice
+        # Only seat 2 and the client learn of the copy, and then the copy dies.
+        copy seat 0 of alice
+        cut off seat 2 of alice
+        stop seat 0 of alice
+        # The old machine comes back, and makes a majority with seat 1.
+        start seat 1 of alice
+        restart shard of bob
+        restart shard of carol
+        restart shard of dave
+        wait 9000ms
+        leader of alice                => seat 0
+        pay alice bob 10 safe          => completed
+    "
     a_replica_that_missed_two_moves_makes_a_majority_with_the_newcomers: "
         five seats
         fund alice 100
