@@ -26,7 +26,8 @@ cluster starts every link is down at once. So a link with no escrow waits five s
 sixteen floods a second.
 
 The simulator found one gap. The cluster file spread between shards only over live links, so a shard could not answer
-if its one way back led to a seat that had moved. A flood now carries the file, at most every three seconds.
+if its one way back led to a seat that had moved. So a flood was made to carry the file, at most every three seconds.
+That [did not scale](#a-digest-instead-of-the-cluster-file).
 
 It also found that a leader which loses half its messages, and still keeps its followers, could take over ten seconds to
 finish the three floods, since one lost flood meant starting again a second later. With the simulator bent towards such leaders,
@@ -46,6 +47,23 @@ dropped all traffic between three of the ten pairs of machines, for about 17 s.
 
 Two seconds after the paths returned, no link was relayed. The history checker found no violation in either run. The
 floods left more connections open, all idle: 4,670 sockets against 1,832.
+
+## A digest instead of the cluster file
+
+A flood is up to 81 messages, and the file of 256 shards has about 9 KB. We ran 256 shards of five on five machines, in one thread on virtual time, under 10,000 transfers
+a second, and cut the path between two machines. Some 5,300 links needed a detour. These are the totals for the next eight seconds.
+
+| a flood carries | routing traffic | CPU time, all work included | memory | verdict |
+|---|--:|--:|--:|---|
+| The file, every three seconds for each shard | 3,911 MB | 99 s | 2,861 MiB | What we had |
+| Only a digest | | | | The story `a_route_may_lead_to_a_seat_that_has_moved_unknown_to_the_other_shard` fails. The digest arrives by a one-way path, and nobody can ask for the file |
+| Only the seats of the sender's shard | | | | Not built. A machine's version covers its ports on every shard, so merging a part of the file could hide the rest for good |
+| **A digest, and the file once a request has gone unanswered** | 26 MB | 6.3 s | 870 MiB | Chosen |
+
+Links came back at the same pace, second by second. A replica that sees another digest starts the usual exchange of files with the last hop. The file itself is sent
+only in a request that follows an unanswered one by a second, at most every three seconds, and never if nothing in the cluster has moved. With a machine's version raised beforehand,
+the same run sent 25 MB. The rare route that needs the file is found a second later than before. Once something has moved, a shard that has no leader is still sent the file by every
+other leader every three seconds, because they cannot tell it from a shard that lacks the way back.
 
 ## Who may say what
 

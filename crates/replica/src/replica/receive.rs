@@ -103,13 +103,21 @@ impl<A: Archive> Replica<A> {
             Arrival::Payload(Payload::Link(message)) => self.handle_link(now, origin, message),
             Arrival::Payload(Payload::Pong) => self.routes.handle_pong(origin),
             Arrival::Ping => self.routes.handle_ping(origin, out),
-            Arrival::Discovery(discovery) => self.handle_discovery(now, origin, discovery),
+            Arrival::Discovery(discovery) => self.handle_discovery(now, from, origin, discovery),
         }
     }
 
-    fn handle_discovery(&mut self, now: Instant, origin: Node, mut discovery: Discovery) {
+    fn handle_discovery(
+        &mut self,
+        now: Instant,
+        from: Node,
+        origin: Node,
+        mut discovery: Discovery,
+    ) {
         if let Some(cluster) = discovery.cluster.take() {
             self.handle_cluster(now, &cluster);
+        } else if discovery.digest != self.gossip.digest() {
+            self.gossip.tell(from, &mut self.state.out);
         }
         let (cluster, out) = (&self.gossip.cluster, &mut self.state.out.peers);
         if self.leader.is_some()

@@ -54,8 +54,11 @@ pub(crate) struct Discovery {
     /// The replicas that it has passed, starting with that leader.
     path: Route,
     step: Step,
-    /// Now and then, that leader's cluster file. The only way back may lead to a seat that has moved
-    /// since the two shards last spoke.
+    /// The digest of that leader's cluster file. The only way back may lead to a seat that has moved
+    /// since the two shards last spoke, so a replica whose own file differs asks for this one.
+    pub digest: u64,
+    /// The file itself, in a request that follows an unanswered one. A path that works in only one
+    /// direction can carry the digest, but not the question that it prompts.
     pub cluster: Option<Box<Cluster>>,
 }
 

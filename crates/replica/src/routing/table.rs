@@ -22,7 +22,7 @@ const REQUEST_IDLE_AFTER: Duration = Duration::from_secs(5);
 const REPLY_FOR: Duration = Duration::from_secs(3);
 /// The most floods in one review. A flood makes followers open connections, which takes work.
 const FLOODS_MAX: usize = 4;
-/// How often a flood for one shard carries the cluster file, which may be large.
+/// How often the unanswered requests for one shard carry the cluster file, which may be large.
 const CLUSTER_INTERVAL: Duration = Duration::from_secs(3);
 /// How often the direct path is tried while a detour is in use.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
@@ -55,14 +55,14 @@ pub(crate) struct RouteTable {
     down_since: BTreeMap<ShardId, Instant>,
     /// For each shard whose leader has lately sent us a flood: when, and by which path.
     heard: BTreeMap<ShardId, (Instant, Route)>,
-    /// When each shard was last sent the cluster file.
-    cluster_sent_at: BTreeMap<ShardId, Instant>,
+    /// For each shard that has not answered a request: from when another may carry the cluster file.
+    cluster_due_at: BTreeMap<ShardId, Instant>,
     detours: BTreeMap<ShardId, Detour>,
 }
 
 impl RouteTable {
     pub fn new(now: Instant, node: Node, term: Term) -> Self {
-        let (down_since, heard, cluster_sent_at, detours) = Default::default();
+        let (down_since, heard, cluster_due_at, detours) = Default::default();
         Self {
             node,
             term,
@@ -71,7 +71,7 @@ impl RouteTable {
             early_requests_left: 0,
             down_since,
             heard,
-            cluster_sent_at,
+            cluster_due_at,
             detours,
         }
     }
@@ -110,6 +110,7 @@ impl RouteTable {
             let Peer { leader, has_escrow } = peer(shard);
             if let Some(leader) = leader {
                 self.down_since.remove(&shard);
+                self.cluster_due_at.remove(&shard);
                 if !self.is_relayed(leader) {
                     self.detours.remove(&shard);
                 }
@@ -167,6 +168,7 @@ impl RouteTable {
         if self.detours.get(&origin.shard).is_some_and(|detour| detour.term > term) {
             return None;
         }
+        self.cluster_due_at.remove(&origin.shard);
         self.heard.insert(origin.shard, (now, path.clone()));
         let route = match step {
             Step::Request => {
@@ -232,12 +234,21 @@ impl RouteTable {
         self.floods += 1;
         self.down_since.insert(target, now);
         let (id, path) = ((self.term, self.floods), Route(vec![self.node]));
-        let mut discovery = Discovery { target, id, path, step, cluster: None };
-        if self.cluster_sent_at.get(&target).is_none_or(|&at| now >= at + CLUSTER_INTERVAL) {
-            self.cluster_sent_at.insert(target, now);
-            discovery.cluster = Some(Box::new(cluster.clone()));
-        }
+        let has_file = matches!(step, Step::Request) && self.note_request(now, cluster, target);
+        let (digest, file) = (cluster.digest(), has_file.then(|| Box::new(cluster.clone())));
+        let discovery = Discovery { target, id, path, step, digest, cluster: file };
         flood(cluster, &discovery, out);
+    }
+
+    /// Notes a request for `target`, and says whether it should carry the cluster file.
+    fn note_request(&mut self, now: Instant, cluster: &Cluster, target: ShardId) -> bool {
+        let due_at = self.cluster_due_at.entry(target).or_insert(now + REQUEST_AFTER);
+        // In the first epoch nothing has moved, so the file cannot show a way back.
+        let is_due = now >= *due_at && cluster.epoch() > 1;
+        if is_due {
+            *due_at = now + CLUSTER_INTERVAL;
+        }
+        is_due
     }
 }
 
