@@ -74,7 +74,7 @@ pub(crate) struct Election {
     syncing_until: BySeat<Option<Instant>>,
     /// Until when we help nobody to end the term, because it is about to be won.
     patient_until: Instant,
-    /// When a leader was last heard, or our last vote reached the disk.
+    /// When we last heard a leader that we did not blame for a stall, or our last vote reached the disk.
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
     unproven: BySeat<bool>,
@@ -180,7 +180,7 @@ impl Election {
     /// The leader has committed nothing for `stall`. Returns whether to hold that against it, and then
     /// neither its lease nor our wait is renewed. If our disk is about as slow, we would do no better.
     pub fn blame_leader(&mut self, now: Instant, stall: Duration, sync_time: Duration) -> bool {
-        (self.quiet_since, self.stall) = (now, Some((now, stall)));
+        self.stall = Some((now, stall));
         sync_time < stall / STALL_SYNCS
     }
 
@@ -273,7 +273,8 @@ impl Election {
         is_backing && self.is_leader_heard(now)
     }
 
-    /// Whether no leader has been heard for long, and no election of ours is under way.
+    /// Whether no leader has been heard for long, and no election of ours is under way. A leader that
+    /// we blame for a stall counts as unheard, since we may need a peer's log in order to replace it.
     pub fn is_leaderless(&self, now: Instant) -> bool {
         !self.awaits_disk(now) && now >= self.quiet_since + self.timeout * LEADERLESS_TIMEOUTS
     }

@@ -258,3 +258,21 @@ fn a_full_log_is_copied_in_time_over_a_long_path() {
     shard.start(B);
     shard.commit();
 }
+
+/// A leads on a stuck disk. B hears it but is not heard, so only C, which cannot stand, gets its entries.
+#[test]
+fn a_follower_that_still_hears_a_stalled_leader_copies_the_longer_log_of_a_log_only_replica() {
+    for sync_time in [0, 1000].map(ms) {
+        let mut shard = with_one_log_only();
+        shard.machines.iter_mut().for_each(|machine| machine.sync_time = sync_time);
+        shard.machines[A].sync_time = ms(3_600_000);
+        shard.cut(&[A], &[B]);
+        shard.propose(A);
+        shard.run(ms(30));
+        shard.cuts.remove(&(A, B));
+        let last_index = |id| shard.process(id).consensus.last_index();
+        assert!(last_index(B) < last_index(C));
+        shard.commit();
+        assert_eq!(shard.leader(), Some(B));
+    }
+}
