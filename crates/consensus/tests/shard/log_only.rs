@@ -276,3 +276,29 @@ fn a_follower_that_still_hears_a_stalled_leader_copies_the_longer_log_of_a_log_o
         assert_eq!(shard.leader(), Some(B));
     }
 }
+
+/// Its log may be the last copy of commits that the shard has lost, which only the caller can tell.
+#[test]
+fn a_replica_skips_only_once_the_caller_has_compared_its_state_with_the_leaders() {
+    let mut shard = Shard::format(1, Config::new(0, 3));
+    shard.limits.kept_entries = 4;
+    shard.withholds_snapshots = true;
+    shard.start_all();
+    shard.commit();
+    shard.run(ms(500));
+    let allow_skip = |shard: &mut Shard| {
+        shard.act(C, |process, _| process.consensus.allow_skip());
+        shard.run(ms(500));
+    };
+    // A comparison from before it fell behind says nothing of what it has applied since.
+    allow_skip(&mut shard);
+    let last_index = shard.process(C).consensus.last_index();
+    shard.cut(&[C], &[A, B]);
+    (0..20).for_each(|_| _ = shard.commit());
+    shard.cuts.clear();
+    shard.run(ms(2000));
+    assert_eq!(shard.process(C).consensus.last_index(), last_index);
+
+    allow_skip(&mut shard);
+    assert!(shard.process(C).consensus.is_log_only());
+}

@@ -1,15 +1,14 @@
 //! What a replica does with a log that no story can give it.
 
 use tollgate_consensus::{Disk, Record, Recovered};
-use tollgate_ledger::{MemoryArchive, WalletId};
+use tollgate_ledger::{Amount, Kind, MemoryArchive, Reason, Transfer, TransferId, WalletId};
 use tollgate_wire::{Placement, Shard};
 
 use super::*;
 
-/// Seat 0 of a shard of `seats`, which has run for ten seconds on a committed log of `entries`.
-fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
+fn cluster(seats: usize) -> Cluster {
     let seat = Placement::first("m", 1);
-    let cluster = Cluster {
+    Cluster {
         id: "ours".into(),
         revision: 1,
         dev: true,
@@ -19,7 +18,12 @@ fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
         settings: Settings::default(),
         machines: Vec::new(),
         shards: vec![Shard { seats: vec![seat; seats] }],
-    };
+    }
+}
+
+/// Seat 0 of a shard of `seats`, which has run for ten seconds on a committed log of `entries`.
+fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
+    let cluster = cluster(seats);
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let mut recovered = Recovered::new(Disk::Founding, snapshot);
     for (index, data) in (1..).zip(entries) {
@@ -57,4 +61,46 @@ fn a_replica_stops_at_a_committed_entry_that_it_cannot_decode() {
         assert_eq!(status.role, Role::Rejoining);
         assert_eq!(status.trouble, Some(Trouble::UnreadableEntry { index: 2 }));
     }
+}
+
+/// A replica of a shard of three, whose snapshot at `index` holds one event, about `key`.
+fn start_from_snapshot(now: Instant, seat: u8, index: u64, key: &str) -> Replica<MemoryArchive> {
+    let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+    let id = TransferId { wallet: "1".parse().unwrap(), key: key.parse().unwrap() };
+    let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+    books.apply(&Op::Reject(transfer, Reason::InsufficientFunds), 0, &mut archive).unwrap();
+    let (node, snapshot) = (Node { shard: 0, seat }, Position { term: 1, index });
+    let recovered = Recovered::new(Disk::Founding, snapshot);
+    let boot = Boot { cluster: cluster(3), node, books, snapshot, recovered, entropy: [seat; 32] };
+    Replica::new(boot, archive, now)
+}
+
+/// Seat 2 after five seconds beside two peers that are far ahead of it. No piece of a snapshot
+/// reaches it, since that would show it another history too, though perhaps only after a skip.
+fn far_behind(own_key: &str, peers_key: &str) -> Replica<MemoryArchive> {
+    let start = Instant::now();
+    let mut replicas = [(0, 50, peers_key), (1, 50, peers_key), (2, 5, own_key)]
+        .map(|(seat, index, key)| start_from_snapshot(start, seat, index, key));
+    for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
+        for seat in 0..replicas.len() {
+            let (from, mut out) = (replicas[seat].node, Output::default());
+            replicas[seat].poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
+            for (to, message) in out.peers {
+                if !matches!(message.0, Body::CatchUp(CatchUp::Piece(_))) {
+                    replicas[usize::from(to.seat)].handle_peer(now, from, message);
+                }
+            }
+        }
+    }
+    let [.., last] = replicas;
+    last
+}
+
+#[test]
+fn a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping() {
+    assert!(far_behind("kept", "kept").consensus.is_log_only());
+
+    let consensus = far_behind("lost", "kept").consensus;
+    assert_eq!((consensus.mute(), consensus.last_index()), (Some(Mute::Diverged), 5));
 }
