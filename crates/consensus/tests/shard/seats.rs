@@ -186,3 +186,27 @@ fn the_claim_of_a_dead_disk_fences_out_no_later_one() {
         assert_eq!(shard.process(4).consensus.mute(), None);
     }
 }
+
+/// Seat 1 never meets the twin of seat 4. It hears of the twin's claim with the vote of seat 2, and
+/// the vote of the first holder arrives after that.
+#[test]
+fn a_vote_from_an_earlier_holder_elects_nobody_who_has_heard_of_a_later_claim() {
+    for (is_claim_heard, leaders) in [(false, 2), (true, 1)] {
+        let mut shard = Shard::found(1, Config::new(0, 5));
+        let twin = shard.twin(4, Drive::empty(Disk::Lost));
+        shard.cut(&[twin], &[1]);
+        shard.until("it writes its claim", |shard| shard.machines[twin].drive.records.len() > 1);
+        shard.cut(&[twin], &[0, 2, 3]);
+        shard.run(ms(50));
+
+        [0, 3].into_iter().for_each(|id| shard.crash(id));
+        (shard.machines[2].slowness, shard.machines[4].slowness) = (ms(200), ms(400));
+        shard.until("seat 4 is asked for its vote", |shard| shard.process(4).consensus.term() == 2);
+        shard.cuts.insert((1, 4));
+        if is_claim_heard {
+            shard.cuts.remove(&(twin, 2));
+        }
+        shard.run(ms(2000));
+        assert_eq!(shard.oracle.leaders.len(), leaders);
+    }
+}
