@@ -25,7 +25,7 @@ use crate::{
 const LIMIT: Micros = 10 * SECOND;
 /// How many syncs of the core's slowest disk a client or a receipt may wait beyond that. A failover
 /// takes about five, and a commit up to two.
-const SYNCS_ALLOWED: u64 = 20;
+const SYNCS_ALLOWED: u64 = 7;
 
 /// A deadline that has passed.
 pub enum Miss {
