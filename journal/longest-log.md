@@ -38,6 +38,24 @@ passes its peers' requests on, and one of them makes the copy.
 Copying at first began after one election timeout, in the middle of ordinary failovers. Logs grew between a pre-vote and the vote, and
 384 of 20,000 failovers under jitter needed a second term, against 224 before. It now begins after four timeouts.
 
+## A leader that is heard but commits nothing
+
+Seed 5005179 of `it_does_so_however_long_a_snapshot_takes` committed nothing for 10 s. Of three replicas, the leader had a stuck disk. One follower was
+log-only and took all its entries. The other heard the leader but was not heard by it, and so stayed 55 entries behind. That follower blamed the leader
+for the stall and asked for pre-votes, which the log-only replica rightly refused. It never copied the longer log, because each of the leader's
+heartbeats restarted the four timeouts. Had it not heard the leader at all, it would have copied the log and won.
+
+| option | that seed's longest stall | verdict |
+|---|---|---|
+| Copy as soon as the leader is blamed | 1.5 s | Logs would again grow in the middle of ordinary elections, as described above |
+| Count the four timeouts separately, from the end of the leader's lease | 2.5 s | It works, but adds a second measure of how long there has been no leader |
+| **A heartbeat from a leader that is blamed restarts no wait** | 2.3 s | Chosen. Such a leader already counted as unheard for its lease and for the election timer |
+
+The same wait holds back a candidate that has just failed or lost messages, so that now runs out during a stall too, as it does when the leader is dead.
+Over seeds 0 to 9,999 of both liveness tests, the median and the 99th percentile of the longest stall moved by at most 10 ms, and no seed failed before or after.
+The argument for safety never relied on the leader being gone. `a_follower_that_still_hears_a_stalled_leader_copies_the_longer_log_of_a_log_only_replica`
+sets the case up without a seed.
+
 ## What this taught
 
 The random test proved that a bare majority recovers by stopping every other replica first. That checked the promise in the one
