@@ -31,18 +31,23 @@ The three known outages are kept as planted bugs. Of 500 seeds, 99 catch `no-rel
 
 ## Wrong guesses
 
-The first version was wrong about its premise three times. It counted as running a process that had been told to stop.
-It let a flapping leader flap towards its clients, whose simulated connections die of one lost frame. And it counted on a path through a
+The first version was wrong about its premise twice. It counted as running a process that had been told to stop. And it counted on a path through a
 replica whose move the other shard had not heard of, which that shard must not believe.
+
+We took a third failure for a false alarm, and it was not one. A leader whose network came and went kept its place, and its clients got no answer.
+We blamed their simulated connections, which die of one lost frame, and `b5cd51b` spared clients from that fault. This hid a real defect: such a leader
+was never replaced, although a good majority stood by. `6cfa2e0` [fixed it](lossy-leaders.md), and `8a66e75` put the fault back.
 
 It also took the client's answer for the commit that is promised. With slow disks in every one of 4,000 seeds, answers took up to 18 s, and 34 took
 over 10 s. Those that we traced were chains, such as a power cut, an election, a winner that crashes, and another election, each at several syncs. No
-protocol fits any number of those into 10 s. So the 10 s now apply to the commit, and an answer gets twenty syncs more.
-That is generous: in 10,000 later seeds, no answer or receipt needed more than five of them.
+protocol fits any number of those into 10 s. So the 10 s now apply to the commit, and an answer gets some syncs more.
+`6a81d51` allowed twenty, which loosened the check far more than the failures called for: in 10,000 later seeds, no answer or receipt needed more than five.
+It now allows seven, which is one failover and one commit. With seven, seeds 3,100,000 to 3,119,999 all passed at their first run. In 2,074 cases
+among them a good majority had syncs of a full second.
 
 ## What it taught
 
 A test of recovery is not a test of availability. Each of these outages was a rule that waited for a particular replica or
 path, and was right to wait for a dead one only because the dead are silent. The replicas that do harm are half alive.
-And the premise of a liveness check needs as much care as its demand: every false alarm here was a sentence of the
-documents that the check had not yet read closely.
+And the premise of a liveness check needs as much care as its demand: each false alarm here was a sentence of the
+documents that the check had not yet read closely, and the one alarm that we explained away without such a sentence was real.

@@ -68,3 +68,47 @@ A held payment whose payee on the same shard closes is rightly `reverted`: nothi
 The outside check now allows that only if a close was asked for in time and not refused, and had not
 succeeded before the payment was sent. Its usual load never gets there. One that was made to had 129 such reverts and no breach,
 and all 129 were breaches once the closes were doctored to be late, early or refused.
+
+## Three guards that no test noticed
+
+Each of these could be removed without any test failing. Each now has a test that was seen to fail without it.
+
+| guard | test |
+|---|---|
+| A replica compares its last event with the leader's before it allows a skip | `a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping` |
+| Consensus skips only once that is allowed | `a_replica_skips_only_once_the_caller_has_compared_its_state_with_the_leaders` |
+| Messages from an earlier claim to a seat are dropped | `a_vote_from_an_earlier_holder_elects_nobody_who_has_heard_of_a_later_claim` |
+
+The first two were masked by the same comparison in each piece of a snapshot. That also stops the replica, but may come after it has given up its log.
+The third looked redundant, because a replica that has met a twin no longer listens to the first process, and the first process stops
+once it hears of the twin. But a candidate can learn of the twin from a third replica while the first holder's vote is on its way.
+Only the fence keeps that vote from counting, so it stays.
+
+## Readings of changed tests
+
+A test that is changed after it has failed may have been bent to fit a defect. So such a change goes in a commit of its own, and somebody who
+did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
+changed, the verdict, and what the verdict rests on. Put the newest first.
+
+### Up to `3821a66`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `6a81d51` | Answers and receipts on slow disks got twenty syncs beyond their 10 s | **A loosening after failures**, though the journal disclosed it. The allowance is [now seven](liveness.md#wrong-guesses) | With the plain 10 s put back, 2 of 7,000 seeds failed, at 11.5 and 12.0 s |
+| `b5cd51b` | A flapping replica stayed reachable for clients | **It hid a real defect**, which [has been fixed](lossy-leaders.md) | `8a66e75` restored the check |
+| `32df8f7` | The consensus liveness test no longer runs with tiny limits, and writes that share a sync end together | Justified | Without it, about 15 of 600 seeds fail from a backlog, and all of them pass under a light load |
+| `099a4e3`, `68f5420` | The simulated operator reintroduces shards that have missed each other's moves, and then only where nothing else can help | They narrow the check, and their messages say why | With these and the next two reverted, none of 7,000 seeds failed |
+| `0c026a1` | The liveness check does not begin while a move is uncommitted | The same | The same run |
+| `6747629` | The history checker is told how long the network held an offer up | The same | The same run |
+| `756f5b3` | A good disk's syncs took at most a quarter of a second | A loosening that was undone at once | The history |
+| `bc0bf0c` | No path counts that needs a replica whose move the other shard has not heard of | Disclosed | The history |
+| `b98a004` | The README's example of a revert allows more time to spend pending value | Disclosed | The history |
+| `c2d6cc0` | The test disk keeps a write whole or not at all, as storage does | Justified | Reading alone |
+| `40824b0`, `5eb7ed1` | The majority in the consensus liveness test neither crashes nor gets a twin | Justified | Reading alone |
+| `cf6cf1c` | The checker does not judge a failed run that was left in the middle of a move | Justified | Reading alone |
+| `102842e` | A flood of feeds starts from the last event | Justified | Reading alone |
+| `83c5046`, `cd2dc4b` | Two tests of the archive damage only a file that is in use, and copy a folder only while the archive is at rest | Justified | Reading alone |
+| `e24110e` | The outside check orders a superseded revert by event numbers | Justified | Reading alone |
+| `ccc11f7` | Two tests expect `funds_pending` where they expected a rejection | Justified | Reading alone |
+
+The [reading before it](#a-second-reading-tests-that-were-changed-after-they-failed) is above.
