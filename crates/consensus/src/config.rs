@@ -72,7 +72,7 @@ pub struct Limits {
     pub append_bytes: usize,
     /// Sent to one follower and not yet known to have arrived.
     pub flight_bytes: usize,
-    /// Handed out as committed by one poll.
+    /// Handed out as committed by one poll, unless entries arrive faster than that would apply them.
     pub apply_bytes: usize,
 }
 
@@ -84,7 +84,7 @@ impl Default for Limits {
             log_only_bytes: 256 << 20,
             append_bytes: 512 << 10,
             flight_bytes: 4 << 20,
-            apply_bytes: 1 << 20,
+            apply_bytes: 16 << 10,
         }
     }
 }

@@ -89,6 +89,8 @@ pub struct Consensus {
     recalled: (u64, Recalls),
     /// The last index handed out as committed, or covered by the caller's snapshot.
     applied: u64,
+    /// How many bytes had been put in the log at the last poll.
+    polled_mark: usize,
     /// The index of the caller's last durable snapshot.
     snapshot: u64,
     need_snapshot: Option<Seat>,
@@ -135,6 +137,7 @@ impl Consensus {
             acked_at: now,
             recalled: (0, 0),
             applied: recovered.snapshot.index,
+            polled_mark: 0,
             snapshot: recovered.snapshot.index,
             need_snapshot: None,
             skipping: Skipping::default(),

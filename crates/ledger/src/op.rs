@@ -7,6 +7,8 @@ use crate::{
 };
 
 const OP_BYTES_USUAL: usize = 48;
+/// Opening a wallet writes no event and looks up no ID, so this many cost as much as a transfer.
+const OPENINGS_PER_TRANSFER: usize = 8;
 
 /// One log entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +80,11 @@ pub enum Op {
 }
 
 impl Op {
+    /// Roughly what it costs to apply, in transfers' worth.
+    pub fn work(&self) -> usize {
+        if let Self::Open(wallets) = self { 1 + wallets.len() / OPENINGS_PER_TRANSFER } else { 1 }
+    }
+
     /// The transfer whose money it moves.
     pub fn moves(&self) -> Option<&Transfer> {
         match self {

@@ -11,6 +11,8 @@ use crate::{Seat, Standing, forgotten_terms};
 
 /// How long to sleep when no timer is running.
 const IDLE_WAKE: Duration = Duration::from_secs(1);
+/// With more than this committed and not yet applied, a replica must not fall further behind.
+const APPLY_LAG_BYTES: usize = 1 << 20;
 
 impl Consensus {
     /// Runs the timers, and adds all the work there is to `out`.
@@ -166,9 +168,12 @@ impl Consensus {
     }
 
     fn hand_out(&mut self, out: &mut Output) {
+        let mark = self.node.log().bytes_put();
+        let arrived = mark.wrapping_sub(std::mem::replace(&mut self.polled_mark, mark));
         if self.can_apply() {
             let through = self.node.reached().index;
-            for entry in self.node.log().read(self.applied, through, self.limits.apply_bytes) {
+            let bytes = self.bytes_to_apply(through, arrived);
+            for entry in self.node.log().read(self.applied, through, bytes) {
                 self.applied = entry.position.index;
                 out.committed.push(entry.clone());
             }
@@ -179,5 +184,14 @@ impl Consensus {
         // What the caller compares with the leader must include all that we know to be committed.
         let need_snapshot = self.need_snapshot.take().filter(|_| !self.can_apply());
         out.need_snapshot = need_snapshot.or(out.need_snapshot);
+    }
+
+    /// A poll applies one small slice, so that a replay leaves the caller free to answer. But a
+    /// leader does not wait for its followers to apply, so one that lags has to outpace what arrives.
+    fn bytes_to_apply(&self, through: u64, arrived: usize) -> usize {
+        let (slice, outpacing) = (self.limits.apply_bytes, 2 * arrived);
+        let mut near = self.node.log().read(self.applied, through, APPLY_LAG_BYTES);
+        let must_outpace = outpacing > slice && !near.any(|entry| entry.position.index == through);
+        if must_outpace { outpacing } else { slice }
     }
 }

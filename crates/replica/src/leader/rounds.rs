@@ -1,4 +1,4 @@
-//! When proposed ops become a log entry.
+//! When proposed ops become log entries.
 //!
 //! A round costs packets and syncs on every replica, and the ops in it cost next to nothing. So a
 //! round starts at once only if somebody is waiting for it. Instant debits, credits and
@@ -16,8 +16,11 @@ use tollgate_wire::Settings;
 use super::strain::Strain;
 use crate::Context;
 
-/// The most ops in one entry, which is applied in one step.
+/// The most ops in one round.
 const ROUND_OPS_MAX: usize = 2_048;
+/// The most [work](Op::work) in an entry of several ops. An entry is applied in one step, so a
+/// large round is proposed as several entries.
+const ENTRY_WORK_MAX: usize = 512;
 /// The most uncommitted ops, beyond which clients are turned away.
 const BACKLOG_MAX: usize = 65_536;
 /// A round that took longer says more about a stall than about the path.
@@ -30,8 +33,10 @@ pub(super) struct Rounds {
     latency: Duration,
     pub strain: Strain,
     lazy_pause: Duration,
-    /// With their indexes, and when they began.
-    in_flight: VecDeque<(u64, Instant, Batch)>,
+    /// For each round, the index of its last entry, and when it began.
+    in_flight: VecDeque<(u64, Instant)>,
+    /// The entries of those rounds, with their indexes.
+    entries: VecDeque<(u64, Batch)>,
     backlog: usize,
     last_at: Instant,
     awaited: bool,
@@ -48,6 +53,7 @@ impl Rounds {
             gap_min: Duration::from_micros(settings.round_gap_us),
             lazy_pause: Duration::from_micros(settings.lazy_round_us),
             in_flight: VecDeque::new(),
+            entries: VecDeque::new(),
             backlog: 0,
             last_at: now,
             awaited: false,
@@ -69,11 +75,12 @@ impl Rounds {
     }
 
     pub fn take(&mut self, now: Instant, index: u64) -> Batch {
-        let (proposed, since, batch) =
-            self.in_flight.pop_front().expect("this term's entries are ours");
+        let (proposed, batch) = self.entries.pop_front().expect("this term's entries are ours");
         assert_eq!(proposed, index, "entries commit in the order proposed");
-        self.latency = (self.latency * 7 + (now - since).min(LATENCY_MAX)) / 8;
-        self.strain.note_round(now - since);
+        if let Some((_, since)) = self.in_flight.pop_front_if(|(last, _)| *last == index) {
+            self.latency = (self.latency * 7 + (now - since).min(LATENCY_MAX)) / 8;
+            self.strain.note_round(now - since);
+        }
         self.backlog -= batch.ops.len();
         batch
     }
@@ -89,11 +96,14 @@ impl Rounds {
         self.blocked = consensus.is_handing_over();
         let before = self.in_flight.len();
         while self.next_wake(queued).is_some_and(|due| due <= cx.now) {
-            let ops = queued.drain(..queued.len().min(ROUND_OPS_MAX)).collect();
-            let batch = Batch { at_ms, ops };
-            let index = consensus.propose(batch.encode().into()).expect("a leader may propose");
-            self.backlog += batch.ops.len();
-            self.in_flight.push_back((index, cx.now, batch));
+            let mut round = queued.drain(..queued.len().min(ROUND_OPS_MAX));
+            while let count @ 1.. = ops_in_entry(round.as_slice()) {
+                let batch = Batch { at_ms, ops: round.by_ref().take(count).collect() };
+                let index = consensus.propose(batch.encode().into()).expect("a leader may propose");
+                self.backlog += count;
+                self.entries.push_back((index, batch));
+            }
+            self.in_flight.push_back((consensus.last_index(), cx.now));
             self.last_at = cx.now;
             cx.counters.rounds += 1;
         }
@@ -118,4 +128,14 @@ impl Rounds {
             Some(self.last_at + self.gap_min.max(self.latency / self.in_flight_max as u32))
         }
     }
+}
+
+/// How many of `ops` go into the next entry: the first, and more while there is room.
+fn ops_in_entry(ops: &[Op]) -> usize {
+    let mut work = 0;
+    let overflows = |op: &Op| {
+        work += op.work();
+        work > ENTRY_WORK_MAX
+    };
+    ops.iter().position(overflows).map_or(ops.len(), |count| count.max(1))
 }
