@@ -43,6 +43,7 @@ in the repository.
 | [one-shard](one-shard.md) | A leader mostly waited for memory, so it now waits for many places at once; beyond its limit, clients shed |
 | [thin-streams](thin-streams.md) | Against packet loss, TCP with short timers, and neither nudges nor QUIC |
 | [background](background.md) | Snapshots, compaction, catching up and cascades go in slices, and the log in memory is level |
+| [cold-start](cold-start.md) | A snapshot is due by the work that a start would replay, and a replay goes in slices |
 | **Around the ledger** | |
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |

@@ -114,7 +114,7 @@ impl<A: Archive> Replica<A> {
             seating: Seating::new(now, node, seats),
             access: Access::new(cluster.root_token()),
             checkpoints: Checkpoints::new(node, seats, now),
-            snapshots: Snapshots::new(node, seats, settings.snapshot_bytes),
+            snapshots: Snapshots::new(now, node, seats, settings.snapshot_bytes),
             loans: Loans::new(PIECE_BYTES),
             witnesses: Witnesses::default(),
             trouble_log: TroubleLog::new(now),
@@ -288,7 +288,7 @@ impl<A: Archive> Replica<A> {
             return self.consensus.stop();
         };
         self.applied = entry.position;
-        self.snapshots.note_applied(entry.data.len());
+        self.snapshots.note_applied(entry.data.len(), &ops);
         for ops in ops.chunks(ANTICIPATED_MAX) {
             self.books().anticipate(ops.iter().filter_map(Op::moves), self.archive());
             ops.iter().for_each(|op| self.apply_op(op, at_ms, wall_ms));

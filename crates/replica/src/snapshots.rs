@@ -1,11 +1,14 @@
 //! Which snapshot is saved when: our own after enough log, or one that was fetched from a peer.
 
+mod schedule;
+
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Archive, Books, PAGES};
+use tollgate_ledger::{Archive, Books, Op, PAGES};
 use tollgate_wire::{Node, Seat, Trouble};
 
+use self::schedule::Schedule;
 use crate::{
     Output, Snapshot,
     fetch::{Fetch, GiveUp, Piece},
@@ -14,14 +17,11 @@ use crate::{
 
 /// The least time between the starts of two fetches, so that donors who refuse are not flooded.
 const FETCH_GAP: Duration = Duration::from_millis(20);
-/// What an entry is taken to cost beyond its data, so that empty ones count too.
-const ENTRY_OVERHEAD_BYTES: u64 = 64;
 
 pub(crate) struct Snapshots {
     node: Node,
     seats: u8,
-    bytes_between: u64,
-    bytes_since: u64,
+    schedule: Schedule,
     /// Our own books, frozen until consensus releases them for saving.
     own: Option<Snapshot>,
     saving: bool,
@@ -36,14 +36,11 @@ pub(crate) struct Snapshots {
 pub(crate) struct Fork;
 
 impl Snapshots {
-    pub fn new(node: Node, seats: u8, bytes_between: u64) -> Self {
-        // Replicas that share a shard or a disk should not all write theirs at the same moment.
-        let stagger = (u64::from(node.shard) * 5 + u64::from(node.seat) * 13) % 32;
+    pub fn new(now: Instant, node: Node, seats: u8, snapshot_bytes: u64) -> Self {
         Self {
             node,
             seats,
-            bytes_between: bytes_between - bytes_between / 128 * stagger,
-            bytes_since: 0,
+            schedule: Schedule::new(now, node, snapshot_bytes),
             own: None,
             saving: false,
             fetch: None,
@@ -54,8 +51,8 @@ impl Snapshots {
     }
 
     /// An entry has been applied, so the log is feeding us and there is nothing to fetch.
-    pub fn note_applied(&mut self, bytes: usize) {
-        self.bytes_since += bytes as u64 + ENTRY_OVERHEAD_BYTES;
+    pub fn note_applied(&mut self, bytes: usize, ops: &[Op]) {
+        self.schedule.note_applied(bytes, ops.iter().map(Op::work).sum());
         self.fetch = None;
     }
 
@@ -120,13 +117,14 @@ impl Snapshots {
         if !self.saving {
             self.fetched.take_if(|fetched| fetched.position.index < least_index);
             if let Some(fetched) = &self.fetched {
-                (self.own, self.bytes_since) = (None, 0);
+                self.own = None;
+                self.schedule.restart(now);
                 out.snapshot = Some(fetched.clone());
                 out.snapshot_is_awaited = true;
             } else {
-                if self.own.is_none() && self.bytes_since >= self.bytes_between {
+                if self.own.is_none() && self.schedule.is_due(now, books.wallet_count()) {
                     self.own = Some(Snapshot { position: applied, books: books.clone() });
-                    self.bytes_since = 0;
+                    self.schedule.restart(now);
                 }
                 out.snapshot = self.own.take_if(|own| consensus.release_snapshot(own.position));
             }
