@@ -56,8 +56,18 @@ pub enum Obstacle {
 enum Funding {
     /// This much is final or proposed, and the rest must come from lots.
     Firm(Amount),
+    /// It would be so, if earlier transfers were not waiting for the same money.
+    Behind(Amount),
     Blocked(Obstacle),
     Rejected(Reason),
+}
+
+/// The uncommitted money that an instant transfer is built on.
+struct Basis {
+    draws: Draws,
+    /// The length of the longest chain of such transfers under it.
+    beneath: u8,
+    depends_on: Vec<TransferId>,
 }
 
 impl Speculation {
@@ -69,15 +79,21 @@ impl Speculation {
         transfer: &Transfer,
         mode: Mode,
     ) -> Verdict {
+        let peer = transfer.payee().and_then(|payee| books.remote(payee));
         let firm = match self.funding(books, transfer, mode) {
             Funding::Firm(firm) => firm,
+            // A caller that is beyond a cap hears so at once, and not only after a wait.
+            Funding::Behind(firm) => {
+                let cap = || self.basis(now, books, transfer, firm, peer).err();
+                let cap = if mode.instant { cap() } else { None };
+                return cap.map_or(Verdict::Blocked(Obstacle::PendingFunds), Verdict::Capped);
+            }
             Funding::Blocked(obstacle) => return Verdict::Blocked(obstacle),
             Funding::Rejected(reason) => {
                 self.effects.ops.push(Op::Reject(transfer.clone(), reason));
                 return Verdict::Rejected;
             }
         };
-        let peer = transfer.payee().and_then(|payee| books.remote(payee));
         let window = self.limits.window;
         if peer.is_some_and(|peer| self.outlet(peer).backlog(books.channel(peer)) >= window.into())
         {
@@ -125,7 +141,7 @@ impl Speculation {
         if mode.claimed <= free && can_pay_with(free - mode.claimed) {
             Funding::Firm(amount.min(free - mode.claimed))
         } else if can_pay_with(free) {
-            Funding::Blocked(Obstacle::PendingFunds)
+            Funding::Behind(amount.min(free))
         } else if can_pay_with(ahead) {
             Funding::Blocked(Obstacle::ReservedFunds)
         } else if covered_by_lots(ahead.saturating_add(mode.coming)) {
@@ -144,26 +160,11 @@ impl Speculation {
         firm: Amount,
         peer: Option<ShardId>,
     ) -> Verdict {
-        if let Some(cap) = self.cap_reached(now, transfer.amount, peer) {
-            return Verdict::Capped(cap);
-        }
-        let purse = self.purses.get(transfer.id.wallet);
-        let Some(draws) = self.draws(now, books, purse, transfer.amount - firm) else {
-            return Verdict::Capped(Cap::Age);
-        };
-        let leaned_on = purse.filter(|purse| purse.unpromised(balance(books, transfer)) < firm);
-        let credits = || leaned_on.into_iter().flat_map(|purse| self.purses.credits(purse));
-        let depths = draws.iter().map(|(lot, _)| self.lots[lot].depth);
-        let beneath = depths.chain(credits().map(|credit| credit.depth)).max().unwrap_or(0);
-        if beneath >= self.limits.caps.depth {
-            return Verdict::Capped(Cap::Depth);
-        }
-        let depends_on = (draws.iter().map(|(lot, _)| &self.lots[lot].transfer.id))
-            .chain(credits().map(|credit| &credit.id))
-            .take(DEPENDS_ON_MAX)
-            .cloned()
-            .collect();
-
+        let Basis { draws, beneath, depends_on } =
+            match self.basis(now, books, transfer, firm, peer) {
+                Ok(basis) => basis,
+                Err(cap) => return Verdict::Capped(cap),
+            };
         self.attempts += 1;
         self.exposure.total += transfer.amount;
         self.exposure.count += 1;
@@ -184,6 +185,37 @@ impl Speculation {
             self.hold(books, offer(), firm, draws);
         }
         Verdict::Tentative(depends_on)
+    }
+
+    /// What an instant transfer would be built on, or the cap that forbids it.
+    fn basis(
+        &self,
+        now: Instant,
+        books: &Books,
+        transfer: &Transfer,
+        firm: Amount,
+        peer: Option<ShardId>,
+    ) -> Result<Basis, Cap> {
+        if let Some(cap) = self.cap_reached(now, transfer.amount, peer) {
+            return Err(cap);
+        }
+        let purse = self.purses.get(transfer.id.wallet);
+        let Some(draws) = self.draws(now, books, purse, transfer.amount - firm) else {
+            return Err(Cap::Age);
+        };
+        let leaned_on = purse.filter(|purse| purse.unpromised(balance(books, transfer)) < firm);
+        let credits = || leaned_on.into_iter().flat_map(|purse| self.purses.credits(purse));
+        let depths = draws.iter().map(|(lot, _)| self.lots[lot].depth);
+        let beneath = depths.chain(credits().map(|credit| credit.depth)).max().unwrap_or(0);
+        if beneath >= self.limits.caps.depth {
+            return Err(Cap::Depth);
+        }
+        let depends_on = (draws.iter().map(|(lot, _)| &self.lots[lot].transfer.id))
+            .chain(credits().map(|credit| &credit.id))
+            .take(DEPENDS_ON_MAX)
+            .cloned()
+            .collect();
+        Ok(Basis { draws, beneath, depends_on })
     }
 
     fn cap_reached(&self, now: Instant, amount: Amount, peer: Option<ShardId>) -> Option<Cap> {
