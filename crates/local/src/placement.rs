@@ -1,10 +1,15 @@
 //! Which machine each seat goes to.
 //!
-//! Seats are dealt one at a time, each to the machine that does the least harm. In order of
-//! weight: the shard should survive the loss of a machine, then of a zone; leaders should be
-//! spread evenly; and so should replicas.
+//! Shards are put on a few fixed groups of machines, like the copysets of Cidon and others. Two
+//! servers that share many shards can send those shards' messages in one packet, which they cannot
+//! if every shard has its own choice of machines.
+//!
+//! The machines stand in a ring in which the zones alternate, and each shard takes the next few. If
+//! their number is a multiple of the replicas, the same groups come round again, and each machine
+//! is in one. Otherwise the groups overlap, and a machine works with its neighbours on both sides.
+//! Safety comes first: a machine is passed over if the shard is better protected by another.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_wire::{Cluster, Machine, Move, Node, Placement, Shard};
@@ -17,18 +22,9 @@ pub fn place(
     base_port: u16,
 ) -> Result<Vec<Shard>> {
     ensure!(!machines.is_empty(), "a cluster needs at least one machine");
-    let mut table = Table {
-        machines,
-        holders: vec![Vec::new(); shards.into()],
-        loads: vec![0; machines.len()],
-    };
-    // Every seat 0 is dealt first, so that nothing stands in the way of spreading the leaders.
-    (0..replicas).for_each(|_| table.deal_round());
-    while table.even_out() {}
-
     let mut placed = vec![Shard { seats: Vec::new() }; shards.into()];
-    for (shard, holders) in table.holders.iter().enumerate() {
-        for machine in holders.iter().map(|&holder| &machines[holder]) {
+    for (shard, holders) in plan(machines, shards, replicas).into_iter().enumerate() {
+        for machine in holders {
             let port = free_port(machines, &placed, &machine.host, base_port)?;
             placed[shard].seats.push(Placement::first(machine.name.clone(), port));
         }
@@ -36,57 +32,90 @@ pub fn place(
     Ok(placed)
 }
 
-/// Seats being dealt. Machines are named by their place in the list.
-struct Table<'a> {
-    machines: &'a [Machine],
-    /// By shard and seat.
-    holders: Vec<Vec<usize>>,
-    /// How many seats each machine holds.
-    loads: Vec<usize>,
+/// The machine for each seat, by shard and seat. The same arguments always give the same plan.
+///
+/// # Panics
+/// If there are no machines.
+pub fn plan(machines: &[Machine], shards: u16, replicas: u8) -> Vec<Vec<&Machine>> {
+    let ring = ring(machines);
+    let mut groups = choose_groups(&ring, shards, replicas);
+    let leaders = choose_leaders(&groups, ring.len());
+    let mut led = vec![0; ring.len()];
+    for (group, leader) in groups.iter_mut().zip(leaders) {
+        let seat = group.iter().position(|&member| member == leader).expect("it is a member");
+        group.rotate_left(seat);
+        // Seat 1 stands first when seat 0 dies, so each of a machine's shards gets another one.
+        let followers = &mut group[1..];
+        followers.rotate_left(led[leader] % followers.len().max(1));
+        led[leader] += 1;
+    }
+    groups.iter().map(|group| group.iter().map(|&member| ring[member]).collect()).collect()
 }
 
-impl Table<'_> {
-    /// Deals each shard its next seat.
-    fn deal_round(&mut self) {
-        // Ties go to the zone that has had least this round, so leaders alternate between zones.
-        let mut zone_loads = BTreeMap::new();
-        for shard in 0..self.holders.len() {
-            let harm = |&to: &usize| {
-                let zone_load = zone_loads.get(&self.machines[to].zone).copied().unwrap_or(0);
-                (self.crowding(&self.holders[shard], to), self.loads[to], zone_load)
-            };
-            let to = (0..self.machines.len()).min_by_key(harm).expect("there is a machine");
-            *zone_loads.entry(&self.machines[to].zone).or_default() += 1;
-            self.loads[to] += 1;
-            self.holders[shard].push(to);
-        }
-    }
+/// The machines in an order that spaces those of each zone evenly.
+fn ring(machines: &[Machine]) -> Vec<&Machine> {
+    let position = |index: usize| {
+        let in_zone =
+            |of: &[Machine]| of.iter().filter(|it| it.zone == machines[index].zone).count() as f64;
+        (in_zone(&machines[..index]) + 0.5) / in_zone(machines)
+    };
+    let mut ring: Vec<_> = (0..machines.len()).map(position).zip(machines).collect();
+    ring.sort_by(|a, b| a.0.total_cmp(&b.0));
+    ring.into_iter().map(|(_, machine)| machine).collect()
+}
 
-    /// Passes followers to machines that hold at least two fewer, where that crowds no shard more.
-    /// Says whether it passed any.
-    fn even_out(&mut self) -> bool {
-        let mut passed = false;
-        for shard in 0..self.holders.len() {
-            for seat in 1..self.holders[shard].len() {
-                let mut others = self.holders[shard].clone();
-                let from = others.remove(seat);
-                let is_better = |&to: &usize| {
-                    self.loads[to] + 1 < self.loads[from]
-                        && self.crowding(&others, to) <= self.crowding(&others, from)
-                };
-                if let Some(to) = (0..self.machines.len()).find(is_better) {
-                    self.loads[from] -= 1;
-                    self.loads[to] += 1;
-                    (self.holders[shard][seat], passed) = (to, true);
+/// Each shard's machines, as places in the ring. In order of weight, a shard should survive the
+/// loss of a machine, then of a zone, and then take the machines that hold the fewest seats.
+fn choose_groups(ring: &[&Machine], shards: u16, replicas: u8) -> Vec<Vec<usize>> {
+    let mut loads = vec![0; ring.len()];
+    let mut groups = vec![Vec::<usize>::new(); shards.into()];
+    for group in &mut groups {
+        for _ in 0..replicas {
+            let harm =
+                |&to: &usize| (crowding(group.iter().map(|&it| ring[it]), ring[to]), loads[to]);
+            let to = (0..ring.len()).min_by_key(harm).expect("there is a machine");
+            loads[to] += 1;
+            group.push(to);
+        }
+        group.sort_unstable();
+    }
+    groups
+}
+
+/// One member of each group, such that the machines lead as evenly as the groups allow.
+///
+/// This is an optimal semi-matching. Each new shard may displace a chain of earlier leaders, each to
+/// another member of its own group, if that chain ends at a machine that leads fewer.
+fn choose_leaders(groups: &[Vec<usize>], machines: usize) -> Vec<usize> {
+    let mut leaders = vec![0; groups.len()];
+    let mut led = vec![Vec::<usize>::new(); machines];
+    for new in 0..groups.len() {
+        // A breadth-first search, which notes for each machine the shard that could move to it.
+        let (mut shards, mut reached) = (VecDeque::from([new]), Vec::new());
+        let mut mover = vec![None; machines];
+        while let Some(shard) = shards.pop_front() {
+            // Starting at another member for each shard spreads a few leaders over the zones.
+            let group = &groups[shard];
+            for &member in group.iter().cycle().skip(shard % group.len()).take(group.len()) {
+                if mover[member].is_none() {
+                    mover[member] = Some(shard);
+                    reached.push(member);
+                    shards.extend(&led[member]);
                 }
             }
         }
-        passed
+        let mut to = reached.into_iter().min_by_key(|&it| led[it].len()).expect("it has members");
+        loop {
+            let shard = mover[to].expect("it was reached");
+            led[to].push(shard);
+            to = std::mem::replace(&mut leaders[shard], to);
+            if shard == new {
+                break;
+            }
+            led[to].retain(|&other| other != shard);
+        }
     }
-
-    fn crowding(&self, holders: &[usize], to: usize) -> (usize, usize) {
-        crowding(holders.iter().map(|&holder| &self.machines[holder]), &self.machines[to])
-    }
+    leaders
 }
 
 /// Plans to give `node`'s seat to machine `to`. It marks the place as taken in `plan`, which is a
@@ -208,6 +237,56 @@ mod tests {
             assert_eq!(single_points_of_failure(&cluster), (vec![], vec![]), "{shape:?}");
             assert!(spread(&cluster, |node| node.seat == 0) <= 1, "{shape:?}");
             assert!(spread(&cluster, |_| true) <= 1, "{shape:?}");
+        }
+    }
+
+    /// The other machines with which `machine` shares a shard.
+    fn partners<'a>(cluster: &'a Cluster, machine: &Machine) -> BTreeSet<&'a str> {
+        let shards = nodes_on(cluster, &machine.name).into_iter().map(|node| node.shard);
+        let seats = shards.flat_map(|shard| &cluster.shards[usize::from(shard)].seats);
+        seats.map(|seat| seat.machine.as_str()).filter(|name| *name != machine.name).collect()
+    }
+
+    #[test]
+    fn any_number_of_machines_is_loaded_evenly_and_each_works_with_few_others() {
+        for machines in 5..=42 {
+            for (zones, shards) in [(3, 64), (4, 64), (5, 7), (machines, 64)] {
+                let (cluster, shape) = (cluster(machines, zones, shards, 5), (machines, zones));
+                assert_eq!(single_points_of_failure(&cluster), (vec![], vec![]), "{shape:?}");
+                assert!(spread(&cluster, |node| node.seat == 0) <= 1, "{shape:?}");
+                // Spreading each shard over the zones comes first, and can force an uneven load.
+                let has_small_zone = zones <= 5 && machines / zones * 5 < machines;
+                let has_large_zone =
+                    machines.div_ceil(zones) * 5 > machines * 5usize.div_ceil(zones);
+                if !has_small_zone && !has_large_zone {
+                    assert!(spread(&cluster, |_| true) <= 1, "{shape:?}");
+                    let most = cluster.machines.iter().map(|it| partners(&cluster, it).len()).max();
+                    assert!(
+                        most <= Some(if machines % 5 == 0 { 4 } else { 10 }),
+                        "{shape:?}: {most:?}"
+                    );
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_large_zone_gets_no_majority_although_that_would_even_the_load() {
+        let mut machines = cluster(10, 10, 1, 5).machines;
+        machines.iter_mut().zip("aaaaaabbcc".chars()).for_each(|(it, zone)| it.zone = zone.into());
+        let shards = place(&machines, 64, 5, 7401).unwrap();
+        let cluster = crate::birth::cluster(machines, shards, Default::default());
+        assert_eq!(single_points_of_failure(&cluster), (vec![], vec![]));
+    }
+
+    #[test]
+    fn the_shards_that_a_dead_machine_led_pass_evenly_to_the_rest_of_its_group() {
+        let cluster = cluster(10, 3, 64, 5);
+        for dead in &cluster.machines {
+            let led = cluster.shards.iter().filter(|shard| shard.seats[0].machine == dead.name);
+            let passed = |to| led.clone().filter(|shard| shard.seats[1].machine == to).count();
+            let counts: Vec<_> = partners(&cluster, dead).into_iter().map(passed).collect();
+            assert!(counts.iter().all(|count| (1..=2).contains(count)), "{counts:?}");
         }
     }
 

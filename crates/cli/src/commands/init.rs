@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(required = true, value_name = "MACHINE")]
     machines: Vec<MachineSpec>,
     /// How many shards. This cannot be changed later
-    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1024))]
     shards: u16,
     /// How many replicas a shard: 1, 3 or 5
     #[arg(long, default_value_t = 5)]
