@@ -2,6 +2,7 @@
 
 mod merge;
 mod seats;
+mod server_id;
 #[cfg(test)]
 mod tests;
 
@@ -14,7 +15,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{ShardId, TokenHash};
 
-pub use self::seats::{Introduction, Recognition};
+pub use self::{
+    seats::{Introduction, Recognition},
+    server_id::ServerId,
+};
 use crate::Settings;
 
 /// A replica's place within its shard, from zero. Seat 0 leads whenever it can.

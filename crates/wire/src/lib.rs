@@ -19,7 +19,7 @@ mod trouble;
 
 pub use buffer::Buffer;
 pub use cluster::{
-    BadCluster, Cluster, Introduction, Machine, Node, Placement, Recognition, Seat, Shard,
+    BadCluster, Cluster, Introduction, Machine, Node, Placement, Recognition, Seat, ServerId, Shard,
 };
 pub use hint::Hint;
 pub use reply::{
