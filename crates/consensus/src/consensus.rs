@@ -353,6 +353,11 @@ impl Consensus {
         }
     }
 
+    /// The disk has only `at` this time begun on our writes, after another sync that took `previous`.
+    pub fn handle_sync_began(&mut self, at: Instant, previous: Duration) {
+        self.node.writer.handle_sync_began(at, previous);
+    }
+
     /// Every write up to `number` is on disk.
     pub fn handle_synced(&mut self, number: u64) {
         self.node.handle_synced(number);

@@ -175,6 +175,14 @@ impl Writer {
         }
     }
 
+    /// Leaves out of our sync's time the wait for another replica's, on a log that they share.
+    pub fn handle_sync_began(&mut self, at: Instant, previous: Duration) {
+        // If the sync before was ours, the next flush starts the clock again.
+        if self.busy_since.is_some() && !self.has_synced {
+            (self.busy_since, self.last_sync) = (Some(at), Some((at, previous)));
+        }
+    }
+
     /// How long a sync takes here, by the one under way and by the last if it ended `within` that.
     pub fn sync_time(&self, now: Instant, within: Duration) -> Duration {
         let last = self.last_sync.filter(|(ended, _)| now - *ended <= within).map(|(_, took)| took);

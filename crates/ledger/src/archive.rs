@@ -64,6 +64,11 @@ pub trait Archive {
     fn is_behind(&self) -> bool {
         false
     }
+
+    /// Why it can no longer be used, if background work has found that it cannot.
+    fn failure(&self) -> Option<String> {
+        None
+    }
 }
 
 /// An archive in memory, for tests and simulation.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{Archive, Scope};
-use tollgate_wire::{Call, Fault, Refusal, Reply, Request};
+use tollgate_wire::{Call, Cluster, Fault, Refusal, Reply, Request};
 
 use crate::{Caller, Replica, Session, TokenId, moves};
 
@@ -78,7 +78,7 @@ impl<A: Archive> Replica<A> {
             Request::Ping => Reply::Leadership(self.leadership()),
             Request::Authorize(_) => Reply::Done,
             Request::Status => Reply::Status(Box::new(self.status(now))),
-            Request::Describe => Reply::Cluster(Box::new(self.cluster().clone())),
+            Request::Describe => Reply::Cluster(Box::new(Cluster::clone(self.cluster()))),
             // Its books may be from before the token was revoked, and it would spread what it took.
             Request::Reconfigure(_)
                 if self.is_rejoining() && self.cluster().root_token().is_some() =>
@@ -132,8 +132,8 @@ impl<A: Archive> Replica<A> {
                 self.consensus.hold_elections(now + Duration::from_millis(ms.min(HOLD_MAX_MS)));
             }
             Fault::Heal => self.consensus.hold_elections(now),
-            // These are for whoever owns the sockets and the disk.
             Fault::Isolate | Fault::SlowDisk(_) | Fault::CutOff(_) => {}
         }
+        self.state.out.faults.push(fault);
     }
 }

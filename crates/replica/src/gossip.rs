@@ -2,7 +2,10 @@
 //!
 //! Replicas tell each other a digest of their copies, and exchange and merge those that differ.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tollgate_wire::{Cluster, Node, Refusal, Seat};
 
@@ -12,7 +15,7 @@ const GOSSIP_PAUSE: Duration = Duration::from_secs(2);
 const ASKING_PAUSE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Gossip {
-    pub cluster: Cluster,
+    pub cluster: Arc<Cluster>,
     digest: u64,
     node: Node,
     turns: usize,
@@ -23,7 +26,7 @@ pub(crate) struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(cluster: Cluster, node: Node) -> Self {
+    pub fn new(cluster: Arc<Cluster>, node: Node) -> Self {
         Self { digest: cluster.digest(), cluster, node, turns: 0, told_at: None, asked: None }
     }
 
@@ -34,24 +37,27 @@ impl Gossip {
 
     /// Takes what is new in another copy of the cluster file. Says whether anything was.
     pub fn merge(&mut self, theirs: &Cluster) -> Result<bool, Refusal> {
-        theirs.check().map_err(|flaw| Refusal::Invalid(flaw.to_string()))?;
-        if !self.cluster.is_same_cluster(theirs) || theirs.root_token() != self.cluster.root_token()
-        {
-            let flaw = "that file describes another cluster, or another shape";
-            return Err(Refusal::Invalid(flaw.into()));
+        let merged = self.cluster.updated_by(theirs);
+        let Some(merged) = merged.map_err(|flaw| Refusal::Invalid(flaw.to_string()))? else {
+            return Ok(false);
+        };
+        (self.digest, self.cluster, self.told_at) = (merged.digest(), Arc::new(merged), None);
+        Ok(true)
+    }
+
+    /// Takes the host's later copy in place of ours. Says whether that was another.
+    pub fn adopt(&mut self, cluster: &Arc<Cluster>, digest: u64) -> bool {
+        let is_another = !Arc::ptr_eq(cluster, &self.cluster);
+        if is_another {
+            (self.digest, self.cluster) = (digest, cluster.clone());
         }
-        let merged = self.cluster.merged(theirs);
-        let is_news = merged != self.cluster;
-        if is_news {
-            (self.digest, self.cluster, self.told_at) = (merged.digest(), merged, None);
-        }
-        Ok(is_news)
+        is_another
     }
 
     /// Sends our copy to a peer whose own has this digest, unless they are the same.
     pub fn offer(&self, to: Node, theirs: u64, out: &mut Output) {
         if theirs != self.digest {
-            out.peers.push((to, Body::Cluster(Box::new(self.cluster.clone())).into()));
+            out.peers.push((to, Body::Cluster(Box::new(Cluster::clone(&self.cluster))).into()));
         }
     }
 

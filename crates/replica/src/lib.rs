@@ -25,11 +25,11 @@ mod snapshots;
 mod trouble;
 mod witnesses;
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use tollgate_consensus::{Position, Recovered, Write};
 use tollgate_ledger::{Archive, Books};
-use tollgate_wire::{Cluster, Counters, Node, Refusal, Reply, Response};
+use tollgate_wire::{Cluster, Counters, Fault, Node, Refusal, Reply, Response};
 
 pub use self::{access::TokenId, fair_queue::FairQueue, message::PeerMessage, replica::Replica};
 
@@ -39,7 +39,7 @@ pub type Session = u64;
 /// What a replica starts from.
 pub struct Boot {
     /// The cluster file.
-    pub cluster: Cluster,
+    pub cluster: Arc<Cluster>,
     /// Which replica this is.
     pub node: Node,
     /// The books of its snapshot.
@@ -86,6 +86,8 @@ pub struct Output {
     pub snapshot_is_awaited: bool,
     /// These books are not the shard's. Mark the disk as damaged, and stop.
     pub diverged: bool,
+    /// On a dev cluster: the faults that it has granted, for whoever owns its network and its disk.
+    pub faults: Vec<Fault>,
 }
 
 impl Output {
@@ -96,6 +98,7 @@ impl Output {
         self.snapshot = other.snapshot.take().or(self.snapshot.take());
         self.snapshot_is_awaited |= std::mem::take(&mut other.snapshot_is_awaited);
         self.diverged |= other.diverged;
+        self.faults.append(&mut other.faults);
     }
 
     fn respond(&mut self, caller: Caller, result: Result<Reply, Refusal>, haste: Haste) {

@@ -5,7 +5,10 @@ mod term;
 #[cfg(test)]
 mod tests;
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
 use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Op, Term};
@@ -134,6 +137,11 @@ impl<A: Archive> Replica<A> {
         Self { consensus: self.consensus.with_limits(limits), ..self }
     }
 
+    /// The disk has only `at` this time begun on our writes, after another sync that took `previous`.
+    pub fn handle_sync_began(&mut self, at: Instant, previous: Duration) {
+        self.consensus.handle_sync_began(at, previous);
+    }
+
     /// Every write up to `number` is on disk.
     pub fn handle_synced(&mut self, number: u64) {
         self.consensus.handle_synced(number);
@@ -158,6 +166,14 @@ impl<A: Archive> Replica<A> {
     pub fn handle_cluster(&mut self, now: Instant, cluster: &Cluster) -> bool {
         let merged = self.reconfigure(now, cluster);
         merged.inspect_err(|refusal| tracing::warn!(%refusal, "ignored a cluster file")).is_ok()
+    }
+
+    /// Goes by its host's cluster file, which has all that its own has. Replicas that share a host
+    /// share one copy, and only the first to hear of a change has to merge it.
+    pub fn adopt_cluster(&mut self, now: Instant, cluster: &Arc<Cluster>, digest: u64) {
+        if self.gossip.adopt(cluster, digest) {
+            self.consensus.set_generations(now, &generations(cluster, self.node));
+        }
     }
 
     /// A caller says that it holds a seat of this shard, by a move that this replica has missed.
@@ -404,8 +420,13 @@ impl<A: Archive> Replica<A> {
         self.leader.as_ref().map_or_else(Vec::new, |leader| leader.lots(self.now))
     }
 
+    /// Which replica it is.
+    pub fn node(&self) -> Node {
+        self.node
+    }
+
     /// The latest cluster file that it knows.
-    pub fn cluster(&self) -> &Cluster {
+    pub fn cluster(&self) -> &Arc<Cluster> {
         &self.gossip.cluster
     }
 

@@ -99,7 +99,8 @@ impl Leader {
         let (node, snapshot, now) =
             (Node { shard: 0, seat: 0 }, Position::default(), Instant::now());
         let (books, recovered) = (Books::new(0, 2), Recovered::new(Disk::Founding, snapshot));
-        let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+        let boot =
+            Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
         let replica = Replica::new(boot, CountingArchive::default(), now);
         let answers = Vec::new();
         let mut it =

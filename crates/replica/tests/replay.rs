@@ -41,7 +41,14 @@ impl Machine {
         let mut recovered = Recovered::new(Disk::Founding, position);
         records.iter().for_each(|record| recovered.replay(record.clone()));
         let (node, now) = (Node { shard: 0, seat: 0 }, Instant::now());
-        let boot = Boot { cluster, node, books, snapshot: position, recovered, entropy: [0; 32] };
+        let boot = Boot {
+            cluster: cluster.into(),
+            node,
+            books,
+            snapshot: position,
+            recovered,
+            entropy: [0; 32],
+        };
         Self { replica: Replica::new(boot, archive, now), now, records, snapshot }
     }
 

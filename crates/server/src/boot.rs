@@ -55,7 +55,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let slow_sync = Duration::from_millis(cluster.settings.election_timeout_ms) / 3;
     let mut entropy = [0; 32];
     getrandom::fill(&mut entropy).map_err(|error| anyhow!("no random numbers: {error}"))?;
-    let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
+    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy };
     let replica = Replica::new(boot, archive, Instant::now());
     Ok(Some(Server {
         node,

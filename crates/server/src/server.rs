@@ -152,7 +152,7 @@ impl Server {
         if has_moved {
             log_departure(old, new, node);
         } else {
-            self.network.reconfigure(Instant::now(), new.clone());
+            self.network.reconfigure(Instant::now(), Cluster::clone(new));
         }
         Ok(has_moved)
     }
@@ -162,6 +162,7 @@ impl Server {
         let responses = responses.map(|(session, response, _)| (*session, response));
         self.faults.handle_responses(responses, &self.log);
 
+        self.output.faults.clear();
         let (now, is_cut_off) = (Instant::now(), self.cut_off());
         for (node, message) in self.output.peers.drain(..).filter(|(node, _)| !is_cut_off(*node)) {
             self.network.send(now, node, &message);

@@ -254,7 +254,7 @@ fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<Memory
     }
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let recovered = Recovered::new(Disk::Founding, snapshot);
-    let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
     let mut replica = Replica::new(boot, archive, now);
     let cx = &mut replica.state.at(now);
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());

@@ -32,7 +32,7 @@ fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
         recovered.replay(Record::Commit(index));
     }
     let books = Books::new(0, 1);
-    let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
     let start = Instant::now();
     let mut replica = Replica::new(boot, MemoryArchive::default(), start);
     for step in 0..1_000 {
@@ -71,7 +71,8 @@ fn start_from_snapshot(now: Instant, seat: u8, index: u64, key: &str) -> Replica
     books.apply(&Op::Reject(transfer, Reason::InsufficientFunds), 0, &mut archive).unwrap();
     let (node, snapshot) = (Node { shard: 0, seat }, Position { term: 1, index });
     let recovered = Recovered::new(Disk::Founding, snapshot);
-    let boot = Boot { cluster: cluster(3), node, books, snapshot, recovered, entropy: [seat; 32] };
+    let boot =
+        Boot { cluster: cluster(3).into(), node, books, snapshot, recovered, entropy: [seat; 32] };
     Replica::new(boot, archive, now)
 }
 

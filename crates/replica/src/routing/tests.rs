@@ -215,7 +215,14 @@ fn a_discovery_with_another_digest_starts_an_exchange_of_cluster_files() {
 
         let (books, snapshot) = (Books::new(1, 256), Position::default());
         let (cluster, recovered) = (cluster(256), Recovered::new(Disk::Founding, snapshot));
-        let boot = Boot { cluster, node: follower, books, snapshot, recovered, entropy: [0; 32] };
+        let boot = Boot {
+            cluster: cluster.into(),
+            node: follower,
+            books,
+            snapshot,
+            recovered,
+            entropy: [0; 32],
+        };
         let mut replica = Replica::new(boot, MemoryArchive::default(), now);
         let mut out = Output::default();
         replica.handle_peer(now, leader, request);

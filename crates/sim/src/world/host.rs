@@ -234,7 +234,7 @@ impl World {
             self.moments.push((Moment::Rejoin, id));
         }
         let boot = Boot {
-            cluster: host.cluster.clone(),
+            cluster: host.cluster.clone().into(),
             node: host.node,
             books: opened.books,
             snapshot: opened.snapshot,

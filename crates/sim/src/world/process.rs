@@ -406,7 +406,7 @@ impl World {
         let process = self.hosts[id].process.as_mut().expect("it is running");
         let digest = process.replica.cluster_digest();
         if mem::replace(&mut process.cluster_digest, digest) != digest {
-            let (file, host) = (process.replica.cluster().clone(), &self.hosts[id]);
+            let (file, host) = (Cluster::clone(process.replica.cluster()), &self.hosts[id]);
             self.oracle.revised(host, &host.cluster, &file);
             self.set_cluster_file(id, file);
         }

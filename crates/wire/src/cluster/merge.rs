@@ -102,6 +102,15 @@ impl Cluster {
         merged
     }
 
+    /// This copy with all that is newer in one that came from outside, or none if nothing is.
+    pub fn updated_by(&self, other: &Self) -> Result<Option<Self>, BadCluster> {
+        other.check()?;
+        if !self.is_same_cluster(other) || other.root_token() != self.root_token() {
+            return Err(BadCluster("it describes another cluster, or another shape".into()));
+        }
+        Ok(Some(self.merged(other)).filter(|merged| merged != self))
+    }
+
     /// What `machine` goes by when it is started with the file `given`, and already knows this one.
     ///
     /// Edited addresses are taken. That of `machine` itself gets a new version, so that it spreads.

@@ -1,0 +1,327 @@
+//! The host: which replica's turn it is, and where each of its outputs goes.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::Position;
+use tollgate_ledger::Archive;
+use tollgate_replica::{self as replica, PeerMessage, Replica, Session};
+use tollgate_wire::{Call, Cluster, Introduction, Node};
+
+use crate::{
+    Clock, Envelope, Output, SnapshotOrder, Stop,
+    group_commit::GroupCommit,
+    member::{Input, Member, contained},
+};
+
+/// A poll that has taken this long leaves the other replicas for the next. Its driver reads the
+/// sockets in between, so no replica takes a neighbour's long turn for its leader's silence.
+const POLL_MAX: Duration = Duration::from_millis(2);
+
+/// A timer that is at least `DISTANT` fires on the next `TICK`, which all replicas share. So the
+/// heartbeats of idle shards leave together, and share a wake-up and a packet.
+const TICK: Duration = Duration::from_millis(5);
+const DISTANT: Duration = Duration::from_millis(40);
+
+/// A set of replicas. Poll it after each batch of other calls, and at its next wake.
+pub struct Host<A> {
+    members: BTreeMap<Node, Member<A>>,
+    /// The replicas that have input or a timer that is due, in the order of their turns.
+    ready: VecDeque<Node>,
+    log: GroupCommit,
+    /// The replicas whose snapshots are being saved. They may have stopped since.
+    saving: BTreeSet<Node>,
+    cluster: Arc<Cluster>,
+    cluster_digest: u64,
+    cluster_changed: bool,
+    /// When the ticks began.
+    origin: Instant,
+    /// One replica's output. It is kept only for its buffers.
+    work: replica::Output,
+}
+
+impl<A: Archive> Host<A> {
+    /// A host with no replicas yet.
+    pub fn new(cluster: Arc<Cluster>, now: Instant) -> Self {
+        Self {
+            members: BTreeMap::new(),
+            ready: VecDeque::new(),
+            log: GroupCommit::default(),
+            saving: BTreeSet::new(),
+            cluster_digest: cluster.digest(),
+            cluster,
+            cluster_changed: false,
+            origin: now,
+            work: replica::Output::default(),
+        }
+    }
+
+    /// Whether the disk of `node` may be opened for a new start.
+    ///
+    /// Write numbers begin at 1 in every start, so a sync that ended late could acknowledge entries
+    /// of the next. A replica therefore starts only once the disk has done all that the last asked.
+    pub fn can_start(&self, node: Node) -> bool {
+        !(self.members.contains_key(&node)
+            || self.log.is_syncing_for(node)
+            || self.saving.contains(&node))
+    }
+
+    /// Adds a replica. It must have been made with this host's cluster file, or an earlier state of it.
+    pub fn start(&mut self, replica: Replica<A>) {
+        let node = replica.node();
+        assert!(self.can_start(node), "the last start of replica {node} is not over");
+        self.members.insert(node, Member::new(replica));
+        self.wake(node);
+    }
+
+    /// Takes a message from a replica on another server.
+    pub fn handle_peer(&mut self, from: Node, to: Node, message: Box<PeerMessage>) {
+        if self.members.get(&to).is_some_and(|member| !member.is_cut_from(from)) {
+            self.deliver(to, Input::Peer(from, message));
+        }
+    }
+
+    /// A hint that the connection to the server of `peer` was reset.
+    pub fn handle_peer_lost(&mut self, peer: Node) {
+        self.tell_those_who_know(peer, || Input::PeerLost(peer));
+    }
+
+    /// Nothing listens at the address that `peer` has in `generation`.
+    pub fn handle_peer_gone(&mut self, peer: Node, generation: u32) {
+        self.tell_those_who_know(peer, || Input::PeerGone(peer, generation));
+    }
+
+    /// A caller says that it holds a seat by a move that this host has not heard of.
+    pub fn handle_newcomer(&mut self, newcomer: &Introduction) {
+        let of_its_shard = self.members.keys().filter(|node| node.shard == newcomer.node.shard);
+        for node in of_its_shard.copied().collect::<Vec<_>>() {
+            self.deliver(node, Input::Newcomer(Box::new(newcomer.clone())));
+        }
+    }
+
+    /// Takes what is new in another copy of the cluster file.
+    pub fn handle_cluster(&mut self, theirs: &Cluster) {
+        match self.cluster.updated_by(theirs) {
+            Ok(Some(merged)) => self.set_cluster(merged.digest(), Arc::new(merged)),
+            Ok(None) => {}
+            Err(flaw) => tracing::warn!(%flaw, "ignored a cluster file"),
+        }
+    }
+
+    /// Takes a client's call for one replica. A session belongs to one start of one replica.
+    pub fn handle_call(&mut self, to: Node, session: Session, call: Call) {
+        self.deliver(to, Input::Call(session, call));
+    }
+
+    /// Forgets a client of one replica.
+    pub fn handle_session_closed(&mut self, to: Node, session: Session) {
+        self.deliver(to, Input::SessionClosed(session));
+    }
+
+    /// The last [batch](Output::batch) is on disk.
+    pub fn handle_synced(&mut self, now: Instant) {
+        for (node, number) in self.log.end(now).collect::<Vec<_>>() {
+            self.deliver(node, Input::Synced(number));
+        }
+    }
+
+    /// The snapshot of `node` is on disk at this position. Only if the replica has stopped may the
+    /// save be given up, and end with none.
+    pub fn handle_snapshot_ended(&mut self, node: Node, saved: Option<Position>) {
+        self.saving.remove(&node);
+        saved.into_iter().for_each(|position| self.deliver(node, Input::SnapshotSaved(position)));
+    }
+
+    /// Prepares to stop: every replica hands its leadership over, and never leads again.
+    pub fn drain(&mut self) {
+        for node in self.members.keys().copied().collect::<Vec<_>>() {
+            self.deliver(node, Input::Drain);
+        }
+    }
+
+    /// Gives a turn to the replicas that have input or are due, and adds their work to `out`.
+    ///
+    /// `observe` sees each replica after its turn, with what it has put out.
+    pub fn poll(
+        &mut self,
+        clock: &impl Clock,
+        out: &mut Output,
+        mut observe: impl FnMut(&Replica<A>, &replica::Output),
+    ) {
+        let began = clock.now();
+        for (node, member) in &mut self.members {
+            if member.wake <= began && !mem::replace(&mut member.is_ready, true) {
+                self.ready.push_back(*node);
+            }
+        }
+        // A message between two of our replicas gets there in the same poll, but a chain must end.
+        for _ in 0..2 * self.members.len() {
+            let Some(node) = self.ready.pop_front() else { break };
+            if let Err(stop) = self.take_turn(node, clock, out, &mut observe) {
+                self.stop(node, stop, out);
+            }
+            if !self.ready.is_empty() && clock.now() >= began + POLL_MAX {
+                break;
+            }
+        }
+        self.begin_sync(clock.now(), out);
+        out.cluster_changed |= mem::take(&mut self.cluster_changed);
+    }
+
+    /// When to poll again if nothing else happens first. A host with no replicas has no timers.
+    pub fn next_wake(&self) -> Option<Instant> {
+        let timers = self.members.values().map(|member| member.wake);
+        if self.ready.is_empty() { timers.min() } else { Some(self.origin) }
+    }
+
+    fn take_turn(
+        &mut self,
+        node: Node,
+        clock: &impl Clock,
+        out: &mut Output,
+        observe: &mut impl FnMut(&Replica<A>, &replica::Output),
+    ) -> Result<(), Stop> {
+        let member = self.members.get_mut(&node).expect("only members are ready");
+        member.is_ready = false;
+        let mut work = mem::take(&mut self.work);
+        let cluster = (&self.cluster, self.cluster_digest);
+        member.take_turn(clock, cluster, &mut work, &mut out.tokens)?;
+        observe(&member.replica, &work);
+
+        member.wake = on_tick(member.replica.next_wake(), clock.now(), self.origin);
+        for fault in work.faults.drain(..) {
+            out.disk_slowness = member.inject(fault).or(out.disk_slowness);
+        }
+        work.peers.retain(|(to, _)| !member.is_cut_from(*to));
+        let has_moved = member.check_moved();
+        // The replica had our file when its turn began, so one that differs is newer.
+        if !Arc::ptr_eq(member.replica.cluster(), &self.cluster) {
+            let (digest, cluster) = (member.replica.cluster_digest(), member.replica.cluster());
+            let cluster = cluster.clone();
+            self.set_cluster(digest, cluster);
+        }
+        self.route(node, &mut work, out);
+        self.work = work;
+        if has_moved { Err(Stop::Moved) } else { Ok(()) }
+    }
+
+    fn route(&mut self, from: Node, work: &mut replica::Output, out: &mut Output) {
+        for (to, message) in work.peers.drain(..) {
+            if self.members.contains_key(&to) {
+                self.handle_peer(from, to, Box::new(message));
+            } else {
+                out.peers.push(Envelope { from, to, message });
+            }
+        }
+        out.clients.append(&mut work.clients);
+        work.writes.drain(..).for_each(|write| self.log.push(from, write));
+        if let Some(snapshot) = work.snapshot.take() {
+            self.saving.insert(from);
+            let is_awaited = mem::take(&mut work.snapshot_is_awaited);
+            out.snapshots.push(SnapshotOrder { node: from, snapshot, is_awaited });
+        }
+    }
+
+    fn begin_sync(&mut self, now: Instant, out: &mut Output) {
+        let Some((batch, waited_for)) = self.log.begin(now) else { return };
+        // On its own a replica would take the two syncs for one, and call a good disk slow.
+        if let Some(previous) = waited_for {
+            for (node, _) in &batch {
+                let member = self.members.get_mut(node).expect("only members' writes wait");
+                member.inbox.push(Input::SyncBegan(now, previous));
+            }
+        }
+        out.batch = batch;
+    }
+
+    /// Drops a replica, and only then tells its neighbours, since that may end its leader lease.
+    fn stop(&mut self, node: Node, stop: Stop, out: &mut Output) {
+        let member = self.members.remove(&node).expect("it has just had a turn");
+        let generation = member.generation;
+        contained(|| drop(member)).ok();
+        self.ready.retain(|ready| *ready != node);
+        self.log.forget(node);
+        self.handle_peer_gone(node, generation);
+        out.stopped.push((node, stop));
+    }
+
+    fn set_cluster(&mut self, digest: u64, cluster: Arc<Cluster>) {
+        (self.cluster, self.cluster_digest, self.cluster_changed) = (cluster, digest, true);
+        for node in self.members.keys().copied().collect::<Vec<_>>() {
+            self.wake(node);
+        }
+    }
+
+    /// A replica knows the others of its shard, and a leader those of every shard.
+    fn tell_those_who_know(&mut self, peer: Node, news: impl Fn() -> Input) {
+        let knows = |(node, member): &(&Node, &Member<A>)| {
+            (node.shard == peer.shard || member.replica.is_leader()) && !member.is_cut_from(peer)
+        };
+        for node in self.members.iter().filter(knows).map(|(node, _)| *node).collect::<Vec<_>>() {
+            self.deliver(node, news());
+        }
+    }
+
+    fn deliver(&mut self, to: Node, input: Input) {
+        let Some(member) = self.members.get_mut(&to) else { return };
+        member.calls += usize::from(matches!(input, Input::Call(..)));
+        member.inbox.push(input);
+        if !mem::replace(&mut member.is_ready, true) {
+            self.ready.push_back(to);
+        }
+    }
+
+    fn wake(&mut self, node: Node) {
+        let member = self.members.get_mut(&node).expect("it is a member");
+        if !mem::replace(&mut member.is_ready, true) {
+            self.ready.push_back(node);
+        }
+    }
+
+    /// The latest cluster file that it knows.
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.cluster
+    }
+
+    /// One of its replicas, if that is running.
+    pub fn replica(&self, node: Node) -> Option<&Replica<A>> {
+        self.members.get(&node).map(|member| &*member.replica)
+    }
+
+    /// The same, for the upkeep of its archive.
+    pub fn replica_mut(&mut self, node: Node) -> Option<&mut Replica<A>> {
+        self.members.get_mut(&node).map(|member| &mut *member.replica)
+    }
+
+    /// The replicas that are running.
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica<A>> {
+        self.members.values().map(|member| &*member.replica)
+    }
+
+    /// Whether stopping now would disturb nobody, as far as that can be helped.
+    pub fn is_drained(&self) -> bool {
+        self.ready.is_empty() && self.replicas().all(Replica::is_drained)
+    }
+
+    /// How many calls the last poll has left for the next. While there are many, read no more.
+    pub fn waiting_calls(&self) -> usize {
+        self.ready.iter().map(|node| self.members[node].calls).sum()
+    }
+
+    /// How much waits for the sync under way to end. While that is a lot, take no more input.
+    pub fn unwritten_bytes(&self) -> usize {
+        self.log.waiting_bytes()
+    }
+}
+
+fn on_tick(wake: Instant, now: Instant, origin: Instant) -> Instant {
+    if wake < now + DISTANT {
+        return wake;
+    }
+    let past_tick = (wake - origin).as_nanos() % TICK.as_nanos();
+    wake + (TICK - Duration::from_nanos(past_tick as u64))
+}

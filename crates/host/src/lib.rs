@@ -1,0 +1,85 @@
+//! A set of replicas that share a thread and a log, as one state machine without I/O.
+//!
+//! A [`Host`] does for its replicas all that needs no socket, file or clock of its own. It routes
+//! messages among them, keeps their timers, gathers their writes into one batch, holds the one copy
+//! of the cluster file, and contains the failure of any one of them. The server and the simulator
+//! both drive it, and a process that runs a single replica is a host with a set of one.
+//!
+//! A turn is any number of `handle_*` calls, which only queue their input, and then one
+//! [`Host::poll`]. The replicas do not know that they have neighbours.
+
+mod group_commit;
+mod host;
+mod member;
+
+use std::time::{Duration, Instant};
+
+use tollgate_consensus::Write;
+use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
+use tollgate_wire::{Node, Response};
+
+pub use self::host::Host;
+
+/// The time, which a host reads anew for each replica. With one reading for a whole turn, a leader
+/// that was paused in the middle of it could act on a lease that has expired.
+pub trait Clock {
+    /// The monotonic time.
+    fn now(&self) -> Instant;
+
+    /// Milliseconds since 1970.
+    fn wall_ms(&self) -> u64;
+}
+
+/// Work for whoever drives a host, who drains it in the order of these fields.
+#[derive(Debug, Default)]
+pub struct Output {
+    /// The cluster file has changed. Save it before anything below is sent.
+    pub cluster_changed: bool,
+    /// For replicas on other servers. Any may be lost, repeated or overtaken.
+    pub peers: Vec<Envelope>,
+    /// For clients, in order within each session.
+    pub clients: Vec<(Session, Response, Haste)>,
+    /// The valid tokens that clients have just shown.
+    pub tokens: Vec<(Session, TokenId)>,
+    /// A fault of dev clusters: from now on, each sync is to take this much longer.
+    pub disk_slowness: Option<Duration>,
+    /// To append with one sync, and report with [`Host::handle_synced`]. There is one batch at a time.
+    pub batch: Vec<(Node, Write)>,
+    /// To save, and report with [`Host::handle_snapshot_ended`]. A replica has one at a time.
+    pub snapshots: Vec<SnapshotOrder>,
+    /// These replicas have been dropped. Close their sessions and their ports.
+    pub stopped: Vec<(Node, Stop)>,
+}
+
+/// A message on its way between two replicas.
+#[derive(Debug)]
+pub struct Envelope {
+    /// The sender.
+    pub from: Node,
+    /// The receiver.
+    pub to: Node,
+    /// What it says.
+    pub message: PeerMessage,
+}
+
+/// A snapshot that a replica wants saved.
+#[derive(Debug)]
+pub struct SnapshotOrder {
+    /// The replica.
+    pub node: Node,
+    /// Its books.
+    pub snapshot: Snapshot,
+    /// Whether the replica applies nothing until it is saved.
+    pub is_awaited: bool,
+}
+
+/// Why a host has dropped a replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// The cluster file gives its seat to another holder, or to another address.
+    Moved,
+    /// Its books differ from its shard's. Mark its folder as damaged before it is started again.
+    Diverged,
+    /// It has broken an invariant, or its archive has failed. It may be started again from its disk.
+    Failed(String),
+}

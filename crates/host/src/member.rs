@@ -1,0 +1,168 @@
+//! One replica inside a host: the input that waits for it, and its turn.
+
+use std::{
+    any::Any,
+    panic::{self, AssertUnwindSafe},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::Position;
+use tollgate_ledger::{ANTICIPATED_MAX, Archive};
+use tollgate_replica::{Output, PeerMessage, Replica, Session, TokenId};
+use tollgate_wire::{Call, Cluster, Fault, Introduction, Node};
+use tracing::Span;
+
+use crate::{Clock, Stop};
+
+pub(crate) enum Input {
+    /// Boxed, because a message is twice the size of a call, and every call would be copied at that size.
+    Peer(Node, Box<PeerMessage>),
+    PeerLost(Node),
+    PeerGone(Node, u32),
+    Newcomer(Box<Introduction>),
+    Call(Session, Call),
+    SessionClosed(Session),
+    /// When the sync of its writes began, and how long the one took that they had to wait for.
+    SyncBegan(Instant, Duration),
+    Synced(u64),
+    SnapshotSaved(Position),
+    Drain,
+}
+
+pub(crate) struct Member<A> {
+    pub replica: Box<Replica<A>>,
+    /// The generation in which it holds its seat.
+    pub generation: u32,
+    pub inbox: Vec<Input>,
+    /// How many of those are calls.
+    pub calls: usize,
+    /// Whether it is in the host's queue for a turn.
+    pub is_ready: bool,
+    pub wake: Instant,
+    /// The cluster file as of its last turn.
+    cluster: Arc<Cluster>,
+    /// Faults of dev clusters: whether it is cut off from its whole shard, and from one other replica.
+    is_isolated: bool,
+    cut_off: Option<Node>,
+    span: Span,
+}
+
+impl<A: Archive> Member<A> {
+    pub fn new(replica: Replica<A>) -> Self {
+        Self {
+            generation: replica.cluster().generation(replica.node()).expect("it has a seat"),
+            inbox: Vec::new(),
+            calls: 0,
+            is_ready: false,
+            wake: replica.next_wake(),
+            cluster: replica.cluster().clone(),
+            is_isolated: false,
+            cut_off: None,
+            span: tracing::error_span!("replica", node = %replica.node()),
+            replica: Box::new(replica),
+        }
+    }
+
+    /// Gives the replica the host's cluster file and all its input, and polls it. After an error
+    /// nothing of the turn may be used, and the replica must be dropped.
+    pub fn take_turn(
+        &mut self,
+        clock: &impl Clock,
+        (cluster, digest): (&Arc<Cluster>, u64),
+        out: &mut Output,
+        tokens: &mut Vec<(Session, TokenId)>,
+    ) -> Result<(), Stop> {
+        let _span = self.span.clone().entered();
+        contained(|| {
+            let now = clock.now();
+            self.replica.adopt_cluster(now, cluster, digest);
+            self.deliver_inbox(now, tokens);
+            self.replica.poll(clock.now(), clock.wall_ms(), out);
+        })?;
+        match self.replica.archive().failure() {
+            Some(why) => Err(Stop::Failed(why)),
+            None if out.diverged => Err(Stop::Diverged),
+            None => Ok(()),
+        }
+    }
+
+    fn deliver_inbox(&mut self, now: Instant, tokens: &mut Vec<(Session, TokenId)>) {
+        let replica = &mut *self.replica;
+        let has_calls = std::mem::take(&mut self.calls) > 0;
+        let mut inputs = self.inbox.drain(..);
+        for count in 0..inputs.len() {
+            if has_calls && count % ANTICIPATED_MAX == 0 {
+                let next = inputs.as_slice().iter().take(ANTICIPATED_MAX);
+                replica.anticipate(next.filter_map(Input::call));
+            }
+            match inputs.next().expect("they were counted") {
+                Input::Peer(from, message) => replica.handle_peer(now, from, *message),
+                Input::PeerLost(node) => replica.handle_peer_lost(now, node),
+                Input::PeerGone(node, generation) => {
+                    replica.handle_peer_gone(now, node, generation);
+                }
+                Input::Newcomer(newcomer) => replica.handle_newcomer(now, &newcomer),
+                Input::Call(session, call) => {
+                    let shows_token = matches!(call, Call::Token(_));
+                    replica.handle_call(now, session, call);
+                    if shows_token && let Some(token) = replica.valid_token(session) {
+                        tokens.push((session, token));
+                    }
+                }
+                Input::SessionClosed(session) => replica.handle_session_closed(session),
+                Input::SyncBegan(at, previous) => replica.handle_sync_began(at, previous),
+                Input::Synced(number) => replica.handle_synced(number),
+                Input::SnapshotSaved(position) => replica.handle_snapshot_saved(now, position),
+                Input::Drain => replica.drain(now),
+            }
+        }
+    }
+
+    /// Whether the cluster file has taken the replica's seat or address away since its last turn.
+    pub fn check_moved(&mut self) -> bool {
+        let (node, latest) = (self.replica.node(), self.replica.cluster());
+        if Arc::ptr_eq(latest, &self.cluster) {
+            return false;
+        }
+        let before = std::mem::replace(&mut self.cluster, latest.clone());
+        latest.has_moved(node, &before)
+    }
+
+    /// Makes a fault that the replica has granted. Gives the disk's new slowness, if that changes.
+    pub fn inject(&mut self, fault: Fault) -> Option<Duration> {
+        self.span.in_scope(|| tracing::warn!(?fault, "making a fault, as asked"));
+        match fault {
+            Fault::Isolate => self.is_isolated = true,
+            Fault::CutOff(node) => self.cut_off = Some(node),
+            Fault::HoldElections(_) => {}
+            Fault::SlowDisk(ms) => return Some(Duration::from_millis(ms)),
+            Fault::Heal => {
+                (self.is_isolated, self.cut_off) = (false, None);
+                return Some(Duration::ZERO);
+            }
+        }
+        None
+    }
+
+    /// Whether a fault drops all its traffic with `peer`.
+    pub fn is_cut_from(&self, peer: Node) -> bool {
+        (self.is_isolated && peer.shard == self.replica.node().shard) || self.cut_off == Some(peer)
+    }
+}
+
+impl Input {
+    fn call(&self) -> Option<&Call> {
+        if let Self::Call(_, call) = self { Some(call) } else { None }
+    }
+}
+
+/// Runs a replica's code, so that a panic ends that replica and not its neighbours.
+pub(crate) fn contained(work: impl FnOnce()) -> Result<(), Stop> {
+    panic::catch_unwind(AssertUnwindSafe(work)).map_err(|panic| Stop::Failed(message(&*panic)))
+}
+
+fn message(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("it panicked").into()
+}
