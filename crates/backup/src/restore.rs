@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use tollgate_consensus::Position;
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::Backup;
 
@@ -32,17 +32,12 @@ impl Backup {
         Ok(())
     }
 
-    /// Formats `dir` as the data folder of one replica of `cluster`.
-    pub fn restore(&self, cluster: &Cluster, node: Node, dir: &Path) -> Result<()> {
+    /// Formats `dir` as the data folder of one server of `cluster`.
+    pub fn restore(&self, cluster: &Cluster, server: &ServerId, dir: &Path) -> Result<()> {
         self.check_heir(cluster)?;
-        let books = self.books(node.shard)?;
-        let mut unreadable = Ok(());
-        let events = (self.events(node.shard)?)
-            .map_while(|event| event.map_err(|error| unreadable = Err(error)).ok());
-        let founded =
-            tollgate_storage::found_from(dir, cluster, node, self.start(), &books, events);
-        unreadable?;
-        founded.with_context(|| format!("cannot restore replica {node} to {}", dir.display()))
+        let source = |node: Node| anyhow::Ok((self.books(node.shard)?, self.events(node.shard)?));
+        tollgate_storage::found_from(dir, cluster, server, self.start(), source)
+            .with_context(|| format!("cannot restore {server} to {}", dir.display()))
     }
 
     /// Where every restored log starts. It is past index 0, so that a replica that was left out is

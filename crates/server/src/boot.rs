@@ -10,7 +10,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use tollgate_replica::{Boot, Replica};
 use tollgate_storage::Opened;
 use tollgate_wire::{
-    Cluster,
+    Cluster, ServerId,
     tls::{ReplicaTls, SecretsDir},
 };
 use tracing::info;
@@ -42,8 +42,9 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let tls = tls(options, &cluster)?;
     let stop = stop_flag()?;
 
-    let Opened { books, snapshot, recovered, disk, log, snapshots, archive, folder, .. } =
-        tollgate_storage::open(dir, &cluster, node)
+    let (Opened { books, snapshot, recovered, disk, snapshots, archive, folder, .. }, log) =
+        tollgate_storage::open(dir, &cluster, &ServerId::Replica(node))
+            .and_then(|(store, log)| Ok((store.open_replica(&cluster, node)?, log)))
             .with_context(|| format!("cannot run replica {node} in {}", dir.display()))?;
     saved_cluster.save(&cluster)?;
     // Only now, so that until we can answer, callers are refused and try another replica.
@@ -63,7 +64,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
         replica,
         output: Default::default(),
         network,
-        log: LogWriter::new(log, slow_sync, waker.clone())?,
+        log: LogWriter::new((node, log), slow_sync, waker.clone())?,
         snapshots: SnapshotWriter::new(snapshots, waker)?,
         folder,
         saved_cluster,

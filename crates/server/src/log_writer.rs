@@ -20,6 +20,7 @@ use std::{
 
 use mio::Waker;
 use tollgate_consensus::Write;
+use tollgate_wire::Node;
 
 /// Writes waiting for the thread. Its followers let a leader commit without its own disk, so they
 /// can pile up; at this many the main thread waits too, and the shard elects another leader.
@@ -33,9 +34,10 @@ pub trait Log: Send + 'static {
     fn append(&mut self, writes: &[Write]) -> io::Result<()>;
 }
 
-impl Log for tollgate_storage::Log {
+impl Log for (Node, tollgate_storage::Log) {
     fn append(&mut self, writes: &[Write]) -> io::Result<()> {
-        self.append(writes)
+        let (node, log) = self;
+        log.append(&writes.iter().map(|write| (*node, write.clone())).collect::<Vec<_>>())
     }
 }
 

@@ -22,8 +22,8 @@ use tollgate_ledger::{
     Amount, Archive, Event, Fact, Kind, Mark, MemoryArchive, Op, Step, Transfer, TransferId,
     WalletId,
 };
-use tollgate_storage::{DiskArchive, Opened};
-use tollgate_wire::Node;
+use tollgate_storage::{DiskArchive, Log, Opened};
+use tollgate_wire::{Node, ServerId};
 use uuid::Builder;
 
 const CLUSTER: &str = "id = 'bench'
@@ -31,6 +31,7 @@ const CLUSTER: &str = "id = 'bench'
     machines = [{ name = 'm', host = '127.0.0.1', zone = 'z', gateway_port = 1 }]
     shards = [{ seats = [{ machine = 'm', port = 2 }] }]";
 const NODE: Node = Node { shard: 0, seat: 0 };
+const SERVER: ServerId = ServerId::Replica(NODE);
 const START_MS: u64 = 1_800_000_000_000;
 /// Transfers are timed, and paced, this many at a time.
 const STRIDE: u64 = 100;
@@ -73,7 +74,7 @@ enum Keys {
 
 fn main() -> Result {
     let (bench, root) = (Bench::parse(), tempfile::tempdir()?);
-    tollgate_storage::found(root.path(), &CLUSTER.parse()?, NODE)?;
+    tollgate_storage::found(root.path(), &CLUSTER.parse()?, &SERVER)?;
     match bench {
         Bench::Log { entries, bytes, wallets } => {
             log(root.path(), entries, bytes, wallets)?;
@@ -86,15 +87,16 @@ fn main() -> Result {
     }
 }
 
-fn open(dir: &Path) -> Result<Opened<DiskArchive>> {
+fn open(dir: &Path) -> Result<(Opened<DiskArchive>, Log)> {
     let began = Instant::now();
-    let opened = tollgate_storage::open(dir, &CLUSTER.parse()?, NODE)?;
+    let (store, log) = tollgate_storage::open(dir, &CLUSTER.parse()?, &SERVER)?;
+    let opened = store.open_replica(&CLUSTER.parse()?, NODE)?;
     println!("opened in {:.1?}", began.elapsed());
-    Ok(opened)
+    Ok((opened, log))
 }
 
 fn log(dir: &Path, entries: u64, bytes: usize, wallets: u64) -> Result {
-    let Opened { mut log, mut snapshots, mut books, .. } = open(dir)?;
+    let (Opened { mut snapshots, mut books, .. }, mut log) = open(dir)?;
     let opening = Op::Open((1..=wallets).filter_map(|it| WalletId::new(it << 30)).collect());
     books.apply(&opening, 0, &mut MemoryArchive::default())?;
     let (running, finished) = mpsc::channel::<()>();
@@ -111,7 +113,7 @@ fn log(dir: &Path, entries: u64, bytes: usize, wallets: u64) -> Result {
         let write = Write { number: index, records: vec![Record::Entry(entry)] };
         due += Duration::from_millis(1);
         thread::sleep(due.saturating_duration_since(Instant::now()));
-        log.append(&[write])?;
+        log.append(&[(NODE, write)])?;
         times.0 += due.elapsed().as_nanos() as u64;
     }
     drop((log, running));
@@ -121,7 +123,7 @@ fn log(dir: &Path, entries: u64, bytes: usize, wallets: u64) -> Result {
 }
 
 fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Result {
-    let (mut archive, mut times) = (open(dir)?.archive, Times::new());
+    let (mut archive, mut times) = (open(dir)?.0.archive, Times::new());
     let (began, mut making, mut behind) = (Instant::now(), Duration::ZERO, 0);
     for first in (1..=transfers).step_by(STRIDE as usize) {
         let due = rate.map_or(0.0, |rate| first as f64 / rate as f64);
@@ -152,7 +154,7 @@ fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Re
 }
 
 fn read_archive(dir: &Path, keys: Keys) -> Result {
-    let (archive, mut times) = (open(dir)?.archive, Times::new());
+    let (archive, mut times) = (open(dir)?.0.archive, Times::new());
     let mut rng = SmallRng::seed_from_u64(0);
     for _ in 0..50_000 {
         let expected = event(rng.random_range(1..=archive.last()), keys);

@@ -11,6 +11,13 @@ pub enum Error {
     #[error("the data folder belongs to {found}, not to {wanted}; use another folder")]
     Foreign { found: String, wanted: String },
     #[error(
+        "the data folder belongs to {found}, and cannot be run as {wanted}; a machine runs one server \
+         for all its replicas or one for each, so start it as before, or move its seats away first"
+    )]
+    Layout { found: String, wanted: String },
+    #[error("replica {0} is still open in this process")]
+    StillOpen(String),
+    #[error(
         "the data folder has format {found} and this program reads format {wanted}; \
          run the version that wrote it"
     )]
@@ -24,7 +31,7 @@ pub enum Error {
          start it once with --found if the cluster is new, and otherwise restore a backup"
     )]
     Empty,
-    /// [`open`](crate::open) returns this only if the shard has no other replica.
+    /// Opening returns this only if shards have no other replica.
     #[error(
         "the data folder is damaged: {0}; unless the shard has other replicas, restore a backup"
     )]

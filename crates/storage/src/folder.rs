@@ -1,82 +1,113 @@
-//! A data folder on a real disk.
+//! A server's folder on a real disk.
 
-use std::{io, path::Path, sync::Arc};
+use std::{io, iter, path::Path, sync::Arc, thread};
 
 use tollgate_consensus::Position;
 use tollgate_ledger::{Archive, Books, Event};
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
-    DiskArchive, FolderState, Opened,
+    DiskArchive, Error, FolderState, Log, Store,
     error::{Result, damaged},
     files::{Files, RealFiles},
-    recovery::{self, ARCHIVE, DAMAGED},
+    recovery::{ARCHIVE, DAMAGED},
+    store::{self, Founding},
 };
 
-/// A handle on an open folder. The folder stays locked while anything that came from it lives.
+/// Formatting waits for syncs, which a disk does better many at a time.
+const FOUNDING_THREADS_MAX: usize = 16;
+
+/// A handle on one replica's folder.
 #[derive(Clone)]
 pub struct Folder(pub(crate) Arc<dyn Files>);
 
 impl Folder {
-    /// Makes the next start discard everything and rebuild it from peers. Stop after this.
+    /// Makes the replica's next opening discard all that is its own, and rebuild it from peers. Stop
+    /// the replica after this. The server's other replicas lose nothing.
     pub fn mark_damaged(&self, why: &str) -> io::Result<()> {
-        let mut marker = self.0.open(DAMAGED)?;
-        // The name is the mark. On a full disk there may be no room for the reason.
-        let _ = marker.write_at(0, why.as_bytes()).and_then(|()| marker.sync());
+        self.mark(DAMAGED, why)
+    }
+
+    /// Creates a marker durably. One that exists keeps its reason.
+    pub(crate) fn mark(&self, name: &str, why: &str) -> io::Result<()> {
+        if self.0.read(name)?.is_none() {
+            let mut marker = self.0.open(name)?;
+            // The name is the mark. On a full disk there may be no room for the reason.
+            let _ = marker.write_at(0, why.as_bytes()).and_then(|()| marker.sync());
+        }
         self.0.sync_names()
     }
 }
 
-/// Tells how far `dir` has been used.
+/// Tells how far a server's folder has been used.
 pub fn inspect(dir: &Path) -> Result<FolderState> {
-    if dir.try_exists()? {
-        recovery::inspect(&RealFiles::lock(dir)?)
-    } else {
-        Ok(FolderState::Empty)
-    }
+    if dir.try_exists()? { store::inspect(&RealFiles::lock(dir)?) } else { Ok(FolderState::Empty) }
 }
 
-/// Formats `dir` for a new cluster's first start.
-pub fn found(dir: &Path, cluster: &Cluster, node: Node) -> Result<()> {
-    let books = Books::new(node.shard, cluster.shard_count());
-    found_from(dir, cluster, node, Position::default(), &books, [])
+/// Formats `dir` for a new cluster's first start, with every replica that `server` runs.
+pub fn found(dir: &Path, cluster: &Cluster, server: &ServerId) -> Result<()> {
+    let empty = |node: Node| Ok((Books::new(node.shard, cluster.shard_count()), iter::empty()));
+    found_from(dir, cluster, server, Position::default(), empty)
 }
 
-/// Formats `dir` for the first start of a cluster that begins with `books` and the `events` that they keep.
+/// Formats `dir` for the first start of a cluster that does not begin empty. `source` gives one
+/// replica's books and the events that they keep, and is called from a few threads at once.
 ///
 /// Unless the books are empty, `position` must be past index 0: a peer with an empty disk would
 /// otherwise be sent the log alone.
-pub fn found_from(
+pub fn found_from<E: From<Error> + Send, I: IntoIterator<Item = Result<Event, E>>>(
     dir: &Path,
     cluster: &Cluster,
-    node: Node,
+    server: &ServerId,
     position: Position,
-    books: &Books,
-    events: impl IntoIterator<Item = Event>,
-) -> Result<()> {
-    let folder = Folder(Arc::new(RealFiles::lock(dir)?));
-    recovery::found(&folder, cluster, node, position, books, || {
-        if books.last_event() == 0 {
-            return Ok(());
-        }
-        let mut archive = DiskArchive::open(&dir.join(ARCHIVE), folder.clone())?;
-        if let forgotten @ 1.. = books.horizon().forgotten() {
-            archive.skip_to(forgotten + 1);
-        }
-        events.into_iter().for_each(|event| archive.append(event));
-        if archive.last() != books.last_event() {
-            return damaged("the events given are not those of the books");
-        }
-        archive.handle().make_durable(archive.last());
-        Ok(())
-    })
+    source: impl Fn(Node) -> Result<(Books, I), E> + Sync,
+) -> Result<(), E> {
+    let founding = Founding::begin(Arc::new(RealFiles::lock(dir)?), cluster, server, position)?;
+    let add = |&node: &Node| {
+        let (books, events) = source(node)?;
+        founding
+            .add(node, &books, |name, folder| fill_archive(&dir.join(name), folder, &books, events))
+    };
+    let nodes = server.nodes(cluster);
+    thread::scope(|scope| {
+        let shares = nodes.chunks(nodes.len().div_ceil(FOUNDING_THREADS_MAX).max(1));
+        let threads: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().try_for_each(add))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("formatting panicked"))
+    })?;
+    Ok(founding.finish()?)
 }
 
-/// Locks `dir`, creating it if need be, and reads it back.
-pub fn open(dir: &Path, cluster: &Cluster, node: Node) -> Result<Opened<DiskArchive>> {
-    let folder = Folder(Arc::new(RealFiles::lock(dir)?));
-    let open_archive = || DiskArchive::open(&dir.join(ARCHIVE), folder.clone());
-    let mut opened = recovery::open(&folder, cluster, node, open_archive)?;
-    opened.snapshots.archive = Some(opened.archive.handle());
-    Ok(opened)
+fn fill_archive<E: From<Error>>(
+    dir: &Path,
+    folder: &Folder,
+    books: &Books,
+    events: impl IntoIterator<Item = Result<Event, E>>,
+) -> Result<(), E> {
+    if books.last_event() == 0 {
+        return Ok(());
+    }
+    let mut archive = DiskArchive::open(&dir.join(ARCHIVE), folder.clone())?;
+    if let forgotten @ 1.. = books.horizon().forgotten() {
+        archive.skip_to(forgotten + 1);
+    }
+    for event in events {
+        archive.append(event?);
+    }
+    if archive.last() != books.last_event() {
+        return Ok(damaged("the events given are not those of the books")?);
+    }
+    archive.handle().make_durable(archive.last());
+    Ok(())
+}
+
+/// Locks a server's folder, creating it if need be, and reads its log.
+pub fn open(dir: &Path, cluster: &Cluster, server: &ServerId) -> Result<(Store, Log)> {
+    let (files, dir) = (Arc::new(RealFiles::lock(dir)?), dir.to_owned());
+    let open_archive = move |name: &str, folder: &Folder| {
+        let archive = DiskArchive::open(&dir.join(name).join(ARCHIVE), folder.clone())?;
+        let handle = archive.handle();
+        Ok((archive, Some(handle)))
+    };
+    Store::open(files, cluster, server, Box::new(open_archive))
 }

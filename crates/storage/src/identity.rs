@@ -1,12 +1,13 @@
 //! Whose folder this is, as a few lines that a person can read.
 //!
 //! The last line is a checksum of the others, in every format version, so that a flipped bit is
-//! told apart from another replica's folder. The file is written once, which gives it a second
-//! use: the log records its inode and change time, and no copy can reproduce those.
+//! told apart from another's folder. A server has such a file, and so has each of its replicas.
+//! A replica's is written once, which gives it a second use: the log records its inode and change
+//! time, and no copy can reproduce those.
 
 use std::io;
 
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Node, ServerId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -17,10 +18,12 @@ use crate::{
 };
 
 pub(crate) const IDENTITY: &str = "identity";
+pub(crate) const SERVER: &str = "server";
 
 /// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = 5;
 const TITLE: &str = "Tollgate data folder, format ";
+const SHARED: &str = "the shared server of machine ";
 
 pub(crate) struct Identity {
     owner: String,
@@ -33,19 +36,31 @@ impl Identity {
         Ok(Self { owner: format!("replica {node} (generation {generation}) of cluster {id:?}") })
     }
 
-    pub fn write(&self, files: &dyn Files) -> io::Result<()> {
-        let mut draft = Draft::new(files, IDENTITY)?;
+    /// A server of one replica has that replica's identity.
+    pub fn of_server(cluster: &Cluster, server: &ServerId) -> Result<Self> {
+        match server {
+            ServerId::Replica(node) => Self::new(cluster, *node),
+            ServerId::Machine(name) => {
+                Ok(Self { owner: format!("{SHARED}{name:?} of cluster {:?}", cluster.id) })
+            }
+        }
+    }
+
+    pub fn write(&self, files: &dyn Files, name: &str) -> io::Result<()> {
+        let mut draft = Draft::new(files, name)?;
         draft.push(signed(&format!("{TITLE}{FORMAT}\n{}", self.owner)).as_bytes())?;
         draft.publish()
     }
 
-    /// Whether `file` names this replica, in this program's format.
+    /// Whether `file` names this owner, in this program's format.
     pub fn check(&self, file: &[u8]) -> Result<()> {
         let Some((found, owner)) = parse(file) else {
             return damaged("the identity fails its checksum");
         };
         if found != FORMAT.to_string() {
             Err(Error::Format { found: found.into(), wanted: FORMAT })
+        } else if owner.starts_with(SHARED) != self.owner.starts_with(SHARED) {
+            Err(Error::Layout { found: owner.into(), wanted: self.owner.clone() })
         } else if owner != self.owner {
             Err(Error::Foreign { found: owner.into(), wanted: self.owner.clone() })
         } else {

@@ -1,18 +1,24 @@
-//! One replica's data folder: its log, its snapshot and its archive.
+//! A server's data folder: one log for all its replicas, and a snapshot and an archive for each.
 //!
-//! [`found`] formats a folder for a cluster's first start. [`open`] reads it back, and says how far
-//! it can be believed: a crash at any moment leaves it `Intact`, a restored copy shows as `Copied`,
-//! and one that is empty or damaged as `Lost`. Of what `open` returns, the [`Log`] belongs on a
-//! thread that may wait for the disk, [`Snapshots`] on another, and the [`DiskArchive`] with the books.
+//! [`found`] formats a folder for a cluster's first start. [`open`] reads its log, and
+//! [`Store::open_replica`] reads one replica back and says how far it can be believed: a crash at any
+//! moment leaves it `Intact`, a restored copy shows as `Copied`, and one that is empty or damaged as
+//! `Lost`. The [`Log`] belongs on a thread that may wait for the disk, [`Snapshots`] on another, and
+//! each [`DiskArchive`] with its books.
 //!
 //! ```text
-//! identity       whose folder this is
-//! log-00000001   segments of the log
-//! snapshot       the books at one position of the log
-//! archive/       the events, and an index from IDs to them
-//! damaged        if present: why the next start must discard all of the above
-//! aside/         what was last discarded, for a post-mortem
+//! server           whose folder this is, and so which layout it has
+//! log-00000001     segments of the log
+//! aside/           the log that was last discarded, for a post-mortem
+//! 7.2/             one replica. After its seat has moved once, it is `7.2-g1`
+//!     identity     whose folder this is
+//!     snapshot     the books at one position of the log
+//!     archive/     the events, and an index from IDs to them
+//!     damaged      if present: why the next opening must discard all that is this replica's
+//!     aside/       what was last discarded
 //! ```
+//!
+//! A server of one replica keeps that replica's files beside the log.
 //!
 //! [`MemoryDisk`] runs the same code on a disk in memory that crashes and rots on demand.
 
@@ -26,6 +32,7 @@ mod log;
 mod recovery;
 mod simulated;
 mod snapshot;
+mod store;
 #[cfg(test)]
 mod tests;
 mod whole;
@@ -36,5 +43,6 @@ pub use error::Error;
 pub use files::MemoryDisk;
 pub use folder::{Folder, found, found_from, inspect, open};
 pub use log::Log;
-pub use recovery::{FolderState, Opened};
+pub use recovery::Opened;
 pub use snapshot::Snapshots;
+pub use store::{FolderState, Store};

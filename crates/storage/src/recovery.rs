@@ -1,24 +1,25 @@
-//! Founding a folder, and deciding what to believe of one.
+//! Founding one replica's folder, and deciding what to believe of one.
 //!
-//! The log continues the snapshot, and the snapshot relies on the archive. So each is made durable
-//! before the one that depends on it, and damage to one discards it with its dependents. The log
-//! goes in every case, and a folder with no log is `Lost` until its next write is synced: the
-//! verdict needs no file of its own.
+//! The replica's records in the log continue its snapshot, and the snapshot relies on the archive. So
+//! each is made durable before the one that depends on it, and damage to one discards it with its
+//! dependents. The records go in every case, and a replica that has none is `Lost` until its next
+//! write is synced: the verdict needs no file of its own.
 //!
-//! Discarding takes several steps, and half a log can look like a whole one. The `damaged` marker
-//! is therefore written first and removed last.
+//! Discarding takes several steps, so the `damaged` marker is written first and removed last.
 
-use tollgate_consensus::{Disk, Position, Record, Recovered};
+use std::sync::Arc;
+
+use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{Archive, Books};
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::Cluster;
 
 use crate::{
-    Error, Folder, Log, Snapshots,
+    ArchiveHandle, Error, Folder, Snapshots,
     background::Pace,
     error::{Result, damaged},
-    files::{ASIDE, Files},
+    files::{ASIDE, Files, Stamp},
     identity::{IDENTITY, Identity},
-    log::{self, Contents},
+    log::{GroupId, SharedLog},
     snapshot::{self, SNAPSHOT},
 };
 
@@ -37,20 +38,18 @@ pub struct Opened<A> {
     pub disk: Disk,
     /// What was found damaged and set aside, if anything.
     pub damage: Option<String>,
-    /// Takes the replica's writes.
-    pub log: Log,
-    /// Takes its snapshots.
+    /// Takes the replica's snapshots.
     pub snapshots: Snapshots,
     /// Holds at least the events of `books`.
     pub archive: A,
-    /// Marks the folder as damaged.
+    /// Marks the replica's folder as damaged.
     pub folder: Folder,
 }
 
-/// The parts of a folder. Each depends on all those after it.
+/// The parts of a replica. Each depends on all those after it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Part {
-    Log,
+    Records,
     Snapshot,
     Archive,
     Identity,
@@ -62,180 +61,165 @@ impl Part {
             IDENTITY => Some(Self::Identity),
             ARCHIVE => Some(Self::Archive),
             SNAPSHOT => Some(Self::Snapshot),
-            _ => log::segment_number(name).map(|_| Self::Log),
+            _ => None,
         }
     }
 }
 
-/// How far a folder has been used, which decides whether it may be founded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum FolderState {
-    /// It holds nothing.
-    Empty,
-    /// Founding it was interrupted, or a replica started on it empty and found no shard to join.
-    Unfounded,
-    /// It was founded, and has not been written since.
-    Founded,
-    /// Its replica has taken part in a shard, or has heard that the shard holds data.
-    Used,
+/// Whether a file of this name is a replica's own.
+pub(crate) fn is_own(name: &str) -> bool {
+    name == DAMAGED || Part::of(name).is_some()
 }
 
-/// Looks at a folder, and changes nothing. Any sign of an earlier life counts as use, damage too.
-pub(crate) fn inspect(files: &dyn Files) -> Result<FolderState> {
+/// Whether a replica's folder shows any sign of an earlier life.
+pub(crate) fn is_used(files: &dyn Files) -> Result<bool> {
     let names = files.list()?;
     if names.iter().any(|name| name == DAMAGED || name == ASIDE) {
-        return Ok(FolderState::Used);
-    } else if !names.iter().any(|name| Part::of(name).is_some()) {
-        return Ok(FolderState::Empty);
+        return Ok(true);
     }
-    let is_at_start = match files.read(SNAPSHOT)? {
-        Some(bytes) => snapshot::decode(&bytes).is_some_and(|(at, _)| at == Position::default()),
-        None => !names.iter().any(|name| name == ARCHIVE),
-    };
-    if !is_at_start {
-        return Ok(FolderState::Used);
-    }
-    let contents = match log::read(files, Position::default()) {
-        Err(Error::Damaged(_)) => return Ok(FolderState::Used),
-        contents => contents?,
-    };
-    let is_blank = |record: &Record| matches!(record, Record::Standing(it) if it.is_blank());
-    Ok(match contents.records.iter().all(is_blank) {
-        true if contents.is_founding() => FolderState::Founded,
-        true => FolderState::Unfounded,
-        false => FolderState::Used,
+    Ok(match files.read(SNAPSHOT)? {
+        Some(bytes) => snapshot::decode(&bytes).is_none_or(|(at, _)| at != Position::default()),
+        None => names.iter().any(|name| name == ARCHIVE),
     })
 }
 
-pub(crate) fn found(
-    folder: &Folder,
-    cluster: &Cluster,
-    node: Node,
-    position: Position,
-    books: &Books,
-    fill_archive: impl FnOnce() -> Result<()>,
-) -> Result<()> {
-    let (files, identity) = (&*folder.0, Identity::new(cluster, node)?);
-    let names = files.list()?;
-    if names.iter().any(|name| name == DAMAGED || Part::of(name).is_some()) {
-        return Err(Error::AlreadyFounded);
-    }
-    identity.write(files)?;
-    fill_archive()?;
-    snapshot::write(files, position, books, Pace::default())?;
-    Ok(Log::found(folder.0.clone(), position)?)
-}
-
-pub(crate) fn open<A: Archive>(
-    folder: &Folder,
-    cluster: &Cluster,
-    node: Node,
-    open_archive: impl Fn() -> Result<A>,
-) -> Result<Opened<A>> {
-    let (files, identity) = (&*folder.0, Identity::new(cluster, node)?);
-    let alone = cluster.seat_count() == 1;
-    if alone && !files.list()?.iter().any(|name| Part::of(name).is_some()) {
-        return Err(Error::Empty);
-    }
-    // A process that was killed may have left names that a power cut would still take back.
-    files.sync_names()?;
-
-    let empty = Books::new(node.shard, cluster.shard_count());
-    let read = || read(files, &identity, &empty, &open_archive);
-    let (parts, damage) = match read() {
-        Err((part, Error::Damaged(why))) if !alone => {
-            tracing::error!("the data folder is damaged, and will be rebuilt from peers: {why}");
-            discard(folder, part, &why)?;
-            (read(), Some(why))
-        }
-        parts => (parts, None),
-    };
-    let Parts { archive, snapshot, books, mut contents } = parts.map_err(|(_, error)| error)?;
-
-    let disk = contents.verdict(files)?;
-    match disk {
-        Disk::Lost if alone => return damaged("the log is missing"),
-        // Repairing the log's tail may wipe out the evidence; a new identity file stays evidence.
-        Disk::Copied => identity.write(files)?,
-        _ => {}
-    }
-    let mut recovered = Recovered::new(disk, snapshot);
-    contents.records.drain(..).for_each(|record| recovered.replay(record));
-    let log = Log::resume(folder.0.clone(), contents)?;
-    let snapshots = Snapshots::new(folder.0.clone(), log.trimmer());
-    let folder = folder.clone();
-    Ok(Opened { books, snapshot, recovered, disk, damage, log, snapshots, archive, folder })
-}
-
-struct Parts<A> {
-    archive: A,
-    snapshot: Position,
-    books: Books,
-    contents: Contents,
-}
-
-/// Reads every part, or says which one failed. A part that is absent is created empty, provided
-/// that nothing which depends on it is present.
-fn read<A: Archive>(
+/// Formats an empty folder, and returns the stamp of its identity file.
+pub(crate) fn found<E: From<Error>>(
     files: &dyn Files,
     identity: &Identity,
-    empty: &Books,
-    open_archive: impl Fn() -> Result<A>,
-) -> Result<Parts<A>, (Part, Error)> {
-    let blame = |part| move |error| (part, error);
-    check_identity(files, identity).map_err(blame(Part::Identity))?;
-    let archive = open_archive().map_err(blame(Part::Archive))?;
-    let (snapshot, books) = read_snapshot(files, empty).map_err(blame(Part::Snapshot))?;
-    if archive.last() < books.last_event() {
-        return damaged("the archive is behind the snapshot").map_err(blame(Part::Archive));
-    }
-    let contents = log::read(files, snapshot).map_err(blame(Part::Log))?;
-    Ok(Parts { archive, snapshot, books, contents })
+    position: Position,
+    books: &Books,
+    fill_archive: impl FnOnce() -> Result<(), E>,
+) -> Result<Stamp, E> {
+    identity.write(files, IDENTITY).map_err(Error::from)?;
+    fill_archive()?;
+    snapshot::write(files, position, books, Pace::default()).map_err(Error::from)?;
+    Ok(files.stamp(IDENTITY).map_err(Error::from)?)
 }
 
-fn check_identity(files: &dyn Files, identity: &Identity) -> Result<()> {
-    match files.read(IDENTITY)? {
-        Some(bytes) => identity.check(&bytes)?,
-        None if has_dependents(files, Part::Identity)? => return damaged("it has no identity"),
-        None => identity.write(files)?,
-    }
-    match files.read(DAMAGED)? {
-        Some(why) => damaged(format!("it was marked so ({})", String::from_utf8_lossy(&why))),
-        None => Ok(()),
-    }
+/// The opening of one replica.
+pub(crate) struct Recovery<'a> {
+    pub folder: &'a Folder,
+    pub log: &'a Arc<SharedLog>,
+    pub id: GroupId,
+    pub cluster: &'a Cluster,
 }
 
-fn read_snapshot(files: &dyn Files, empty: &Books) -> Result<(Position, Books)> {
-    match files.read(SNAPSHOT)? {
-        Some(bytes) => match snapshot::decode(&bytes) {
-            Some((_, books)) if books.shard() != empty.shard() => {
-                damaged("the snapshot is another shard's")
+impl Recovery<'_> {
+    /// `log_damage` says why the whole log was discarded at this start, if it was.
+    pub fn open<A: Archive>(
+        &self,
+        log_damage: Option<&str>,
+        open_archive: impl Fn() -> Result<(A, Option<ArchiveHandle>)>,
+    ) -> Result<Opened<A>> {
+        let (files, node) = (&*self.folder.0, self.id.node);
+        let alone = self.cluster.seat_count() == 1;
+        let is_new = !files.list()?.iter().any(|name| is_own(name));
+        if alone && is_new && !self.log.has_group(self.id) {
+            return Err(Error::Empty);
+        }
+        let mut opened = match self.read(&open_archive) {
+            Err((part, Error::Damaged(why))) if !alone => {
+                tracing::error!("replica {node} is damaged, and will be rebuilt from peers: {why}");
+                self.discard(part, &why)?;
+                let opened = self.read(&open_archive).map_err(|(_, error)| error)?;
+                Opened { damage: Some(why), ..opened }
             }
-            Some(snapshot) => Ok(snapshot),
-            None => damaged("the snapshot fails its checksum"),
-        },
-        None if has_dependents(files, Part::Snapshot)? => damaged("the snapshot is missing"),
-        None => {
-            snapshot::write(files, Position::default(), empty, Pace::default())?;
-            Ok((Position::default(), empty.clone()))
+            opened => opened.map_err(|(_, error)| error)?,
+        };
+        if opened.disk == Disk::Lost && alone {
+            return damaged("the log is missing");
+        } else if opened.disk == Disk::Lost && !is_new {
+            opened.damage = opened.damage.or(log_damage.map(String::from));
+        }
+        Ok(opened)
+    }
+
+    /// Reads every part, or says which one failed. A part that is absent is created empty, provided
+    /// that nothing which depends on it is present.
+    fn read<A: Archive>(
+        &self,
+        open_archive: impl Fn() -> Result<(A, Option<ArchiveHandle>)>,
+    ) -> Result<Opened<A>, (Part, Error)> {
+        let blame = |part| move |error| (part, error);
+        let identity = self.check_identity().map_err(blame(Part::Identity))?;
+        let (archive, handle) = open_archive().map_err(blame(Part::Archive))?;
+        let (snapshot, books) = self.read_snapshot().map_err(blame(Part::Snapshot))?;
+        if archive.last() < books.last_event() {
+            return damaged("the archive is behind the snapshot").map_err(blame(Part::Archive));
+        }
+        let (disk, recovered) =
+            self.read_records(identity, snapshot).map_err(blame(Part::Records))?;
+        let folder = self.folder.clone();
+        let mut snapshots = Snapshots::new(folder.0.clone(), self.log.clone(), self.id);
+        snapshots.archive = handle;
+        Ok(Opened { books, snapshot, recovered, disk, damage: None, snapshots, archive, folder })
+    }
+
+    fn check_identity(&self) -> Result<Stamp> {
+        let (files, identity) = (&*self.folder.0, Identity::new(self.cluster, self.id.node)?);
+        match files.read(IDENTITY)? {
+            Some(bytes) => identity.check(&bytes)?,
+            None if self.has_dependents(Part::Identity)? => return damaged("it has no identity"),
+            None => identity.write(files, IDENTITY)?,
+        }
+        match files.read(DAMAGED)? {
+            Some(why) => damaged(format!("it was marked so ({})", String::from_utf8_lossy(&why))),
+            None => Ok(files.stamp(IDENTITY)?),
         }
     }
-}
 
-fn has_dependents(files: &dyn Files, part: Part) -> Result<bool> {
-    Ok(files.list()?.iter().filter_map(|name| Part::of(name)).any(|other| other < part))
-}
-
-/// Sets `part` aside, with all that depends on it.
-fn discard(folder: &Folder, part: Part, why: &str) -> Result<()> {
-    let files = &*folder.0;
-    let mut names = files.list()?;
-    if !names.iter().any(|name| name == DAMAGED) {
-        folder.mark_damaged(why)?;
+    fn read_snapshot(&self) -> Result<(Position, Books)> {
+        let (files, shard) = (&*self.folder.0, self.id.node.shard);
+        match files.read(SNAPSHOT)? {
+            Some(bytes) => match snapshot::decode(&bytes) {
+                Some((_, books)) if books.shard() != shard => {
+                    damaged("the snapshot is another shard's")
+                }
+                Some(snapshot) => Ok(snapshot),
+                None => damaged("the snapshot fails its checksum"),
+            },
+            None if self.has_dependents(Part::Snapshot)? => damaged("the snapshot is missing"),
+            None => {
+                let empty = Books::new(shard, self.cluster.shard_count());
+                // The identity's name goes first, if a killed process has left it unsynced.
+                files.sync_names()?;
+                snapshot::write(files, Position::default(), &empty, Pace::default())?;
+                Ok((Position::default(), empty))
+            }
+        }
     }
-    names.retain(|name| Part::of(name).is_some_and(|other| other <= part));
-    files.set_aside(&names)?;
-    files.sync_names()?;
-    files.remove(DAMAGED)?;
-    Ok(files.sync_names()?)
+
+    fn read_records(&self, identity: Stamp, snapshot: Position) -> Result<(Disk, Recovered)> {
+        let verdict = self.log.verdict(self.id, identity, snapshot.index);
+        let mut recovered = Recovered::new(verdict.disk, snapshot);
+        self.log.read_group(self.id, snapshot.index, &mut |record| recovered.replay(record))?;
+        // A process that was killed may have left names that a power cut would still take back.
+        // Usually the log shows that it has not, which spares a start one sync for each replica.
+        if !verdict.is_durable {
+            self.folder.0.sync_names()?;
+        }
+        self.log.start_session(self.id, identity, snapshot.index);
+        Ok((verdict.disk, recovered))
+    }
+
+    fn has_dependents(&self, part: Part) -> Result<bool> {
+        let names = self.folder.0.list()?;
+        let has_files = names.iter().filter_map(|name| Part::of(name)).any(|other| other < part);
+        Ok(has_files || self.log.has_group(self.id))
+    }
+
+    /// Sets `part` aside, with all that depends on it.
+    fn discard(&self, part: Part, why: &str) -> Result<()> {
+        let files = &*self.folder.0;
+        let mut names = files.list()?;
+        names.retain(|name| Part::of(name).is_some_and(|other| other <= part));
+        self.folder.mark_damaged(why)?;
+        self.log.retire(self.id);
+        self.log.flush()?;
+        files.set_aside(&names)?;
+        files.sync_names()?;
+        files.remove(DAMAGED)?;
+        Ok(files.sync_names()?)
+    }
 }

@@ -1,51 +1,76 @@
-//! A data folder on a [`MemoryDisk`]: the real identity, log, snapshot and recovery, with a plain
+//! A server's folder on a [`MemoryDisk`]: the real identity, log, snapshot and recovery, with a plain
 //! file standing in for the archive.
 
 use std::{io, sync::Arc};
 
 use tollgate_consensus::Position;
 use tollgate_ledger::{Archive, Books, Event, MemoryArchive};
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
-    Folder, MemoryDisk, Opened,
+    Error, Folder, FolderState, Log, MemoryDisk, Store,
     error::{Result, damaged},
-    files::Files,
-    recovery::{self, ARCHIVE},
+    log::GroupId,
+    recovery::ARCHIVE,
+    store::{self, Founding},
     whole::{Draft, verified},
 };
 
 impl MemoryDisk {
     /// As [`found`](crate::found).
-    pub fn found(&self, cluster: &Cluster, node: Node) -> Result<()> {
-        let books = Books::new(node.shard, cluster.shard_count());
-        self.found_from(cluster, node, Position::default(), &books, &MemoryArchive::default())
+    pub fn found(&self, cluster: &Cluster, server: &ServerId) -> Result<()> {
+        let books = |node: Node| Books::new(node.shard, cluster.shard_count());
+        let empty = |node| (books(node), MemoryArchive::default());
+        self.found_from(cluster, server, Position::default(), empty)
     }
 
     /// As [`found_from`](crate::found_from).
     pub fn found_from(
         &self,
         cluster: &Cluster,
-        node: Node,
+        server: &ServerId,
         position: Position,
-        books: &Books,
-        archive: &MemoryArchive,
+        source: impl Fn(Node) -> (Books, MemoryArchive),
     ) -> Result<()> {
-        let fill_archive = || Ok(self.save_archive(archive)?);
-        recovery::found(&self.folder(), cluster, node, position, books, fill_archive)
+        let founding = Founding::begin(Arc::new(self.clone()), cluster, server, position)?;
+        for node in server.nodes(cluster) {
+            let (books, archive) = source(node);
+            founding
+                .add(node, &books, |_, folder| folder.save_archive(&archive).map_err(Error::Io))?;
+        }
+        founding.finish()
     }
 
-    /// As [`open`](crate::open). The archive is the one last saved.
-    pub fn open(&self, cluster: &Cluster, node: Node) -> Result<Opened<MemoryArchive>> {
-        recovery::open(&self.folder(), cluster, node, || self.load_archive())
+    /// As [`inspect`](crate::inspect).
+    pub fn inspect(&self) -> Result<FolderState> {
+        store::inspect(self)
     }
 
-    /// Makes `archive` durable. Call it before [`Snapshots::save`](crate::Snapshots::save), and at
+    /// As [`open`](crate::open). A replica's archive is the one [last saved](Folder::save_archive).
+    pub fn open(
+        &self,
+        cluster: &Cluster,
+        server: &ServerId,
+    ) -> Result<(Store<MemoryArchive>, Log)> {
+        let open_archive = |_: &str, folder: &Folder| Ok((folder.load_archive()?, None));
+        Store::open(Arc::new(self.clone()), cluster, server, Box::new(open_archive))
+    }
+
+    /// A handle on one replica's folder, to [wipe](Self::wipe), [copy](Self::copy),
+    /// [replace](Self::replace_with_copy_of) or [damage](Self::flip_bit) that alone.
+    pub fn replica_folder(&self, cluster: &Cluster, server: &ServerId, node: Node) -> Self {
+        let id = GroupId::new(cluster, node).expect("the cluster has this replica");
+        self.within(&store::folder_name(server, id))
+    }
+}
+
+impl Folder {
+    /// Makes `archive` durable, on a [`MemoryDisk`]. Call it before [`Snapshots::save`](crate::Snapshots::save), and at
     /// any other time to leave the archive ahead of the snapshot.
     pub fn save_archive(&self, archive: &MemoryArchive) -> io::Result<()> {
         let first = archive.dropped() + 1;
         let events = (first, archive.read(first, usize::MAX));
-        let mut draft = Draft::new(self, ARCHIVE)?;
+        let mut draft = Draft::new(&*self.0, ARCHIVE)?;
         draft.push(&postcard::to_stdvec(&events).expect("events can be encoded"))?;
         draft.push_checksum()?;
         draft.publish()
@@ -53,7 +78,7 @@ impl MemoryDisk {
 
     fn load_archive(&self) -> Result<MemoryArchive> {
         let mut archive = MemoryArchive::default();
-        if let Some(file) = self.read(ARCHIVE)? {
+        if let Some(file) = self.0.read(ARCHIVE)? {
             let Some(Ok((first, events))) =
                 verified(&file).map(postcard::from_bytes::<(u64, Vec<Event>)>)
             else {
@@ -65,9 +90,5 @@ impl MemoryDisk {
             events.into_iter().for_each(|event| archive.append(event));
         }
         Ok(archive)
-    }
-
-    fn folder(&self) -> Folder {
-        Folder(Arc::new(self.clone()))
     }
 }

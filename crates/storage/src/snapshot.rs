@@ -9,7 +9,7 @@ use crate::{
     ArchiveHandle,
     background::Pace,
     files::Files,
-    log::Trimmer,
+    log::{GroupId, SharedLog},
     whole::{Draft, verified},
 };
 
@@ -18,14 +18,15 @@ pub(crate) const SNAPSHOT: &str = "snapshot";
 /// Saves snapshots. It takes its time, so give it a thread of its own.
 pub struct Snapshots {
     files: Arc<dyn Files>,
-    trimmer: Trimmer,
+    log: Arc<SharedLog>,
+    group: GroupId,
     begun_at: Instant,
     pub(crate) archive: Option<ArchiveHandle>,
 }
 
 impl Snapshots {
-    pub(crate) fn new(files: Arc<dyn Files>, trimmer: Trimmer) -> Self {
-        Self { files, trimmer, begun_at: Instant::now(), archive: None }
+    pub(crate) fn new(files: Arc<dyn Files>, log: Arc<SharedLog>, group: GroupId) -> Self {
+        Self { files, log, group, begun_at: Instant::now(), archive: None }
     }
 
     /// Makes the next save take no rests, for a snapshot that the replica is waiting for.
@@ -42,7 +43,8 @@ impl Snapshots {
         }
         write(&*self.files, position, books, pace)?;
         self.archive.iter().for_each(|archive| archive.forget(books.horizon()));
-        self.trimmer.trim(&*self.files, position.index)
+        self.log.note_snapshot(self.group, position.index);
+        self.log.remove_dead_segments()
     }
 }
 

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tollgate_local::{Folder, placement::nodes_on, read_cluster};
 use tollgate_storage::FolderState;
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::exit::Exit;
 
@@ -66,7 +66,7 @@ fn found(dir: &Path, cluster: &Cluster, node: Node) -> Result<()> {
     if tollgate_storage::inspect(dir)? == FolderState::Unfounded {
         fs::remove_dir_all(dir)?;
     }
-    Ok(tollgate_storage::found(dir, cluster, node)?)
+    Ok(tollgate_storage::found(dir, cluster, &ServerId::Replica(node))?)
 }
 
 /// Formats each of `nodes`.

@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement, read_cluster, write_cluster};
-use tollgate_wire::{Cluster, Machine};
+use tollgate_wire::{Cluster, Machine, Node, ServerId};
 
 use super::{dev::paced, found::in_parallel};
 use crate::{exit::Exit, output::counted};
@@ -68,7 +68,10 @@ fn restore(backup: &Backup, cluster: &Cluster, machine: &str, folder: &Folder) -
         ensure!(!path.exists(), "{} exists; restore into a new --dir", path.display());
     }
     let nodes = placement::nodes_on(cluster, machine);
-    in_parallel(&nodes, |&node| backup.restore(cluster, node, &folder.replica(cluster, node)))
+    let restore = |&node: &Node| {
+        backup.restore(cluster, &ServerId::Replica(node), &folder.replica(cluster, node))
+    };
+    in_parallel(&nodes, restore)
         // So that it can be tried again. It was not there before, so all that is in it is ours.
         .inspect_err(|_| _ = fs::remove_dir_all(folder.replicas()))?;
     // The cluster file comes last, so a folder that has one is whole.

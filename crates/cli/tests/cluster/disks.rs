@@ -12,7 +12,7 @@ use std::{
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tollgate_ledger::Tier;
 use tollgate_local::{State, read_cluster};
-use tollgate_wire::{Node, Reply, Request, Trouble};
+use tollgate_wire::{Node, Reply, Request, ServerId, Trouble};
 
 use crate::harness::{BINARY, Dev, Load, copy_folder, files_in, until};
 
@@ -63,7 +63,8 @@ fn largest_of_archive(dir: &Path) -> PathBuf {
     // A kill can leave a table that is half written or has just been merged. Harming one is no
     // damage, since the archive does not list it. Opening the folder removes those.
     let cluster = read_cluster(&dir.join("cluster.toml")).unwrap();
-    drop(tollgate_storage::open(dir, &cluster, VICTIM).unwrap());
+    let (store, _log) = tollgate_storage::open(dir, &cluster, &ServerId::Replica(VICTIM)).unwrap();
+    drop(store.open_replica(&cluster, VICTIM).unwrap());
     files_in(&dir.join("archive"))
         .into_iter()
         .max_by_key(|file| file.metadata().unwrap().len())

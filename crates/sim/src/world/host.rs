@@ -9,7 +9,7 @@ use tollgate_consensus::Disk;
 use tollgate_ledger::MemoryArchive;
 use tollgate_replica::{Boot, Replica};
 use tollgate_storage::{Error, MemoryDisk};
-use tollgate_wire::{Cluster, Introduction, Node};
+use tollgate_wire::{Cluster, Introduction, Node, ServerId};
 
 use super::{
     Event, Moment, Stop, World,
@@ -223,7 +223,9 @@ impl World {
         }
         host.powered = true;
         host.disk.set_full(self.now < host.full_until);
-        let opened = match host.disk.open(&host.cluster, host.node) {
+        let opened = (host.disk.open(&host.cluster, &ServerId::Replica(host.node)))
+            .and_then(|(store, log)| Ok((store.open_replica(&host.cluster, host.node)?, log)));
+        let (opened, log) = match opened {
             Ok(opened) => opened,
             Err(Error::Io(_)) => return self.stop(id, Stop::Kill, RESTART_AFTER),
             Err(error) => return self.oracle.fail("P12", format!("{host} cannot start: {error}")),
@@ -245,7 +247,7 @@ impl World {
             Ok(replica) => {
                 let replica = replica.with_limits(self.shape.limits);
                 host.process =
-                    Some(Process::new(replica, opened.log, opened.snapshots, opened.folder));
+                    Some(Process::new(host.node, replica, log, opened.snapshots, opened.folder));
                 host.starts += 1;
                 self.take_turn(id);
             }

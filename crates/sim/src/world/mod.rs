@@ -17,7 +17,7 @@ use std::{collections::VecDeque, time::Instant};
 use strum::EnumIter;
 use tollgate_consensus::Limits;
 use tollgate_ledger::{ShardId, WalletId};
-use tollgate_wire::{Cluster, Machine, Node, Placement, ReplicaStatus, Settings, Shard};
+use tollgate_wire::{Cluster, Machine, Node, Placement, ReplicaStatus, ServerId, Settings, Shard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::{
@@ -153,8 +153,9 @@ impl World {
         for node in world.cluster.nodes() {
             let id = world.add_host(node, world.cluster.clone());
             let (position, books, archive) = world.oracle.foundation(node.shard);
+            let (server, source) = (ServerId::Replica(node), |_| (books.clone(), archive.clone()));
             let founded =
-                world.hosts[id].disk.found_from(&world.cluster, node, position, books, archive);
+                world.hosts[id].disk.found_from(&world.cluster, &server, position, source);
             founded.expect("a new disk can be formatted");
         }
         world

@@ -5,7 +5,7 @@ use std::{io, mem, time::Instant};
 use tollgate_consensus::{Position, Record, Write};
 use tollgate_ledger::{MemoryArchive, Status};
 use tollgate_replica::{Output, PeerMessage, Replica, Session, Snapshot};
-use tollgate_storage::{Folder, Log, MemoryDisk, Snapshots};
+use tollgate_storage::{Folder, Log, Snapshots};
 use tollgate_wire::{Call, Cluster, Introduction, Node, Recognition, Reply, Request, Role, frame};
 
 use super::{
@@ -47,6 +47,7 @@ pub(super) enum ProcessEvent {
 
 pub(super) struct Process {
     pub replica: Replica<MemoryArchive>,
+    node: Node,
     log: Log,
     snapshots: Snapshots,
     folder: Folder,
@@ -67,6 +68,7 @@ pub(super) struct Process {
 
 impl Process {
     pub fn new(
+        node: Node,
         replica: Replica<MemoryArchive>,
         log: Log,
         snapshots: Snapshots,
@@ -75,6 +77,7 @@ impl Process {
         Self {
             cluster_digest: replica.cluster_digest(),
             replica,
+            node,
             log,
             snapshots,
             folder,
@@ -95,17 +98,22 @@ impl Process {
     }
 
     /// Gets as far with the disk's work under way as the disk allows, and tells nobody.
-    pub fn abandon(mut self, disk: &MemoryDisk, snapshot_first: bool) {
+    pub fn abandon(mut self, snapshot_first: bool) {
         if snapshot_first {
-            let _ = self.save_snapshot(disk);
+            let _ = self.save_snapshot();
         }
-        let _ = self.log.append(&self.syncing);
-        let _ = self.save_snapshot(disk);
+        let writes = mem::take(&mut self.syncing);
+        let _ = self.append(&writes);
+        let _ = self.save_snapshot();
     }
 
-    fn save_snapshot(&mut self, disk: &MemoryDisk) -> io::Result<Option<Position>> {
+    fn append(&mut self, writes: &[Write]) -> io::Result<()> {
+        self.log.append(&writes.iter().map(|write| (self.node, write.clone())).collect::<Vec<_>>())
+    }
+
+    fn save_snapshot(&mut self) -> io::Result<Option<Position>> {
         let Some(Snapshot { position, books }) = self.saving.take() else { return Ok(None) };
-        disk.save_archive(self.replica.archive())?;
+        self.folder.save_archive(self.replica.archive())?;
         self.snapshots.save(position, &books)?;
         self.replica.archive_mut().forget(books.horizon());
         Ok(Some(position))
@@ -149,14 +157,14 @@ impl World {
             },
             ProcessEvent::Synced => {
                 let writes = mem::take(&mut process.syncing);
-                if process.log.append(&writes).is_err() {
+                if process.append(&writes).is_err() {
                     return self.disk_failed(id);
                 }
                 self.oracle.synced(host.node, &writes);
                 self.begin_sync(id);
                 self.deliver(id, Input::Synced(writes.last().expect("no sync is empty").number));
             }
-            ProcessEvent::SnapshotSaved => match process.save_snapshot(&host.disk) {
+            ProcessEvent::SnapshotSaved => match process.save_snapshot() {
                 Ok(saved) => self.deliver(id, Input::SnapshotSaved(saved.expect("one was begun"))),
                 Err(_) => self.disk_failed(id),
             },

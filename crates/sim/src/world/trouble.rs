@@ -77,7 +77,7 @@ impl World {
         let was_running = host.process.is_some();
         if let Some(process) = host.process.take() {
             host.disk.fail_after(self.dice.scale(1..DISK_STEPS_MAX) - 1);
-            process.abandon(&host.disk, self.dice.chance(0.5));
+            process.abandon(self.dice.chance(0.5));
         }
         (host.powered, host.failing) = (how == Stop::Kill, false);
         match how {

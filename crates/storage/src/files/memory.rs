@@ -9,15 +9,19 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 
-use super::{ASIDE, File, Files, SECTOR_BYTES, Stamp};
+use super::{ASIDE, File, Files, Reader, SECTOR_BYTES, Stamp};
 use crate::background::Pace;
 
 /// Tiny, so that short simulations cross many segments.
 const SEGMENT_BYTES: RangeInclusive<u64> = 2 << 10..=16 << 10;
 
-/// One replica's disk, in memory. Clones are handles on the same disk. The default is empty.
+/// One server's disk, in memory. Clones are handles on the same disk. The default is empty.
 #[derive(Clone, Debug, Default)]
-pub struct MemoryDisk(Arc<Mutex<State>>);
+pub struct MemoryDisk {
+    state: Arc<Mutex<State>>,
+    /// The folder whose files this handle names. It is empty, or ends with a slash.
+    prefix: String,
+}
 
 #[derive(Clone, Debug, Default)]
 struct State {
@@ -28,6 +32,8 @@ struct State {
     clock: u64,
     /// How much of that time has passed in chores, which a real disk runs in the background.
     chore_clock: u64,
+    /// How many syncs there have been, of files and of names.
+    syncs: u64,
     full: bool,
     /// How many more changes and syncs succeed.
     steps_left: Option<u64>,
@@ -56,6 +62,11 @@ impl MemoryDisk {
         state.clock - state.chore_clock
     }
 
+    /// Counts the syncs of files and of names.
+    pub fn syncs(&self) -> u64 {
+        self.state().syncs
+    }
+
     /// While it is full, no file can be created or grow.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
@@ -80,7 +91,7 @@ impl MemoryDisk {
                 None => state.names.remove(&name),
             };
         }
-        state.settle_names();
+        state.settle_names(|_| true);
         state.inodes.values_mut().for_each(|inode| inode.crash(&mut lose));
         state.steps_left = None;
     }
@@ -89,7 +100,8 @@ impl MemoryDisk {
     pub fn flip_bit(&self, seed: u64) -> Option<String> {
         let (state, rng) = (&mut *self.state(), &mut SmallRng::seed_from_u64(seed));
         let live = state.names.iter().filter(|(name, inode)| {
-            !name.starts_with(ASIDE) && !state.inodes[inode].bytes.is_empty()
+            let is_aside = name.split('/').any(|part| part == ASIDE);
+            name.starts_with(&self.prefix) && !is_aside && !state.inodes[inode].bytes.is_empty()
         });
         let (name, inode) = *live.collect::<Vec<_>>().choose(rng)?;
         let bytes = &mut state.inodes.get_mut(inode)?.bytes;
@@ -100,25 +112,52 @@ impl MemoryDisk {
 
     /// Another disk with copies of this one's files, as `cp -a` would make.
     pub fn copy(&self) -> Self {
-        let original = self.state();
-        let mut copy = State { clock: original.clock, ..State::default() };
+        let copy = Self::with(State { clock: self.state().clock, ..State::default() });
+        copy.replace_with_copy_of(self);
+        copy
+    }
+
+    /// Replaces all that is in this folder with copies of what is in `other`, as `rm` and `cp -a` would.
+    pub fn replace_with_copy_of(&self, other: &Self) {
+        let original = other.state().clone();
+        let mut state = self.state();
+        state.names.retain(|name, _| !name.starts_with(&self.prefix));
         for (name, inode) in &original.names {
-            let (number, bytes) = (copy.create(name), &original.inodes[inode].bytes);
-            let inode = copy.inodes.get_mut(&number).expect("it was just created");
+            let Some(name) = name.strip_prefix(&other.prefix) else { continue };
+            let (number, bytes) = (state.create(&self.path(name)), &original.inodes[inode].bytes);
+            let inode = state.inodes.get_mut(&number).expect("it was just created");
             (inode.bytes, inode.synced_len) = (bytes.clone(), bytes.len());
             inode.stamp.backdated = true;
         }
-        copy.settle_names();
-        Self(Arc::new(Mutex::new(copy)))
+        state.settle_names(|name| name.starts_with(&self.prefix));
+    }
+
+    /// Removes all that is in this folder.
+    pub fn wipe(&self) {
+        self.replace_with_copy_of(&Self::default());
     }
 
     /// Another disk that nothing can tell from this one as it is now: a perfect rollback.
     pub fn image(&self) -> Self {
-        Self(Arc::new(Mutex::new(State { steps_left: None, ..self.state().clone() })))
+        let state = State { steps_left: None, ..self.state().clone() };
+        Self { prefix: self.prefix.clone(), ..Self::with(state) }
+    }
+
+    pub(crate) fn within(&self, name: &str) -> Self {
+        let slash = if name.is_empty() { "" } else { "/" };
+        Self { state: self.state.clone(), prefix: self.path(name) + slash }
+    }
+
+    fn with(state: State) -> Self {
+        Self { state: Arc::new(Mutex::new(state)), prefix: String::new() }
+    }
+
+    fn path(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
     }
 
     fn state(&self) -> MutexGuard<'_, State> {
-        self.0.lock().expect("no holder panics")
+        self.state.lock().expect("no holder panics")
     }
 
     /// Takes one step that may fail.
@@ -148,9 +187,12 @@ impl State {
         Ok(())
     }
 
-    fn settle_names(&mut self) {
-        self.synced_names.clone_from(&self.names);
-        self.inodes.retain(|number, _| self.names.values().any(|named| named == number));
+    fn settle_names(&mut self, is_chosen: impl Fn(&str) -> bool) {
+        self.synced_names.retain(|name, _| !is_chosen(name));
+        let chosen = self.names.iter().filter(|(name, _)| is_chosen(name));
+        self.synced_names.extend(chosen.map(|(name, &inode)| (name.clone(), inode)));
+        let named: BTreeSet<_> = self.names.values().chain(self.synced_names.values()).collect();
+        self.inodes.retain(|number, _| named.contains(number));
     }
 }
 
@@ -184,16 +226,28 @@ impl Inode {
 
 impl Files for MemoryDisk {
     fn list(&self) -> io::Result<Vec<String>> {
-        Ok(self.state().names.keys().cloned().collect())
+        let state = self.state();
+        let within = state.names.keys().filter_map(|name| name.strip_prefix(&self.prefix));
+        let names: BTreeSet<_> = within.filter_map(|name| name.split('/').next()).collect();
+        Ok(names.into_iter().map(String::from).collect())
     }
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let state = self.state();
-        Ok(state.names.get(name).map(|inode| state.inodes[inode].bytes.clone()))
+        Ok(state.names.get(&self.path(name)).map(|inode| state.inodes[inode].bytes.clone()))
+    }
+
+    fn reader(&self, name: &str) -> io::Result<Box<dyn Reader>> {
+        let inode = *self.state().names.get(&self.path(name)).ok_or(ErrorKind::NotFound)?;
+        Ok(Box::new(MemoryFile { disk: self.clone(), inode }))
+    }
+
+    fn subfolder(&self, name: &str) -> io::Result<Arc<dyn Files>> {
+        Ok(Arc::new(self.within(name)))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
-        let mut state = self.step()?;
+        let (mut state, name) = (self.step()?, &self.path(name));
         let inode = match state.names.get(name) {
             Some(&inode) => inode,
             None if state.full => return Err(ErrorKind::StorageFull.into()),
@@ -204,25 +258,30 @@ impl Files for MemoryDisk {
 
     fn stamp(&self, name: &str) -> io::Result<Stamp> {
         let state = self.state();
-        Ok(state.inodes[state.names.get(name).ok_or(ErrorKind::NotFound)?].stamp)
+        Ok(state.inodes[state.names.get(&self.path(name)).ok_or(ErrorKind::NotFound)?].stamp)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.step()?.rename(from, to.into())
+        self.step()?.rename(&self.path(from), self.path(to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.step()?.names.remove(name);
+        self.step()?.names.remove(&self.path(name));
         Ok(())
     }
 
     fn set_aside(&self, names: &[String]) -> io::Result<()> {
-        self.step()?.names.retain(|name, _| !name.starts_with(ASIDE));
-        names.iter().try_for_each(|name| self.step()?.rename(name, format!("{ASIDE}/{name}")))
+        self.step()?.names.retain(|name, _| !name.starts_with(&self.path(ASIDE)));
+        names.iter().try_for_each(|name| self.rename(name, &format!("{ASIDE}/{name}")))
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.step()?.settle_names();
+        let mut state = self.step()?;
+        state.syncs += 1;
+        state.settle_names(|name| {
+            let name = name.strip_prefix(&self.prefix);
+            name.is_some_and(|name| !name.contains('/') || name.starts_with(ASIDE))
+        });
         Ok(())
     }
 
@@ -246,6 +305,16 @@ struct MemoryFile {
     inode: u64,
 }
 
+impl Reader for MemoryFile {
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        let state = self.disk.state();
+        let file = &state.inodes.get(&self.inode).ok_or(ErrorKind::NotFound)?.bytes;
+        let range = offset as usize..offset as usize + bytes.len();
+        bytes.copy_from_slice(file.get(range).ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+}
+
 impl File for MemoryFile {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let state = &mut *self.disk.step()?;
@@ -261,7 +330,9 @@ impl File for MemoryFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.disk.step()?.inodes.get_mut(&self.inode).ok_or(ErrorKind::NotFound)?.sync();
+        let mut state = self.disk.step()?;
+        state.syncs += 1;
+        state.inodes.get_mut(&self.inode).ok_or(ErrorKind::NotFound)?.sync();
         Ok(())
     }
 }

@@ -7,7 +7,7 @@
 mod memory;
 mod real;
 
-use std::{io, ops::RangeInclusive};
+use std::{io, ops::RangeInclusive, sync::Arc};
 
 pub use memory::MemoryDisk;
 pub(crate) use real::RealFiles;
@@ -31,6 +31,12 @@ pub(crate) trait Files: Send + Sync {
     /// A whole file, if there is one.
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>>;
 
+    /// Opens a file that exists, for reading parts of it.
+    fn reader(&self, name: &str) -> io::Result<Box<dyn Reader>>;
+
+    /// A folder within this one, which is created durably if need be. The empty name gives this one.
+    fn subfolder(&self, name: &str) -> io::Result<Arc<dyn Files>>;
+
     /// Opens a file for writing as it is, or creates it.
     fn open(&self, name: &str) -> io::Result<Box<dyn File>>;
 
@@ -44,7 +50,7 @@ pub(crate) trait Files: Send + Sync {
     /// Moves files out of the way, in place of those that were set aside before.
     fn set_aside(&self, names: &[String]) -> io::Result<()>;
 
-    /// Makes every creation, renaming and removal durable.
+    /// Makes every creation, renaming and removal durable, but not those in subfolders.
     fn sync_names(&self) -> io::Result<()>;
 
     /// The size of a log's first segment, and the size that later ones grow to.
@@ -62,6 +68,12 @@ pub(crate) trait File: Send {
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
     fn sync(&mut self) -> io::Result<()>;
+}
+
+/// A file open for reading.
+pub(crate) trait Reader {
+    /// Fills `bytes`, or fails with `UnexpectedEof`.
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()>;
 }
 
 /// What the file system knows of a file, and a program that copies it cannot set.

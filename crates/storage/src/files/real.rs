@@ -6,11 +6,12 @@ use std::{
     ops::RangeInclusive,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::Arc,
     thread,
     time::{Duration, UNIX_EPOCH},
 };
 
-use super::{ASIDE, File, Files, Stamp};
+use super::{ASIDE, File, Files, Reader, Stamp};
 use crate::{Error, background::Pace, error::Result};
 
 /// Small at first, since hundreds of idle replicas may share one disk.
@@ -21,26 +22,28 @@ const CLOCK_SLACK_NS: i128 = 20_000_000;
 
 pub(crate) struct RealFiles {
     path: PathBuf,
-    /// The lock is on the folder itself, so there is no lock file to delete or to copy.
-    dir: fs::File,
+    lock: Arc<Lock>,
 }
+
+/// The lock is on the server's folder itself, so there is no lock file to delete or to copy.
+struct Lock(fs::File);
 
 impl RealFiles {
     pub fn lock(path: &Path) -> Result<Self> {
         create_durably(&std::path::absolute(path)?)?;
         let dir = fs::File::open(path)?;
         match dir.try_lock() {
-            Ok(()) => Ok(Self { path: path.into(), dir }),
+            Ok(()) => Ok(Self { path: path.into(), lock: Arc::new(Lock(dir)) }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse),
             Err(TryLockError::Error(error)) => Err(error.into()),
         }
     }
 }
 
-impl Drop for RealFiles {
+impl Drop for Lock {
     fn drop(&mut self) {
         // Closing is not enough while a child that is being spawned shares the descriptor.
-        let _ = self.dir.unlock();
+        let _ = self.0.unlock();
     }
 }
 
@@ -67,6 +70,16 @@ impl Files for RealFiles {
 
     fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         unless_absent(fs::read(self.path.join(name)))
+    }
+
+    fn reader(&self, name: &str) -> io::Result<Box<dyn Reader>> {
+        Ok(Box::new(fs::File::open(self.path.join(name))?))
+    }
+
+    fn subfolder(&self, name: &str) -> io::Result<Arc<dyn Files>> {
+        let path = self.path.join(name);
+        create_durably(&std::path::absolute(&path)?)?;
+        Ok(Arc::new(Self { path, lock: self.lock.clone() }))
     }
 
     fn open(&self, name: &str) -> io::Result<Box<dyn File>> {
@@ -105,7 +118,7 @@ impl Files for RealFiles {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.dir.sync_all()
+        fs::File::open(&self.path)?.sync_all()
     }
 
     fn segment_bytes(&self) -> RangeInclusive<u64> {
@@ -118,6 +131,12 @@ impl Files for RealFiles {
 
     fn rest(&self, pace: Pace) {
         thread::sleep(pace.rest().max(REST_MIN));
+    }
+}
+
+impl Reader for fs::File {
+    fn read_at(&self, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(bytes, offset)
     }
 }
 

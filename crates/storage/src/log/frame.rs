@@ -51,6 +51,57 @@ pub(super) fn encode(segment: u64, end: usize, mut payload: &[u8], out: &mut Vec
     }
 }
 
+/// Where a piece of a frame's payload lies, so that it can be read without the rest of the frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Place {
+    pub segment: u64,
+    /// Of its first byte in the file.
+    offset: u32,
+    /// Without the headers of the fragments.
+    pub bytes: u32,
+}
+
+impl Place {
+    /// The place of `range` in the payload of the frame that was written at `start`.
+    pub fn new(segment: u64, start: usize, range: Range<usize>) -> Self {
+        let offset = advance(align(start) + HEADER_BYTES, range.start);
+        let narrow = |number| u32::try_from(number).expect("a segment is far below 4 GiB");
+        Self { segment, offset: narrow(offset), bytes: narrow(range.len()) }
+    }
+
+    /// The whole sectors that it touches.
+    pub fn sectors(&self) -> Range<usize> {
+        let offset = self.offset as usize;
+        let last = advance(offset, self.bytes as usize - 1);
+        offset - offset % SECTOR_BYTES..(last + 1).next_multiple_of(SECTOR_BYTES)
+    }
+
+    /// Replaces `out` with its bytes, given the file from the start of its first sector. It fails if
+    /// a checksum does.
+    pub fn extract(&self, sectors: &[u8], out: &mut Vec<u8>) -> Option<()> {
+        out.clear();
+        let (base, wanted) = (self.sectors().start, self.bytes as usize);
+        let mut offset = base;
+        while out.len() < wanted {
+            let piece = Fragment::read(self.segment, offset, sectors.get(offset - base..)?)?.piece;
+            let skipped = (self.offset as usize).saturating_sub(offset + HEADER_BYTES);
+            out.extend_from_slice(piece.get(skipped..).unwrap_or_default());
+            offset = align(offset + HEADER_BYTES + piece.len());
+        }
+        out.truncate(wanted);
+        Some(())
+    }
+}
+
+/// The offset of the byte of a payload that comes `bytes` after the one at `offset`.
+fn advance(offset: usize, bytes: usize) -> usize {
+    const PIECE_BYTES: usize = SECTOR_BYTES - HEADER_BYTES;
+    let within = offset % SECTOR_BYTES - HEADER_BYTES + bytes;
+    (offset / SECTOR_BYTES + within / PIECE_BYTES) * SECTOR_BYTES
+        + HEADER_BYTES
+        + within % PIECE_BYTES
+}
+
 /// The offset of bytes that no crash could have left.
 #[derive(Debug, PartialEq)]
 pub(super) struct BadBytes(pub usize);
@@ -64,11 +115,11 @@ pub(super) struct Tail {
     pub torn_end: usize,
 }
 
-/// Gives the payload of each whole frame to `take`, which says whether it made sense.
+/// Gives the offset and the payload of each whole frame to `take`, which says whether it made sense.
 pub(super) fn scan(
     segment: u64,
     file: &[u8],
-    mut take: impl FnMut(&[u8]) -> bool,
+    mut take: impl FnMut(usize, &[u8]) -> bool,
 ) -> Result<Tail, BadBytes> {
     let (mut tail, mut payload, mut torn) = (Tail::default(), Vec::new(), false);
     for (number, mut rest) in file.chunks(SECTOR_BYTES).enumerate() {
@@ -83,7 +134,7 @@ pub(super) fn scan(
             tail.torn_end = offset;
             payload.extend_from_slice(piece);
             if last && !torn {
-                take(&payload).then_some(()).ok_or(BadBytes(start))?;
+                take(start, &payload).then_some(()).ok_or(BadBytes(start))?;
                 payload.clear();
                 tail.last = start..offset;
             }
@@ -115,7 +166,7 @@ impl<'a> Fragment<'a> {
 #[cfg(test)]
 pub(crate) fn forge(segment: u64, file: &[u8], change: impl Fn(&mut [u8])) -> Vec<u8> {
     let (mut payload, mut frame, mut file) = (Vec::new(), Vec::new(), file.to_vec());
-    let keep = |each: &[u8]| {
+    let keep = |_, each: &[u8]| {
         payload = each.to_vec();
         true
     };
@@ -144,7 +195,7 @@ mod tests {
 
     fn lengths(file: &[u8]) -> Result<Vec<usize>, BadBytes> {
         let mut lengths = Vec::new();
-        let take = |payload: &[u8]| {
+        let take = |_, payload: &[u8]| {
             lengths.push(payload.len());
             true
         };
@@ -155,6 +206,21 @@ mod tests {
     fn frames_may_end_anywhere_in_a_sector() {
         for first in 1..1_100 {
             assert_eq!(lengths(&segment(&[first, 1, 600]).0), Ok(vec![first, 1, 600]));
+        }
+    }
+
+    #[test]
+    fn any_piece_of_a_payload_can_be_read_alone() {
+        let payload: Vec<_> = (0..1_200).map(|at| (at % 251) as u8).collect();
+        for first in 480..520 {
+            let ((mut file, ends), mut out) = (segment(&[first]), Vec::new());
+            encode(1, ends[0], &payload, &mut out);
+            file[ends[0]..][..out.len()].copy_from_slice(&out);
+            for range in (0..600).flat_map(|start| [1, 502, 600].map(|it| start..start + it)) {
+                let place = Place::new(1, ends[0], range.clone());
+                assert_eq!(place.extract(&file[place.sectors()], &mut out), Some(()));
+                assert_eq!(out, payload[range]);
+            }
         }
     }
 

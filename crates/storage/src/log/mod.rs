@@ -1,273 +1,290 @@
-//! The log: consensus's records, in numbered segments that were filled with zeros beforehand.
+//! The log: the records of all a server's replicas, in one sequence of frames with group commit.
 //!
-//! An append is one write and one `fdatasync`, and never waits for anything else: the next segment
-//! is prepared in the background, and if that is late the present one grows, for one more sync.
-//! The segments that a skip makes needless are removed in the background too.
+//! [`item`] says what a frame holds, [`frame`] how it lies on the disk, and [`writer`] puts it there.
+//! The [`index`] knows where each group's records are, and the [`cleaner`] keeps the log short.
 //!
-//! The stamps that show the files to be genuine are written in the same frame as the first records
-//! after each start. So a verdict on the disk stands exactly until consensus has recorded it.
+//! The evidence against a disk is part of each group's state, and changes in the same frame as that
+//! group's first records after a start. So a verdict stands exactly until the group's own consensus
+//! has recorded it, whatever other groups write. A group that is not in the log has lost its disk.
 
+mod cleaner;
 pub(crate) mod frame;
+mod index;
+mod item;
 mod read;
 mod segment;
+mod usage;
+mod writer;
 
 use std::{
-    collections::VecDeque,
-    io, mem,
+    io,
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex, MutexGuard, OnceLock, RwLock,
         mpsc::{self, Receiver, TryRecvError},
     },
-    time::Instant,
 };
 
-use read::{Active, Repair};
+use cleaner::CopyQueue;
+use frame::Place;
+use index::Index;
+pub(crate) use item::GroupId;
+use item::Item;
 pub(crate) use read::{Contents, read};
 pub(crate) use segment::segment_number;
-use segment::{Closed, Head, Segment, Summary, segment_name};
-use serde::Serialize;
-use tollgate_consensus::{Position, Record, Write};
+use tollgate_consensus::{Disk, Record, Write};
+use tollgate_wire::Node;
+use writer::Writer;
 
 use crate::{
-    background::Pace,
-    files::{Files, SECTOR_BYTES},
-    identity::IDENTITY,
+    Error,
+    error::{Result, damaged},
+    files::{Files, Stamp},
 };
 
-/// The most that the buffers keep between appends.
-const BUFFER_BYTES_KEPT: usize = 1 << 20;
+/// Exists while the log is known to be a copy, and does not yet say so itself.
+const COPIED: &str = "copied-log";
 
-/// Takes a replica's writes.
+/// Takes the writes of all a server's replicas.
 pub struct Log {
-    files: Arc<dyn Files>,
-    active: Segment,
-    active_since: Instant,
-    /// Where the active segment's frames end.
-    end: usize,
-    /// What the next frame must open with.
-    head: Option<Head>,
-    summary: Summary,
-    /// Yields it once it has been prepared.
-    next_segment: Option<Receiver<io::Result<Segment>>>,
-    trimmer: Trimmer,
-    /// Disconnects once the segments before the last skip have been removed.
-    trimmed: Option<Receiver<()>>,
-    failed: bool,
-    payload: Vec<u8>,
-    frame: Vec<u8>,
+    shared: Arc<SharedLog>,
+    /// Disconnects when the cleaner has ended. It yields first if the cleaner has failed.
+    cleaner: Option<Receiver<()>>,
+    /// The segment that was active when the cleaner last failed. It tries again in the next.
+    cleaner_failed_in: Option<u64>,
 }
 
 impl Log {
+    pub(crate) fn new(shared: Arc<SharedLog>) -> Self {
+        Self { shared, cleaner: None, cleaner_failed_in: None }
+    }
+
     /// Appends `writes`, in order, and returns once they are on disk. A crash keeps all or none.
     ///
-    /// After an error the replica must stop, since nobody knows what a failed sync has kept.
+    /// Each belongs to the generation of its node that was opened last. If that has been
+    /// [retired](crate::Store::retire), the write is dropped.
+    ///
+    /// After an error the whole server must stop, since nobody knows what a failed sync has kept.
     /// Nothing that an earlier append returned from is lost.
-    pub fn append(&mut self, writes: &[Write]) -> io::Result<()> {
-        if self.failed {
-            return Err(io::Error::other("an earlier write to the log failed"));
-        }
+    pub fn append(&mut self, writes: &[(Node, Write)]) -> io::Result<()> {
         if writes.is_empty() {
+            return self.shared.check();
+        }
+        let mut writer = self.shared.writer();
+        self.shared.commit(&mut writer, writes)?;
+        let (ordered, (segment, _)) = (writer.order_next(), writer.position());
+        drop(writer);
+        let ordered = ordered.and_then(|()| self.order_cleaning(segment));
+        ordered.inspect_err(|error| self.shared.fail(error))
+    }
+
+    /// All of a group's records that are live.
+    #[cfg(test)]
+    pub(crate) fn records(&self, id: GroupId) -> Vec<Record> {
+        let mut records = Vec::new();
+        self.shared.read_group(id, u64::MAX, &mut |record| records.push(record)).unwrap();
+        records
+    }
+
+    fn order_cleaning(&mut self, active: u64) -> io::Result<()> {
+        match self.cleaner.as_ref().map(Receiver::try_recv) {
+            Some(Err(TryRecvError::Empty)) => return Ok(()),
+            Some(Ok(())) => self.cleaner_failed_in = Some(active),
+            Some(Err(TryRecvError::Disconnected)) | None => {}
+        }
+        if self.cleaner_failed_in == Some(active) || !self.shared.needs_cleaning() {
             return Ok(());
         }
-        let result = self.write(writes.iter().flat_map(|write| &write.records));
-        self.failed = result.is_err();
-        result
-    }
-
-    /// Writes the log of a folder that has never been opened.
-    pub(crate) fn found(files: Arc<dyn Files>, snapshot: Position) -> io::Result<()> {
-        let head = Head { founding: true, covered_by: snapshot.index, ..Head::default() };
-        let first =
-            Segment::prepare(&*files, 1, Segment::bytes_after(&*files, None), Pace::default())?;
-        Self::new(files, first, 0, head)?.write_frame([].iter())
-    }
-
-    /// Carries on after `contents`.
-    pub(crate) fn resume(files: Arc<dyn Files>, contents: Contents) -> io::Result<Self> {
-        // The last frame is written again, because it may have been read from memory: a process
-        // can die before its sync, and a failed sync leaves pages that only look clean.
-        for Repair { number, offset, bytes } in contents.repairs {
-            if !bytes.is_empty() {
-                let mut file = files.open(&segment_name(number))?;
-                file.write_at(offset as u64, &bytes)?;
-                file.sync()?;
+        let (shared, (sender, receiver)) = (self.shared.clone(), mpsc::channel());
+        self.cleaner = Some(receiver);
+        self.shared.files.spawn(Box::new(move || {
+            let result = shared.clean();
+            // What cannot be read back is not on this disk, so its replicas must stop counting it.
+            if let Err(error @ Error::Damaged(_)) = &result {
+                shared.fail(error);
             }
-        }
-        let mut log = if let Some(Active { number, head, end, length }) = contents.active {
-            let name = segment_name(number);
-            let (file, stamp) = (files.open(&name)?, files.stamp(&name)?);
-            let active = Segment { number, file, bytes: head.bytes, length, stamp };
-            let standing = contents.summary.standing.clone();
-            Self::new(files, active, end, Head { founding: false, standing, ..head })?
-        } else {
-            let number = contents.unused.first().copied().unwrap_or(1);
-            let first = Segment::prepare(
-                &*files,
-                number,
-                Segment::bytes_after(&*files, None),
-                Pace::default(),
-            )?;
-            Self::new(files, first, 0, Head::default())?
-        };
-        log.summary = contents.summary;
-        log.trimmer.closed().extend(contents.closed);
-        Ok(log)
-    }
-
-    pub(crate) fn trimmer(&self) -> Trimmer {
-        self.trimmer.clone()
-    }
-
-    fn new(files: Arc<dyn Files>, active: Segment, end: usize, head: Head) -> io::Result<Self> {
-        Ok(Self {
-            head: Some(stamped(head, &*files, &active)?),
-            files,
-            active,
-            active_since: Instant::now(),
-            end,
-            summary: Summary::default(),
-            next_segment: None,
-            trimmer: Trimmer::default(),
-            trimmed: None,
-            failed: false,
-            payload: Vec::new(),
-            frame: Vec::new(),
-        })
-    }
-
-    fn write<'a>(&mut self, records: impl Iterator<Item = &'a Record> + Clone) -> io::Result<()> {
-        let size = |record: &Record| match record {
-            Record::Entry(entry) => entry.data.len(),
-            _ => 0,
-        };
-        // With room for the framing, and for the sector of zeros that ends a segment.
-        let data = records.clone().map(size).sum::<usize>();
-        let wanted = (self.end + data + data / 16 + 3 * SECTOR_BYTES) as u64;
-        let closed = if wanted > self.active.bytes && self.end > 0 { self.rotate()? } else { None };
-        let skipped_before = self.summary.skipped_to;
-        self.write_frame(records)?;
-        // Only now is the standing safe in the new segment.
-        if let Some(closed) = closed {
-            self.trimmer.closed().push_back(closed);
-        }
-        // A log-only replica saves no snapshots, so nothing else would keep its log short.
-        if self.summary.skipped_to > skipped_before {
-            self.order_trim(self.summary.skipped_to)?;
-        }
-        if self.next_segment.is_none() && self.end as u64 > self.active.order_next_at() {
-            self.order_next()?;
-        }
-        Ok(())
-    }
-
-    fn write_frame<'a>(&mut self, records: impl Iterator<Item = &'a Record>) -> io::Result<()> {
-        self.payload.clear();
-        encode(&self.head.take(), &mut self.payload);
-        for record in records {
-            self.summary.note(record);
-            encode(record, &mut self.payload);
-        }
-        frame::encode(self.active.number, self.end, &self.payload, &mut self.frame);
-        self.active.make_room(self.end + self.frame.len())?;
-        self.active.file.write_at(self.end as u64, &self.frame)?;
-        self.end += self.frame.len();
-        if self.frame.len() > BUFFER_BYTES_KEPT {
-            (self.payload, self.frame) = Default::default();
-        }
-        self.active.file.sync()
-    }
-
-    /// Moves on to the next segment, if that is ready.
-    fn rotate(&mut self) -> io::Result<Option<Closed>> {
-        let next = match self.next_segment.as_ref().map(Receiver::try_recv) {
-            None | Some(Err(TryRecvError::Empty)) => return Ok(None),
-            // That may be long past. If the disk is still full, the present segment cannot grow.
-            Some(Ok(Err(error))) if error.kind() == io::ErrorKind::StorageFull => {
-                self.next_segment = None;
-                return Ok(None);
+            // Before the sender, so that the folder is unlocked once the log has been dropped.
+            drop(shared);
+            if let Err(error) = result {
+                tracing::warn!(%error, "cannot shorten the log");
+                let _ = sender.send(());
             }
-            Some(result) => result.map_err(io::Error::other)??,
-        };
-        self.next_segment = None;
-        let (covered_by, standing) = (self.summary.covered_by, self.summary.standing.clone());
-        let head = Head { previous_end: self.end, covered_by, standing, ..Head::default() };
-        self.head = Some(stamped(head, &*self.files, &next)?);
-        (self.end, self.active_since) = (0, Instant::now());
-        Ok(Some(Closed { number: mem::replace(&mut self.active, next).number, covered_by }))
-    }
-
-    fn order_next(&mut self) -> io::Result<()> {
-        let (files, number) = (self.files.clone(), self.active.number + 1);
-        let bytes = Segment::bytes_after(&*files, Some(self.active.bytes));
-        let pace = Pace::since(self.active_since);
-        let (sender, receiver) = mpsc::channel();
-        self.next_segment = Some(receiver);
-        self.files.spawn(Box::new(move || {
-            let segment = Segment::prepare(&*files, number, bytes, pace);
-            // Whoever has waited for this chore may expect the folder to be unlocked.
-            drop(files);
-            let _ = sender.send(segment);
-        }))
-    }
-
-    /// Removes the segments that end by `index` in the background, since each costs a sync.
-    fn order_trim(&mut self, index: u64) -> io::Result<()> {
-        let (files, trimmer) = (self.files.clone(), self.trimmer.clone());
-        let (sender, receiver) = mpsc::channel();
-        let earlier = self.trimmed.replace(receiver);
-        self.files.spawn(Box::new(move || {
-            earlier.iter().for_each(|earlier| _ = earlier.recv());
-            if let Err(error) = trimmer.trim(&*files, index) {
-                tracing::warn!(%error, "cannot remove old log; the next skip or snapshot will");
-            }
-            // In this order, so that the folder is unlocked once the log has been dropped.
-            drop((files, sender));
         }))
     }
 }
 
 impl Drop for Log {
     fn drop(&mut self) {
-        if let Some(next_segment) = &self.next_segment {
-            let _ = next_segment.recv();
+        if let Ok(mut writer) = self.shared.writer.lock() {
+            writer.finish();
         }
-        if let Some(trimmed) = &self.trimmed {
-            let _ = trimmed.recv();
+        if let Some(cleaner) = &self.cleaner {
+            let _ = cleaner.recv();
         }
     }
 }
 
-fn stamped(head: Head, files: &dyn Files, segment: &Segment) -> io::Result<Head> {
-    Ok(Head { bytes: segment.bytes, identity: files.stamp(IDENTITY)?, own: segment.stamp, ..head })
+/// The log as every thread sees it. Its locks are taken in the order in which they stand here.
+pub(crate) struct SharedLog {
+    files: Arc<dyn Files>,
+    /// Held while waiting for `writer`, so that one append after another cannot starve a discard.
+    turnstile: Mutex<()>,
+    writer: Mutex<Writer>,
+    /// Held for writing while a segment is removed, and for reading by whoever reads one.
+    removal: RwLock<()>,
+    copy_queue: Mutex<CopyQueue>,
+    index: Mutex<Index>,
+    failure: OnceLock<String>,
 }
 
-fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("records can be encoded");
+/// What the log says of one replica's folder.
+pub(crate) struct Verdict {
+    pub disk: Disk,
+    /// Whether the log knows the folder's identity and snapshot to be durable as they are.
+    pub is_durable: bool,
 }
 
-/// Removes the segments that a snapshot or a skip has made needless, from either's thread.
-#[derive(Clone, Default)]
-pub(crate) struct Trimmer {
-    closed: Arc<Mutex<VecDeque<Closed>>>,
-    /// Held while files are removed. Closing a segment does not wait for it.
-    trimming: Arc<Mutex<()>>,
-}
+impl SharedLog {
+    /// Writes the log of a new cluster, whose groups have these identity files and this snapshot.
+    pub fn found(
+        files: Arc<dyn Files>,
+        groups: &[(GroupId, Stamp)],
+        snapshot: u64,
+    ) -> io::Result<()> {
+        let log = Self::resume(files, Contents::default())?;
+        groups.iter().for_each(|&(id, identity)| log.index().found(id, identity, snapshot));
+        log.flush()
+    }
 
-impl Trimmer {
-    pub fn trim(&self, files: &dyn Files, index: u64) -> io::Result<()> {
-        let _turn = self.trimming.lock().expect("no holder panics");
-        let oldest = || self.closed().front().copied();
-        while let Some(closed) = oldest().filter(|closed| closed.covered_by <= index) {
-            // One at a time, or a power cut could leave a gap.
-            files.remove(&segment_name(closed.number))?;
+    /// Carries on after `contents`.
+    pub fn resume(files: Arc<dyn Files>, contents: Contents) -> io::Result<Self> {
+        let is_copy = contents.is_copy(&*files)? || files.read(COPIED)?.is_some();
+        if is_copy {
+            // Repairing the log's tail may wipe out the evidence.
+            files.open(COPIED)?;
             files.sync_names()?;
-            self.closed().pop_front();
-            files.rest(Pace::default());
+        }
+        let log = Self {
+            writer: Mutex::new(Writer::resume(files.clone(), &contents, is_copy)?),
+            index: Mutex::new(contents.index),
+            files,
+            turnstile: Mutex::default(),
+            removal: RwLock::default(),
+            copy_queue: Mutex::default(),
+            failure: OnceLock::new(),
+        };
+        if is_copy {
+            log.index().mark_all_copied();
+            log.flush()?;
+            log.files.remove(COPIED)?;
+            log.files.sync_names()?;
+        }
+        Ok(log)
+    }
+
+    pub fn has_group(&self, id: GroupId) -> bool {
+        self.index().group(id).is_some()
+    }
+
+    /// Gives `take` the records that continue a group's snapshot at this index.
+    pub fn read_group(
+        &self,
+        id: GroupId,
+        snapshot: u64,
+        take: &mut dyn FnMut(Record),
+    ) -> Result<()> {
+        self.check()?;
+        let _no_removal = self.removal.read().expect("no holder panics");
+        let Some(mut group) = self.index().group(id).cloned() else { return Ok(()) };
+        if group.needs_cover > snapshot.max(group.state.skipped_to) {
+            return damaged("the log begins after the snapshot ends");
+        }
+        group.state.standing.into_iter().for_each(|standing| take(Record::Standing(standing)));
+        read::read_records(&*self.files, group.batches.make_contiguous(), take)
+    }
+
+    /// Judges a folder whose identity file has this stamp, and whose snapshot has this index.
+    pub fn verdict(&self, id: GroupId, identity: Stamp, snapshot: u64) -> Verdict {
+        let index = self.index();
+        let group = index.group(id);
+        let disk = group.map_or(Disk::Lost, |group| group.verdict(identity));
+        let knows_snapshot = group.is_some_and(|group| group.state.snapshot == snapshot);
+        Verdict { disk, is_durable: disk == Disk::Intact && knows_snapshot }
+    }
+
+    /// From now on the writes of this node are this group's. Its folder must be durable.
+    pub fn start_session(&self, id: GroupId, identity: Stamp, snapshot: u64) {
+        self.index().start_session(id, identity, snapshot);
+    }
+
+    /// Lets go of the records that a durable snapshot at this index stands in for.
+    pub fn note_snapshot(&self, id: GroupId, index: u64) {
+        self.index().note_snapshot(id, index);
+    }
+
+    /// Forgets a group. The tombstone is written with the next frame.
+    pub fn retire(&self, id: GroupId) {
+        self.index().retire(id);
+    }
+
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.index().groups().map(|(id, _)| id).collect()
+    }
+
+    /// Makes every tombstone and every state durable.
+    pub fn flush(&self) -> io::Result<()> {
+        self.commit(&mut self.writer(), &[])
+    }
+
+    fn commit(&self, writer: &mut Writer, writes: &[(Node, Write)]) -> io::Result<()> {
+        self.check()?;
+        self.try_commit(writer, writes).inspect_err(|error| self.fail(error))
+    }
+
+    fn try_commit(&self, writer: &mut Writer, writes: &[(Node, Write)]) -> io::Result<()> {
+        let (mut payload, mut changes) = (Vec::new(), Vec::new());
+        let (mut copy_queue, mut index) = (self.copy_queue(), self.index());
+        index.encode_writes(writes, &mut payload, &mut changes)?;
+        copy_queue.drain_into(&*self.files, &mut index, &mut payload, &mut changes);
+        if let Some(head) = writer.begin_frame(payload.len())? {
+            item::encode(&Item::Head(head), &mut payload);
+            index.encode_all_states(&mut payload);
+        }
+        drop((copy_queue, index));
+        if payload.is_empty() {
+            return Ok(());
+        }
+        let (segment, start) = writer.position();
+        writer.write_frame(&payload)?;
+
+        let mut index = self.index();
+        index.usage.note_frame(segment, writer.position().1);
+        for change in changes {
+            index.apply(change, |range| Place::new(segment, start, range));
         }
         Ok(())
     }
 
-    fn closed(&self) -> MutexGuard<'_, VecDeque<Closed>> {
-        self.closed.lock().expect("no holder panics")
+    fn fail(&self, error: &dyn std::error::Error) {
+        self.failure.get_or_init(|| error.to_string());
+    }
+
+    fn check(&self) -> io::Result<()> {
+        match self.failure.get() {
+            Some(why) => Err(io::Error::other(format!("the log has failed: {why}"))),
+            None => Ok(()),
+        }
+    }
+
+    fn writer(&self) -> MutexGuard<'_, Writer> {
+        let _turn = self.turnstile.lock().expect("no holder panics");
+        self.writer.lock().expect("no holder panics")
+    }
+
+    fn copy_queue(&self) -> MutexGuard<'_, CopyQueue> {
+        self.copy_queue.lock().expect("no holder panics")
+    }
+
+    fn index(&self) -> MutexGuard<'_, Index> {
+        self.index.lock().expect("no holder panics")
     }
 }

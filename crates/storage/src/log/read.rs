@@ -1,33 +1,57 @@
 //! Reads a log back, and checks that its segments are all there and are the ones that it wrote.
+//!
+//! Only one segment is in memory at a time. What is kept is where each batch lies, and a group's
+//! records are read from there when its replica is opened.
 
-use std::io;
+use std::{
+    collections::{BTreeMap, VecDeque},
+    io::{self, ErrorKind},
+    mem,
+};
 
-use tollgate_consensus::{Disk, Position, Record};
+use tollgate_consensus::Record;
 
 use super::{
-    frame::{self, BadBytes, Tail},
-    segment::{Closed, Head, Segment, Summary, segment_name, segment_number},
+    frame::{self, BadBytes, Place, Tail},
+    index::{Group, Index, LiveBatch},
+    item::{self, Evidence, GroupId, Item, State},
+    segment::{Head, Segment, segment_name, segment_number},
 };
 use crate::{
+    Error, FolderState,
     error::{Result, damaged},
     files::{Files, SECTOR_BYTES},
-    identity::IDENTITY,
 };
+
+/// Batches that lie this close together are fetched with one read.
+const GAP_BYTES_MAX: usize = 4 << 10;
 
 /// What a log's files hold.
 #[derive(Default)]
 pub(crate) struct Contents {
-    pub records: Vec<Record>,
-    pub(super) summary: Summary,
-    /// The least index of a snapshot or a skip that excuses what was before the first segment.
-    needs_cover: u64,
-    pub(super) closed: Vec<Closed>,
+    pub(super) index: Index,
+    groups: BTreeMap<GroupId, FoundGroup>,
+    /// Whether a group or a segment has been removed.
+    has_forgotten: bool,
     /// The last segment that has a whole frame.
     pub(super) active: Option<Active>,
     /// The segments that have none.
     pub(super) unused: Vec<u64>,
     /// Writes that leave the last frame as it is and nothing but zeros after it.
     pub(super) repairs: Vec<Repair>,
+}
+
+#[derive(Default)]
+struct FoundGroup {
+    state: Option<State>,
+    /// In the order of writing, copies included.
+    batches: Vec<FoundBatch>,
+}
+
+struct FoundBatch {
+    number: u64,
+    covered_before: u64,
+    live: LiveBatch,
 }
 
 pub(super) struct Active {
@@ -45,8 +69,8 @@ pub(super) struct Repair {
     pub bytes: Vec<u8>,
 }
 
-/// Reads the log that continues `snapshot`. It changes nothing.
-pub(crate) fn read(files: &dyn Files, snapshot: Position) -> Result<Contents> {
+/// Reads the whole log. It changes nothing.
+pub(crate) fn read(files: &dyn Files) -> Result<Contents> {
     let mut numbers: Vec<_> = files.list()?.iter().filter_map(|it| segment_number(it)).collect();
     numbers.sort_unstable();
     if let Some(pair) = numbers.windows(2).find(|pair| pair[0] + 1 != pair[1]) {
@@ -66,40 +90,44 @@ pub(crate) fn read(files: &dyn Files, snapshot: Position) -> Result<Contents> {
             return damaged(format!("{} has been cut short", segment_name(number)));
         }
     }
-    if contents.needs_cover > snapshot.index.max(contents.summary.skipped_to) {
-        return damaged("the log's first segments are missing");
-    }
     if contents.active.is_some() && contents.unused.is_empty() {
         return damaged("the log's last segments are missing");
+    }
+    contents.has_forgotten |= numbers.first().is_some_and(|&first| first > 1);
+    for (id, found) in mem::take(&mut contents.groups) {
+        found.into_group().into_iter().for_each(|group| contents.index.insert(id, group));
     }
     Ok(contents)
 }
 
 impl Contents {
-    /// Whether the log was formatted for a shard's first start, and has not been written since.
-    pub fn is_founding(&self) -> bool {
-        self.active.as_ref().is_some_and(|active| active.head.founding)
+    /// How far the log has been used. It is never `Empty`.
+    pub fn folder_state(&self) -> FolderState {
+        let states: Vec<_> = self.index.groups().map(|(_, group)| &group.state).collect();
+        let is_blank =
+            |state: &&State| state.next_batch == 0 && state.standing.iter().all(|it| it.is_blank());
+        if self.has_forgotten || !states.iter().all(is_blank) {
+            FolderState::Used
+        } else if states.iter().any(|state| state.evidence == Evidence::Founding) {
+            FolderState::Founded
+        } else {
+            FolderState::Unfounded
+        }
     }
 
-    /// How far these contents can be believed.
-    pub fn verdict(&self, files: &dyn Files) -> io::Result<Disk> {
-        let Some(Active { number, head, .. }) = &self.active else { return Ok(Disk::Lost) };
+    /// Whether the newest segment is another file than the one that the log wrote.
+    pub(super) fn is_copy(&self, files: &dyn Files) -> io::Result<bool> {
+        let Some(Active { number, head, .. }) = &self.active else { return Ok(false) };
         // A segment's change time moves with each write, and a power cut may keep either without
-        // the other. So only the identity file's is compared.
+        // the other. So it is not compared.
         let own = files.stamp(&segment_name(*number))?;
-        let genuine = files.stamp(IDENTITY)? == head.identity
-            && (own.inode, own.born_ns) == (head.own.inode, head.own.born_ns)
-            && !own.backdated;
-        Ok(match (genuine, head.founding) {
-            (false, _) => Disk::Copied,
-            (true, true) => Disk::Founding,
-            (true, false) => Disk::Intact,
-        })
+        Ok(own.backdated || (own.inode, own.born_ns) != (head.own.inode, head.own.born_ns))
     }
 
     fn add_segment(&mut self, number: u64, file: &[u8]) -> Result<(), String> {
         let mut latest = None;
-        let take = |payload: &[u8]| self.add_frame(payload, &mut latest).is_some();
+        let take =
+            |start, payload: &[u8]| self.add_frame(number, start, payload, &mut latest).is_some();
         let Tail { last, torn_end } = frame::scan(number, file, take)
             .map_err(|BadBytes(offset)| format!("is unreadable at byte {offset}"))?;
         if torn_end > 0 && file.len() < torn_end + SECTOR_BYTES {
@@ -115,13 +143,8 @@ impl Contents {
             return Ok(());
         };
         self.check_continuity(&head, file)?;
-        let covered_by = head.covered_by;
-        if self.active.is_none() {
-            self.needs_cover = covered_by;
-        }
-        let length = file.len() as u64;
-        let before = self.active.replace(Active { number, head, end: last.end, length });
-        self.closed.extend(before.map(|before| Closed { number: before.number, covered_by }));
+        self.active = Some(Active { number, head, end: last.end, length: file.len() as u64 });
+        self.index.usage.note_frame(number, last.end);
         self.repairs = vec![repair];
         Ok(())
     }
@@ -137,24 +160,100 @@ impl Contents {
         }
     }
 
-    fn add_frame(&mut self, payload: &[u8], latest: &mut Option<Head>) -> Option<()> {
-        let (head, mut rest) = postcard::take_from_bytes::<Option<Head>>(payload).ok()?;
-        if let Some(head) = head {
-            self.summary.covered_by = self.summary.covered_by.max(head.covered_by);
-            head.standing.iter().for_each(|it| self.add_record(Record::Standing(it.clone())));
-            *latest = Some(head);
+    fn add_frame(
+        &mut self,
+        segment: u64,
+        start: usize,
+        payload: &[u8],
+        latest: &mut Option<Head>,
+    ) -> Option<()> {
+        for item in item::items(payload) {
+            match item? {
+                (Item::Head(head), _) => *latest = Some(head),
+                (Item::State(id, state), _) => {
+                    self.groups.entry(id).or_default().state = Some(*state)
+                }
+                (Item::Tombstone(id), _) => {
+                    self.groups.remove(&id);
+                    self.has_forgotten = true;
+                }
+                (Item::Batch(batch), range) => {
+                    let place = Place::new(segment, start, range);
+                    self.groups.entry(batch.group).or_default().batches.push(FoundBatch {
+                        number: batch.number,
+                        covered_before: batch.covered_before,
+                        live: LiveBatch { place, covered_by: batch.covered_by },
+                    });
+                }
+            }
         }
-        latest.as_ref()?;
-        while !rest.is_empty() {
-            let record;
-            (record, rest) = postcard::take_from_bytes(rest).ok()?;
-            self.add_record(record);
-        }
-        Some(())
+        latest.map(drop)
     }
+}
 
-    fn add_record(&mut self, record: Record) {
-        self.summary.note(&record);
-        self.records.push(record);
+impl FoundGroup {
+    /// Keeps the batches that lead up to the group's last without a gap. Any before a gap are dead
+    /// copies, or else records have been lost, and `needs_cover` shows which.
+    fn into_group(mut self) -> Option<Group> {
+        let mut state = self.state?;
+        self.batches.sort_by_key(|batch| batch.number);
+        if let Some(last) = self.batches.last() {
+            state.next_batch = state.next_batch.max(last.number.saturating_add(1));
+            state.covered_by = state.covered_by.max(last.live.covered_by);
+        }
+        let (mut first, mut needs_cover) = (state.next_batch, state.covered_by);
+        let mut batches = VecDeque::new();
+        // Of two copies, the later comes first here.
+        for batch in self.batches.iter().rev() {
+            if first.checked_sub(1) == Some(batch.number) {
+                (first, needs_cover) = (batch.number, batch.covered_before);
+                batches.push_front(batch.live);
+            }
+        }
+        Some(Group { state, first, batches, needs_cover })
     }
+}
+
+/// Gives `take` the records of `batches`, in order. Their checksums are verified again.
+pub(super) fn read_records(
+    files: &dyn Files,
+    batches: &[LiveBatch],
+    take: &mut dyn FnMut(Record),
+) -> Result<()> {
+    let (mut sectors, mut bytes) = (Vec::new(), Vec::new());
+    for batches in batches.chunk_by(|one, next| one.place.segment == next.place.segment) {
+        let name = segment_name(batches[0].place.segment);
+        let unreadable = || Error::Damaged(format!("{name} has changed since it was written"));
+        let classify = |error: io::Error| match error.kind() {
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof => unreadable(),
+            _ => Error::Io(error),
+        };
+        let reader = files.reader(&name).map_err(classify)?;
+        for near in batches.chunk_by(is_shortly_before) {
+            let (first, last) = (near[0].place.sectors(), near[near.len() - 1].place.sectors());
+            sectors.resize(last.end - first.start, 0);
+            reader.read_at(first.start as u64, &mut sectors).map_err(classify)?;
+            for LiveBatch { place, .. } in near {
+                let own = &sectors[place.sectors().start - first.start..];
+                let decoded = place.extract(own, &mut bytes).and_then(|()| decode(&bytes, take));
+                decoded.ok_or_else(unreadable)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn is_shortly_before(one: &LiveBatch, next: &LiveBatch) -> bool {
+    let (one, next) = (one.place.sectors(), next.place.sectors());
+    (one.start..one.end + GAP_BYTES_MAX).contains(&next.start) && next.end >= one.end
+}
+
+fn decode(batch: &[u8], take: &mut dyn FnMut(Record)) -> Option<()> {
+    let (_, mut records, _) = item::split(batch)?;
+    while !records.is_empty() {
+        let record;
+        (record, records) = postcard::take_from_bytes(records).ok()?;
+        take(record);
+    }
+    Some(())
 }

@@ -1,9 +1,8 @@
-//! The log's files, and what each says of itself and of those before it.
+//! The log's files, and what each says of itself and of the one before it.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use tollgate_consensus::{Record, Standing};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -22,54 +21,15 @@ pub(crate) fn segment_number(name: &str) -> Option<u64> {
     name.strip_prefix("log-")?.parse().ok().filter(|&number| segment_name(number) == name)
 }
 
-/// Opens the first frame of each segment, and the first frame after each start.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// In the first frame of each segment, and again if the file has turned out to be a copy.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Head {
     /// How much of this segment was zeroed. The file is never shorter.
     pub bytes: u64,
     /// Where the frames of the segment before end.
     pub previous_end: usize,
-    /// The least index of a snapshot that can stand in for all the segments before.
-    pub covered_by: u64,
-    /// Nothing has been written since the folder was founded.
-    pub founding: bool,
-    /// The identity file, as it was when this was written.
-    pub identity: Stamp,
     /// This segment's file.
     pub own: Stamp,
-    /// The latest so far, so that it outlives the segments before.
-    pub standing: Option<Standing>,
-}
-
-/// What a log has to remember of all the records that it has taken.
-#[derive(Debug, Default)]
-pub(super) struct Summary {
-    /// The least index of a snapshot that can stand in for them.
-    pub covered_by: u64,
-    /// The index of the last skip, which makes as much needless as a snapshot would.
-    pub skipped_to: u64,
-    pub standing: Option<Standing>,
-}
-
-impl Summary {
-    pub fn note(&mut self, record: &Record) {
-        if let Some(index) = record.index() {
-            self.covered_by = self.covered_by.max(index.saturating_add(1));
-        }
-        match record {
-            Record::Standing(standing) => self.standing = Some(standing.clone()),
-            Record::Skip(to) => self.skipped_to = self.skipped_to.max(to.index),
-            Record::Entry(_) | Record::Reset(_) | Record::Commit(_) => {}
-        }
-    }
-}
-
-/// A segment that takes no more frames.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Closed {
-    pub number: u64,
-    /// The least index of a snapshot that can stand in for it and all before it.
-    pub covered_by: u64,
 }
 
 /// A segment that is ready for frames.
@@ -88,6 +48,10 @@ impl Segment {
     pub fn bytes_after(files: &dyn Files, before: Option<u64>) -> u64 {
         let (first, most) = files.segment_bytes().into_inner();
         before.map_or(first, |bytes| bytes.saturating_mul(2).min(most))
+    }
+
+    pub fn head(&self, previous_end: usize) -> Head {
+        Head { bytes: self.bytes, previous_end, own: self.stamp }
     }
 
     /// How full it is when the next is prepared: from an eighth to a half, at random, since the logs

@@ -13,17 +13,17 @@ use tollgate_consensus::Disk;
 use tollgate_ledger::{Mark, MemoryArchive};
 
 use super::*;
-use crate::{DiskArchive, Error, FolderState, Opened, found, found_from};
+use crate::{DiskArchive, Error, FolderState, found, found_from};
 
-pub fn open(dir: &Path) -> Opened<DiskArchive> {
-    crate::open(dir, &cluster(3), NODE).unwrap()
+pub fn open(dir: &Path) -> Single<DiskArchive> {
+    open_folder(dir, &cluster(3), NODE).unwrap()
 }
 
 /// A place for folders, and in it one with entries 1 to 10 and a snapshot of 100 wallets.
 pub fn used_folder() -> (TempDir, PathBuf) {
     let root = TempDir::new().unwrap();
     let dir = root.path().join("data/0.0");
-    found(&dir, &cluster(3), NODE).unwrap();
+    found(&dir, &cluster(3), &SERVER).unwrap();
     let mut opened = open(&dir);
     assert_eq!(opened.disk, Disk::Founding);
     opened.log.append(&write((1..=10).map(|index| entry(index, 100)))).unwrap();
@@ -66,7 +66,7 @@ fn a_folder_comes_back_as_it_was_left_across_many_segments() {
 #[test]
 fn a_folder_serves_one_replica_at_a_time_and_no_other() {
     let (_root, dir) = used_folder();
-    let refusal = |cluster: &Cluster, node| crate::open(&dir, cluster, node).err().unwrap();
+    let refusal = |cluster: &Cluster, node| open_folder(&dir, cluster, node).err().unwrap();
     let (mut other, mut moved) = (cluster(3), cluster(3));
     other.id = "other".into();
     moved.shards[0].seats[0].generation = 1;
@@ -74,7 +74,7 @@ fn a_folder_serves_one_replica_at_a_time_and_no_other() {
     assert!(matches!(refusal(&moved, NODE), Error::Foreign { .. }));
     assert!(matches!(refusal(&cluster(3), Node { seat: 1, ..NODE }), Error::Foreign { .. }));
     assert!(matches!(refusal(&cluster(3), Node { seat: 3, ..NODE }), Error::NoSuchReplica(_)));
-    assert!(matches!(found(&dir, &cluster(3), NODE), Err(Error::AlreadyFounded)));
+    assert!(matches!(found(&dir, &cluster(3), &SERVER), Err(Error::AlreadyFounded)));
 
     let archive = open(&dir).archive;
     assert!(matches!(refusal(&cluster(3), NODE), Error::InUse));
@@ -86,7 +86,7 @@ fn a_folder_serves_one_replica_at_a_time_and_no_other() {
 fn a_missing_folder_is_lost_and_never_founds() {
     let root = TempDir::new().unwrap();
     let dir = root.path().join("new");
-    assert!(matches!(crate::open(&dir, &cluster(1), NODE), Err(Error::Empty)));
+    assert!(matches!(open_folder(&dir, &cluster(1), NODE), Err(Error::Empty)));
     assert_eq!(open(&dir).disk, Disk::Lost);
     assert_eq!(open(&dir).disk, Disk::Lost);
 }
@@ -135,7 +135,7 @@ fn damage_takes_only_what_depends_on_it_and_is_kept() {
 fn a_marked_folder_is_rebuilt_unless_it_is_the_only_one() {
     let (_root, dir) = used_folder();
     open(&dir).folder.mark_damaged("other books").unwrap();
-    let refusal = crate::open(&dir, &cluster(1), NODE).err().unwrap();
+    let refusal = open_folder(&dir, &cluster(1), NODE).err().unwrap();
     assert!(matches!(refusal, Error::Damaged(why) if why.contains("other books")));
     assert!(!dir.join("aside").exists());
 
@@ -148,7 +148,8 @@ fn a_folder_can_be_founded_on_given_books() {
     let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
     fund(&mut books, &mut archive, 70);
     let root = TempDir::new().unwrap();
-    found_from(root.path(), &cluster(3), NODE, position(1), &books, archive.read(1, 70)).unwrap();
+    let source = |_| Ok((books.clone(), archive.read(1, 70).into_iter().map(Ok::<_, Error>)));
+    found_from(root.path(), &cluster(3), &SERVER, position(1), source).unwrap();
 
     let opened = open(root.path());
     assert_eq!((opened.disk, opened.snapshot), (Disk::Founding, position(1)));
@@ -162,7 +163,7 @@ fn only_a_folder_that_has_never_seen_data_counts_as_unfounded() {
     let (founded, started) = (root.path().join("founded"), root.path().join("started"));
     let state = |dir| crate::inspect(dir).unwrap();
     assert_eq!(state(&founded), FolderState::Empty);
-    found(&founded, &cluster(3), NODE).unwrap();
+    found(&founded, &cluster(3), &SERVER).unwrap();
     assert_eq!(state(&founded), FolderState::Founded);
     open(&founded).log.append(&write([standing(0)])).unwrap();
     assert_eq!(state(&founded), FolderState::Used);

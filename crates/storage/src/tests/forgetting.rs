@@ -7,7 +7,7 @@ use tollgate_ledger::{Mark, MemoryArchive};
 use uuid::Builder;
 
 use super::{folder::open, *};
-use crate::{DiskArchive, Opened, found};
+use crate::{DiskArchive, found};
 
 /// A millisecond passes with each event.
 const KEPT: u64 = 3_000;
@@ -46,9 +46,9 @@ fn tables(root: &Path, tree: &str) -> usize {
 #[test]
 fn both_trees_shed_their_files_and_keep_the_rest_across_restarts() {
     let root = TempDir::new().unwrap();
-    found(root.path(), &cluster(3), NODE).unwrap();
+    found(root.path(), &cluster(3), &SERVER).unwrap();
     for life in 0..12 {
-        let Opened { mut books, mut archive, mut snapshots, damage, .. } = open(root.path());
+        let Single { mut books, mut archive, mut snapshots, damage, .. } = open(root.path());
         assert_eq!(damage, None);
         assert_holds_what_is_kept(&books, &archive);
         for round in 1..=5 {
@@ -67,10 +67,10 @@ fn both_trees_shed_their_files_and_keep_the_rest_across_restarts() {
 #[test]
 fn an_archive_skips_what_its_donor_has_forgotten() {
     let root = TempDir::new().unwrap();
-    found(root.path(), &cluster(3), NODE).unwrap();
+    found(root.path(), &cluster(3), &SERVER).unwrap();
     let (mut books, mut donor) = (Books::new(0, 1), MemoryArchive::default());
     for life in 1..=3 {
-        let Opened { mut archive, mut snapshots, .. } = open(root.path());
+        let Single { mut archive, mut snapshots, .. } = open(root.path());
         (0..6).for_each(|_| grow(&mut books, &mut donor, 1_001));
         donor.read(archive.last() + 1, 7).into_iter().for_each(|event| archive.append(event));
         let first = books.horizon().forgotten() + 1;

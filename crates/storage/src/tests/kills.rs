@@ -14,7 +14,7 @@ use tollgate_consensus::Disk;
 use tollgate_ledger::Mark;
 
 use super::{folder::open, *};
-use crate::{found, log};
+use crate::found;
 
 const VICTIM: &str = "TOLLGATE_TEST_VICTIM";
 const SYNCED: &str = "synced ";
@@ -34,9 +34,8 @@ fn work(dir: &Path) -> ! {
     }
 }
 
-fn last_index<A>(opened: &crate::Opened<A>) -> u64 {
-    let records = log::read(&*opened.folder.0, opened.snapshot).unwrap().records;
-    records.last().and_then(Record::index).unwrap_or(0)
+fn last_index<A: Archive>(opened: &Single<A>) -> u64 {
+    opened.records().last().and_then(Record::index).unwrap_or(0)
 }
 
 #[test]
@@ -45,7 +44,7 @@ fn a_killed_process_leaves_its_folder_intact() {
         work(dir.as_ref());
     }
     let dir = TempDir::new().unwrap();
-    found(dir.path(), &cluster(3), NODE).unwrap();
+    found(dir.path(), &cluster(3), &SERVER).unwrap();
     for round in 0..40 {
         let mut child = Command::new(env::current_exe().unwrap());
         child.args(["a_killed_process_leaves", "--nocapture"]).env(VICTIM, dir.path());

@@ -7,11 +7,20 @@ mod forgetting;
 mod kills;
 mod mutations;
 
-use tollgate_consensus::{Entry, Position, Record, Standing, Write};
-use tollgate_ledger::{Amount, Archive, Books, Kind, Op, Transfer, TransferId, WalletId};
-use tollgate_wire::{Cluster, Node};
+use std::path::Path;
+
+use tollgate_consensus::{Disk, Entry, Position, Record, Recovered, Standing, Write};
+use tollgate_ledger::{
+    Amount, Archive, Books, Kind, MemoryArchive, Op, Transfer, TransferId, WalletId,
+};
+use tollgate_wire::{Cluster, Node, ServerId};
+
+use crate::{
+    DiskArchive, Folder, Log, MemoryDisk, Opened, Snapshots, Store, error::Result, log::GroupId,
+};
 
 const NODE: Node = Node { shard: 0, seat: 0 };
+const SERVER: ServerId = ServerId::Replica(NODE);
 
 fn cluster(seats: u16) -> Cluster {
     let seats: Vec<_> =
@@ -38,8 +47,42 @@ fn standing(term: u8) -> Record {
     Record::Standing(postcard::from_bytes(&bytes).unwrap())
 }
 
-fn write(records: impl IntoIterator<Item = Record>) -> [Write; 1] {
-    [Write { number: 1, records: records.into_iter().collect() }]
+fn write(records: impl IntoIterator<Item = Record>) -> [(Node, Write); 1] {
+    [(NODE, Write { number: 1, records: records.into_iter().collect() })]
+}
+
+/// A server of one replica: all that is [`Opened`], and the log.
+struct Single<A> {
+    books: Books,
+    snapshot: Position,
+    recovered: Recovered,
+    disk: Disk,
+    damage: Option<String>,
+    log: Log,
+    snapshots: Snapshots,
+    archive: A,
+    folder: Folder,
+}
+
+impl<A: Archive> Single<A> {
+    fn new((store, log): (Store<A>, Log), cluster: &Cluster, node: Node) -> Result<Self> {
+        let Opened { books, snapshot, recovered, disk, damage, snapshots, archive, folder } =
+            store.open_replica(cluster, node)?;
+        Ok(Self { books, snapshot, recovered, disk, damage, log, snapshots, archive, folder })
+    }
+
+    /// All of its records that the log keeps.
+    fn records(&self) -> Vec<Record> {
+        self.log.records(GroupId { node: NODE, generation: 0 })
+    }
+}
+
+fn open_folder(dir: &Path, cluster: &Cluster, node: Node) -> Result<Single<DiskArchive>> {
+    Single::new(crate::open(dir, cluster, &ServerId::Replica(node))?, cluster, node)
+}
+
+fn open_disk(disk: &MemoryDisk, cluster: &Cluster) -> Result<Single<MemoryArchive>> {
+    Single::new(disk.open(cluster, &SERVER)?, cluster, NODE)
 }
 
 /// Opens `count` more wallets and funds each, which makes one event each.

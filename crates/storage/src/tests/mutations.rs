@@ -40,7 +40,7 @@ fn a_segment_that_is_cut_short_at_any_sector_is_lost() {
             for length in (0..written).step_by(SECTOR_BYTES) {
                 let disk = used_disk(seed, 30);
                 replace(&disk, name, &bytes[..length]);
-                let verdict = disk.open(&cluster(3), NODE).unwrap().disk;
+                let verdict = open_disk(&disk, &cluster(3)).unwrap().disk;
                 assert_eq!(verdict, Disk::Lost, "seed {seed}: {name} cut to {length} bytes");
             }
         }
@@ -60,7 +60,7 @@ proptest! {
         prop_assume!(bytes.iter().zip(&original).any(|(new, old)| new != old && *new != 0));
         bytes.truncate(cut.map_or(usize::MAX, |cut| cut.index(bytes.len().min(2_000))));
         replace(&disk, name, &bytes);
-        prop_assert_eq!(disk.open(&cluster(3), NODE).unwrap().disk, Disk::Lost);
+        prop_assert_eq!(open_disk(&disk, &cluster(3)).unwrap().disk, Disk::Lost);
     }
 
     #[test]
@@ -75,12 +75,12 @@ proptest! {
     #[test]
     fn a_frame_with_right_checksums_may_hold_anything(edits in edits()) {
         let disk = MemoryDisk::default();
-        disk.found(&cluster(3), NODE).unwrap();
+        disk.found(&cluster(3), &SERVER).unwrap();
         let records = write([standing(1), entry(1, 5), Record::Commit(1), entry(2, 5)]);
-        disk.open(&cluster(3), NODE).unwrap().log.append(&records).unwrap();
+        open_disk(&disk, &cluster(3)).unwrap().log.append(&records).unwrap();
         let file = disk.read("log-00000001").unwrap().unwrap();
         let forged = log::frame::forge(1, &file, |payload| apply(&edits, payload, usize::MAX));
         replace(&disk, "log-00000001", &forged);
-        disk.open(&cluster(3), NODE).unwrap();
+        open_disk(&disk, &cluster(3)).unwrap();
     }
 }

@@ -1,0 +1,254 @@
+//! A server's folder: one log, and a folder for each replica.
+//!
+//! Damage to the log discards the log alone. Every group is then missing from it, and so `Lost`, and
+//! each keeps its snapshot and its archive. Discarding takes several steps, and half a log can look
+//! like a whole one, so a marker is written first and removed last.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, Weak},
+};
+
+use tollgate_consensus::Position;
+use tollgate_ledger::{Archive, Books};
+use tollgate_wire::{Cluster, Node, ServerId};
+
+use crate::{
+    ArchiveHandle, DiskArchive, Error, Folder, Log, Opened,
+    error::{Result, damaged},
+    files::{ASIDE, Files, Stamp},
+    identity::{IDENTITY, Identity, SERVER},
+    log::{self, Contents, GroupId, SharedLog},
+    recovery::{self, Recovery},
+};
+
+const DAMAGED_LOG: &str = "damaged-log";
+
+/// Opens the archive in a replica's folder, which has this name within the server's.
+type OpenArchive<A> = dyn Fn(&str, &Folder) -> Result<(A, Option<ArchiveHandle>)> + Send + Sync;
+
+/// A server's open folder, from which its replicas are opened. Clones are handles on the same one.
+///
+/// The folder stays locked while anything that came from it lives.
+pub struct Store<A = DiskArchive>(Arc<Shared<A>>);
+
+struct Shared<A> {
+    files: Arc<dyn Files>,
+    server: ServerId,
+    log: Arc<SharedLog>,
+    /// Why the log was discarded at this start, if it was.
+    log_damage: Option<String>,
+    open_archive: Box<OpenArchive<A>>,
+    /// The replicas' folders that have been handed out.
+    folders: Mutex<BTreeMap<GroupId, Weak<dyn Files>>>,
+}
+
+impl<A> Clone for Store<A> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<A: Archive> Store<A> {
+    pub(crate) fn open(
+        files: Arc<dyn Files>,
+        cluster: &Cluster,
+        server: &ServerId,
+        open_archive: Box<OpenArchive<A>>,
+    ) -> Result<(Self, Log)> {
+        let identity = Identity::of_server(cluster, server)?;
+        let alone = cluster.seat_count() == 1;
+        if alone && is_empty(&*files)? && !server.nodes(cluster).is_empty() {
+            return Err(Error::Empty);
+        }
+        // A process that was killed may have left names that a power cut would still take back.
+        files.sync_names()?;
+        let (contents, log_damage) = match read_log(&*files, &identity) {
+            Err(Error::Damaged(why)) if !alone => {
+                tracing::error!("the log is damaged, and will be rebuilt from peers: {why}");
+                discard_log(&files, &why)?;
+                (read_log(&*files, &identity)?, Some(why))
+            }
+            contents => (contents?, None),
+        };
+        let log = Arc::new(SharedLog::resume(files.clone(), contents)?);
+        // A seat may have moved while this server was down, or just before its tombstone was synced.
+        let has_moved = |id: &GroupId| cluster.generation(id.node) > Some(id.generation);
+        log.groups().into_iter().filter(has_moved).for_each(|id| log.retire(id));
+
+        let (server, folders, appender) = (server.clone(), Mutex::default(), Log::new(log.clone()));
+        let shared = Shared { files, server, log, log_damage, open_archive, folders };
+        Ok((Self(Arc::new(shared)), appender))
+    }
+
+    /// Reads one replica back, in the generation that `cluster` gives it. Any number of threads may
+    /// do so at once, while the log takes the writes of others.
+    ///
+    /// If this node has been open before, in any generation, all its writes must have been appended.
+    /// If in this generation, its archive, its [`Snapshots`](crate::Snapshots) and its [`Folder`] must
+    /// also have been dropped, or the error is [`Error::StillOpen`].
+    pub fn open_replica(&self, cluster: &Cluster, node: Node) -> Result<Opened<A>> {
+        let Shared { server, log, log_damage, open_archive, .. } = &*self.0;
+        let id = GroupId::new(cluster, node)?;
+        let name = folder_name(server, id);
+        let folder = self.claim_folder(id, &name)?;
+        let recovery = Recovery { folder: &folder, log, id, cluster };
+        let opened = recovery.open(log_damage.as_deref(), || open_archive(&name, &folder))?;
+        let is_earlier = |other: &GroupId| other.node == node && other.generation < id.generation;
+        log.groups().into_iter().filter(is_earlier).for_each(|other| log.retire(other));
+        Ok(opened)
+    }
+
+    /// Lets go of the records of a replica whose seat has moved away. `cluster` is a file that still
+    /// had the seat here. This does no I/O, and leaves the replica's own folder as it is.
+    pub fn retire(&self, cluster: &Cluster, node: Node) {
+        if let Ok(id) = GroupId::new(cluster, node) {
+            self.0.log.retire(id);
+        }
+    }
+
+    /// Two archives on the same files would destroy each other, so a folder has one user at a time.
+    fn claim_folder(&self, id: GroupId, name: &str) -> Result<Folder> {
+        let files = self.0.files.subfolder(name)?;
+        let mut folders = self.0.folders.lock().expect("no holder panics");
+        folders.retain(|_, folder| folder.strong_count() > 0);
+        if folders.contains_key(&id) {
+            return Err(Error::StillOpen(id.node.to_string()));
+        }
+        folders.insert(id, Arc::downgrade(&files));
+        Ok(Folder(files))
+    }
+}
+
+/// A replica's folder within its server's. A server of one replica has no need of a second level.
+pub(crate) fn folder_name(server: &ServerId, GroupId { node, generation }: GroupId) -> String {
+    match (server, generation) {
+        (ServerId::Replica(_), _) => String::new(),
+        (ServerId::Machine(_), 0) => node.to_string(),
+        (ServerId::Machine(_), _) => format!("{node}-g{generation}"),
+    }
+}
+
+fn is_folder_name(name: &str) -> bool {
+    name.split_once("-g").map_or(name, |(node, _)| node).parse::<Node>().is_ok()
+}
+
+fn is_of_log(name: &str) -> bool {
+    name == SERVER || log::segment_number(name).is_some()
+}
+
+fn is_empty(files: &dyn Files) -> Result<bool> {
+    let is_ours = |name: &String| {
+        is_of_log(name) || name == DAMAGED_LOG || is_folder_name(name) || recovery::is_own(name)
+    };
+    Ok(!files.list()?.iter().any(is_ours))
+}
+
+fn read_log(files: &dyn Files, identity: &Identity) -> Result<Contents> {
+    // A replica's folder is refused by its own identity too, which is all that earlier formats have.
+    match files.read(IDENTITY)?.map(|bytes| identity.check(&bytes)) {
+        None | Some(Ok(()) | Err(Error::Damaged(_))) => {}
+        Some(Err(refusal)) => return Err(refusal),
+    }
+    match files.read(SERVER)? {
+        Some(bytes) => identity.check(&bytes)?,
+        None if files.list()?.iter().any(|name| is_of_log(name)) => {
+            return damaged("nothing says whose log it holds");
+        }
+        None => identity.write(files, SERVER)?,
+    }
+    match files.read(DAMAGED_LOG)? {
+        Some(why) => damaged(String::from_utf8_lossy(&why)),
+        None => log::read(files),
+    }
+}
+
+fn discard_log(files: &Arc<dyn Files>, why: &str) -> Result<()> {
+    let mut names = files.list()?;
+    names.retain(|name| is_of_log(name));
+    Folder(files.clone()).mark(DAMAGED_LOG, why)?;
+    files.set_aside(&names)?;
+    files.sync_names()?;
+    files.remove(DAMAGED_LOG)?;
+    Ok(files.sync_names()?)
+}
+
+/// How far a server's folder has been used, which decides whether it may be founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FolderState {
+    /// It holds nothing.
+    Empty,
+    /// Founding it was interrupted, or a server started on it empty and found no shard to join.
+    Unfounded,
+    /// It was founded, and has not been written since.
+    Founded,
+    /// One of its replicas has taken part in a shard, or has heard that the shard holds data.
+    Used,
+}
+
+/// Looks at a folder, and changes nothing. Any sign of an earlier life counts as use, damage too.
+pub(crate) fn inspect(files: &dyn Files) -> Result<FolderState> {
+    let names = files.list()?;
+    if names.iter().any(|name| name == DAMAGED_LOG || name == ASIDE) {
+        return Ok(FolderState::Used);
+    } else if is_empty(files)? {
+        return Ok(FolderState::Empty);
+    }
+    let subfolders = names.iter().map(String::as_str).filter(|name| is_folder_name(name));
+    for name in subfolders.chain([""]) {
+        if recovery::is_used(&*files.subfolder(name)?)? {
+            return Ok(FolderState::Used);
+        }
+    }
+    match log::read(files) {
+        Err(Error::Damaged(_)) => Ok(FolderState::Used),
+        contents => Ok(contents?.folder_state()),
+    }
+}
+
+/// A server's folder that is being formatted. The log is written last, and founds all replicas at once.
+pub(crate) struct Founding<'a> {
+    files: Arc<dyn Files>,
+    cluster: &'a Cluster,
+    server: &'a ServerId,
+    position: Position,
+    groups: Mutex<Vec<(GroupId, Stamp)>>,
+}
+
+impl<'a> Founding<'a> {
+    pub fn begin(
+        files: Arc<dyn Files>,
+        cluster: &'a Cluster,
+        server: &'a ServerId,
+        position: Position,
+    ) -> Result<Self> {
+        let identity = Identity::of_server(cluster, server)?;
+        if !is_empty(&*files)? {
+            return Err(Error::AlreadyFounded);
+        }
+        identity.write(&*files, SERVER)?;
+        Ok(Self { files, cluster, server, position, groups: Mutex::default() })
+    }
+
+    /// Formats one replica's folder. `fill_archive` is given that folder and its name.
+    pub fn add<E: From<Error>>(
+        &self,
+        node: Node,
+        books: &Books,
+        fill_archive: impl FnOnce(&str, &Folder) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let id = GroupId::new(self.cluster, node)?;
+        let name = folder_name(self.server, id);
+        let folder = Folder(self.files.subfolder(&name).map_err(Error::from)?);
+        let identity = Identity::new(self.cluster, node)?;
+        let fill_archive = || fill_archive(&name, &folder);
+        let stamp = recovery::found(&*folder.0, &identity, self.position, books, fill_archive)?;
+        self.groups.lock().expect("no holder panics").push((id, stamp));
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let groups = self.groups.into_inner().expect("no holder panics");
+        Ok(SharedLog::found(self.files, &groups, self.position.index)?)
+    }
+}
