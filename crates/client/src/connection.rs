@@ -9,7 +9,7 @@ use std::{
 
 use tollgate_wire::{
     Buffer, Call, Cluster, Node, Response,
-    frame::{BadFrame, FRAME_BYTES_MAX, Welcome},
+    frame::{BadFrame, ClientFrame, FRAME_BYTES_MAX, ServerFrame, StreamId, Welcome},
     spare::{PATCH_BYTES_MAX, Patch, Purpose, Turn, Turns},
 };
 use uuid::Uuid;
@@ -21,6 +21,9 @@ const UNSENT_BYTES_MAX: usize = 64 << 20;
 
 /// The least time between two tries for a spare, which a crowded replica refuses.
 const SPARE_RETRY_GAP: Duration = Duration::from_secs(10);
+
+/// The one stream of each connection.
+const STREAM: StreamId = 1;
 
 /// What a replica has sent.
 pub(crate) enum Incoming {
@@ -58,12 +61,14 @@ impl Connection {
         write_gap: Duration,
     ) -> Self {
         let name = Uuid::new_v4().as_u128();
+        let mut main = dialer.dial(cluster.clone(), node, Purpose::Main(name));
+        main.output.push_frame(&<ClientFrame>::Open(STREAM, node));
         Self {
             dialer: dialer.clone(),
-            cluster: cluster.clone(),
+            cluster,
             node,
             name,
-            main: dialer.dial(cluster, node, Purpose::Main(name)),
+            main,
             welcomed: false,
             spacing: Spacing::new(write_gap),
             turns: Turns::default(),
@@ -86,7 +91,7 @@ impl Connection {
             Call::Hurry(_) => self.spacing.hurry(),
             Call::Token(_) => {}
         }
-        self.main.output.push_frame(call);
+        self.main.output.push_frame(&ClientFrame::Call(STREAM, call));
     }
 
     /// When something that has been held back is to be written.
@@ -114,7 +119,10 @@ impl Connection {
             self.welcomed = true;
             take(Incoming::Welcome(epoch));
         }
-        while let Some(response) = self.main.input.pop_frame::<Response>(FRAME_BYTES_MAX)? {
+        while let Some(frame) = self.main.input.pop_frame::<ServerFrame>(FRAME_BYTES_MAX)? {
+            let ServerFrame::Response(_, response) = frame else {
+                return Poll::Ready(Err(Loss::Broken("it has stopped or moved".into())));
+            };
             self.spacing.note_answered(response.request);
             take(Incoming::Response(response));
         }
@@ -173,7 +181,7 @@ fn pop_welcome(input: &mut Buffer) -> Result<Option<u64>, Loss> {
     let welcome = input.pop_frame::<Welcome>(FRAME_BYTES_MAX).map_err(|_| {
         Loss::Mismatch("it is no replica, or it has TLS and the cluster file does not".into())
     })?;
-    welcome.transpose().map_err(Loss::Mismatch)
+    Ok(welcome.transpose().map_err(Loss::Mismatch)?.map(|accepted| accepted.epoch))
 }
 
 impl From<BadFrame> for Loss {

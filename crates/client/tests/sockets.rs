@@ -16,7 +16,7 @@ use tollgate_ledger::{Amount, Attempt, ChannelCut, Cut, Kind, Status, Tier, Tran
 use tollgate_wire::{
     BATCH_MAX, Balance, Call, Cluster, InstantDebit, LeaderStatus, Leadership, Lot, Machine, Node,
     PendingCut, Placement, Refusal, ReplicaStatus, Reply, Request, Response, Role, Settings, Shard,
-    frame::{self, CALL_BYTES_MAX, Hello, Welcome},
+    frame::{self, Accepted, CALL_BYTES_MAX, ClientFrame, Hello, ServerFrame, Welcome},
 };
 
 type Script = Arc<dyn Fn(Request) -> Result<Reply, Refusal> + Send + Sync>;
@@ -26,10 +26,11 @@ static HURRIED: LazyLock<watch::Sender<Option<u16>>> = LazyLock::new(Default::de
 
 /// Starts a replica that believes `leader` leads, and gives its port.
 async fn replica(
-    welcome: Welcome,
+    epoch: Result<u64, String>,
     leader: u8,
     script: impl Fn(Request) -> Result<Reply, Refusal> + Send + Sync + 'static,
 ) -> u16 {
+    let welcome = epoch.map(|epoch| Accepted { epoch, is_shared: false });
     let script: Script = Arc::new(move |request| match request {
         Request::Ping => Ok(Reply::Leadership(Leadership { term: 1, leader: Some(leader) })),
         request => script(request),
@@ -53,10 +54,12 @@ async fn serve(mut socket: TcpStream, welcome: Welcome, script: Script) -> std::
             greeted = true;
             frame::encode(&welcome, &mut outbound);
         }
-        while let Some(call) = frame::decode(&mut rest, CALL_BYTES_MAX).unwrap() {
+        while let Some(frame) = frame::decode(&mut rest, CALL_BYTES_MAX).unwrap() {
+            let ClientFrame::Call(stream, call) = frame else { continue };
             match call {
                 Call::Request(request, asked) => {
-                    frame::encode(&Response { request, result: script(asked) }, &mut outbound);
+                    let response = Response { request, result: script(asked) };
+                    frame::encode(&ServerFrame::Response(stream, response), &mut outbound);
                 }
                 Call::Hurry(to) => _ = HURRIED.send_replace(Some(to)),
                 Call::Token(_) => {}

@@ -5,10 +5,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGINT, SIGTERM};
-use tollgate_replica::{Boot, Replica};
-use tollgate_storage::Opened;
+use tollgate_host::Host;
 use tollgate_wire::{
     Cluster, ServerId,
     tls::{ReplicaTls, SecretsDir},
@@ -16,65 +15,86 @@ use tollgate_wire::{
 use tracing::info;
 
 use crate::{
-    Options,
+    Options, events,
+    lifecycle::{Lifecycle, log_departure},
     log_writer::LogWriter,
     net::Network,
-    saved_cluster::SavedCluster,
-    server::{Server, log_departure},
-    snapshot_writer::SnapshotWriter,
+    saved_cluster::{self, SavedCluster},
+    server::Server,
 };
 
-/// Gives none if the seat has moved.
+/// Gives none if its seat has moved, or its machine has been taken out.
 pub fn boot(options: &Options) -> Result<Option<Server>> {
-    let Options { cluster: given, node, dir, .. } = options;
-    let node = *node;
+    let Options { cluster: given, server: id, dir, .. } = options;
     given.check()?;
-    let placement = given.placement(node).with_context(|| {
-        let (shards, seats) = (given.shard_count(), given.seat_count());
-        format!("there is no replica {node}: the cluster has {shards} shards of {seats} seats")
-    })?;
+    let machine = machine_of(id, given)?;
     let mut saved_cluster = SavedCluster::read(dir);
-    let cluster = saved_cluster.combine(given, &placement.machine)?;
-    if cluster.generation(node) != given.generation(node) {
+    let cluster = Arc::new(saved_cluster.combine(given, machine)?);
+    if let &ServerId::Replica(node) = id
+        && cluster.generation(node) != given.generation(node)
+    {
         log_departure(given, &cluster, node);
         return Ok(None);
     }
-    let tls = tls(options, &cluster)?;
+    if cluster.machine(machine).is_none() {
+        info!("machine {machine} has been taken out of the cluster");
+        return Ok(None);
+    }
+    let tls = tls(options, &cluster, machine)?;
     let stop = stop_flag()?;
 
-    let (Opened { books, snapshot, recovered, disk, snapshots, archive, folder, .. }, log) =
-        tollgate_storage::open(dir, &cluster, &ServerId::Replica(node))
-            .and_then(|(store, log)| Ok((store.open_replica(&cluster, node)?, log)))
-            .with_context(|| format!("cannot run replica {node} in {}", dir.display()))?;
+    let (store, log) = tollgate_storage::open(dir, &cluster, id)
+        .with_context(|| format!("cannot run {id} in {}", dir.display()))?;
     saved_cluster.save(&cluster)?;
-    // Only now, so that until we can answer, callers are refused and try another replica.
-    let network = Network::bind(cluster.clone(), node, tls.clone())?;
-    let waker = Arc::new(network.waker()?);
-    let (revision, port) = (cluster.revision, cluster.address(node).map(|(_, port)| port));
-    info!(port, tls = tls.is_some(), revision, ?disk, snapshot = snapshot.index, "listening");
-
+    info!(tls = tls.is_some(), revision = cluster.revision, "starting {id}");
+    let network = Network::new(cluster.clone(), id.clone(), machine, tls)?;
+    let (notifier, events) = events::channel(network.waker()?);
+    if let Some(path) = &options.watch {
+        saved_cluster::watch(path.clone(), notifier.clone())?;
+    }
     let slow_sync = Duration::from_millis(cluster.settings.election_timeout_ms) / 3;
-    let mut entropy = [0; 32];
-    getrandom::fill(&mut entropy).map_err(|error| anyhow!("no random numbers: {error}"))?;
-    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy };
-    let replica = Replica::new(boot, archive, Instant::now());
+    let now = Instant::now();
     Ok(Some(Server {
-        node,
-        cluster_digest: replica.cluster_digest(),
-        replica,
+        machine: cluster.machine(machine).expect("it was checked").clone(),
+        is_shared: id.is_shared(),
+        lifecycle: Lifecycle::new(
+            now,
+            (id.clone(), dir.clone()),
+            &cluster,
+            store,
+            notifier.clone(),
+        )?,
+        host: Host::new(cluster, now),
         output: Default::default(),
         network,
-        log: LogWriter::new((node, log), slow_sync, waker.clone())?,
-        snapshots: SnapshotWriter::new(snapshots, waker)?,
-        folder,
+        log: LogWriter::new(log, slow_sync, notifier)?,
+        events,
         saved_cluster,
-        faults: Default::default(),
         stop,
     }))
 }
 
+fn machine_of<'a>(server: &'a ServerId, cluster: &'a Cluster) -> Result<&'a str> {
+    match server {
+        ServerId::Machine(name) => {
+            let is_known = cluster.machine_version(name).is_some();
+            ensure!(is_known, "the cluster file has no machine {name}");
+            Ok(name)
+        }
+        ServerId::Replica(node) => {
+            let (shards, seats) = (cluster.shard_count(), cluster.seat_count());
+            let placement = cluster.placement(*node).with_context(|| {
+                format!(
+                    "there is no replica {node}: the cluster has {shards} shards of {seats} seats"
+                )
+            })?;
+            Ok(&placement.machine)
+        }
+    }
+}
+
 /// A cluster with tokens always has TLS, whatever the flags say.
-fn tls(options: &Options, cluster: &Cluster) -> Result<Option<ReplicaTls>> {
+fn tls(options: &Options, cluster: &Cluster, machine: &str) -> Result<Option<ReplicaTls>> {
     if cluster.root_token().is_none() {
         ensure!(
             cluster.dev || options.insecure,
@@ -86,8 +106,7 @@ fn tls(options: &Options, cluster: &Cluster) -> Result<Option<ReplicaTls>> {
     let secrets = options.secrets.as_ref().context(
         "this cluster has TLS; pass --secrets with the folder that `tollgate init` made",
     )?;
-    let placement = cluster.placement(options.node).expect("it was checked");
-    Ok(Some(SecretsDir::new(secrets).replica(&placement.machine)?))
+    Ok(Some(SecretsDir::new(secrets).replica(machine)?))
 }
 
 fn stop_flag() -> Result<Arc<AtomicBool>> {

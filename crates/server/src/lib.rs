@@ -1,36 +1,43 @@
-//! The sockets, disks and threads around one replica. It decides nothing about money or consensus.
+//! The sockets, disks and threads around a set of replicas. It decides nothing about money or consensus.
 //!
-//! A shard sees about a thousand events a second, and shares its cores with seven others, so the
-//! cost is in wake-ups and system calls. One thread therefore does all that lies between a packet
-//! and its answer, and others take only what could keep it waiting:
+//! A server runs either all the replicas of its machine or one of them, and the code is the same. It
+//! has one log, one connection to each other server, and one to each client. The cost of a transfer
+//! is mostly in packets, wake-ups and syncs, so one thread does all that lies between a packet and its
+//! answer, and others take only what could keep it waiting:
 //!
-//! | thread     | does                                                                   |
-//! |------------|------------------------------------------------------------------------|
-//! | main       | sockets and TLS (`net`), the replica (`server`), a follower's syncs    |
-//! | `log`      | a leader's syncs, so that a slow disk never delays an instant answer   |
-//! | `snapshot` | saving the books                                                       |
-//! | `dns`      | one lookup of a host's name                                            |
+//! | thread     | does                                                                      |
+//! |------------|---------------------------------------------------------------------------|
+//! | main       | sockets and TLS (`net`), and the replicas' turns (`server`)               |
+//! | `log`      | the log's syncs, so that a slow disk never delays an instant answer       |
+//! | `loader`   | reading a replica's folder, and saving a snapshot that a replica awaits   |
+//! | `snapshot` | saving the other snapshots, at leisure                                    |
+//! | `watch`    | noticing that the cluster file has changed                                |
+//! | `dns`      | one lookup of a host's name                                               |
 
 mod boot;
-mod faults;
+mod events;
+mod lifecycle;
 mod log_writer;
 mod net;
+mod pool;
 mod saved_cluster;
 mod server;
-mod snapshot_writer;
 
 use std::path::PathBuf;
 
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, ServerId};
 
-/// Which replica to run, and with what.
+/// Which server to run, and with what.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The cluster file. It is merged with what the data folder has learnt.
     pub cluster: Cluster,
-    /// Which of its replicas.
-    pub node: Node,
-    /// The data folder. An empty one is filled from the shard's other replicas.
+    /// Where that file is, if later revisions of it are to be taken up. A machine that has no seats
+    /// yet hears from no other server, and learns of its first seat only in this way.
+    pub watch: Option<PathBuf>,
+    /// Which of the cluster's replicas it runs.
+    pub server: ServerId,
+    /// The data folder. Replicas that it lacks are filled from their peers.
     pub dir: PathBuf,
     /// The folder with `ca.pem` and this machine's certificate, if the cluster has TLS.
     pub secrets: Option<PathBuf>,
@@ -38,18 +45,18 @@ pub struct Options {
     pub insecure: bool,
 }
 
-/// Why a replica stopped, if it was not for an error.
+/// Why a server stopped, if it was not for an error.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
     /// It was sent SIGTERM or SIGINT, and handed over what it could.
     Drained,
-    /// Its seat has gone to another replica, or to another address. It must not be started again.
+    /// Its one seat, or its whole machine, is now elsewhere or out of the cluster. It must not be
+    /// started again.
     Moved,
 }
 
-/// Runs a replica on this thread until it stops. The process should end when this returns.
+/// Runs a server on this thread until it stops. The process should end when this returns.
 pub fn run(options: Options) -> anyhow::Result<Exit> {
-    let _span = tracing::error_span!("replica", node = %options.node).entered();
     match boot::boot(&options)? {
         Some(server) => server.run(),
         None => Ok(Exit::Moved),

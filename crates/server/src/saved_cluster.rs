@@ -1,4 +1,4 @@
-//! All that a replica has learnt of the cluster file, kept in its data folder.
+//! All that a server has learnt of the cluster file, kept in its data folder.
 //!
 //! Replicas pass changes on among themselves, so the file that one is started with may be behind.
 //! Going back to it would let a replaced peer in again.
@@ -7,11 +7,17 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use tollgate_wire::Cluster;
 use tracing::warn;
+
+use crate::events::{Event, Notifier};
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct SavedCluster {
     path: PathBuf,
@@ -29,7 +35,7 @@ impl SavedCluster {
         Self { path, saved }
     }
 
-    /// What a replica on `machine` goes by when it is started with `given`. A folder of another
+    /// What a server on `machine` goes by when it is started with `given`. A folder of another
     /// cluster is for storage to refuse.
     pub fn combine(&self, given: &Cluster, machine: &str) -> Result<Cluster> {
         match self.saved.as_ref().filter(|saved| saved.id == given.id) {
@@ -55,4 +61,23 @@ impl SavedCluster {
         fs::rename(draft, &self.path)?;
         File::open(self.path.with_file_name("."))?.sync_all()
     }
+}
+
+/// Reports the cluster file at `path`, and each later revision of it, from a thread of its own.
+pub fn watch(path: PathBuf, notifier: Notifier) -> io::Result<()> {
+    let mut seen = None;
+    let mut look = move || {
+        let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
+        if std::mem::replace(&mut seen, modified) == modified {
+            return None;
+        }
+        let cluster = fs::read_to_string(&path).ok()?.parse::<Cluster>();
+        cluster.inspect_err(|error| warn!(%error, "ignoring {}", path.display())).ok()
+    };
+    let watch = move || {
+        while look().is_none_or(|cluster| notifier.send(Event::Cluster(cluster.into()))) {
+            thread::sleep(WATCH_INTERVAL);
+        }
+    };
+    thread::Builder::new().name("watch".into()).spawn(watch).map(drop)
 }

@@ -1,57 +1,78 @@
-//! The main loop: read everything that is ready, tell the replica, poll it once, write.
+//! The main loop: read everything that is ready, tell the host, poll it once, write.
 //!
 //! Batching falls out of that order. Whatever arrives during one turn is the next turn's batch, so
-//! nothing waits for a batch to fill, and the busier the replica is the less each transfer costs.
+//! nothing waits for a batch to fill, and the busier the server is the less each transfer costs.
+//!
+//! A shared server also keeps a least gap between its turns, as a network card does between its
+//! interrupts. All that its replicas send to one server within that gap shares a packet, and all
+//! that they write shares a sync. After a quiet spell the first input is still served at once.
 
 use std::{
+    mem,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
+        mpsc::Receiver,
     },
+    thread,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, Result, bail};
-use tollgate_ledger::ANTICIPATED_MAX;
-use tollgate_replica::{Haste, Output, PeerMessage, Replica};
-use tollgate_storage::{DiskArchive, Folder};
-use tollgate_wire::{Call, Cluster, Node};
+use tollgate_host::{Clock, Envelope, Host, Output, Stop};
+use tollgate_replica::{Haste, PeerMessage, Replica};
+use tollgate_storage::DiskArchive;
+use tollgate_wire::{Machine, Node};
 use tracing::{info, warn};
 
 use crate::{
     Exit,
-    faults::Faults,
+    events::Event,
+    lifecycle::{Lifecycle, Loaded},
     log_writer::LogWriter,
     net::{Incoming, Network},
     saved_cluster::SavedCluster,
-    snapshot_writer::SnapshotWriter,
 };
 
 /// A signal may be taken by another thread, and is then noticed this much later at most.
 const SLEEP_MAX: Duration = Duration::from_millis(100);
 const SLOW_TURN: Duration = Duration::from_millis(25);
-/// How long a replica that was told to stop may look for a successor.
+/// How long a server that was told to stop may look for successors.
 const DRAIN_MAX: Duration = Duration::from_secs(5);
 /// How long it then waits for slow sockets to take its last answers.
 const FINISH_MAX: Duration = Duration::from_millis(500);
+/// Followers let a leader commit without its own disk, so writes can pile up behind a sync that is
+/// stuck. At this much the server waits for it, and its shards elect other leaders.
+const UNWRITTEN_BYTES_MAX: usize = 256 << 20;
 
 /// Nobody knows what a failed sync has kept, so only a fresh start can tell what is on the disk.
 const LOG_FAILED: &str = "cannot write the log; make room on the disk, or replace it";
 
 pub struct Server {
-    pub node: Node,
-    pub replica: Replica<DiskArchive>,
+    /// Its machine, as the cluster file had it at the start.
+    pub machine: Machine,
+    pub is_shared: bool,
+    pub host: Host<DiskArchive>,
     /// Empty between turns.
     pub output: Output,
     pub network: Network<PeerMessage>,
     pub log: LogWriter,
-    pub snapshots: SnapshotWriter,
-    pub folder: Folder,
+    pub lifecycle: Lifecycle,
+    pub events: Receiver<Event>,
     pub saved_cluster: SavedCluster,
-    /// The digest of the cluster file that was last saved, and given to the network.
-    pub cluster_digest: u64,
-    pub faults: Faults,
     pub stop: Arc<AtomicBool>,
+}
+
+struct SystemClock;
+
+impl Clock for SystemClock {
+    fn now(&self) -> Instant {
+        Instant::now()
+    }
+
+    fn wall_ms(&self) -> u64 {
+        SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
+    }
 }
 
 impl Server {
@@ -68,166 +89,170 @@ impl Server {
             let now = Instant::now();
             if stop_by.is_none() && self.stop.load(Ordering::Relaxed) {
                 info!("draining");
-                self.replica.drain(now);
+                self.host.drain();
                 stop_by = Some(now + DRAIN_MAX);
             }
-            self.receive(now)?;
-            self.replica.poll(Instant::now(), wall_ms(), &mut self.output);
-            let has_moved = self.follow_cluster()?;
+            self.take_events(stop_by.is_some())?;
+            self.receive(now);
+            self.host.poll(&SystemClock, &mut self.output, |_, _| {});
+            self.follow_cluster()?;
             self.send();
             let sent_at = Instant::now();
             let has_synced = self.store()?;
             note_if_slow(sent_at - now, sent_at.elapsed());
-            if has_moved {
+            if self.bury_stopped()? {
                 return Ok(Exit::Moved);
             }
-            if stop_by.is_some_and(|deadline| self.is_done_draining(now, deadline)) {
-                return Ok(Exit::Drained);
+            match stop_by {
+                Some(deadline) if self.is_done_draining(now, deadline) => return Ok(Exit::Drained),
+                Some(_) => {}
+                None => self.lifecycle.poll(now, self.host.cluster(), |it| self.host.can_start(it)),
             }
-            // After a sync the acknowledgment must leave at once, but by way of the sockets: had the
-            // disk stalled, the replica would otherwise take its leader for silent.
-            let wake = if has_synced { now } else { self.replica.next_wake() };
-            self.network.wait(wake.min(now + SLEEP_MAX))?;
+            // After a sync the acknowledgments must leave at once, but by way of the sockets: had the
+            // disk stalled, a replica would otherwise take its leader for silent.
+            let wake = if has_synced { Some(now) } else { self.host.next_wake() };
+            self.wait(now, wake.into_iter().fold(now + SLEEP_MAX, Instant::min))?;
         }
     }
 
-    fn receive(&mut self, now: Instant) -> Result<()> {
-        while let Some(number) = self.log.poll_synced().context(LOG_FAILED)? {
-            self.replica.handle_synced(number);
+    fn wait(&mut self, turn_began: Instant, wake: Instant) -> Result<()> {
+        let is_behind = wake <= turn_began || self.network.has_input();
+        if self.is_shared && !is_behind {
+            let gap = Duration::from_micros(self.host.cluster().settings.turn_gap_us);
+            thread::sleep(gap.saturating_sub(turn_began.elapsed()));
         }
-        if let Some(position) = self.snapshots.poll_saved()? {
-            self.replica.handle_snapshot_saved(now, position);
-        }
-        let (is_cut_off, is_dev) = (self.cut_off(), self.network.cluster().dev);
-        let mut arrivals = self.network.receive(now);
-        // The process may have been paused meanwhile, and a leader must not think that it was not.
-        let now = Instant::now();
-        let mut tokens = Vec::new();
-        for count in 0..arrivals.len() {
-            if count % ANTICIPATED_MAX == 0 {
-                let next = arrivals.as_slice().iter().take(ANTICIPATED_MAX);
-                self.replica.anticipate(next.filter_map(Incoming::call));
-            }
-            match arrivals.next().expect("they were counted") {
-                Incoming::Peer(node, _)
-                | Incoming::PeerLost(node)
-                | Incoming::PeerGone(node, _)
-                    if is_cut_off(node) => {}
-                Incoming::Peer(node, message) => self.replica.handle_peer(now, node, *message),
-                Incoming::PeerLost(node) => self.replica.handle_peer_lost(now, node),
-                Incoming::PeerGone(node, generation) => {
-                    self.replica.handle_peer_gone(now, node, generation);
+        Ok(self.network.wait(wake)?)
+    }
+
+    fn take_events(&mut self, is_draining: bool) -> Result<()> {
+        loop {
+            let is_stuck = self.host.unwritten_bytes() > UNWRITTEN_BYTES_MAX && self.log.is_busy();
+            let event =
+                if is_stuck { self.events.recv().ok() } else { self.events.try_recv().ok() };
+            match event {
+                None => return Ok(()),
+                Some(Event::Synced(result)) => {
+                    self.log.note_synced(result).context(LOG_FAILED)?;
+                    self.host.handle_synced(Instant::now());
                 }
-                Incoming::Cluster(cluster) => _ = self.replica.handle_cluster(now, &cluster),
-                Incoming::Newcomer(newcomer) => self.replica.handle_newcomer(now, &newcomer),
-                Incoming::Call(session, call) => {
-                    if is_dev {
-                        self.faults.handle_call(session, &call);
-                    }
-                    let shows_token = matches!(call, Call::Token(_));
-                    self.replica.handle_call(now, session, call);
-                    if shows_token && let Some(token) = self.replica.valid_token(session) {
-                        tokens.push((session, token));
+                Some(Event::Loaded(..)) if is_draining => {}
+                Some(Event::Loaded(node, loaded)) => {
+                    if let Err(error) = loaded.and_then(|loaded| self.start(node, *loaded)) {
+                        self.lifecycle.note_failed(Instant::now(), node, error)?;
                     }
                 }
-                Incoming::ClientGone(session) => self.replica.handle_session_closed(session),
+                Some(Event::SnapshotEnded(node, saved)) => {
+                    self.host.handle_snapshot_ended(node, saved)
+                }
+                Some(Event::Cluster(cluster)) => self.host.handle_cluster(&cluster),
+                Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }
         }
-        drop(arrivals);
-        tokens.into_iter().for_each(|(session, token)| self.network.note_token(session, token));
+    }
+
+    /// The port opens only now, so that until a replica can answer, callers try another.
+    fn start(&mut self, node: Node, loaded: Loaded) -> Result<()> {
+        self.network.add_seat(loaded.replica.cluster(), node)?;
+        self.host.start(self.lifecycle.note_started(Instant::now(), loaded));
         Ok(())
     }
 
+    fn receive(&mut self, now: Instant) {
+        let host = &mut self.host;
+        for incoming in self.network.receive(now, host.waiting_calls()) {
+            match incoming {
+                Incoming::Peer { from, to, message } => host.handle_peer(from, to, message),
+                Incoming::PeerLost(node) => host.handle_peer_lost(node),
+                Incoming::PeerGone(node, generation) => host.handle_peer_gone(node, generation),
+                Incoming::Cluster(cluster) => host.handle_cluster(&cluster),
+                Incoming::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
+                Incoming::Call(to, session, call) => host.handle_call(to, session, call),
+                Incoming::ClientGone(to, session) => host.handle_session_closed(to, session),
+            }
+        }
+    }
+
     /// Saves a change to the cluster file before anything that relies on it is sent.
-    /// Returns whether it takes this replica's seat away.
-    fn follow_cluster(&mut self) -> Result<bool> {
-        let digest = self.replica.cluster_digest();
-        if std::mem::replace(&mut self.cluster_digest, digest) == digest {
-            return Ok(false);
+    fn follow_cluster(&mut self) -> Result<()> {
+        if mem::take(&mut self.output.cluster_changed) {
+            let cluster = self.host.cluster();
+            self.saved_cluster.save(cluster)?;
+            info!(revision = cluster.revision, "the cluster file has been revised");
+            self.network.reconfigure(Instant::now(), cluster.clone());
+            self.lifecycle.reconfigure(Instant::now(), cluster);
         }
-        let (old, new, node) = (self.network.cluster(), self.replica.cluster(), self.node);
-        self.saved_cluster.save(new)?;
-        info!(revision = new.revision, "the cluster file has been revised");
-        let has_moved = new.has_moved(node, old);
-        if has_moved {
-            log_departure(old, new, node);
-        } else {
-            self.network.reconfigure(Instant::now(), Cluster::clone(new));
-        }
-        Ok(has_moved)
+        Ok(())
     }
 
     fn send(&mut self) {
-        let responses = self.output.clients.iter();
-        let responses = responses.map(|(session, response, _)| (*session, response));
-        self.faults.handle_responses(responses, &self.log);
-
-        self.output.faults.clear();
-        let (now, is_cut_off) = (Instant::now(), self.cut_off());
-        for (node, message) in self.output.peers.drain(..).filter(|(node, _)| !is_cut_off(*node)) {
-            self.network.send(now, node, &message);
+        let (now, output) = (Instant::now(), &mut self.output);
+        for Envelope { from, to, message } in output.peers.drain(..) {
+            self.network.send(now, from, to, &message);
         }
-        let ride_along = Duration::from_millis(self.network.cluster().settings.ride_along_ms);
-        for (session, response, haste) in self.output.clients.drain(..) {
+        let ride_along = Duration::from_millis(self.host.cluster().settings.ride_along_ms);
+        for (session, response, haste) in output.clients.drain(..) {
             let patience = match haste {
                 Haste::Now => Duration::ZERO,
                 Haste::Soon => ride_along,
             };
             self.network.respond(now, session, &response, patience);
         }
+        output
+            .tokens
+            .drain(..)
+            .for_each(|(session, token)| self.network.note_token(session, token));
         self.network.flush(now);
     }
 
-    /// Returns whether the replica has been told of a sync.
+    /// Returns whether the host has been told of a sync.
     fn store(&mut self) -> Result<bool> {
-        if self.output.diverged {
-            let why = "its books differ from those of most of its peers";
-            self.folder.mark_damaged(why).context("cannot mark the data folder as damaged")?;
-            bail!("{why}; start it again, and it will rebuild itself from them");
+        if let Some(slowness) = self.output.disk_slowness.take() {
+            self.log.set_slowness(slowness);
         }
-        if let Some(snapshot) = self.output.snapshot.take() {
-            self.snapshots.save(snapshot, std::mem::take(&mut self.output.snapshot_is_awaited))?;
+        for order in self.output.snapshots.drain(..) {
+            self.lifecycle.save(Instant::now(), order);
         }
-        let can_wait = !self.replica.is_leader();
-        let synced = self.log.write(&mut self.output.writes, can_wait).context(LOG_FAILED)?;
-        Ok(synced.map(|number| self.replica.handle_synced(number)).is_some())
+        if self.output.batch.is_empty() {
+            return Ok(false);
+        }
+        let can_wait = !self.host.replicas().any(Replica::is_leader);
+        let batch = mem::take(&mut self.output.batch);
+        let has_synced = self.log.write(batch, can_wait).context(LOG_FAILED)?;
+        if has_synced {
+            self.host.handle_synced(Instant::now());
+        }
+        Ok(has_synced)
+    }
+
+    /// Closes the ports of the replicas that the host has dropped. Returns whether the cluster file
+    /// has put the whole server elsewhere.
+    fn bury_stopped(&mut self) -> Result<bool> {
+        let (cluster, mut has_moved) = (self.host.cluster(), false);
+        for (node, stop) in self.output.stopped.drain(..) {
+            has_moved |= stop == Stop::Moved && !self.is_shared;
+            self.network.remove_seat(Instant::now(), node);
+            self.lifecycle.note_stopped(Instant::now(), node, stop, cluster)?;
+        }
+        let is_here = |machine: &Machine| machine.host == self.machine.host;
+        let has_left = || {
+            self.host.replicas().next().is_none()
+                && !cluster.machine(&self.machine.name).is_some_and(is_here)
+        };
+        Ok(has_moved || has_left())
     }
 
     fn is_done_draining(&self, now: Instant, deadline: Instant) -> bool {
-        let is_drained = self.replica.is_drained();
+        let is_drained = self.host.is_drained();
         if !is_drained && now >= deadline {
             warn!("stopping without a successor; tentative transfers may be reverted");
         }
         is_drained || now >= deadline
     }
-
-    fn cut_off(&self) -> impl Fn(Node) -> bool + use<> {
-        let shard = self.faults.is_isolated.then_some(self.node.shard);
-        let replica = self.faults.cut_off;
-        move |node| Some(node.shard) == shard || Some(node) == replica
-    }
 }
 
-/// Says why a process that was started by the file `old` no longer serves as `node`.
-pub fn log_departure(old: &Cluster, new: &Cluster, node: Node) {
-    let (host, port) = new.address(node).expect("the cluster has that seat");
-    if new.generation(node) == old.generation(node) {
-        // It may be restarted there, with this very folder.
-        info!("this replica now belongs at {host}:{port}");
-    } else {
-        info!(
-            "this seat has moved to {host}:{port}; keep this data folder until that replica serves"
-        );
-    }
-}
-
-/// Everything on the shard waits for a leader's turn, so a long one is worth a line in the log.
+/// Every shard on the server waits for a turn, so a long one is worth a line in the log.
 fn note_if_slow(work: Duration, disk: Duration) {
     if work + disk > SLOW_TURN {
         info!(work_ms = work.as_millis(), disk_ms = disk.as_millis(), "a slow turn");
     }
-}
-
-fn wall_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }

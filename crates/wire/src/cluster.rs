@@ -17,7 +17,7 @@ use tollgate_ledger::{ShardId, TokenHash};
 
 pub use self::{
     seats::{Introduction, Recognition},
-    server_id::ServerId,
+    server_id::{ProcessId, ServerId, ServerInfo},
 };
 use crate::Settings;
 

@@ -1,15 +1,19 @@
 //! Frames on a byte stream: a little-endian `u32` length, then one message in postcard.
 //!
 //! The side that connects sends a [`Hello`], and need not wait before sending more. The other
-//! answers with a [`Welcome`]. After that a client sends [`Call`](crate::Call)s and gets
-//! [`Response`](crate::Response)s, and replicas exchange their own messages both ways.
+//! answers with a [`Welcome`]. After that a client sends [`ClientFrame`]s and gets [`ServerFrame`]s,
+//! and two servers exchange their own frames both ways.
+//!
+//! A client needs one connection for each server. On it, the client opens a *stream* to each replica
+//! that it talks to. A stream behaves like a connection of its own: it is ordered, it has its own
+//! token, and either end may close it.
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Introduction, Node, spare::Purpose};
+use crate::{Call, Node, Response, ServerInfo, spare::Purpose};
 
 /// Changes whenever any message does.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 
 /// The largest frame that a replica takes from a client.
 pub const CALL_BYTES_MAX: usize = 256 << 10;
@@ -29,20 +33,53 @@ pub struct Hello {
     pub cluster: Option<String>,
     /// The replica that it means to reach, if it knows.
     pub to: Option<Node>,
-    /// Which replica it is, and which process. A client is none.
-    pub from: Option<(Box<Introduction>, ProcessId)>,
+    /// Which server it is. A client is none.
+    pub from: Option<Box<ServerInfo>>,
     /// The [epoch](crate::Cluster::epoch) of its cluster file, or 0.
     pub epoch: u64,
     /// Only for a client that may open a spare connection.
     pub purpose: Option<Purpose>,
 }
 
-/// Random, and new each time that a replica starts. It tells a replica from its clone.
-pub type ProcessId = u64;
+/// The answer to a [`Hello`], or why the server will hang up. A server that is turned away, and has
+/// an earlier epoch, is sent the cluster file next.
+pub type Welcome = Result<Accepted, String>;
 
-/// The answer to a [`Hello`]: the epoch of the replica's cluster file, or why it will hang up.
-/// A replica that is turned away, and has an earlier epoch, is sent the cluster file next.
-pub type Welcome = Result<u64, String>;
+/// What a server tells a caller that it accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Accepted {
+    /// The epoch of the server's cluster file.
+    pub epoch: u64,
+    /// Whether it runs all the replicas of its machine, so that this connection reaches each of them.
+    pub is_shared: bool,
+}
+
+/// Names a stream within one connection. Each must be higher than the one opened before it, and at
+/// most [`STREAM_MAX`].
+pub type StreamId = u32;
+
+/// A client that has used up these numbers needs a new connection.
+pub const STREAM_MAX: StreamId = (1 << 24) - 1;
+
+/// What a client sends after its hello.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientFrame<C = Call> {
+    /// A call on an open stream. One on a closed stream is dropped.
+    Call(StreamId, C),
+    /// Opens a stream to a replica, and closes any earlier one to it. Calls may follow at once.
+    Open(StreamId, Node),
+    /// Closes a stream. What was asked on it goes on, and is not answered.
+    Close(StreamId),
+}
+
+/// What a server sends to a client after its welcome.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServerFrame<R = Response> {
+    /// A response to a call on this stream.
+    Response(StreamId, R),
+    /// The stream is closed, because its replica has stopped or does not run here.
+    Closed(StreamId),
+}
 
 /// Bytes that are not a frame. The connection cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -19,7 +19,8 @@ mod trouble;
 
 pub use buffer::Buffer;
 pub use cluster::{
-    BadCluster, Cluster, Introduction, Machine, Node, Placement, Recognition, Seat, ServerId, Shard,
+    BadCluster, Cluster, Introduction, Machine, Node, Placement, ProcessId, Recognition, Seat,
+    ServerId, ServerInfo, Shard,
 };
 pub use hint::Hint;
 pub use reply::{

@@ -50,6 +50,8 @@ pub struct Settings {
     pub lazy_frames_per_s: u32,
     /// How long news that nobody is waiting for may wait for other traffic to ride with.
     pub ride_along_ms: u64,
+    /// The least time between two turns of a shared server. What happens within it shares packets and syncs.
+    pub turn_gap_us: u64,
     /// A leader moves to another machine if its strain is this much of the typical. With 0, never.
     pub strain_limit_percent: u16,
     /// On a dev cluster: the round trip to imitate.
@@ -80,6 +82,7 @@ impl Default for Settings {
             offer_frames_per_s: 600,
             lazy_frames_per_s: 300,
             ride_along_ms: 25,
+            turn_gap_us: 400,
             strain_limit_percent: 160,
             simulated_rtt_us: 0,
             caps: Caps::default(),
@@ -196,6 +199,7 @@ impl Settings {
                 self.retention_hours.is_none_or(|hours| hours > 0.0 && hours <= 1e6),
                 "retention_hours must be above 0, and at most 1000000",
             ),
+            (self.turn_gap_us <= 5_000, "turn_gap_us must be at most 5000"),
             (self.rounds_in_flight > 0, "rounds_in_flight must be at least 1"),
             (self.offer_frames_per_s > 0, "offer_frames_per_s must be at least 1"),
             (self.lazy_frames_per_s > 0, "lazy_frames_per_s must be at least 1"),

@@ -12,8 +12,8 @@ mod gateway;
 mod init;
 mod lookup;
 mod relocate;
-mod replica;
 mod restore;
+mod server;
 mod set;
 mod status;
 mod token;
@@ -85,8 +85,10 @@ pub enum Command {
     /// Start a cluster, make it fail under load, and check every answer
     Drill(drill::Args),
 
-    /// Run one replica. `dev` and `up` do this for you
-    Replica(replica::Args),
+    /// Run all of one machine's replicas. `dev --machines` and `up` do this for you
+    Server(server::ServerArgs),
+    /// Run one replica. `dev` and `up --process-per-replica` do this for you
+    Replica(server::ReplicaArgs),
     /// Run one gateway. `dev` and `up` do this for you
     Gateway(gateway::Args),
     /// Format a new cluster's replicas on one machine. `dev` and `up --found` do this for you
@@ -97,7 +99,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> Result<Exit> {
         // `dev` is a person's own command, and ends with their terminal as any other does.
-        if matches!(self, Self::Up(_) | Self::Replica(_) | Self::Gateway(_)) {
+        if matches!(self, Self::Up(_) | Self::Server(_) | Self::Replica(_) | Self::Gateway(_)) {
             crate::signals::outlive_hangups()?;
         }
         match self {
@@ -126,7 +128,8 @@ impl Command {
             Self::Bench(args) => light(async { bench::run(&args).await.map(Exit::unless) }),
             Self::Check(args) => check::run(&args).map(Exit::unless),
             Self::Drill(args) => light(drill::run(args)),
-            Self::Replica(args) => replica::run(args),
+            Self::Server(args) => server::run_server(args),
+            Self::Replica(args) => server::run_replica(args),
             Self::Gateway(args) if args.threads == 1 => light(gateway::run(args)),
             Self::Gateway(args) => on_threads(args.threads, gateway::run(args)),
             Self::Found(args) => found::run(args),

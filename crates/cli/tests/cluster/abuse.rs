@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::{task::JoinSet, time::timeout};
 use tollgate_ledger::{Status, Tier};
-use tollgate_wire::{BATCH_MAX, Call, Node, Refusal, Request, Response, frame::CALL_BYTES_MAX};
+use tollgate_wire::{BATCH_MAX, Call, Node, Refusal, Request, frame::CALL_BYTES_MAX};
 
 use crate::harness::{Dev, Load, Raw, patiently, payment, until};
 
@@ -41,7 +41,7 @@ impl Watched {
 }
 
 fn call(request: Request) -> Vec<u8> {
-    Raw::frame(&Call::Request(1, request))
+    Raw::call(Call::Request(1, request))
 }
 
 #[tokio::test]
@@ -49,8 +49,8 @@ async fn garbage_and_oversized_frames_end_only_their_own_connections() {
     let dev = Dev::start(1, 3).await;
     let (watched, load) = (Watched::leader(&dev).await, Load::start(&dev.client).await);
     let too_long = (CALL_BYTES_MAX as u32 + 1).to_le_bytes();
-    // A request to open 2^62 wallets, in thirteen bytes.
-    let boast = Raw::frame(&(0u8, 1u8, 2u8, 1u64 << 62));
+    // A request to open 2^62 wallets, on the first stream, in a few bytes.
+    let boast = Raw::frame(&(0u8, 1u8, 0u8, 1u8, 2u8, 1u64 << 62));
     for garbage in [&too_long[..], &[255; 4], &[0; 4], &boast, b"GET / HTTP/1.1\r\n\r\n"] {
         let stranger = Raw::to_replica(dev.cluster(), watched.node, None).await.unwrap();
         for mut raw in [stranger, Raw::client(dev.cluster(), watched.node, None).await] {
@@ -85,14 +85,14 @@ async fn mangled_requests_crash_nothing() {
     let mut random = StdRng::seed_from_u64(1);
     for request in requests.iter().cycle().take(1_200) {
         let mut frame = call(request.clone());
-        // Past the length and the kind of request, so that it cannot become a fault.
+        // Past the length, the stream and the kind of request, so that it cannot become a fault.
         for _ in 0..random.random_range(1..=2) {
-            let index = random.random_range(7..frame.len());
+            let index = random.random_range(9..frame.len());
             frame[index] = random.random::<u8>() >> random.random_range(0..8);
         }
         let mut raw = Raw::client(dev.cluster(), watched.node, None).await;
         raw.write(&[frame, call(Request::Ping)].concat()).await.unwrap();
-        raw.receive::<Response>().await;
+        raw.response().await;
     }
     until(async || dev.client.audit().await, |audit| audit.balanced).await;
     watched.assert_alive_and_small(&dev);

@@ -3,7 +3,7 @@
 use std::fs;
 
 use tollgate_wire::{
-    Node,
+    Node, ServerInfo,
     frame::{Hello, VERSION},
 };
 use xxhash_rust::xxh3::xxh3_64;
@@ -17,7 +17,8 @@ async fn another_version_of_the_protocol_or_of_the_folder_is_named() {
     let dev = Dev::start(1, 3).await;
     let cluster = dev.cluster();
     dev.caught_up(NODE).await;
-    for from in [None, cluster.introduction(Node { seat: 2, ..NODE }).map(|it| (it.into(), 1))] {
+    let peer = ServerInfo::of_replica(cluster, Node { seat: 2, ..NODE }, 1).unwrap();
+    for from in [None, Some(peer.into())] {
         let hello = Hello { version: 99, from, ..Raw::hello(cluster, NODE) };
         let mut raw = Raw::to_replica(cluster, NODE, None).await.unwrap();
         let why = raw.greet(&hello).await.unwrap().unwrap_err();

@@ -62,8 +62,8 @@ impl Agenda {
     /// Takes note of a connection that has changed.
     pub fn refile(&mut self, id: Id, connection: &mut Connection) {
         let (old, unsent) = (connection.filed, connection.unsent_bytes());
-        let is_peer = connection.party.is_replica();
-        let has_input = connection.has_frames || connection.stream.is_readable();
+        let is_peer = connection.party.is_server();
+        let has_input = connection.has_frames || connection.socket.is_readable();
         let to_read = old.to_read || (has_input && !connection.is_paused());
         if to_read && !old.to_read {
             if is_peer {

@@ -1,17 +1,20 @@
 //! Hearing only the process that listens at a seat's address.
 //!
-//! A clone of a replica has its certificate, its cluster file and its disk, so nothing that it says
-//! gives it away. But clients look for the seat at one address, and only one process answers there.
-//! So the first time that a process calls as a replica of our shard, we dial that replica back, and
+//! A clone of a server has its certificate, its cluster file and its disk, so nothing that it says
+//! gives it away. But clients look for a seat at one address, and only one process answers there.
+//! So the first time that a process calls with a replica of one of our shards, we dial it back, and
 //! read nothing from the caller until the same process has answered. That costs one dial for each
-//! start of a peer. Replicas of other shards are not checked, since only their own can make them lead.
+//! start of a server, however many replicas it runs. Replicas of other shards are not checked, since
+//! only their own can make them lead.
 
 use std::time::Instant;
 
-use serde::{Deserialize, Serialize};
-use tollgate_wire::{Introduction, Node, Recognition, frame::ProcessId};
+use tollgate_wire::{Node, ProcessId};
 
-use super::{Hangup, Id, Message, Network, connection::Party, limits::GREETING_TIMEOUT};
+use super::{
+    Hangup, Id, Message, Network, connection::Party, directory::PeerId, limits::GREETING_TIMEOUT,
+    peers::PeerFrame, seats::Remote,
+};
 
 /// How many dials may fail before the caller is turned away. The first may have begun before it did.
 const DIALS_MAX: u32 = 3;
@@ -24,15 +27,7 @@ const NOBODY_ANSWERS: (&str, &str) = (
     "stop the caller if it is an old copy, or else correct its host in the cluster file, or the firewall",
 );
 
-/// What follows the welcome to a replica of the same shard: one of each, in this order.
-#[derive(Serialize, Deserialize)]
-pub enum Step {
-    /// It comes at once, because the caller may itself be checking on us.
-    Listening(ProcessId),
-    Verdict(Result<(), String>),
-}
-
-/// Which process holds one seat, as far as our dials have shown.
+/// Which process is one server, as far as our dials have shown.
 #[derive(Default)]
 pub struct Callback {
     /// The last that answered at its address.
@@ -56,32 +51,31 @@ impl Callback {
 }
 
 impl<M: Message> Network<M> {
-    /// Accepts a replica that has just been welcomed, turns it away, or begins to dial it back.
+    /// Accepts a server that has just been welcomed, turns it away, or begins to dial it back.
     pub(super) fn receive_peer(
         &mut self,
         now: Instant,
         id: Id,
-        caller: &Introduction,
-        process: ProcessId,
+        peer: PeerId,
     ) -> Result<(), Hangup> {
-        let node = caller.node;
-        if node.shard != self.node.shard {
-            self.add_peer(now, id, node);
-            return Ok(());
-        }
-        let listening = Step::Listening(self.process);
-        self.connection(id).output.push_frame(&listening);
+        // This goes at once, because the caller may itself be checking on us.
+        let own = PeerFrame::<M>::Info(Box::new(self.own.clone()));
+        self.connection(id).output.push_frame(&own);
+        self.connection(id).socket.limit_kernel_queue();
+        let (process, is_readdressed) =
+            (self.remote(id).info.process, self.remote(id).is_readdressed);
+        let shares_shard = self.shares_shard_with(peer);
+        let route = self.routes.entry(peer).or_default();
         // We have no address to dial until it has told us its new one, and then we hang up on it.
-        let is_readdressed = self.cluster.recognise(caller) == Recognition::Readdressed;
-        let route = self.routes.entry(node).or_default();
-        if route.callback.listening == Some(process) || is_readdressed {
-            self.confirm(now, id, node);
+        let is_confirmed = route.callback.listening == Some(process) || is_readdressed;
+        if is_confirmed || !shares_shard {
+            self.accept_peer(now, id, peer, is_confirmed);
             return Ok(());
         }
         if route.callback.impostor == Some(process) && route.dialled.is_some() {
-            return Err(self.refuse(id, node, ANOTHER_ANSWERS));
+            return Err(self.refuse(id, ANOTHER_ANSWERS));
         }
-        let dialled = route.dialled.filter(|id| self.connections[id].party != Party::Dialled(node));
+        let dialled = route.dialled.filter(|id| self.connections[id].remote.is_some());
         if let Some(earlier) = route.callback.caller() {
             self.close(now, earlier, Hangup::Superseded);
         }
@@ -91,82 +85,96 @@ impl<M: Message> Network<M> {
         }
         self.connection(id).deadline = Some(now + GREETING_TIMEOUT);
         let caller = Caller { connection: id, process, failed_dials: 0 };
-        self.routes.entry(node).or_default().callback.caller = Some(caller);
-        self.dial_back(now, node);
+        self.routes.entry(peer).or_default().callback.caller = Some(caller);
+        self.dial_back(now, peer, id);
         Ok(())
     }
 
-    /// Takes the next step from a replica that we have dialled.
-    pub(super) fn handle_callback_step(&mut self, now: Instant, id: Id, node: Node, step: Step) {
-        match step {
-            Step::Listening(process) => self.note_listening(now, node, process),
-            Step::Verdict(verdict) => self.finish_dial(now, id, node, verdict),
-        }
-    }
-
-    /// Our dial to `node` has ended. If a caller waits on it, tries again or gives up.
-    pub(super) fn retry_callback(&mut self, now: Instant, node: Node) {
-        let Some(caller) = &mut self.routes.entry(node).or_default().callback.caller else {
+    /// Our dial to `peer` has ended. If a caller waits on it, tries again or gives up.
+    pub(super) fn retry_callback(&mut self, now: Instant, peer: PeerId) {
+        let Some(caller) = &mut self.routes.entry(peer).or_default().callback.caller else {
             return;
         };
         caller.failed_dials += 1;
-        if caller.failed_dials < DIALS_MAX {
-            return self.dial_back(now, node);
-        }
         let id = caller.connection;
-        let hangup = self.refuse(id, node, NOBODY_ANSWERS);
+        if caller.failed_dials < DIALS_MAX {
+            return self.dial_back(now, peer, id);
+        }
+        let hangup = self.refuse(id, NOBODY_ANSWERS);
         self.close(now, id, hangup);
     }
 
     /// Forgets an unconfirmed connection that has closed.
-    pub(super) fn forget_caller(&mut self, id: Id, node: Node) {
-        if let Some(route) = self.routes.get_mut(&node) {
+    pub(super) fn forget_caller(&mut self, id: Id, peer: PeerId) {
+        if let Some(route) = self.routes.get_mut(&peer) {
             route.callback.caller.take_if(|caller| caller.connection == id);
         }
     }
 
-    fn dial_back(&mut self, now: Instant, node: Node) {
-        let route = self.routes.entry(node).or_default();
-        if route.dialled.is_none() {
-            route.dial_after = None;
-            self.dial(now, node);
-        }
-    }
-
-    fn note_listening(&mut self, now: Instant, node: Node, process: ProcessId) {
-        let route = self.routes.entry(node).or_default();
+    /// This process has answered our dial to `peer`.
+    pub(super) fn note_listening(&mut self, now: Instant, peer: PeerId, process: ProcessId) {
+        let route = self.routes.entry(peer).or_default();
         let is_another = route.callback.listening.replace(process).is_some_and(|it| it != process);
         let caller = route.callback.caller.take();
-        if let Some(former) = route.accepted.filter(|_| is_another) {
-            self.close(now, former, Hangup::Superseded);
+        if let Some(accepted) = route.accepted {
+            let remote = self.remote(accepted);
+            if remote.info.process == process {
+                remote.is_confirmed = true;
+            } else if is_another || !remote.is_confirmed {
+                self.close(now, accepted, Hangup::Superseded);
+            }
         }
         match caller {
-            Some(caller) if caller.process == process => self.confirm(now, caller.connection, node),
+            Some(caller) if caller.process == process => {
+                self.accept_peer(now, caller.connection, peer, true);
+            }
             Some(caller) => {
-                self.routes.entry(node).or_default().callback.impostor = Some(caller.process);
-                let hangup = self.refuse(caller.connection, node, ANOTHER_ANSWERS);
+                self.routes.entry(peer).or_default().callback.impostor = Some(caller.process);
+                let hangup = self.refuse(caller.connection, ANOTHER_ANSWERS);
                 self.close(now, caller.connection, hangup);
             }
             None => {}
         }
     }
 
-    fn confirm(&mut self, now: Instant, id: Id, node: Node) {
-        self.add_peer(now, id, node);
+    fn dial_back(&mut self, now: Instant, peer: PeerId, caller: Id) {
+        if self.routes.entry(peer).or_default().dialled.is_none() {
+            let node = self.seat_of(caller);
+            self.dial_seat(now, peer, node);
+        }
+    }
+
+    /// Takes `id` as the connection that `peer` has dialled. It would not have, had it another.
+    fn accept_peer(&mut self, now: Instant, id: Id, peer: PeerId, is_confirmed: bool) {
+        self.remote(id).is_confirmed = is_confirmed;
         let connection = self.connection(id);
-        connection.output.push_frame(&Step::Verdict(Ok(())));
+        (connection.party, connection.deadline) = (Party::Peer(peer), None);
+        connection.output.push_frame(&PeerFrame::<M>::Verdict(Ok(())));
         connection.has_frames = true;
         self.plan_write(id);
         self.refile(id);
+        if let Some(earlier) = self.routes.entry(peer).or_default().accepted.replace(id) {
+            self.close(now, earlier, Hangup::Superseded);
+        }
     }
 
     /// Tells a caller why it is not heard, as far as the socket takes that at once.
-    fn refuse(&mut self, id: Id, node: Node, (finding, remedy): (&str, &str)) -> Hangup {
+    fn refuse(&mut self, id: Id, (finding, remedy): (&str, &str)) -> Hangup {
+        let node = self.seat_of(id);
         let (host, port) = self.cluster.address(node).expect("the cluster has that seat");
         let why = format!("replica {node} belongs at {host}:{port}, where {finding}; {remedy}");
         let connection = self.connection(id);
-        connection.output.push_frame(&Step::Verdict(Err(why.clone())));
+        connection.output.push_frame(&PeerFrame::<M>::Verdict(Err(why.clone())));
         connection.write().ok();
         Hangup::TurnedAway(why)
+    }
+
+    /// One of the seats that a caller holds.
+    fn seat_of(&mut self, id: Id) -> Node {
+        *self.remote(id).admitted.iter().min().expect("a server with no seat is hung up on")
+    }
+
+    fn remote(&mut self, id: Id) -> &mut Remote {
+        self.connection(id).remote.as_mut().expect("it is a server that has greeted us")
     }
 }

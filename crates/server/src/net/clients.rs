@@ -6,22 +6,32 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_replica::TokenId;
-use tollgate_wire::{Call, Reply, Response, frame::CALL_BYTES_MAX};
+use tollgate_replica::{Session, TokenId};
+use tollgate_wire::{
+    Node, Reply, Response,
+    frame::{CALL_BYTES_MAX, ClientFrame, ServerFrame, StreamId},
+};
 
 use super::{
     Hangup, Id, Incoming, Message, Network,
     connection::{Connection, Party},
     limits::{
         self, CLIENT_BYTES_MAX, CLIENT_WORK_PER_TURN, CLIENTS_BYTES_MAX, HANDSHAKE_WORK,
-        NEWCOMERS_ONE_IN, READ_WORK,
+        NEWCOMERS_ONE_IN, READ_WORK, STREAM_WORK,
     },
-    owner,
+    owner, streams,
 };
 
 impl<M: Message> Network<M> {
     /// Queues a response. It leaves with the connection's next write, or after `patience`.
-    pub fn respond(&mut self, now: Instant, id: Id, response: &Response, patience: Duration) {
+    pub fn respond(
+        &mut self,
+        now: Instant,
+        session: Session,
+        response: &Response,
+        patience: Duration,
+    ) {
+        let (id, stream) = streams::split(session);
         let Some(connection) = self.connections.get_mut(&id) else { return };
         if connection.unsent_bytes() >= CLIENT_BYTES_MAX {
             return self.close(now, id, Hangup::Slow);
@@ -29,7 +39,7 @@ impl<M: Message> Network<M> {
         if !matches!(response.result, Err(_) | Ok(Reply::Leadership(_) | Reply::Cluster(_))) {
             connection.party = Party::Client { known: true };
         }
-        connection.push(now, self.simulated_rtt, response);
+        connection.push(now, self.simulated_rtt, None, &ServerFrame::Response(stream, response));
         if patience.is_zero() {
             self.plan_write(id);
         } else {
@@ -39,7 +49,8 @@ impl<M: Message> Network<M> {
     }
 
     /// Takes note that a client has shown a valid token.
-    pub fn note_token(&mut self, id: Id, token: TokenId) {
+    pub fn note_token(&mut self, session: Session, token: TokenId) {
+        let (id, _) = streams::split(session);
         self.connections.entry(id).and_modify(|client| client.owner = client.owner.with(token));
     }
 
@@ -79,28 +90,79 @@ impl<M: Message> Network<M> {
     pub(super) fn read_client(&mut self, now: Instant, id: Id) -> Result<usize, Hangup> {
         let connection = self.connections.get_mut(&id).expect("it is open");
         if !connection.has_frames {
-            connection.stream.read(&mut self.scratch, &mut connection.input)?;
+            connection.socket.read(&mut self.scratch, &mut connection.input)?;
         }
         match connection.party {
             Party::Stranger => self.read_hello(now, id).map(|()| HANDSHAKE_WORK),
             Party::Spare(main) => Ok(READ_WORK + self.read_spare(now, id, main)?),
-            _ => Ok(READ_WORK + self.take_calls(id)?),
+            _ => Ok(READ_WORK + self.take_calls(now, id)?),
         }
     }
 
     /// Takes a turn's worth of the calls that a client has sent. Returns their work.
-    pub(super) fn take_calls(&mut self, id: Id) -> Result<usize, Hangup> {
-        let connection = self.connections.get_mut(&id).expect("it is open");
+    pub(super) fn take_calls(&mut self, now: Instant, id: Id) -> Result<usize, Hangup> {
         let mut work = 0;
         while work < CLIENT_WORK_PER_TURN {
+            let connection = self.connections.get_mut(&id).expect("it is open");
             let before = connection.input.len();
-            let call: Option<Call> = connection.input.pop_frame(CALL_BYTES_MAX)?;
-            connection.has_frames = call.is_some();
-            let Some(call) = call else { break };
-            work += limits::work(&call, before - connection.input.len());
-            self.incoming.push(Incoming::Call(id, call));
+            let frame: Option<ClientFrame> = connection.input.pop_frame(CALL_BYTES_MAX)?;
+            connection.has_frames = frame.is_some();
+            match frame {
+                None => break,
+                Some(ClientFrame::Call(stream, call)) => {
+                    work += limits::work(&call, before - connection.input.len());
+                    if let Some(to) = connection.streams.replica(stream) {
+                        self.incoming.push(Incoming::Call(to, streams::session(id, stream), call));
+                    }
+                }
+                Some(ClientFrame::Open(stream, to)) => {
+                    work += STREAM_WORK;
+                    self.open_stream(now, id, stream, to)?;
+                }
+                Some(ClientFrame::Close(stream)) => {
+                    work += STREAM_WORK;
+                    if let Some(to) = connection.streams.close(stream) {
+                        self.incoming.push(Incoming::ClientGone(to, streams::session(id, stream)));
+                    }
+                }
+            }
         }
         Ok(work)
+    }
+
+    fn open_stream(
+        &mut self,
+        now: Instant,
+        id: Id,
+        stream: StreamId,
+        to: Node,
+    ) -> Result<(), Hangup> {
+        let open = &mut self.connections.get_mut(&id).expect("it is open").streams;
+        open.take_number(stream)?;
+        if let Some(earlier) = open.close_to(to) {
+            self.incoming.push(Incoming::ClientGone(to, streams::session(id, earlier)));
+        }
+        if self.listeners.contains_key(&to) {
+            open.open(stream, to);
+        } else {
+            self.say_closed(now, id, stream);
+        }
+        Ok(())
+    }
+
+    /// Ends every client's stream to a replica that has stopped.
+    pub(super) fn close_streams_to(&mut self, now: Instant, node: Node) {
+        let connections = self.connections.iter_mut();
+        let closed = connections.filter_map(|(id, it)| Some((*id, it.streams.close_to(node)?)));
+        for (id, stream) in closed.collect::<Vec<_>>() {
+            self.say_closed(now, id, stream);
+        }
+    }
+
+    fn say_closed(&mut self, now: Instant, id: Id, stream: StreamId) {
+        let delay = self.simulated_rtt;
+        self.connection(id).push(now, delay, None, &ServerFrame::<Response>::Closed(stream));
+        self.plan_write(id);
     }
 
     /// Drops clients of the owner who holds the most memory, for as long as all together hold too much.

@@ -9,22 +9,32 @@ use std::{
 use serde::Serialize;
 use tollgate_wire::{Buffer, Node, spare::Turns};
 
-use super::{Hangup, Id, agenda::Filed, limits::CLIENT_PAUSE_BYTES, owner::Owner, stream::Stream};
+use super::{
+    Hangup, Id,
+    agenda::Filed,
+    backlog::Backlog,
+    directory::PeerId,
+    limits::{CLIENT_PAUSE_BYTES, PEER_WRITE_BYTES},
+    owner::Owner,
+    seats::Remote,
+    socket::Socket,
+    streams::Streams,
+};
 
 /// Who is at the other end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Party {
     /// It has connected to us, and has not said hello.
     Stranger,
-    /// We have dialled it, and it has not welcomed us.
-    Dialled(Node),
-    /// A replica of our shard that we have dialled has welcomed us, and now dials us back.
-    Checking(Node),
-    /// It has called as this replica of our shard, and we are dialling that replica back.
-    Unconfirmed(Node),
+    /// We have dialled this server, and it has not welcomed us.
+    Dialled(PeerId),
+    /// It has welcomed our dial, and may be dialling us back before it gives its verdict.
+    Checking(PeerId),
+    /// It has called as this server, and we are dialling that server back.
+    Unconfirmed(PeerId),
     /// It has turned us away. A later cluster file may follow, which would explain why.
-    Unwelcoming(Node),
-    Peer(Node),
+    Unwelcoming(PeerId),
+    Peer(PeerId),
     /// A client is `known` once it has been given something that takes a token.
     Client {
         known: bool,
@@ -34,7 +44,7 @@ pub enum Party {
 }
 
 impl Party {
-    pub fn is_replica(self) -> bool {
+    pub fn is_server(self) -> bool {
         match self {
             Self::Dialled(_)
             | Self::Checking(_)
@@ -47,12 +57,18 @@ impl Party {
 }
 
 pub struct Connection {
-    pub stream: Stream,
+    pub socket: Socket,
     pub address: SocketAddr,
     pub party: Party,
+    /// A server's, once it has said who it is.
+    pub remote: Option<Remote>,
+    /// A client's.
+    pub streams: Streams,
     pub owner: Owner,
     pub input: Buffer,
     pub output: Buffer,
+    /// A server's: the frames that `output` has no room for yet.
+    backlog: Backlog,
     /// Whether `input` may hold a whole frame, left there when its turn ended.
     pub has_frames: bool,
     /// When it must have got through its greeting.
@@ -60,7 +76,7 @@ pub struct Connection {
     /// When `output` is written at the latest.
     write_by: Option<Instant>,
     /// On a dev cluster, frames that are crossing an imagined network, and when each arrives.
-    in_transit: VecDeque<(Instant, Buffer)>,
+    in_transit: VecDeque<(Instant, Option<Node>, Buffer)>,
     in_transit_bytes: usize,
     /// A client's: what its spare will call it, the spare, and whose turn it is.
     pub name: Option<u128>,
@@ -70,11 +86,14 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(stream: Stream, address: SocketAddr, party: Party, deadline: Instant) -> Self {
+    pub fn new(socket: Socket, address: SocketAddr, party: Party, deadline: Instant) -> Self {
         Self {
-            stream,
+            socket,
             address,
             party,
+            remote: None,
+            streams: Streams::default(),
+            backlog: Backlog::default(),
             owner: Owner::default(),
             input: Buffer::default(),
             output: Buffer::default(),
@@ -91,33 +110,56 @@ impl Connection {
     }
 
     pub fn unsent_bytes(&self) -> usize {
-        self.output.len() + self.in_transit_bytes
+        self.output.len() + self.backlog.bytes() + self.in_transit_bytes
+    }
+
+    /// What counts against the limit of one replica's messages.
+    pub fn queued_bytes_from(&self, sender: Node) -> usize {
+        self.backlog.bytes_from(sender) + self.in_transit_bytes
     }
 
     pub fn is_written(&self) -> bool {
-        self.unsent_bytes() == 0 && !self.stream.has_unsent()
+        self.unsent_bytes() == 0 && !self.socket.has_unsent()
     }
 
-    /// A client that does not read its responses is not read from, nor is an unconfirmed replica.
+    /// A client that does not read its responses is not read from, nor is an unconfirmed server.
     pub fn is_paused(&self) -> bool {
         matches!(self.party, Party::Unconfirmed(_))
-            || (!self.party.is_replica() && self.unsent_bytes() >= CLIENT_PAUSE_BYTES)
+            || (!self.party.is_server() && self.unsent_bytes() >= CLIENT_PAUSE_BYTES)
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        let arrival = self.in_transit.front().map(|(arrival, _)| *arrival);
+        let arrival = self.in_transit.front().map(|(arrival, ..)| *arrival);
         [self.deadline, self.write_by, arrival, self.turns.next_wake()].into_iter().flatten().min()
     }
 
-    /// Queues a frame for the next write. With a `delay`, it is held back that long instead.
-    pub fn push(&mut self, now: Instant, delay: Duration, message: &impl Serialize) {
-        if delay.is_zero() {
+    /// Queues a frame for the next write. With a `delay`, it is held back that long instead. A frame
+    /// for another server names its `sender`, and waits for that replica's turn if there is a queue.
+    pub fn push(
+        &mut self,
+        now: Instant,
+        delay: Duration,
+        sender: Option<Node>,
+        message: &impl Serialize,
+    ) {
+        let has_room = self.output.len() < PEER_WRITE_BYTES && self.backlog.bytes() == 0;
+        if delay.is_zero() && (has_room || sender.is_none()) {
             return self.output.push_frame(message);
         }
         let mut frame = Buffer::default();
         frame.push_frame(message);
+        if delay.is_zero() {
+            return self.enqueue(sender, frame);
+        }
         self.in_transit_bytes += frame.len();
-        self.in_transit.push_back((now + delay, frame));
+        self.in_transit.push_back((now + delay, sender, frame));
+    }
+
+    fn enqueue(&mut self, sender: Option<Node>, frame: Buffer) {
+        match sender {
+            Some(sender) => self.backlog.push(sender, frame),
+            None => self.output.extend(frame.bytes()),
+        }
     }
 
     /// Sees to it that there is a write by `time`.
@@ -125,16 +167,29 @@ impl Connection {
         self.write_by = Some(self.write_by.map_or(time, |planned| planned.min(time)));
     }
 
-    /// Gathers in `output` all that may be written by `now`.
+    /// Releases all that may be written by `now`.
     pub fn gather(&mut self, now: Instant) {
-        while let Some((_, frame)) = self.in_transit.pop_front_if(|(arrival, _)| *arrival <= now) {
+        while let Some((_, sender, frame)) =
+            self.in_transit.pop_front_if(|(arrival, ..)| *arrival <= now)
+        {
             self.in_transit_bytes -= frame.len();
-            self.output.extend(frame.bytes());
+            self.enqueue(sender, frame);
         }
         self.write_by = None;
     }
 
+    /// Writes as much as the socket takes.
     pub fn write(&mut self) -> Result<(), Hangup> {
-        self.stream.write(&mut self.output)
+        loop {
+            while self.output.len() < PEER_WRITE_BYTES
+                && let Some(frame) = self.backlog.pop()
+            {
+                self.output.extend(frame.bytes());
+            }
+            self.socket.write(&mut self.output)?;
+            if !self.output.is_empty() || self.backlog.bytes() == 0 {
+                return Ok(());
+            }
+        }
     }
 }

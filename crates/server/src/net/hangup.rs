@@ -31,7 +31,9 @@ pub enum Hangup {
     Slow,
     #[error("it was a spare or had proved nothing, and its place was needed")]
     Displaced,
-    #[error("the seat has a newer connection, or a new holder")]
+    #[error(
+        "the server has a newer connection, or no longer holds the seats that it was dialled for"
+    )]
     Superseded,
 }
 

@@ -11,8 +11,10 @@ pub const STRANGERS_MAX: usize = 256;
 pub const GREETING_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most of one turn that counts toward that time, or toward a dial's. The rest is our own stall.
 pub const TURN_COUNTED_MAX: Duration = Duration::from_millis(25);
-/// The largest hello or welcome.
+/// The largest welcome, and the largest hello but for its list of seats.
 pub const GREETING_BYTES_MAX: usize = 1 << 10;
+/// What each seat may add to that list, with its machine's name and its seal.
+pub const SEAT_BYTES_MAX: usize = 128;
 /// Connections accepted in one turn.
 pub const ACCEPTS_PER_TURN: usize = 8;
 /// Connections that the kernel holds until they are accepted.
@@ -22,8 +24,9 @@ pub const LISTEN_BACKLOG: i32 = 4096;
 const CLIENTS_MAX: usize = 2048;
 /// One in this many of those places is kept for clients that have yet to show a valid token.
 pub const NEWCOMERS_ONE_IN: usize = 8;
-/// Descriptors left for the log, the archive and the like.
+/// Descriptors left for the log, the archives and the like, and more for each replica.
 const FILES_RESERVED: usize = 512;
+const FILES_PER_REPLICA: usize = 32;
 /// With this much unsent, a client is not read from.
 pub const CLIENT_PAUSE_BYTES: usize = 1 << 20;
 /// With this much unsent, it is dropped.
@@ -33,11 +36,14 @@ pub const PATCHED_BYTES_MAX: usize = 64 << 10;
 /// All that clients and strangers have in buffers. Beyond it, the owner with most loses a connection.
 pub const CLIENTS_BYTES_MAX: usize = 64 << 20;
 
-/// With this much unsent, further messages to a peer are lost.
+/// What a connection to a server holds in the order of sending, and then the kernel as much again.
+/// Beyond it, the replicas take turns.
+pub const PEER_WRITE_BYTES: usize = 128 << 10;
+/// With this much unsent to one server, a replica's further messages to it are lost.
 pub const PEER_BYTES_MAX: usize = 8 << 20;
 /// Once all peers together have this much unsent...
 pub const PEERS_BYTES_MAX: usize = 32 << 20;
-/// ...each is held to this, which one that keeps up does not notice.
+/// ...each replica is held to this, which one that keeps up does not notice.
 pub const PEER_SQUEEZED_BYTES_MAX: usize = 256 << 10;
 
 /// The most that one read takes.
@@ -50,6 +56,8 @@ pub const CLIENT_WORK_PER_TURN: usize = 256;
 /// The work that all of them may bring, so that no flood keeps the replica from its peers. Short
 /// turns are also cheaper for each transfer, since all that is under way then fits in the cache.
 pub const CLIENTS_WORK_PER_TURN: usize = 512;
+/// What opening or closing a stream costs.
+pub const STREAM_WORK: usize = 4;
 /// What a read costs even if it completes no frame.
 pub const READ_WORK: usize = 4;
 /// What a step of a TLS handshake costs.
@@ -73,10 +81,10 @@ pub fn work(call: &Call, bytes: usize) -> usize {
     answer + bytes / 256
 }
 
-/// How many clients fit, after two connections with each of `nodes` peers. Raises the process's
-/// limit on descriptors as far as it may.
-pub fn clients_max(nodes: usize) -> usize {
-    let reserved = FILES_RESERVED + STRANGERS_MAX + 2 * nodes;
+/// How many clients fit beside our `replicas`, and two connections with each of `nodes` peers. Raises
+/// the process's limit on descriptors as far as it may.
+pub fn clients_max(replicas: usize, nodes: usize) -> usize {
+    let reserved = FILES_RESERVED + FILES_PER_REPLICA * replicas + STRANGERS_MAX + 2 * nodes;
     let wanted = (reserved + CLIENTS_MAX) as u64;
     let allowed = rlimit::increase_nofile_limit(wanted).unwrap_or(wanted).min(wanted) as usize;
     allowed.saturating_sub(reserved).max(allowed / 8)

@@ -1,4 +1,4 @@
-//! The replica's one port.
+//! A replica's port.
 
 use std::{
     io::{self, ErrorKind},

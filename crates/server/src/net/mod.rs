@@ -1,4 +1,4 @@
-//! All of a replica's connections, on one thread.
+//! All of a server's ports and connections, on one thread.
 //!
 //! A turn is [`wait`](Network::wait), [`receive`](Network::receive), any number of
 //! [`send`](Network::send)s and [`respond`](Network::respond)s, and [`flush`](Network::flush). It
@@ -7,9 +7,11 @@
 //! and no turn looks at the others.
 
 mod agenda;
+mod backlog;
 mod callback;
 mod clients;
 mod connection;
+mod directory;
 mod greeting;
 mod hangup;
 mod limits;
@@ -17,8 +19,10 @@ mod listener;
 mod owner;
 mod peers;
 mod resolver;
+mod seats;
+mod socket;
 mod spares;
-mod stream;
+mod streams;
 #[cfg(test)]
 mod tests;
 
@@ -27,36 +31,75 @@ use std::{
     io::{self, ErrorKind},
     mem,
     net::SocketAddr,
+    sync::Arc,
     time::{Duration, Instant},
     vec,
 };
 
 use anyhow::anyhow;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use indexmap::IndexSet;
 use mio::{
     Events, Interest, Poll, Token, Waker,
     net::{TcpListener, TcpStream},
 };
 use serde::{Serialize, de::DeserializeOwned};
-use tollgate_wire::{Call, Cluster, Introduction, Node, frame::ProcessId, tcp, tls::ReplicaTls};
+use tollgate_ledger::ShardId;
+use tollgate_replica::Session;
+use tollgate_wire::{
+    Call, Cluster, Introduction, Node, ServerId, ServerInfo, tcp, tls::ReplicaTls,
+};
 use tracing::debug;
 
 use self::{
     agenda::Agenda,
     connection::{Connection, Party},
+    directory::{Directory, PeerId},
     hangup::{Complaints, Hangup},
     limits::{CLIENTS_WORK_PER_TURN, GREETING_TIMEOUT, READ_BYTES, TURN_COUNTED_MAX},
     peers::Route,
     resolver::Resolver,
-    stream::Stream,
+    seats::Probe,
+    socket::Socket,
 };
 
-/// Names a connection, and is never used again. A client's is its session.
+/// Names a connection, and is never used again.
 pub type Id = u64;
 
-const LISTENER: Token = Token(usize::MAX - 1);
-const WAKER: Token = Token(usize::MAX - 2);
 const EVENTS_PER_TURN: usize = 1024;
+
+/// What an event is about.
+#[derive(Clone, Copy)]
+enum Source {
+    Connection(Id),
+    Listener(Node),
+    Probe(Node),
+    Waker,
+}
+
+impl From<Source> for Token {
+    fn from(source: Source) -> Self {
+        let number = |node: Node| usize::from(node.shard) << 8 | usize::from(node.seat);
+        Self(match source {
+            Source::Connection(id) => (id as usize) << 2,
+            Source::Listener(node) => number(node) << 2 | 1,
+            Source::Probe(node) => number(node) << 2 | 2,
+            Source::Waker => 3,
+        })
+    }
+}
+
+impl From<Token> for Source {
+    fn from(Token(token): Token) -> Self {
+        let node = Node { shard: (token >> 10) as ShardId, seat: (token >> 2) as u8 };
+        match token & 3 {
+            0 => Self::Connection((token >> 2) as Id),
+            1 => Self::Listener(node),
+            2 => Self::Probe(node),
+            _ => Self::Waker,
+        }
+    }
+}
 
 /// What replicas say to each other. The network does not look inside.
 pub trait Message: Serialize + DeserializeOwned {}
@@ -67,44 +110,47 @@ impl<M: Serialize + DeserializeOwned> Message for M {}
 #[derive(Debug, PartialEq)]
 pub enum Incoming<M> {
     /// Boxed, because a message is twice the size of a call, and every call would be copied at that size.
-    Peer(Node, Box<M>),
-    /// Its last connection was closed or reset.
+    Peer {
+        from: Node,
+        to: Node,
+        message: Box<M>,
+    },
+    /// The last connection with its server was closed or reset, or that server has dropped it.
     PeerLost(Node),
-    /// There is no connection with it, and a dial was refused: nothing listens at the address
-    /// that it has in this generation.
+    /// A dial was refused: nothing listens at the address that it has in this generation.
     PeerGone(Node, u32),
-    /// A peer has turned us away, and shown its cluster file.
+    /// A peer has turned us away, and shown its cluster file. Nothing in it has been checked.
     Cluster(Box<Cluster>),
-    /// A caller was turned away because it has a later generation than we know for its seat.
+    /// A server claims a later generation than we know for a seat, and is not heard for that seat.
     Newcomer(Box<Introduction>),
-    Call(Id, Call),
-    ClientGone(Id),
-}
-
-impl<M> Incoming<M> {
-    pub fn call(&self) -> Option<&Call> {
-        if let Self::Call(_, call) = self { Some(call) } else { None }
-    }
+    Call(Node, Session, Call),
+    ClientGone(Node, Session),
 }
 
 pub struct Network<M> {
-    cluster: Cluster,
-    node: Node,
-    process: ProcessId,
+    cluster: Arc<Cluster>,
+    directory: Directory,
+    /// What we tell other servers of ourselves.
+    own: ServerInfo,
+    own_peer: PeerId,
+    /// The shards in which the cluster file gives us a seat.
+    own_shards: HashSet<ShardId>,
     tls: Option<ReplicaTls>,
     simulated_rtt: Duration,
 
     poll: Poll,
     events: Events,
-    listener: TcpListener,
-    acceptable: bool,
+    /// One for each replica that is running, and those that may have a connection waiting.
+    listeners: HashMap<Node, TcpListener>,
+    acceptable: IndexSet<Node>,
+    probes: HashMap<Node, Probe>,
     resolver: Resolver,
     scratch: Box<[u8]>,
 
     connections: HashMap<Id, Connection>,
     last_id: Id,
     strangers: BTreeSet<Id>,
-    routes: HashMap<Node, Route>,
+    routes: HashMap<PeerId, Route>,
     clients: usize,
     clients_max: usize,
 
@@ -116,24 +162,35 @@ pub struct Network<M> {
 }
 
 impl<M: Message> Network<M> {
-    /// Listens on the port of `node`, which must be in the cluster.
-    pub fn bind(cluster: Cluster, node: Node, tls: Option<ReplicaTls>) -> anyhow::Result<Self> {
-        let (host, port) = cluster.address(node).expect("the cluster has that seat");
-        let mut listener = listener::bind(host, port)?;
-        let poll = Poll::new()?;
-        poll.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
+    /// The network of the server `id` on `machine`. It listens nowhere until it is given a seat.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        id: ServerId,
+        machine: &str,
+        tls: Option<ReplicaTls>,
+    ) -> anyhow::Result<Self> {
         let now = Instant::now();
+        let mut directory = Directory::new(&cluster, &id);
         let mut network = Self {
             simulated_rtt: Duration::from_micros(cluster.settings.simulated_rtt_us),
-            clients_max: limits::clients_max(cluster.nodes().count()),
+            clients_max: limits::clients_max(id.nodes(&cluster).len(), cluster.nodes().count()),
+            own_peer: directory.peer_id(&id),
+            own_shards: shards_of(&id, &cluster),
+            own: ServerInfo {
+                id,
+                process: getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?,
+                machine: cluster.machine(machine).expect("the cluster has that machine").clone(),
+                machine_version: cluster.machine_version(machine).expect("it is listed"),
+                seats: Vec::new(),
+            },
             cluster,
-            node,
-            process: getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?,
+            directory,
             tls,
-            poll,
+            poll: Poll::new()?,
             events: Events::with_capacity(EVENTS_PER_TURN),
-            listener,
-            acceptable: false,
+            listeners: HashMap::default(),
+            acceptable: IndexSet::new(),
+            probes: HashMap::default(),
             resolver: Resolver::default(),
             scratch: vec![0; READ_BYTES].into(),
             connections: HashMap::default(),
@@ -150,13 +207,14 @@ impl<M: Message> Network<M> {
         Ok(network)
     }
 
-    pub fn cluster(&self) -> &Cluster {
-        &self.cluster
+    /// Whether the last turn has left something to read.
+    pub fn has_input(&self) -> bool {
+        !self.acceptable.is_empty() || self.agenda.has_reads() || !self.incoming.is_empty()
     }
 
     /// Lets other threads end a [`wait`](Self::wait). There can be only one.
     pub fn waker(&self) -> io::Result<Waker> {
-        Waker::new(self.poll.registry(), WAKER)
+        Waker::new(self.poll.registry(), Source::Waker.into())
     }
 
     /// Sleeps until there is something to do, but not much past `until`. The kernel counts whole
@@ -165,7 +223,7 @@ impl<M: Message> Network<M> {
         self.discount_stall();
         let until = self.agenda.wakes.first().map_or(until, |&(wake, _)| wake.min(until));
         let mut timeout = until.saturating_duration_since(Instant::now());
-        if self.acceptable || self.agenda.has_reads() || !self.incoming.is_empty() {
+        if self.has_input() {
             timeout = Duration::ZERO;
         }
         // A process that was paused must see what arrived meanwhile before its timers fire.
@@ -196,10 +254,17 @@ impl<M: Message> Network<M> {
     }
 
     fn handle_event(&mut self, event: &mio::event::Event) {
-        self.acceptable |= event.token() == LISTENER;
-        let id = event.token().0 as Id;
+        match event.token().into() {
+            Source::Connection(id) => self.handle_connection_event(id, event),
+            Source::Listener(node) => _ = self.acceptable.insert(node),
+            Source::Probe(node) => self.finish_probe(node),
+            Source::Waker => {}
+        }
+    }
+
+    fn handle_connection_event(&mut self, id: Id, event: &mio::event::Event) {
         let Some(connection) = self.connections.get_mut(&id) else { return };
-        if connection.stream.handle_event(event) {
+        if connection.socket.handle_event(event) {
             if let Party::Dialled(_) = connection.party {
                 // The dial has got through, and a busy peer may take a while to answer.
                 connection.deadline = Some(Instant::now() + GREETING_TIMEOUT);
@@ -209,22 +274,21 @@ impl<M: Message> Network<M> {
         self.refile(id);
     }
 
-    /// Reads all that peers have sent, and a bounded part of what clients have.
-    pub fn receive(&mut self, now: Instant) -> vec::Drain<'_, Incoming<M>> {
-        if self.acceptable {
-            self.accept(now);
-        }
+    /// Reads all that peers have sent, and a bounded part of what clients have. That part is less by
+    /// the `waiting_calls` that earlier turns brought, and that nobody has got round to.
+    pub fn receive(&mut self, now: Instant, waiting_calls: usize) -> vec::Drain<'_, Incoming<M>> {
+        self.accept(now);
         for _ in 0..self.agenda.peers_to_read.len() {
             let id = self.agenda.peers_to_read.pop_front().expect("it was counted");
             self.read(now, id, |network| network.read_peer(now, id));
         }
-        let mut work = 0;
+        let mut work = waiting_calls;
         for _ in 0..self.agenda.clients_to_read.len() {
-            let id = self.agenda.clients_to_read.pop().expect("it was counted");
-            work += self.read(now, id, |network| network.read_client(now, id)).unwrap_or(0);
             if work >= CLIENTS_WORK_PER_TURN {
                 break;
             }
+            let id = self.agenda.clients_to_read.pop().expect("it was counted");
+            work += self.read(now, id, |network| network.read_client(now, id)).unwrap_or(0);
         }
         self.incoming.drain(..)
     }
@@ -240,7 +304,7 @@ impl<M: Message> Network<M> {
         let connection = self.connection(id);
         connection.filed.to_read = false;
         // Reading drives the handshake, which may have something to say or have let `output` go.
-        if connection.stream.has_unsent() {
+        if connection.socket.has_unsent() {
             self.plan_write(id);
         }
         self.refile(id);
@@ -301,35 +365,34 @@ impl<M: Message> Network<M> {
         let id = self.last_id;
         tcp::tune(&socket)?;
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(&mut socket, Token(id as usize), interest)?;
-        let stream = Stream::new(socket, tls);
-        self.connections.insert(id, Connection::new(stream, address, party, deadline));
+        self.poll.registry().register(&mut socket, Source::Connection(id).into(), interest)?;
+        let socket = Socket::new(socket, tls);
+        self.connections.insert(id, Connection::new(socket, address, party, deadline));
         self.refile(id);
         Ok(id)
     }
 
     fn close(&mut self, now: Instant, id: Id, hangup: Hangup) {
-        let Connection { party, address, filed, spare, .. } =
+        let Connection { party, address, filed, spare, streams, .. } =
             self.connections.remove(&id).expect("it is open");
         self.agenda.forget(id, filed);
         match party {
             Party::Stranger => _ = self.strangers.remove(&id),
             Party::Client { .. } => {
                 self.clients -= 1;
-                self.incoming.push(Incoming::ClientGone(id));
+                let gone = |(stream, to)| Incoming::ClientGone(to, streams::session(id, stream));
+                self.incoming.extend(streams.into_open().map(gone));
                 spare.into_iter().for_each(|spare| self.close(now, spare, Hangup::Closed));
             }
             Party::Spare(main) => {
                 self.clients -= 1;
                 self.connections.entry(main).and_modify(|main| main.spare = None);
             }
-            Party::Unconfirmed(node) => self.forget_caller(id, node),
-            Party::Dialled(node)
-            | Party::Checking(node)
-            | Party::Unwelcoming(node)
-            | Party::Peer(node) => {
-                self.remove_peer(now, id, node, &hangup);
-            }
+            Party::Unconfirmed(peer) => self.forget_caller(id, peer),
+            Party::Dialled(peer)
+            | Party::Checking(peer)
+            | Party::Unwelcoming(peer)
+            | Party::Peer(peer) => self.remove_peer(now, id, peer, &hangup),
         }
         let is_unanswered = matches!((party, &hangup), (Party::Dialled(_), Hangup::TimedOut));
         if hangup.is_ordinary() || is_unanswered {
@@ -350,4 +413,8 @@ impl<M: Message> Network<M> {
     fn refile(&mut self, id: Id) {
         self.agenda.refile(id, self.connections.get_mut(&id).expect("it is open"));
     }
+}
+
+fn shards_of(server: &ServerId, cluster: &Cluster) -> HashSet<ShardId> {
+    server.nodes(cluster).iter().map(|node| node.shard).collect()
 }

@@ -1,24 +1,28 @@
-//! Connections with other replicas: made on demand, and used in both directions.
+//! Connections with other servers: made on demand, used in both directions, and shared by all the
+//! replicas at their two ends.
 //!
-//! One connection for both directions lets TCP's acknowledgments ride on answers. If two replicas
+//! One connection for both directions lets TCP's acknowledgments ride on answers. If two servers
 //! dial each other at once, both use the connection that the lower of them dialled. The other stays
 //! as an idle spare: closing it could lose frames, and would look like a crash.
 //!
 //! Replicas repeat what matters, so a message for a peer that is away or far behind is dropped. A
 //! queue of stale messages would only delay the fresh ones.
 //!
-//! A reset does not show that a process has ended: anything on the path can send one. So a replica
-//! of our own shard is dialled again at once, and is called gone only if that is refused.
+//! A reset does not show that a process has ended: anything on the path can send one. So a server
+//! with which we share a shard is dialled again at once, and a replica is called gone only if a dial
+//! to its own port is refused.
 
 use std::{
     net::SocketAddr,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
 use mio::net::TcpStream;
 use rustls::ClientConnection;
+use serde::{Deserialize, Serialize};
 use tollgate_wire::{
-    Cluster, Node,
+    Cluster, Node, ServerInfo,
     frame::{FRAME_BYTES_MAX, Hello, VERSION, Welcome},
     tls,
 };
@@ -27,10 +31,12 @@ use super::{
     Hangup, Id, Incoming, Message, Network,
     callback::Callback,
     connection::Party,
+    directory::PeerId,
     limits::{
         GREETING_BYTES_MAX, PEER_BYTES_MAX, PEER_READS_PER_TURN, PEER_SQUEEZED_BYTES_MAX,
         PEERS_BYTES_MAX,
     },
+    seats::Remote,
 };
 
 /// The pause after a first failed dial. It doubles with each further one.
@@ -42,15 +48,32 @@ const BACKOFF_UNWELCOME: Duration = Duration::from_secs(1);
 /// only after a second; the longer wait is for peers that are really that far away.
 const DIAL_TIMEOUTS_MS: [u64; 4] = [150, 300, 300, 1_000];
 /// The most dials after resets that skip the pause, in each `BACKOFF_UNWELCOME`. A dying process
-/// may close its port last, so one is not enough.
+/// may close its ports last, so one is not enough. For the same reason, so many refusals in a row
+/// are each followed by probes of the server's other ports.
 const REDIALS_MAX: u32 = 3;
 
-/// The ways to one peer.
+/// What two servers send each other after the welcome.
+#[derive(Serialize, Deserialize)]
+pub enum PeerFrame<M> {
+    Message {
+        from: Node,
+        to: Node,
+        message: M,
+    },
+    /// The server that was dialled says this first, and either says it when its seats change.
+    Info(Box<ServerInfo>),
+    /// Whether the caller will be heard. It comes once the caller has been dialled back, if need be.
+    Verdict(Result<(), String>),
+}
+
+/// The ways to one server.
 #[derive(Default)]
 pub struct Route {
     pub dialled: Option<Id>,
     pub accepted: Option<Id>,
     pub callback: Callback,
+    /// The seat whose port was last dialled, and its generation then.
+    target: Option<(Node, u32)>,
     /// Dials that have failed since the last welcome.
     failures: u32,
     pub dial_after: Option<Instant>,
@@ -75,37 +98,66 @@ impl Route {
         }
         hastens
     }
+
+    fn connections(&self) -> impl Iterator<Item = Id> + use<> {
+        [self.dialled, self.accepted, self.callback.caller()].into_iter().flatten()
+    }
 }
 
 impl<M: Message> Network<M> {
     /// Queues a message for the end of this turn, or loses it.
-    pub fn send(&mut self, now: Instant, to: Node, message: &M) {
-        let Some(id) = self.way_to(to).or_else(|| self.dial(now, to)) else { return };
+    pub fn send(&mut self, now: Instant, from: Node, to: Node, message: &M) {
+        let Some(peer) = self.directory.find(to).filter(|peer| *peer != self.own_peer) else {
+            return;
+        };
+        let Some(id) = self.way_to(peer).or_else(|| self.dial(now, peer, Some(to))) else { return };
         let is_squeezed = self.agenda.peer_bytes > PEERS_BYTES_MAX;
         let limit = if is_squeezed { PEER_SQUEEZED_BYTES_MAX } else { PEER_BYTES_MAX };
         let delay = self.simulated_rtt / 2;
         let connection = self.connection(id);
-        if connection.unsent_bytes() < limit {
-            connection.push(now, delay, message);
+        if connection.queued_bytes_from(from) < limit {
+            connection.push(now, delay, Some(from), &PeerFrame::Message { from, to, message });
             self.plan_write(id);
         }
     }
 
-    /// Takes a later cluster file, and hangs up on whoever has lost a seat by it.
-    pub fn reconfigure(&mut self, now: Instant, cluster: Cluster) {
+    /// Takes a later cluster file, and stops hearing whoever has lost a seat by it.
+    pub fn reconfigure(&mut self, now: Instant, cluster: Arc<Cluster>) {
         let old = std::mem::replace(&mut self.cluster, cluster);
-        for node in old.nodes() {
-            if self.cluster.has_moved(node, &old)
-                && let Some(route) = self.routes.remove(&node)
+        self.directory.reconfigure(&self.cluster);
+        self.own_shards = super::shards_of(&self.own.id, &self.cluster);
+        self.update_own_machine();
+        let moved = old.nodes().filter(|&node| self.cluster.has_moved(node, &old));
+        let mut stale: Vec<_> = moved.map(PeerId::Replica).collect();
+        for machine in old.machines.iter().filter(|it| self.cluster.machine(&it.name) != Some(it)) {
+            let server = tollgate_wire::ServerId::Machine(machine.name.clone());
+            stale.push(self.directory.peer_id(&server));
+        }
+        for route in stale.iter().filter_map(|it| self.routes.remove(it)).collect::<Vec<_>>() {
+            route.connections().for_each(|id| self.close(now, id, Hangup::Superseded));
+        }
+        for id in self.connections.keys().copied().collect::<Vec<_>>() {
+            let remote = self.connections.get(&id).and_then(|it| it.remote.as_ref());
+            if let Some(info) = remote.map(|remote| remote.info.clone())
+                && let Err(hangup) = self.readmit_seats(now, id, info)
             {
-                for id in
-                    [route.dialled, route.accepted, route.callback.caller()].into_iter().flatten()
-                {
-                    self.close(now, id, Hangup::Superseded);
-                }
+                self.close(now, id, hangup);
             }
         }
         self.look_up_machines(now);
+    }
+
+    /// If the cluster file gives our machine another host, we are an old copy and keep the old one.
+    fn update_own_machine(&mut self) {
+        let name = &self.own.machine.name;
+        let latest = self.cluster.machine(name).zip(self.cluster.machine_version(name));
+        if let Some((machine, version)) = latest
+            && machine.host == self.own.machine.host
+            && version != self.own.machine_version
+        {
+            (self.own.machine, self.own.machine_version) = (machine.clone(), version);
+            self.announce();
+        }
     }
 
     /// Asks for every address ahead of need, since a message that finds none is lost.
@@ -115,90 +167,113 @@ impl<M: Message> Network<M> {
         }
     }
 
-    fn way_to(&self, node: Node) -> Option<Id> {
-        match *self.routes.get(&node)? {
+    fn way_to(&self, peer: PeerId) -> Option<Id> {
+        match *self.routes.get(&peer)? {
             Route { dialled: Some(dialled), accepted: Some(accepted), .. } => {
-                let is_welcomed = self.connections[&dialled].party == Party::Peer(node);
-                Some(if self.node < node && is_welcomed { dialled } else { accepted })
+                let connection = &self.connections[&dialled];
+                let is_lower = |remote: &Remote| self.own.id < remote.info.id;
+                let is_preferred = connection.party == Party::Peer(peer)
+                    && connection.remote.as_ref().is_some_and(is_lower);
+                Some(if is_preferred { dialled } else { accepted })
             }
             Route { dialled, accepted, .. } => dialled.or(accepted),
         }
     }
 
-    pub(super) fn dial(&mut self, now: Instant, node: Node) -> Option<Id> {
-        let (host, port) = self.cluster.address(node)?;
-        let route = self.routes.entry(node).or_default();
-        if route.dial_after.is_some_and(|time| now < time) {
+    /// Dials the port of `preferred`, unless dials have been failing. A server's replicas start and
+    /// stop one by one, so then its other ports get their turns.
+    pub(super) fn dial(
+        &mut self,
+        now: Instant,
+        peer: PeerId,
+        preferred: Option<Node>,
+    ) -> Option<Id> {
+        let route = self.routes.entry(peer).or_default();
+        if route.dial_after.is_some_and(|time| now < time) || self.own.seats.is_empty() {
             return None;
         }
+        let in_turn = || {
+            let nodes = self.directory.nodes(peer);
+            (route.failures as usize / 2).checked_rem(nodes.len()).map(|index| nodes[index])
+        };
+        let node = preferred.filter(|_| route.failures.is_multiple_of(2)).or_else(in_turn)?;
+        self.dial_seat(now, peer, node)
+    }
+
+    pub(super) fn dial_seat(&mut self, now: Instant, peer: PeerId, node: Node) -> Option<Id> {
+        let (host, port) = self.cluster.address(node)?;
+        let route = self.routes.entry(peer).or_default();
+        route.target = self.cluster.generation(node).map(|generation| (node, generation));
         let address = SocketAddr::new(self.resolver.resolve(now, host, route.failures)?, port);
         let timeout_ms = DIAL_TIMEOUTS_MS[route.failures as usize % DIAL_TIMEOUTS_MS.len()];
-        let dialled = self.connect(node, address, now + Duration::from_millis(timeout_ms));
+        let dialled = self.connect(peer, node, address, now + Duration::from_millis(timeout_ms));
         if let Err(hangup) = &dialled {
-            self.routes.entry(node).or_default().back_off(now);
-            self.report_loss(node, hangup);
+            self.routes.entry(peer).or_default().back_off(now);
+            self.report_loss(now, peer, hangup);
         }
-        self.routes.entry(node).or_default().dialled = dialled.as_ref().ok().copied();
+        self.routes.entry(peer).or_default().dialled = dialled.as_ref().ok().copied();
         dialled.ok()
     }
 
-    fn connect(&mut self, to: Node, address: SocketAddr, deadline: Instant) -> Result<Id, Hangup> {
-        let placement = |node| self.cluster.placement(node).expect("the cluster has that seat");
-        let own = self.cluster.introduction(self.node).expect("the cluster has that seat");
+    fn connect(
+        &mut self,
+        peer: PeerId,
+        to: Node,
+        address: SocketAddr,
+        deadline: Instant,
+    ) -> Result<Id, Hangup> {
         let hello = Hello {
             version: VERSION,
             cluster: Some(self.cluster.id.clone()),
             to: Some(to),
-            from: Some((Box::new(own), self.process)),
+            from: Some(Box::new(self.own.clone())),
             epoch: self.cluster.epoch(),
             purpose: None,
         };
-        let tls = self.tls.as_ref().map(|tls| {
-            ClientConnection::new(tls.dial.clone(), tls::replica_name(Some(&placement(to).machine)))
-        });
+        let machine = &self.cluster.placement(to).expect("the cluster has that seat").machine;
+        let tls = self.tls.as_ref();
+        let tls =
+            tls.map(|it| ClientConnection::new(it.dial.clone(), tls::replica_name(Some(machine))));
         let tls = tls.transpose()?.map(Into::into);
         let id =
-            self.open(TcpStream::connect(address)?, tls, address, Party::Dialled(to), deadline)?;
+            self.open(TcpStream::connect(address)?, tls, address, Party::Dialled(peer), deadline)?;
         self.connection(id).output.push_frame(&hello);
+        self.connection(id).socket.limit_kernel_queue();
         Ok(id)
     }
 
-    /// Takes `id` as the connection that `node` has dialled. It would not have, had it another.
-    pub(super) fn add_peer(&mut self, now: Instant, id: Id, node: Node) {
-        let connection = self.connection(id);
-        (connection.party, connection.deadline) = (Party::Peer(node), None);
-        if let Some(earlier) = self.routes.entry(node).or_default().accepted.replace(id) {
-            self.close(now, earlier, Hangup::Superseded);
-        }
-    }
-
-    /// Forgets a connection with `node` that has closed.
-    pub(super) fn remove_peer(&mut self, now: Instant, id: Id, node: Node, hangup: &Hangup) {
-        let Some(route) = self.routes.get_mut(&node) else { return };
+    /// Forgets a connection with `peer` that has closed.
+    pub(super) fn remove_peer(&mut self, now: Instant, id: Id, peer: PeerId, hangup: &Hangup) {
+        let Some(route) = self.routes.get_mut(&peer) else { return };
         route.accepted.take_if(|accepted| *accepted == id);
         if route.dialled.take_if(|dialled| *dialled == id).is_some() {
             route.back_off(now);
-            self.retry_callback(now, node);
+            self.retry_callback(now, peer);
         }
-        let route = self.routes.entry(node).or_default();
+        let shares_shard = self.shares_shard_with(peer);
+        let route = self.routes.entry(peer).or_default();
         if route.dialled.or(route.accepted).is_some() {
             return;
         }
         let is_in_doubt = hangup.is_by_other_end() && !hangup.is_refusal();
-        let redials = is_in_doubt && node.shard == self.node.shard && route.try_hasten(now);
-        self.report_loss(node, hangup);
+        let redials = is_in_doubt && shares_shard && route.try_hasten(now);
+        self.report_loss(now, peer, hangup);
         if redials {
-            self.dial(now, node);
+            self.dial(now, peer, None);
         }
     }
 
-    /// Only the other end's word counts as a loss. Silence is for the replica's own timers to judge.
-    fn report_loss(&mut self, node: Node, hangup: &Hangup) {
-        if hangup.is_refusal() {
-            let placement = self.cluster.placement(node).expect("the cluster has that seat");
-            self.incoming.push(Incoming::PeerGone(node, placement.generation));
+    /// Only the other end's word counts as a loss. Silence is for the replicas' own timers to judge.
+    fn report_loss(&mut self, now: Instant, peer: PeerId, hangup: &Hangup) {
+        let Route { target, failures, .. } = self.routes[&peer];
+        if let Some((node, generation)) = target.filter(|_| hangup.is_refusal()) {
+            self.incoming.push(Incoming::PeerGone(node, generation));
+            if failures <= 1 + REDIALS_MAX {
+                let others = self.directory.nodes(peer).into_iter().filter(|it| *it != node);
+                others.for_each(|other| self.probe(now, other));
+            }
         } else if hangup.is_by_other_end() {
-            self.incoming.push(Incoming::PeerLost(node));
+            self.incoming.extend(self.directory.nodes(peer).into_iter().map(Incoming::PeerLost));
         }
     }
 
@@ -207,10 +282,10 @@ impl<M: Message> Network<M> {
         for _ in 0..PEER_READS_PER_TURN {
             let connection = self.connections.get_mut(&id).expect("it is open");
             if !std::mem::take(&mut connection.has_frames) {
-                if !connection.stream.is_readable() {
+                if !connection.socket.is_readable() {
                     break;
                 }
-                connection.stream.read(&mut self.scratch, &mut connection.input)?;
+                connection.socket.read(&mut self.scratch, &mut connection.input)?;
             }
             while self.read_peer_frame(now, id)? {}
         }
@@ -220,62 +295,102 @@ impl<M: Message> Network<M> {
     /// Returns whether there was one.
     fn read_peer_frame(&mut self, now: Instant, id: Id) -> Result<bool, Hangup> {
         let connection = self.connection(id);
-        let incoming = match connection.party {
-            Party::Peer(node) => {
-                connection.input.pop_frame(FRAME_BYTES_MAX)?.map(|each| Incoming::Peer(node, each))
+        match connection.party {
+            Party::Peer(peer) | Party::Checking(peer) => {
+                let Some(frame) = connection.input.pop_frame(FRAME_BYTES_MAX)? else {
+                    return Ok(false);
+                };
+                self.handle_peer_frame(now, id, peer, frame)?;
             }
-            Party::Dialled(node) => {
-                let welcome = connection.input.pop_frame(GREETING_BYTES_MAX)?;
-                return Ok(welcome.map(|each| self.handle_welcome(now, id, node, each)).is_some());
+            Party::Dialled(peer) => {
+                match connection.input.pop_frame::<Welcome>(GREETING_BYTES_MAX)? {
+                    None => return Ok(false),
+                    Some(Ok(_)) => connection.party = Party::Checking(peer),
+                    Some(Err(why)) => self.finish_dial(now, id, peer, Err(why)),
+                }
             }
-            Party::Checking(node) => {
-                let step = connection.input.pop_frame(GREETING_BYTES_MAX)?;
-                return Ok(step
-                    .map(|each| self.handle_callback_step(now, id, node, each))
-                    .is_some());
-            }
-            Party::Unconfirmed(_) => None,
+            Party::Unconfirmed(_) => return Ok(false),
             Party::Unwelcoming(_) => {
-                let cluster: Option<Box<Cluster>> = connection.input.pop_frame(FRAME_BYTES_MAX)?;
-                let is_ours = |cluster: &Cluster| cluster.id == self.cluster.id;
-                cluster.filter(|each| is_ours(each) && each.check().is_ok()).map(Incoming::Cluster)
+                let Some(cluster) = connection.input.pop_frame::<Box<Cluster>>(FRAME_BYTES_MAX)?
+                else {
+                    return Ok(false);
+                };
+                self.incoming.push(Incoming::Cluster(cluster));
             }
             Party::Stranger | Party::Client { .. } | Party::Spare(_) => {
                 unreachable!("it is a peer")
             }
-        };
-        Ok(incoming.map(|incoming| self.incoming.push(incoming)).is_some())
-    }
-
-    fn handle_welcome(&mut self, now: Instant, id: Id, node: Node, welcome: Welcome) {
-        if welcome.is_ok() && node.shard == self.node.shard {
-            self.connection(id).party = Party::Checking(node);
-        } else {
-            self.finish_dial(now, id, node, welcome.map(drop));
         }
+        Ok(true)
     }
 
-    /// The replica that we have dialled has accepted us, or said why it will not.
-    pub(super) fn finish_dial(
+    fn handle_peer_frame(
         &mut self,
         now: Instant,
         id: Id,
-        node: Node,
-        verdict: Result<(), String>,
-    ) {
+        peer: PeerId,
+        frame: PeerFrame<Box<M>>,
+    ) -> Result<(), Hangup> {
+        let connection = &self.connections[&id];
+        let is_checking = connection.party == Party::Checking(peer);
+        match (frame, &connection.remote) {
+            (PeerFrame::Message { from, to, message }, Some(remote)) if !is_checking => {
+                if !remote.admitted.contains(&from) {
+                    // Its seat has moved, or we have yet to hear that it holds it.
+                } else if remote.is_confirmed || from.shard != to.shard {
+                    self.incoming.push(Incoming::Peer { from, to, message });
+                } else if self.routes.entry(peer).or_default().dialled.is_none() {
+                    // When it called we shared no shard, so it was not dialled back.
+                    self.dial(now, peer, Some(from));
+                }
+            }
+            (PeerFrame::Info(info), Some(_)) => self.readmit_seats(now, id, *info)?,
+            (PeerFrame::Info(info), None) => self.handle_answer(now, id, peer, *info)?,
+            (PeerFrame::Verdict(verdict), Some(_)) if is_checking => {
+                self.finish_dial(now, id, peer, verdict);
+            }
+            (PeerFrame::Message { .. } | PeerFrame::Verdict(_), _) => {
+                return Err(tollgate_wire::frame::BadFrame::Malformed.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// The server that we have dialled says who it is.
+    fn handle_answer(
+        &mut self,
+        now: Instant,
+        id: Id,
+        peer: PeerId,
+        info: ServerInfo,
+    ) -> Result<(), Hangup> {
+        let remote = self.admit_seats(id, info).map_err(Hangup::TurnedAway)?;
+        let ServerInfo { id: server, machine, process, .. } = &remote.info;
+        self.directory.learn(&machine.name, server.is_shared());
+        if self.directory.peer_id(server) != peer {
+            return Err(Hangup::Superseded);
+        }
+        let process = *process;
+        self.connection(id).remote = Some(Remote { is_confirmed: true, ..remote });
+        self.note_listening(now, peer, process);
+        Ok(())
+    }
+
+    /// The server that we have dialled has accepted us, or said why it will not.
+    fn finish_dial(&mut self, now: Instant, id: Id, peer: PeerId, verdict: Result<(), String>) {
         let connection = self.connections.get_mut(&id).expect("it is open");
-        let route = self.routes.entry(node).or_default();
+        let route = self.routes.entry(peer).or_default();
         match verdict {
             Ok(()) => {
-                (connection.party, connection.deadline) = (Party::Peer(node), None);
+                (connection.party, connection.deadline) = (Party::Peer(peer), None);
                 route.failures = 0;
             }
             Err(why) => {
-                connection.party = Party::Unwelcoming(node);
+                connection.party = Party::Unwelcoming(peer);
                 route.dial_after = Some(now + BACKOFF_UNWELCOME);
                 route.redials = Some((REDIALS_MAX, now));
-                let address = connection.address;
-                self.complaints.log(now, Some(address), &Hangup::Unwelcome(node, why));
+                let (node, _) = route.target.expect("it was dialled");
+                self.complaints.log(now, Some(connection.address), &Hangup::Unwelcome(node, why));
             }
         }
     }

@@ -40,7 +40,7 @@ impl<M: Message> Network<M> {
         if client.has_frames || client.is_paused() {
             client.has_frames = true;
         } else {
-            match self.take_calls(main) {
+            match self.take_calls(now, main) {
                 Ok(calls) => work += calls,
                 Err(hangup) => {
                     self.connection(main).spare = None;

@@ -9,12 +9,14 @@ use tempfile::TempDir;
 use tollgate_replica::TokenId;
 use tollgate_wire::{
     Machine, Placement, Refusal, Reply, Request, Response, Shard,
-    frame::{self, Hello, VERSION, Welcome},
+    frame::{self, ClientFrame, Hello, VERSION, Welcome},
     spare::{Patch, Purpose},
     tls::{Secrets, SecretsDir},
 };
 
 use super::{limits::*, *};
+
+mod shared;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -42,24 +44,28 @@ impl Shardlet {
     }
 
     fn start(tls: impl Fn(u8) -> Option<ReplicaTls>) -> Self {
-        let bind = |seat| Network::bind(cluster(), node(seat), tls(seat)).unwrap();
-        let mut networks: Vec<_> = (0..3).map(bind).collect();
+        let mut networks: Vec<_> =
+            (0..3).map(|seat| bind(cluster(), seat, tls(seat)).unwrap()).collect();
         let mut cluster = cluster();
         for (placement, network) in cluster.shards[0].seats.iter_mut().zip(&networks) {
-            placement.port = network.listener.local_addr().unwrap().port();
+            placement.port =
+                network.listeners.values().next().unwrap().local_addr().unwrap().port();
         }
-        networks.iter_mut().for_each(|each| each.reconfigure(Instant::now(), cluster.clone()));
+        networks
+            .iter_mut()
+            .for_each(|each| each.reconfigure(Instant::now(), cluster.clone().into()));
         Self { networks, received: vec![vec![], vec![], vec![]] }
     }
 
     fn send(&mut self, from: usize, to: u8, text: &str) {
-        self.networks[from].send(Instant::now(), node(to), &text.to_owned());
+        let network = &mut self.networks[from];
+        network.send(Instant::now(), network.own.seats[0].0, node(to), &text.to_owned());
     }
 
     fn turn(&mut self, seat: usize) {
         let network = &mut self.networks[seat];
         network.wait(Instant::now() + Duration::from_micros(100)).unwrap();
-        self.received[seat].extend(network.receive(Instant::now()));
+        self.received[seat].extend(network.receive(Instant::now(), 0));
         network.flush(Instant::now());
     }
 
@@ -72,14 +78,14 @@ impl Shardlet {
     }
 
     fn run_until_heard(&mut self, seat: usize, from: u8, text: &str) {
-        let expected = Incoming::Peer(node(from), Box::new(text.to_owned()));
+        let expected = message(node(from), node(seat as u8), text);
         self.run_until(|all| all.received[seat].contains(&expected));
     }
 
     /// Connects to seat 0 without TLS.
     fn connect(&self, bytes: &[u8]) -> TcpStream {
         let mut socket =
-            TcpStream::connect(self.networks[0].listener.local_addr().unwrap()).unwrap();
+            TcpStream::connect(self.networks[0].listeners[&node(0)].local_addr().unwrap()).unwrap();
         socket.write_all(bytes).unwrap();
         socket.set_nonblocking(true).unwrap();
         socket
@@ -96,10 +102,10 @@ impl Shardlet {
 
     /// A client of seat 0, and its session.
     fn client(&mut self) -> (TcpStream, Id) {
-        let socket = self.connect(&[framed(&hello()), framed(&ping())].concat());
+        let socket = self.connect(&[framed(&hello()), open(), called(ping())].concat());
         self.received[0].clear();
         let call = |incoming: &Incoming<_>| match incoming {
-            Incoming::Call(id, _) => Some(*id),
+            Incoming::Call(_, session, _) => Some(streams::split(*session).0),
             _ => None,
         };
         self.run_until(|all| all.received[0].iter().any(|each| call(each).is_some()));
@@ -110,15 +116,49 @@ impl Shardlet {
     fn client_with(&mut self, tokens: &[u8]) -> (TcpStream, Id) {
         let (socket, id) = self.client();
         for &token in tokens {
-            self.networks[0].note_token(id, TokenId::of(&[token; 32]));
+            self.networks[0].note_token(session(id), TokenId::of(&[token; 32]));
         }
         self.respond(id, Ok(Reply::Done), Duration::ZERO);
         (socket, id)
     }
 
     fn respond(&mut self, id: Id, result: Result<Reply, Refusal>, patience: Duration) {
-        self.networks[0].respond(Instant::now(), id, &Response { request: 1, result }, patience);
+        self.networks[0].respond(
+            Instant::now(),
+            session(id),
+            &Response { request: 1, result },
+            patience,
+        );
     }
+}
+
+/// A server that runs one seat of the shard.
+fn bind(cluster: Cluster, seat: u8, tls: Option<ReplicaTls>) -> anyhow::Result<Network<String>> {
+    let (cluster, node) = (Arc::new(cluster), node(seat));
+    let machine = &cluster.placement(node).unwrap().machine;
+    let mut network = Network::new(cluster.clone(), ServerId::Replica(node), machine, tls)?;
+    network.add_seat(&cluster, node).map(|()| network)
+}
+
+fn message(from: Node, to: Node, text: &str) -> Incoming<String> {
+    Incoming::Peer { from, to, message: Box::new(text.to_owned()) }
+}
+
+fn peer(seat: u8) -> PeerId {
+    PeerId::Replica(node(seat))
+}
+
+/// Opens a client's one stream, to seat 0.
+fn open() -> Vec<u8> {
+    framed(&<ClientFrame>::Open(0, node(0)))
+}
+
+fn called(call: Call) -> Vec<u8> {
+    framed(&ClientFrame::Call(0, call))
+}
+
+fn session(id: Id) -> Session {
+    streams::session(id, 0)
 }
 
 fn cluster() -> Cluster {
@@ -155,9 +195,10 @@ fn hello() -> Hello {
     }
 }
 
-fn posing_as(node: Node) -> Option<(Box<Introduction>, ProcessId)> {
-    let seat_0 = cluster().introduction(Node { seat: 0, ..node })?;
-    Some((Box::new(Introduction { node, ..seat_0 }), 1))
+fn posing_as(node: Node) -> Option<Box<ServerInfo>> {
+    let mut info = ServerInfo::of_replica(&cluster(), Node { seat: 0, ..node }, 1)?;
+    (info.id, info.seats[0].0) = (ServerId::Replica(node), node);
+    Some(info.into())
 }
 
 fn ping() -> Call {
@@ -180,7 +221,7 @@ fn one_connection_carries_both_directions_in_order() {
         let texts = ["first".to_owned(), "long".repeat(1 << 20), "last".to_owned()];
         texts.iter().for_each(|text| all.send(1, 0, text));
         all.run_until_heard(0, 1, "last");
-        assert!(all.received[0] == texts.map(|text| Incoming::Peer(node(1), Box::new(text))));
+        assert!(all.received[0] == texts.map(|text| message(node(1), node(0), &text)));
         all.send(0, 1, "answer");
         all.run_until_heard(1, 0, "answer");
         // The other is the one by which seat 0 dialled back.
@@ -201,7 +242,7 @@ fn simultaneous_dials_lose_nothing_and_settle_on_one_connection() {
     all.run_until_heard(0, 1, "from 1");
     all.run_until_heard(1, 0, "from 0");
     // Each has dialled its first connection, and accepted its second.
-    all.run_until(|all| all.networks[0].connections[&1].party == Party::Peer(node(1)));
+    all.run_until(|all| all.networks[0].connections[&1].party == Party::Peer(peer(1)));
     all.send(0, 1, "again");
     all.send(1, 0, "again");
     assert!(!all.networks[0].connections[&1].output.is_empty());
@@ -219,7 +260,7 @@ fn a_dead_peer_is_reported_and_reached_again_by_name_when_it_returns() {
     let cluster = all.networks.pop().unwrap().cluster;
     all.run_until(|all| all.received[0].contains(&Incoming::PeerLost(node(2))));
     all.run_until(|all| all.received[0].contains(&Incoming::PeerGone(node(2), 0)));
-    all.networks.push(Network::bind(cluster, node(2), None).unwrap());
+    all.networks.push(bind(Cluster::clone(&cluster), 2, None).unwrap());
     all.run_until(reach);
 }
 
@@ -231,7 +272,7 @@ fn a_peer_whose_connection_is_reset_is_dialled_again_and_not_called_gone() {
     all.run_until(|all| all.networks[0].connections.values().all(|it| it.deadline.is_none()));
     [1, 2].into_iter().for_each(|id| all.networks[1].close(Instant::now(), id, Hangup::Slow));
     all.run_until(|all| {
-        all.networks[1].connections.values().any(|it| it.party == Party::Peer(node(0)))
+        all.networks[1].connections.values().any(|it| it.party == Party::Peer(peer(0)))
     });
     assert_eq!(all.received[0], [Incoming::PeerLost(node(1))]);
 }
@@ -255,15 +296,15 @@ fn a_certificate_speaks_only_for_the_seats_of_its_machine() {
     all.run_until(|all| all.networks[1].connections.is_empty());
     all.send(0, 1, "for seat 1 alone");
     all.run_until(|all| all.networks[0].connections.is_empty());
-    assert!(!all.received.iter().flatten().any(|each| matches!(each, Incoming::Peer(..))));
+    assert!(!all.received.iter().flatten().any(|each| matches!(each, Incoming::Peer { .. })));
 }
 
 #[test]
 fn a_replaced_replica_is_turned_away_and_shown_why() {
     let mut all = Shardlet::open();
-    let mut later = all.networks[0].cluster.clone();
+    let mut later = Cluster::clone(&all.networks[0].cluster);
     later.move_seat(node(1), "m1", 2, &[0; 32]);
-    all.networks[0].reconfigure(Instant::now(), later.clone());
+    all.networks[0].reconfigure(Instant::now(), later.clone().into());
     all.send(1, 0, "I am back");
     all.run_until(|all| all.received[1].contains(&Incoming::Cluster(later.clone().into())));
     assert_eq!(all.received[0], []);
@@ -273,9 +314,10 @@ fn a_replaced_replica_is_turned_away_and_shown_why() {
 fn a_newcomer_is_not_heard_until_the_replica_has_believed_it() {
     for (certificate, is_passed_on) in [(2, true), (1, false)] {
         let mut all = Shardlet::secure([0, certificate, 2]);
-        let mut later = all.networks[1].cluster.clone();
+        let mut later = Cluster::clone(&all.networks[1].cluster);
         later.move_seat(node(1), "m2", later.shards[0].seats[1].port, &[0; 32]);
-        all.networks[1].reconfigure(Instant::now(), later.clone());
+        let tls = all.networks.remove(1).tls;
+        all.networks.insert(1, bind(later.clone(), 1, tls).unwrap());
         all.send(1, 0, "I am new");
         all.run_until(|all| all.networks[1].connections.is_empty());
         let newcomer = Incoming::Newcomer(later.introduction(node(1)).unwrap().into());
@@ -286,7 +328,7 @@ fn a_newcomer_is_not_heard_until_the_replica_has_believed_it() {
 impl Shardlet {
     /// Starts a fourth process, with the cluster file of seat 1 and a port that nobody knows.
     fn clone_seat_1(&mut self) {
-        let mut clone = Network::bind(cluster(), node(1), None).unwrap();
+        let mut clone = bind(cluster(), 1, None).unwrap();
         clone.reconfigure(Instant::now(), self.networks[1].cluster.clone());
         self.networks.push(clone);
         self.received.push(Vec::new());
@@ -294,13 +336,13 @@ impl Shardlet {
 
     fn is_turned_away(&mut self, from: usize) -> bool {
         self.send(from, 0, "from the clone");
-        let pause = self.networks[from].routes[&node(0)].dial_after;
+        let pause = self.networks[from].routes[&peer(0)].dial_after;
         pause.is_some_and(|until| until > Instant::now() + Duration::from_millis(500))
     }
 
     fn heard_by_0(&self) -> Vec<&str> {
         let heard = self.received[0].iter().filter_map(|incoming| match incoming {
-            Incoming::Peer(_, text) => Some(text.as_str()),
+            Incoming::Peer { message, .. } => Some(message.as_str()),
             _ => None,
         });
         heard.collect()
@@ -340,8 +382,8 @@ fn a_restarted_peer_is_heard_though_its_old_connections_were_never_closed() {
     all.run_until_heard(0, 1, "before");
     let old = all.networks.remove(1);
     let (cluster, _still_open) = (old.cluster, old.connections);
-    drop(old.listener);
-    all.networks.insert(1, Network::bind(cluster, node(1), None).unwrap());
+    drop(old.listeners);
+    all.networks.insert(1, bind(Cluster::clone(&cluster), 1, None).unwrap());
     all.send(1, 0, "after");
     all.run_until_heard(0, 1, "after");
     all.send(0, 1, "answer");
@@ -357,9 +399,9 @@ fn a_wrong_hello_is_told_what_is_wrong() {
         (framed(&Hello { cluster: Some("theirs".into()), ..hello() }), "cluster ours, not"),
         (framed(&Hello { to: Some(node(1)), ..hello() }), "replica 0.0, not 0.1"),
         (framed(&Hello { from: posing_as(node(7)), ..hello() }), "no peer 0.7"),
-        (framed(&Hello { from: posing_as(node(0)), ..hello() }), "no peer 0.0"),
+        (framed(&Hello { from: posing_as(node(0)), ..hello() }), "no peer that is replica 0.0"),
     ] {
-        let words = all.last_words(all.connect(&[bytes, framed(&ping())].concat()));
+        let words = all.last_words(all.connect(&[bytes, open(), called(ping())].concat()));
         let welcome: Welcome = frame::decode(&mut &words[..], usize::MAX).unwrap().unwrap();
         assert!(welcome.as_ref().is_err_and(|why| why.contains(expected)), "{welcome:?}");
     }
@@ -371,9 +413,9 @@ fn garbage_ends_the_connection() {
     let mut all = Shardlet::open();
     for garbage in [&b"GET / HTTP/1.1\r\n\r\n"[..], &[0; 4], &[2, 0, 0, 0, 255, 255]] {
         all.last_words(all.connect(garbage));
-        all.last_words(all.connect(&[&framed(&hello()), garbage].concat()));
+        all.last_words(all.connect(&[&framed(&hello()), &open(), garbage].concat()));
     }
-    assert!(all.received[0].iter().all(|each| matches!(each, Incoming::ClientGone(_))));
+    assert!(all.received[0].iter().all(|each| matches!(each, Incoming::ClientGone(..))));
     assert_eq!((all.networks[0].clients, all.networks[0].agenda.client_bytes), (0, 0));
 }
 
@@ -391,13 +433,13 @@ fn our_own_stall_is_not_held_against_a_caller() {
     let mut all = Shardlet::open();
     let mut socket = all.connect(&[]);
     all.run_until(|all| all.networks[0].strangers.len() == 1);
-    socket.write_all(&[framed(&hello()), framed(&ping())].concat()).unwrap();
+    socket.write_all(&[framed(&hello()), open(), called(ping())].concat()).unwrap();
     // The hello arrives during a turn that lasts as long as the timeout.
     let network = &mut all.networks[0];
     network.busy_since = Instant::now() - GREETING_TIMEOUT;
     network.flush(Instant::now() + GREETING_TIMEOUT);
     assert_eq!(network.strangers.len(), 1);
-    all.run_until(|all| all.received[0].iter().any(|each| each.call().is_some()));
+    all.run_until(|all| all.received[0].iter().any(|each| matches!(each, Incoming::Call(..))));
 }
 
 #[test]
@@ -426,7 +468,7 @@ fn clients_without_a_token_cannot_keep_others_out() {
 fn a_flood_takes_its_turn() {
     let mut all = Shardlet::open();
     let (mut flooder, _) = all.client();
-    flooder.write_all(&framed(&ping()).repeat(4 * CLIENT_WORK_PER_TURN)).unwrap();
+    flooder.write_all(&called(ping()).repeat(4 * CLIENT_WORK_PER_TURN)).unwrap();
     let mut calls = 0;
     all.received[0].clear();
     all.run_until(|all| {
@@ -443,16 +485,16 @@ fn a_token_gets_no_more_turns_by_opening_many_connections() {
     // A gateway, which has carried the flooder's token too.
     let (mut gateway, id) = all.client_with(&[1, 2]);
     for (flooder, _) in &mut flooders {
-        flooder.write_all(&framed(&ping()).repeat(8 * CLIENT_WORK_PER_TURN)).unwrap();
+        flooder.write_all(&called(ping()).repeat(8 * CLIENT_WORK_PER_TURN)).unwrap();
     }
     all.run_until(|all| all.networks[0].agenda.clients_to_read.len() == flooders.len());
-    gateway.write_all(&framed(&ping())).unwrap();
+    gateway.write_all(&called(ping())).unwrap();
     while !all.networks[0].connections[&id].filed.to_read {
         all.networks[0].wait(Instant::now()).unwrap();
     }
     all.received[0].clear();
     all.turn(0);
-    assert!(all.received[0].contains(&Incoming::Call(id, ping())));
+    assert!(all.received[0].contains(&Incoming::Call(node(0), session(id), ping())));
 }
 
 #[test]
@@ -494,12 +536,12 @@ fn a_client_that_does_not_read_is_not_read_from_and_then_dropped() {
         all.networks[0].agenda.client_bytes > CLIENT_BYTES_MAX / 2
     });
     all.received[0].clear();
-    socket.write_all(&framed(&ping())).unwrap();
+    socket.write_all(&called(ping())).unwrap();
     all.run_until(|all| {
         all.respond(id, megabyte(), Duration::ZERO);
         !all.received[0].is_empty()
     });
-    assert_eq!(all.received[0], [Incoming::ClientGone(id)]);
+    assert_eq!(all.received[0], [Incoming::ClientGone(node(0), session(id))]);
 }
 
 #[test]
@@ -543,7 +585,7 @@ fn a_simulated_network_delays_each_frame() {
 fn a_taken_port_names_the_remedy() {
     let (taken, mut cluster) = (TcpListener::bind("127.0.0.1:0").unwrap(), cluster());
     cluster.shards[0].seats[0].port = taken.local_addr().unwrap().port();
-    let error = Network::<String>::bind(cluster, node(0), None).err().unwrap();
+    let error = bind(cluster, 0, None).err().unwrap();
     assert!(error.to_string().contains("is taken; stop what is using it"));
 }
 
@@ -552,10 +594,11 @@ fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
     let mut all = Shardlet::open();
     let greeting = |purpose| framed(&Hello { purpose: Some(purpose), ..hello() });
     let call = |number| Call::Request(number, Request::Ping);
-    let start = [greeting(Purpose::Main(7)), framed(&call(1))].concat();
+    let start = [greeting(Purpose::Main(7)), open(), called(call(1))].concat();
     let mut main = all.connect(&start);
     all.run_until(|all| !all.received[0].is_empty());
-    let Incoming::Call(id, _) = all.received[0][0] else { panic!("it is a call") };
+    let Incoming::Call(_, first, _) = all.received[0][0] else { panic!("it is a call") };
+    let (id, _) = streams::split(first);
 
     // Neither a client that has shown no token, nor a wrong name, gets a spare.
     let is_refused = |all: &mut Shardlet, name| {
@@ -566,12 +609,15 @@ fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
     all.respond(id, Ok(Reply::Done), Duration::ZERO);
     assert!(is_refused(&mut all, 8));
 
-    let patch = Patch { offset: start.len() as u64, bytes: framed(&call(2)).into() };
+    let patch = Patch { offset: start.len() as u64, bytes: called(call(2)).into() };
     let spare = all.connect(&[greeting(Purpose::Spare(7)), framed(&patch)].concat());
     all.run_until(|all| all.received[0].len() == 2);
-    main.write_all(&[framed(&call(2)), framed(&call(3))].concat()).unwrap();
-    all.run_until(|all| all.received[0].contains(&Incoming::Call(id, call(3))));
-    assert_eq!(all.received[0], [1, 2, 3].map(|number| Incoming::Call(id, call(number))));
+    main.write_all(&[called(call(2)), called(call(3))].concat()).unwrap();
+    all.run_until(|all| all.received[0].contains(&Incoming::Call(node(0), session(id), call(3))));
+    assert_eq!(
+        all.received[0],
+        [1, 2, 3].map(|number| Incoming::Call(node(0), session(id), call(number)))
+    );
 
     drop(main);
     all.last_words(spare);
@@ -582,9 +628,10 @@ fn a_spare_overtakes_its_client_and_no_call_is_taken_twice() {
 fn a_spare_gives_its_place_to_a_client() {
     let mut all = Shardlet::open();
     let greeting = |purpose| framed(&Hello { purpose: Some(purpose), ..hello() });
-    let _main = all.connect(&[greeting(Purpose::Main(7)), framed(&ping())].concat());
+    let _main = all.connect(&[greeting(Purpose::Main(7)), open(), called(ping())].concat());
     all.run_until(|all| !all.received[0].is_empty());
-    let Incoming::Call(id, _) = all.received[0][0] else { panic!("it is a call") };
+    let Incoming::Call(_, first, _) = all.received[0][0] else { panic!("it is a call") };
+    let (id, _) = streams::split(first);
     all.respond(id, Ok(Reply::Done), Duration::ZERO);
     let _spare = all.connect(&greeting(Purpose::Spare(7)));
     all.run_until(|all| all.networks[0].clients == 2);

@@ -1,10 +1,10 @@
-//! Naming a server process by the replicas that it runs.
+//! Naming a server process by the replicas that it runs, and what it tells other servers of itself.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Node};
+use super::{Cluster, Introduction, Machine, Node, Placement};
 
 /// Names a server. A machine runs either one server for all its replicas, or one for each.
 ///
@@ -44,5 +44,53 @@ impl fmt::Display for ServerId {
             Self::Machine(name) => write!(f, "the server of machine {name}"),
             Self::Replica(node) => write!(f, "replica {node}"),
         }
+    }
+}
+
+/// Random, and new each time that a server starts. It tells a server from its clone.
+pub type ProcessId = u64;
+
+/// What a server tells another when they connect, and again whenever it changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServerInfo {
+    /// Which server it is.
+    pub id: ServerId,
+    /// Which start of that server.
+    pub process: ProcessId,
+    /// Its machine's entry in its own cluster file.
+    pub machine: Machine,
+    /// The version of that entry.
+    pub machine_version: u32,
+    /// The replicas that it is running, and whose ports it has bound.
+    pub seats: Vec<(Node, Placement)>,
+}
+
+impl ServerInfo {
+    /// What a server that runs only `node` would say, if there is such a replica.
+    pub fn of_replica(cluster: &Cluster, node: Node, process: ProcessId) -> Option<Self> {
+        let Introduction { placement, machine, machine_version, .. } =
+            cluster.introduction(node)?;
+        let (id, seats) = (ServerId::Replica(node), vec![(node, placement)]);
+        Some(Self { id, process, machine, machine_version, seats })
+    }
+
+    /// Whether a server with this ID could have these seats.
+    pub fn is_consistent(&self) -> bool {
+        let is_on_machine = self.seats.iter().all(|(_, seat)| seat.machine == self.machine.name);
+        is_on_machine
+            && match &self.id {
+                ServerId::Machine(name) => *name == self.machine.name,
+                ServerId::Replica(own) => self.seats.iter().all(|(node, _)| node == own),
+            }
+    }
+
+    /// The claim that it makes to each of its seats.
+    pub fn introductions(&self) -> impl Iterator<Item = Introduction> {
+        self.seats.iter().map(|(node, placement)| Introduction {
+            node: *node,
+            placement: placement.clone(),
+            machine: self.machine.clone(),
+            machine_version: self.machine_version,
+        })
     }
 }

@@ -11,11 +11,14 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 use tollgate_wire::{
     Call, Cluster, Node, Refusal, Reply, Request, Response,
-    frame::{self, FRAME_BYTES_MAX, Hello, VERSION, Welcome},
+    frame::{self, ClientFrame, FRAME_BYTES_MAX, Hello, ServerFrame, StreamId, VERSION, Welcome},
     tls,
 };
 
 use super::patiently;
+
+/// The stream that [`Raw::client`] opens.
+const STREAM: StreamId = 1;
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -38,10 +41,11 @@ impl Raw {
         Self::connect((host, port), tls, host.clone().try_into().unwrap()).await
     }
 
-    /// A connection that `node` has welcomed as a client's.
+    /// A connection that `node` has welcomed as a client's, with a stream open to it.
     pub async fn client(cluster: &Cluster, node: Node, tls: Tls) -> Self {
         let mut raw = Self::to_replica(cluster, node, tls).await.unwrap();
         raw.greet(&Self::hello(cluster, node)).await.unwrap().unwrap();
+        raw.write(&Self::frame(&<ClientFrame>::Open(STREAM, node))).await.unwrap();
         raw
     }
 
@@ -67,6 +71,11 @@ impl Raw {
         bytes
     }
 
+    /// The frame of a call on the stream that [`Raw::client`] opens.
+    pub fn call(call: Call) -> Vec<u8> {
+        Self::frame(&ClientFrame::Call(STREAM, call))
+    }
+
     pub async fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.stream.write_all(bytes).await?;
         self.stream.flush().await
@@ -84,6 +93,17 @@ impl Raw {
         }
     }
 
+    /// The next response, or none if the stream or the connection ends.
+    pub async fn response(&mut self) -> Option<Response> {
+        match self.receive().await? {
+            ServerFrame::Response(stream, response) => {
+                assert_eq!(stream, STREAM);
+                Some(response)
+            }
+            ServerFrame::Closed(_) => None,
+        }
+    }
+
     async fn fill(&mut self) -> Option<()> {
         let count = patiently(self.stream.read_buf(&mut self.input)).await.ok()?;
         (count > 0).then_some(())
@@ -97,9 +117,9 @@ impl Raw {
     /// The first response to a request.
     pub async fn ask(&mut self, request: Request) -> Result<Reply, Refusal> {
         let number = rand::random();
-        self.write(&Self::frame(&Call::Request(number, request))).await.unwrap();
+        self.write(&Self::call(Call::Request(number, request))).await.unwrap();
         loop {
-            let response: Response = self.receive().await.expect("it hung up");
+            let response = self.response().await.expect("it hung up");
             if response.request == number {
                 return response.result;
             }

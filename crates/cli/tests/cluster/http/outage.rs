@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tollgate_ledger::{Status, Tier, WalletId};
 use tollgate_local::Action;
-use tollgate_wire::{Call, Fault, Node, Refusal, Reply, Request, Response};
+use tollgate_wire::{Call, Fault, Node, Refusal, Reply, Request};
 
 use super::{Http, has};
 use crate::harness::{Daemon, Dev, Raw, until};
@@ -123,8 +123,8 @@ async fn those_who_ask_again_about_escrow_hold_nothing_at_the_healthy_leader() {
     let mut raw = Raw::client(dev.cluster(), Node { shard: 0, seat: 0 }, None).await;
     let resend = Request::Submit { transfer, tier: Tier::Fast, downgrade: false, after: vec![] };
     assert_eq!(raw.ask(resend).await, Ok(Reply::Answer(Status::Debited.into())));
-    raw.write(&Raw::frame(&Call::Request(0, Request::Ping))).await.unwrap();
-    assert_eq!(raw.receive::<Response>().await.unwrap().result, Err(Refusal::Undecided));
+    raw.write(&Raw::call(Call::Request(0, Request::Ping))).await.unwrap();
+    assert_eq!(raw.response().await.unwrap().result, Err(Refusal::Undecided));
 
     // A lookup that waits in the gateway still hears of the credit.
     http.once(&format!("GET /v1/wallets/{bob}"), "").await.problem(503, "unavailable");

@@ -8,8 +8,8 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
 };
 use tollgate_wire::{
-    Call, Machine, Node, Reply, Request,
-    frame::{Hello, Welcome},
+    Call, Machine, Node, Reply, Request, ServerInfo,
+    frame::{Accepted, Hello, Welcome},
     tls::{Secrets, SecretsDir},
 };
 
@@ -17,6 +17,7 @@ use super::{https, secrets, secure, tls};
 use crate::harness::{Dev, Raw};
 
 const VICTIM: Node = Node { shard: 0, seat: 0 };
+const WELCOME: Welcome = Ok(Accepted { epoch: 1, is_shared: false });
 
 /// Trusts the cluster, and shows the certificate in `pem`.
 fn showing(dev: &Dev, pem: &Path) -> Option<Arc<ClientConfig>> {
@@ -30,11 +31,11 @@ fn showing(dev: &Dev, pem: &Path) -> Option<Arc<ClientConfig>> {
 
 /// Claims to be replica 0.1, and shows the root token for good measure.
 async fn pose_as_replica(dev: &Dev, tls: Option<Arc<ClientConfig>>) -> Option<Welcome> {
-    let from = dev.cluster().introduction(Node { seat: 1, ..VICTIM }).map(|it| (it.into(), 1));
+    let from = ServerInfo::of_replica(dev.cluster(), Node { seat: 1, ..VICTIM }, 1).map(Box::new);
     let hello = Hello { from, ..Raw::hello(dev.cluster(), VICTIM) };
     let mut raw = Raw::to_replica(dev.cluster(), VICTIM, tls).await.ok()?;
     let token = Call::Token(dev.root_token().cloned());
-    raw.write(&[Raw::frame(&hello), Raw::frame(&token)].concat()).await.ok()?;
+    raw.write(&[Raw::frame(&hello), Raw::call(token)].concat()).await.ok()?;
     raw.receive().await
 }
 
@@ -57,7 +58,7 @@ async fn only_the_replica_certificate_of_its_machine_speaks_for_a_seat() {
     }
     assert_eq!(pose_as_replica(&dev, None).await, None);
     let genuine = showing(&dev, &ours.join("machines/local/replica.pem"));
-    assert_eq!(pose_as_replica(&dev, genuine).await, Some(Ok(1)));
+    assert_eq!(pose_as_replica(&dev, genuine).await, Some(WELCOME));
 }
 
 #[tokio::test]
@@ -69,7 +70,7 @@ async fn a_certificate_takes_no_seat_by_claiming_a_move_that_never_was() {
     let (mut forged, seat) = (dev.cluster().clone(), Node { seat: 1, ..VICTIM });
     forged.add_machine(other);
     forged.move_seat(seat, "other", 1, &[0; 32]);
-    let from = forged.introduction(seat).map(|it| (it.into(), 1));
+    let from = ServerInfo::of_replica(&forged, seat, 1).map(Box::new);
     let hello = Hello { from, ..Raw::hello(&forged, VICTIM) };
     let tls = showing(&dev, &dev.folder().secrets().join("machines/other/replica.pem"));
     // A genuine newcomer would be welcome the second time.
@@ -88,7 +89,7 @@ async fn nothing_in_the_clear_or_of_another_cluster_is_accepted() {
     let replica = async |tls| Raw::to_replica(cluster, VICTIM, tls).await;
     let gateway = async |tls| Raw::to_gateway(cluster, tls).await;
 
-    assert_eq!(replica(tls(&dev)).await.unwrap().greet(&hello).await, Some(Ok(1)));
+    assert_eq!(replica(tls(&dev)).await.unwrap().greet(&hello).await, Some(WELCOME));
     assert_eq!(replica(None).await.unwrap().greet(&hello).await, None);
     assert_eq!(https(&dev, None, "GET /healthz", "").await.0, 200);
     assert_eq!(gateway(None).await.unwrap().http("GET /healthz", &[], "").await, None);

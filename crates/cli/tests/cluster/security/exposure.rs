@@ -100,7 +100,7 @@ async fn a_real_cluster_takes_no_fault_cannot_be_opened_and_keeps_no_token() {
     let shop = Token::from(Ran::of(create).await.says(0, "tg_").stdout.as_str());
 
     let mut raw = Raw::client(&cluster, ONLY, tls.clone()).await;
-    raw.write(&Raw::frame(&Call::Token(Some(root.clone())))).await.unwrap();
+    raw.write(&Raw::call(Call::Token(Some(root.clone())))).await.unwrap();
     assert!(matches!(raw.ask(Request::Fault(Fault::Isolate)).await, Err(Refusal::Invalid(_))));
     let next = Cluster { revision: 2, ..cluster.clone() };
     for opened in

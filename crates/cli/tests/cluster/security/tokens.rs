@@ -22,7 +22,7 @@ fn allows(held: Scope, needed: Scope) -> bool {
 
 async fn connect(dev: &Dev, node: Node, token: Option<&Token>) -> Raw {
     let mut raw = Raw::client(dev.cluster(), node, tls(dev)).await;
-    raw.write(&Raw::frame(&Call::Token(token.cloned()))).await.unwrap();
+    raw.write(&Raw::call(Call::Token(token.cloned()))).await.unwrap();
     raw
 }
 

@@ -10,8 +10,8 @@ use tollgate_wire::{Buffer, tls};
 
 use super::Hangup;
 
-pub struct Stream {
-    socket: TcpStream,
+pub struct Socket {
+    tcp: TcpStream,
     tls: Option<Box<rustls::Connection>>,
     readable: bool,
     writable: bool,
@@ -21,11 +21,11 @@ pub struct Stream {
     read_bytes: u64,
 }
 
-impl Stream {
+impl Socket {
     /// It waits for its first event, which also says that a dial has got through.
-    pub fn new(socket: TcpStream, tls: Option<rustls::Connection>) -> Self {
+    pub fn new(tcp: TcpStream, tls: Option<rustls::Connection>) -> Self {
         let tls = tls.map(Box::new);
-        Self { socket, tls, readable: false, writable: false, ending: false, read_bytes: 0 }
+        Self { tcp, tls, readable: false, writable: false, ending: false, read_bytes: 0 }
     }
 
     /// Returns whether it has only now become writable.
@@ -33,6 +33,14 @@ impl Stream {
         self.ending |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.ending;
         (event.is_writable() || self.ending) && !std::mem::replace(&mut self.writable, true)
+    }
+
+    /// Keeps what is unsent in our own queues, where the replicas take turns, and not in the kernel's.
+    pub fn limit_kernel_queue(&self) {
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&self.tcp)
+            .set_tcp_notsent_lowat(super::limits::PEER_WRITE_BYTES as u32)
+            .ok();
     }
 
     pub fn is_readable(&self) -> bool {
@@ -51,7 +59,7 @@ impl Stream {
 
     /// Reads once, by way of `scratch`, and appends what was said to `input`.
     pub fn read(&mut self, scratch: &mut [u8], input: &mut Buffer) -> Result<(), Hangup> {
-        let count = match self.socket.read(scratch) {
+        let count = match self.tcp.read(scratch) {
             Ok(0) => return Err(Hangup::Closed),
             Ok(count) => count,
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -71,7 +79,7 @@ impl Stream {
         while !received.is_empty() && tls.read_tls(&mut received)? > 0 {
             if let Err(error) = tls.process_new_packets() {
                 // The alert tells the other end why.
-                tls.write_tls(&mut self.socket).ok();
+                tls.write_tls(&mut self.tcp).ok();
                 return Err(error.into());
             }
             let mut reader = tls.reader();
@@ -100,12 +108,12 @@ impl Stream {
     fn write_once(&mut self, output: &mut Buffer) -> io::Result<usize> {
         match &mut self.tls {
             None if output.is_empty() => Ok(0),
-            None => self.socket.write(output.bytes()).inspect(|&count| output.consume(count)),
+            None => self.tcp.write(output.bytes()).inspect(|&count| output.consume(count)),
             Some(tls) => {
                 if !tls.is_handshaking() && !output.is_empty() {
                     output.consume(tls.writer().write(output.bytes())?);
                 }
-                if tls.wants_write() { tls.write_tls(&mut self.socket) } else { Ok(0) }
+                if tls.wants_write() { tls.write_tls(&mut self.tcp) } else { Ok(0) }
             }
         }
     }

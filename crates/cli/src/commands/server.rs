@@ -1,0 +1,68 @@
+//! `tollgate server` and `tollgate replica`: the process of a machine's replicas, or of one of them.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use tollgate_ledger::ShardId;
+use tollgate_local::read_cluster;
+use tollgate_server::Options;
+use tollgate_wire::{Node, Seat, ServerId};
+
+use crate::{exit::Exit, logging::Logging};
+
+#[derive(clap::Args)]
+pub struct ServerArgs {
+    /// This machine's name in the cluster file
+    #[arg(long, value_name = "NAME")]
+    machine: String,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct ReplicaArgs {
+    /// Its shard
+    #[arg(long)]
+    shard: ShardId,
+    /// Its seat there
+    #[arg(long)]
+    seat: Seat,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+struct Common {
+    /// The cluster file
+    #[arg(long, default_value = "cluster.toml", value_name = "FILE")]
+    cluster: PathBuf,
+    /// Its own data folder. If that is empty, its peers fill it
+    #[arg(long)]
+    dir: PathBuf,
+    /// The folder of certificates, if the cluster has TLS
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
+    /// Agree to run without TLS and tokens
+    #[arg(long)]
+    insecure: bool,
+    #[command(flatten)]
+    logging: Logging,
+}
+
+pub fn run_server(ServerArgs { machine, common }: ServerArgs) -> Result<Exit> {
+    run(ServerId::Machine(machine), common)
+}
+
+pub fn run_replica(ReplicaArgs { shard, seat, common }: ReplicaArgs) -> Result<Exit> {
+    run(ServerId::Replica(Node { shard, seat }), common)
+}
+
+fn run(
+    server: ServerId,
+    Common { cluster, dir, secrets, insecure, logging }: Common,
+) -> Result<Exit> {
+    logging.start();
+    let (watch, cluster) = (server.is_shared().then(|| cluster.clone()), read_cluster(&cluster)?);
+    tollgate_server::run(Options { cluster, watch, server, dir, secrets, insecure })?;
+    Ok(Exit::Done)
+}

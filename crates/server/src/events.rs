@@ -1,0 +1,53 @@
+//! How the other threads tell the main one that they have finished something.
+
+use std::{
+    io,
+    sync::{
+        Arc,
+        mpsc::{self, Receiver, Sender},
+    },
+};
+
+use mio::Waker;
+use tollgate_consensus::Position;
+use tollgate_wire::{Cluster, Node};
+
+use crate::lifecycle::Loaded;
+
+pub enum Event {
+    /// The log has synced its batch.
+    Synced(io::Result<()>),
+    Loaded(Node, anyhow::Result<Box<Loaded>>),
+    /// A snapshot has been saved, or given up because its replica has stopped.
+    SnapshotEnded(Node, Option<Position>),
+    /// The cluster file that the server was started with has been revised.
+    Cluster(Box<Cluster>),
+    /// A thread has panicked, and somebody may be waiting for its work.
+    ThreadDied,
+}
+
+#[derive(Clone)]
+pub struct Notifier {
+    events: Sender<Event>,
+    waker: Arc<Waker>,
+}
+
+pub fn channel(waker: Waker) -> (Notifier, Receiver<Event>) {
+    let (events, receiver) = mpsc::channel();
+    (Notifier { events, waker: Arc::new(waker) }, receiver)
+}
+
+impl Notifier {
+    /// Says whether the server is still there.
+    pub fn send(&self, event: Event) -> bool {
+        self.events.send(event).is_ok() && self.waker.wake().is_ok()
+    }
+}
+
+impl Drop for Notifier {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.send(Event::ThreadDied);
+        }
+    }
+}

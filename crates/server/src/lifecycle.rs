@@ -1,0 +1,255 @@
+//! Which replicas a server runs, and all that it does with their folders.
+//!
+//! A replica is loaded on another thread, so the rest serve meanwhile. In a shared server, one that
+//! stops or cannot be loaded is tried again after a pause, as a supervisor would restart a process.
+//! A server of one replica ends with it.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    panic::{self, AssertUnwindSafe},
+    path::PathBuf,
+    sync::{Arc, Mutex, PoisonError, Weak},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow};
+use tollgate_consensus::Position;
+use tollgate_host::{SnapshotOrder, Stop};
+use tollgate_replica::{Boot, Replica, Snapshot};
+use tollgate_storage::{DiskArchive, Folder, Opened, Snapshots, Store};
+use tollgate_wire::{Cluster, Node, ServerId};
+use tracing::{debug, error, info};
+
+use crate::{
+    events::{Event, Notifier},
+    pool::Pool,
+};
+
+/// The threads of a shared server that load replicas, and those that save snapshots.
+const THREADS: usize = 4;
+/// The pause before a replica is started again. It doubles with each failure in a row.
+const RESTART_PAUSE_MIN: Duration = Duration::from_millis(100);
+const RESTART_PAUSE_MAX: Duration = Duration::from_secs(5);
+/// A replica that has run for this long has not failed in a row.
+const STEADY: Duration = Duration::from_secs(30);
+/// A snapshot that fails loses nothing, and a full disk may get room, so it is tried again.
+const SNAPSHOT_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A snapshot that has queued for this long takes no rests, since others are queuing behind it.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
+
+const DIVERGED: &str = "its books differ from those of most of its peers";
+
+/// A replica that is ready to run.
+pub struct Loaded {
+    pub replica: Replica<DiskArchive>,
+    snapshots: Snapshots,
+    folder: Folder,
+}
+
+pub struct Lifecycle {
+    server: ServerId,
+    dir: PathBuf,
+    store: Store,
+    seats: BTreeMap<Node, Seat>,
+    loaders: Pool,
+    savers: Pool,
+}
+
+struct Seat {
+    state: State,
+    /// The cluster file with which it was last loaded.
+    cluster: Option<Arc<Cluster>>,
+    failures: u32,
+}
+
+enum State {
+    /// Not running. It is looked at again at this time, if the disk has finished its earlier work.
+    Down(Instant),
+    Loading,
+    Running {
+        since: Instant,
+        snapshots: Arc<Mutex<Snapshots>>,
+        folder: Folder,
+    },
+}
+
+impl Lifecycle {
+    pub fn new(
+        now: Instant,
+        (server, dir): (ServerId, PathBuf),
+        cluster: &Cluster,
+        store: Store,
+        notifier: Notifier,
+    ) -> io::Result<Self> {
+        let threads = if server.is_shared() { THREADS } else { 1 };
+        let mut lifecycle = Self {
+            server,
+            dir,
+            store,
+            seats: BTreeMap::new(),
+            loaders: Pool::new("loader", threads, || {}, &notifier)?,
+            savers: Pool::new("snapshot", threads, tollgate_storage::give_way, &notifier)?,
+        };
+        lifecycle.reconfigure(now, cluster);
+        Ok(lifecycle)
+    }
+
+    /// Takes on the seats that the cluster file has newly given to this server.
+    pub fn reconfigure(&mut self, now: Instant, cluster: &Cluster) {
+        for node in self.server.nodes(cluster) {
+            let new = Seat { state: State::Down(now), cluster: None, failures: 0 };
+            self.seats.entry(node).or_insert(new);
+        }
+    }
+
+    /// Begins to load the replicas that are due, and lets go of those whose seats have moved away.
+    pub fn poll(&mut self, now: Instant, cluster: &Arc<Cluster>, can_start: impl Fn(Node) -> bool) {
+        self.seats.retain(|&node, seat| {
+            if !matches!(seat.state, State::Down(until) if until <= now && can_start(node)) {
+                return true;
+            }
+            if let Some(old) =
+                seat.cluster.take_if(|it| it.generation(node) != cluster.generation(node))
+            {
+                self.store.retire(&old, node);
+            }
+            let is_ours = self.server.runs(cluster, node);
+            if is_ours {
+                (seat.state, seat.cluster) = (State::Loading, Some(cluster.clone()));
+                let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
+                self.loaders.run(move || {
+                    let loaded = load(&store, cluster, node);
+                    let context = || format!("cannot run replica {node} in {}", dir.display());
+                    Event::Loaded(node, loaded.with_context(context))
+                });
+            }
+            is_ours
+        });
+    }
+
+    /// Keeps the folder of a replica that has been loaded, and gives the replica.
+    pub fn note_started(&mut self, now: Instant, loaded: Loaded) -> Replica<DiskArchive> {
+        let Loaded { replica, snapshots, folder } = loaded;
+        let snapshots = Arc::new(Mutex::new(snapshots));
+        self.seat(replica.node()).state = State::Running { since: now, snapshots, folder };
+        replica
+    }
+
+    /// Takes note that the host has dropped a replica. Fails if that is the end of the server.
+    pub fn note_stopped(
+        &mut self,
+        now: Instant,
+        node: Node,
+        stop: Stop,
+        cluster: &Cluster,
+    ) -> Result<()> {
+        let seat = self.seat(node);
+        let State::Running { since, folder, .. } =
+            std::mem::replace(&mut seat.state, State::Down(now))
+        else {
+            unreachable!("only a replica that runs can stop");
+        };
+        if now >= since + STEADY {
+            seat.failures = 0;
+        }
+        let error = match stop {
+            Stop::Moved => {
+                log_departure(seat.cluster.as_ref().expect("it was loaded"), cluster, node);
+                return Ok(());
+            }
+            Stop::Diverged => {
+                folder.mark_damaged(DIVERGED).context("cannot mark the data folder as damaged")?;
+                anyhow!("{DIVERGED}; once it is started again, it will rebuild itself from them")
+            }
+            Stop::Failed(why) => anyhow!(why),
+        };
+        self.note_failed(now, node, error.context(format!("replica {node} has stopped")))
+    }
+
+    /// Plans another start of a replica that has failed, or fails if that is the end of the server.
+    pub fn note_failed(&mut self, now: Instant, node: Node, error: anyhow::Error) -> Result<()> {
+        if !self.server.is_shared() {
+            return Err(error);
+        }
+        let seat = self.seat(node);
+        let pause = (RESTART_PAUSE_MIN * 2u32.pow(seat.failures.min(8))).min(RESTART_PAUSE_MAX);
+        error!("{error:#}; the other replicas go on, and this one is tried again in {pause:?}");
+        (seat.state, seat.failures) = (State::Down(now + pause), seat.failures.saturating_add(1));
+        Ok(())
+    }
+
+    /// Saves a snapshot on another thread, so that it never pauses a shard.
+    pub fn save(
+        &mut self,
+        now: Instant,
+        SnapshotOrder { node, snapshot, is_awaited }: SnapshotOrder,
+    ) {
+        let State::Running { snapshots, .. } = &self.seat(node).state else {
+            unreachable!("only a replica that runs has snapshots");
+        };
+        let snapshots = Arc::downgrade(snapshots);
+        let pool = if is_awaited { &self.loaders } else { &self.savers };
+        pool.run(move || {
+            let _span = tracing::error_span!("replica", %node).entered();
+            let is_urgent = is_awaited || now.elapsed() > SNAPSHOT_PATIENCE;
+            Event::SnapshotEnded(node, save(&snapshots, snapshot, is_urgent))
+        });
+    }
+
+    fn seat(&mut self, node: Node) -> &mut Seat {
+        self.seats.get_mut(&node).expect("a seat is kept until its replica is down")
+    }
+}
+
+fn load(store: &Store, cluster: Arc<Cluster>, node: Node) -> Result<Box<Loaded>> {
+    let _span = tracing::error_span!("replica", %node).entered();
+    let Opened { books, snapshot, recovered, disk, snapshots, archive, folder, .. } =
+        store.open_replica(&cluster, node)?;
+    let port = cluster.address(node).map(|(_, port)| port);
+    info!(port, ?disk, snapshot = snapshot.index, "loaded");
+    let mut entropy = [0; 32];
+    getrandom::fill(&mut entropy).map_err(|error| anyhow!("no random numbers: {error}"))?;
+    let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
+    let replica =
+        panic::catch_unwind(AssertUnwindSafe(|| Replica::new(boot, archive, Instant::now())));
+    let replica = replica.map_err(|_| anyhow!("what is on its disk breaks an invariant"))?;
+    Ok(Box::new(Loaded { replica, snapshots, folder }))
+}
+
+/// Keeps trying for as long as the replica runs.
+fn save(
+    snapshots: &Weak<Mutex<Snapshots>>,
+    snapshot: Snapshot,
+    is_urgent: bool,
+) -> Option<Position> {
+    let (start, Snapshot { position, books }) = (Instant::now(), snapshot);
+    loop {
+        let shared = snapshots.upgrade()?;
+        let mut snapshots = shared.lock().unwrap_or_else(PoisonError::into_inner);
+        if is_urgent {
+            snapshots.hurry();
+        }
+        match snapshots.save(position, &books) {
+            Ok(()) => break,
+            Err(error) => {
+                error!(%error, "cannot save a snapshot, so the log keeps growing; is the disk full?");
+                thread::sleep(SNAPSHOT_RETRY_AFTER);
+            }
+        }
+    }
+    debug!(index = position.index, took = ?start.elapsed(), "saved a snapshot");
+    Some(position)
+}
+
+/// Says why a replica that was started by the file `old` no longer serves as `node`.
+pub fn log_departure(old: &Cluster, new: &Cluster, node: Node) {
+    let (host, port) = new.address(node).expect("the cluster has that seat");
+    if new.generation(node) == old.generation(node) {
+        // It may be restarted there, with this very folder.
+        info!(%node, "this replica now belongs at {host}:{port}");
+    } else {
+        info!(%node, "this seat has moved to {host}:{port}; keep this data folder until that replica serves");
+    }
+}
