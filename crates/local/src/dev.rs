@@ -18,7 +18,7 @@ use tollgate_wire::{
 };
 
 use crate::{
-    Action, FaultRequest, Folder, Host, Launch, Process, State, birth, control::Control,
+    Action, FaultRequest, Folder, Launch, Process, State, Supervisor, birth, control::Control,
     fault::Saboteur, ports::Ports,
 };
 
@@ -69,7 +69,7 @@ impl Config {
 pub struct LocalCluster {
     control: Control,
     saboteur: Arc<Saboteur>,
-    host: Host,
+    supervisor: Supervisor,
     client: Client,
     root_token: Option<Token>,
     is_new: bool,
@@ -93,15 +93,16 @@ impl LocalCluster {
         let Config { binary, json_logs, .. } = config;
         let machine = MACHINE.into();
         let launch = Launch { binary, folder, machine, secrets, insecure: false, json_logs };
-        let mut host = Host::with_lock(launch, cluster, lock)?;
-        host.check_ports()?;
+        let mut supervisor = Supervisor::with_lock(launch, cluster, lock)?;
+        supervisor.check_ports()?;
         if is_new {
-            host.found().await?;
+            supervisor.found().await?;
         }
-        host.start_replicas().await?;
-        let saboteur = Arc::new(Saboteur::new(&host, &client));
+        supervisor.start_replicas().await?;
+        let saboteur = Arc::new(Saboteur::new(&supervisor, &client));
         let control = Control::listen(saboteur.clone()).await?;
-        let mut this = Self { control, saboteur, host, client, root_token, is_new, _ports: ports };
+        let mut this =
+            Self { control, saboteur, supervisor, client, root_token, is_new, _ports: ports };
         this.ready().await?;
         if config.gateway {
             this.start_gateway().await?;
@@ -132,7 +133,7 @@ impl LocalCluster {
 
     /// Starts the gateway, and waits until it listens.
     pub async fn start_gateway(&mut self) -> Result<()> {
-        self.host.start_gateway(Some(self.control.address())).await;
+        self.supervisor.start_gateway(Some(self.control.address())).await;
         let start = Instant::now();
         while TcpStream::connect((Ipv4Addr::LOCALHOST, self.port())).await.is_err() {
             self.check_crashes()?;
@@ -143,7 +144,7 @@ impl LocalCluster {
     }
 
     fn check_crashes(&self) -> Result<()> {
-        for process in self.host.replicas().values().chain(self.host.gateway()) {
+        for process in self.supervisor.replicas().values().chain(self.supervisor.gateway()) {
             if let State::Crashed { times: CRASHES_MAX.., why } = process.state() {
                 bail!("a process cannot start ({why}); see {}", process.log().display());
             }
@@ -153,21 +154,22 @@ impl LocalCluster {
 
     /// Stops the cluster, having let instant transfers that are under way commit.
     pub async fn stop(self) {
-        join_all(self.host.gateway().map(|gateway| gateway.terminate_within(STOP_GRACE))).await;
+        join_all(self.supervisor.gateway().map(|gateway| gateway.terminate_within(STOP_GRACE)))
+            .await;
         let shards = (0..self.cluster().shard_count()).map(|shard| self.saboteur.quiet(shard));
         let _ = tokio::time::timeout(STOP_GRACE, join_all(shards)).await;
-        let replicas = self.host.replicas().values();
+        let replicas = self.supervisor.replicas().values();
         join_all(replicas.map(|replica| replica.terminate_within(STOP_GRACE))).await;
     }
 
     /// The cluster file.
     pub fn cluster(&self) -> &Cluster {
-        self.host.cluster()
+        self.supervisor.cluster()
     }
 
     /// The cluster's folder.
     pub fn folder(&self) -> &Folder {
-        self.host.folder()
+        self.supervisor.folder()
     }
 
     /// Whether the cluster was founded by this start.
@@ -218,12 +220,12 @@ impl LocalCluster {
 
     /// The gateway's process, once it has been started.
     pub fn gateway(&self) -> Option<&Process> {
-        self.host.gateway()
+        self.supervisor.gateway()
     }
 
     /// A replica's process.
     pub fn process(&self, node: Node) -> &Process {
-        &self.host.replicas()[&node]
+        &self.supervisor.replicas()[&node]
     }
 
     /// SIGKILL. It stays dead until it is restarted, or its shard is healed.

@@ -20,7 +20,7 @@ use tollgate_ledger::ShardId;
 use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role, Seat};
 
 use crate::{
-    Host, Process,
+    Process, Supervisor,
     survey::{leader_among, statuses},
 };
 
@@ -127,11 +127,11 @@ pub(crate) struct Saboteur {
 }
 
 impl Saboteur {
-    pub fn new(host: &Host, client: &Client) -> Self {
-        let replicas = host.replicas().iter().map(|(&node, process)| {
-            (node, (process.clone(), host.folder().replica(host.cluster(), node)))
+    pub fn new(supervisor: &Supervisor, client: &Client) -> Self {
+        let replicas = supervisor.replicas().iter().map(|(&node, process)| {
+            (node, (process.clone(), supervisor.folder().replica(supervisor.cluster(), node)))
         });
-        let holds = host.cluster().shards.iter().map(|_| Mutex::new(false)).collect();
+        let holds = supervisor.cluster().shards.iter().map(|_| Mutex::new(false)).collect();
         Self { client: client.with_deadline(ASK_MAX), replicas: replicas.collect(), holds }
     }
 

@@ -3,29 +3,29 @@
 //! Every replica and gateway is the `tollgate` binary in a process of its own. This crate starts
 //! them and sends them signals; whatever else it learns of them, it learns as a client does.
 //!
-//! A [`Host`] runs one machine's share of a cluster, which is `tollgate up`. A [`LocalCluster`] is
-//! a host whose share is everything, and which takes faults, which is `tollgate dev`.
+//! A [`Supervisor`] runs one machine's share of a cluster, which is `tollgate up`. A [`LocalCluster`] is
+//! a supervisor whose share is everything, and which takes faults, which is `tollgate dev`.
 
 pub mod birth;
 mod control;
 mod dev;
 mod fault;
 mod folder;
-mod host;
 pub mod placement;
 mod ports;
 mod process;
 mod remote;
 mod reshape;
+mod spawner;
 mod supervisor;
 mod survey;
 
 pub use dev::{Config, LocalCluster};
 pub use fault::{Action, FaultRequest};
 pub use folder::{Folder, read_cluster, write_cluster};
-pub use host::{Host, Launch};
 pub use ports::listen_ip;
 pub use process::{Process, State};
 pub use remote::Remote;
 pub use reshape::Reshaper;
-pub use supervisor::{die_with_supervisor, raise_open_files_limit};
+pub use spawner::{die_with_supervisor, raise_open_files_limit};
+pub use supervisor::{Launch, Supervisor};

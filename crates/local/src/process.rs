@@ -20,7 +20,7 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::supervisor::SUPERVISOR_VARIABLE;
+use crate::spawner::SUPERVISOR_VARIABLE;
 
 const BACKOFF_MIN: Duration = Duration::from_millis(100);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
@@ -289,17 +289,17 @@ fn last_line(log: &Path) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::supervisor::Supervisor;
+    use crate::spawner::Spawner;
 
-    fn shell(supervisor: &Supervisor, dir: &Path, script: &str) -> Process {
+    fn shell(spawner: &Spawner, dir: &Path, script: &str) -> Process {
         let (name, binary, log) = ("shell".into(), "sh".into(), dir.join("log"));
-        supervisor.adopt(Recipe { name, binary, arguments: vec!["-c".into(), script.into()], log })
+        spawner.adopt(Recipe { name, binary, arguments: vec!["-c".into(), script.into()], log })
     }
 
     #[tokio::test]
     async fn a_process_that_ends_by_itself_is_restarted_and_its_last_words_are_kept() {
-        let (supervisor, dir) = (Supervisor::new().unwrap(), tempfile::tempdir().unwrap());
-        let mut process = shell(&supervisor, dir.path(), "echo no room; exit 3");
+        let (spawner, dir) = (Spawner::new().unwrap(), tempfile::tempdir().unwrap());
+        let mut process = shell(&spawner, dir.path(), "echo no room; exit 3");
         process.start().await;
         let again = |state: &State| matches!(state, State::Crashed { times: 2.., why } if why.ends_with("3: no room"));
         process.state.wait_for(again).await.unwrap();
@@ -310,12 +310,12 @@ mod tests {
 
     #[tokio::test]
     async fn dropping_the_supervisor_reaps_even_a_paused_process() {
-        let (supervisor, dir) = (Supervisor::new().unwrap(), tempfile::tempdir().unwrap());
-        let process = shell(&supervisor, dir.path(), "exec sleep 1000");
+        let (spawner, dir) = (Spawner::new().unwrap(), tempfile::tempdir().unwrap());
+        let process = shell(&spawner, dir.path(), "exec sleep 1000");
         process.start().await;
         process.pause().await;
         let pid = to_pid(process.pid().unwrap());
-        drop(supervisor);
+        drop(spawner);
         assert!(rustix::process::test_kill_process(pid).is_err());
     }
 }

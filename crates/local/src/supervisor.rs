@@ -1,99 +1,333 @@
-//! The thread from which all children are started, and why none can outlive it.
+//! One machine's share of a cluster: its replicas and its gateway.
 //!
-//! Dropping the [`Supervisor`] kills and reaps them. If the whole process is killed instead, the
-//! kernel kills them, paused or not, because each asked for that in [`die_with_supervisor`]. Linux
-//! ties that request to the *thread* that started the child, so the supervisor has its own, which
-//! ends only after its children have.
+//! The cluster file says which seats are this machine's. A supervisor follows its changes as the
+//! replicas report them, so a seat that is moved here starts, and one that is moved away stops,
+//! without anyone logging in.
 
-use std::{io, thread};
-
-use rustix::process::{self, Resource, Rlimit};
-use tokio::{
-    runtime,
-    sync::{mpsc, watch},
-    task::JoinSet,
+use std::{
+    collections::BTreeMap, ffi::OsString, fs::File, net::SocketAddr, path::PathBuf, time::Duration,
 };
 
-use crate::process::{Keeper, Process, Recipe};
+use anyhow::{Context, Result, bail, ensure};
+use futures::future::join_all;
+use tokio::{process::Command, time::sleep};
+use tollgate_client::{Client, Options};
+use tollgate_wire::{BadCluster, Cluster, Node, Reply, Request, tls::SecretsDir};
 
-/// Tells a child that it is supervised, and by which process.
-pub(crate) const SUPERVISOR_VARIABLE: &str = "TOLLGATE_SUPERVISOR";
+use crate::{
+    Folder, Process,
+    folder::once_released,
+    placement::nodes_on,
+    ports::{listen_ip, try_bind},
+    process::Recipe,
+    spawner::Spawner,
+    survey, write_cluster,
+};
 
-pub(crate) struct Supervisor {
-    /// Holds at most one keeper for each replica of the cluster.
-    keepers: Option<mpsc::UnboundedSender<Keeper>>,
-    thread: Option<thread::JoinHandle<()>>,
+/// How often a supervisor asks a replica for its cluster file.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What a machine's processes are started with.
+#[derive(Clone, Debug)]
+pub struct Launch {
+    /// The `tollgate` binary.
+    pub binary: PathBuf,
+    /// Where data and logs go.
+    pub folder: Folder,
+    /// This machine's name in the cluster file.
+    pub machine: String,
+    /// The certificates, if the cluster has TLS.
+    pub secrets: Option<PathBuf>,
+    /// Whether the operator has agreed to run without TLS and tokens.
+    pub insecure: bool,
+    /// Whether to log in JSON.
+    pub json_logs: bool,
+}
+
+/// The processes of one machine. Dropping it kills them.
+pub struct Supervisor {
+    launch: Launch,
+    cluster: Cluster,
+    replicas: BTreeMap<Node, Process>,
+    gateway: Option<Process>,
+    // In this order, so that the folder is free only once no process is using it.
+    spawner: Spawner,
+    _lock: File,
 }
 
 impl Supervisor {
-    pub fn new() -> io::Result<Self> {
-        raise_open_files_limit();
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let (keepers, arrivals) = mpsc::unbounded_channel();
-        let thread = thread::Builder::new().name("supervisor".into());
-        let thread = thread.spawn(move || runtime.block_on(supervise(arrivals)))?;
-        Ok(Self { keepers: Some(keepers), thread: Some(thread) })
+    /// Takes the folder, and merges `given` with what the folder knows of the cluster. A new folder
+    /// knows nothing, so the replicas that are running are asked instead. Nothing runs yet.
+    pub async fn open(launch: Launch, given: Cluster) -> Result<Self> {
+        let lock = launch.folder.lock()?;
+        let saved = match launch.folder.saved_cluster() {
+            Err(error) if error.is::<BadCluster>() => {
+                tracing::warn!("asking the other machines, since this copy is damaged: {error:#}");
+                None
+            }
+            saved => saved?,
+        };
+        let known = match saved {
+            Some(saved) => Some(saved),
+            None => {
+                let copies = survey::cluster_files(&launch.client(&given)?).await;
+                copies.into_iter().reduce(|all, copy| all.merged(&copy))
+            }
+        };
+        let cluster = match known {
+            Some(known) => launch.combine(&known, &given)?,
+            None => given,
+        };
+        launch.folder.check_machine(&launch.machine)?;
+        Self::with_lock(launch, cluster, lock)
     }
 
-    /// Takes charge of a process, which is not started yet.
-    pub fn adopt(&self, recipe: Recipe) -> Process {
-        let (process, keeper) = Process::new(recipe);
-        let keepers = self.keepers.as_ref().expect("it is taken only on drop");
-        assert!(keepers.send(keeper).is_ok(), "the supervisor's thread has died");
-        process
-    }
-}
-
-impl Drop for Supervisor {
-    fn drop(&mut self) {
-        self.keepers = None;
-        // A panic there has been printed, and has killed the children all the same.
-        let _ = self.thread.take().map(thread::JoinHandle::join);
-    }
-}
-
-async fn supervise(mut arrivals: mpsc::UnboundedReceiver<Keeper>) {
-    let (alive, end) = watch::channel(());
-    let mut keepers = JoinSet::new();
-    while let Some(keeper) = arrivals.recv().await {
-        keepers.spawn(keeper.run(end.clone()));
-        while keepers.try_join_next().is_some() {}
-    }
-    drop(alive);
-    keepers.join_all().await;
-}
-
-/// In a process that a supervisor started, makes sure that it ends when the supervisor does.
-pub fn die_with_supervisor() {
-    let Ok(supervisor) = std::env::var(SUPERVISOR_VARIABLE) else { return };
-    let exit_if_orphaned = move || {
-        if std::os::unix::process::parent_id().to_string() != supervisor {
-            std::process::exit(1);
+    pub(crate) fn with_lock(launch: Launch, cluster: Cluster, lock: File) -> Result<Self> {
+        ensure!(
+            !cluster.has_removed(&launch.machine),
+            "machine {} has been taken out of the cluster; `tollgate move --to` can add it again",
+            launch.machine,
+        );
+        let names: Vec<_> = cluster.machines.iter().map(|each| each.name.as_str()).collect();
+        ensure!(
+            names.contains(&launch.machine.as_str()),
+            "the cluster file has no machine {}; pass --machine with one of: {}",
+            launch.machine,
+            names.join(", "),
+        );
+        if let Some(secrets) = &launch.secrets {
+            let secrets = SecretsDir::new(secrets);
+            secrets.replica(&launch.machine)?;
+            let machine = cluster.machine(&launch.machine).expect("it was just found");
+            // If the file cannot be read the gateway says so, and the replicas run all the same.
+            if secrets.gateway_names_host(machine).is_ok_and(|names| !names) {
+                tracing::warn!(
+                    "the gateway's certificate is not for {}, so clients will refuse it; make a new \
+                     one with `tollgate certify`",
+                    machine.host,
+                );
+            }
         }
-    };
-    #[cfg(target_os = "linux")]
-    {
-        process::set_parent_process_death_signal(Some(process::Signal::KILL))
-            .expect("any process may ask for this");
-        // The supervisor may have died before we asked.
-        exit_if_orphaned();
+        let spawner = Spawner::new().context("cannot start the supervisor")?;
+        Ok(Self { launch, cluster, replicas: BTreeMap::new(), gateway: None, spawner, _lock: lock })
     }
-    #[cfg(not(target_os = "linux"))]
-    thread::spawn(move || {
+
+    /// The cluster file, with all that this supervisor has learnt.
+    pub fn cluster(&self) -> &Cluster {
+        &self.cluster
+    }
+
+    /// Its folder.
+    pub fn folder(&self) -> &Folder {
+        &self.launch.folder
+    }
+
+    /// Its replicas.
+    pub fn replicas(&self) -> &BTreeMap<Node, Process> {
+        &self.replicas
+    }
+
+    /// Its gateway, once that has been started.
+    pub fn gateway(&self) -> Option<&Process> {
+        self.gateway.as_ref()
+    }
+
+    /// Fails if another program has one of this machine's ports.
+    pub fn check_ports(&self) -> Result<()> {
+        let machine = self.cluster.machine(&self.launch.machine).expect("it was checked");
+        let nodes = nodes_on(&self.cluster, &machine.name);
+        let ports = nodes.iter().filter_map(|&node| Some(self.cluster.placement(node)?.port));
+        for port in ports.chain([machine.gateway_port]) {
+            once_released(|| try_bind((listen_ip(machine), port).into())).with_context(|| {
+                format!("cannot listen on port {port}; stop whatever has it, or choose another")
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Formats the replicas' folders for a cluster's very first start. Only founded replicas can
+    /// elect a first leader; any other empty folder waits to be filled by its peers.
+    pub async fn found(&self) -> Result<()> {
+        let Launch { binary, folder, machine, .. } = &self.launch;
+        ensure!(
+            self.cluster.revision == 1,
+            "this cluster has run before, for its file has been revised; start it without --found"
+        );
+        ensure!(
+            self.cluster.restored_from.is_none(),
+            "this cluster begins with a backup; run `tollgate restore`, and start it without --found"
+        );
+        // The cluster file gets its name last, so a folder that has one is whole.
+        let draft = folder.founding_file();
+        write_cluster(&draft, &self.cluster)?;
+        let mut command = Command::new(binary);
+        command.args(["found", "--machine", machine]).arg("--cluster").arg(&draft);
+        let output = command.arg("--dir").arg(folder.path()).kill_on_drop(true).output().await;
+        let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
+        if !output.status.success() {
+            // To `dev` the draft means that the folder holds only what a failed start has left.
+            if !self.cluster.dev {
+                std::fs::remove_file(draft)?;
+            }
+            bail!(
+                "{}",
+                String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ")
+            );
+        }
+        Ok(std::fs::rename(draft, folder.cluster_file())?)
+    }
+
+    /// Starts each replica that belongs on this machine and that it does not have yet.
+    pub async fn start_replicas(&mut self) -> Result<()> {
+        write_cluster(&self.folder().cluster_file(), &self.cluster)?;
+        self.folder().save_machine(&self.launch.machine)?;
+        for node in nodes_on(&self.cluster, &self.launch.machine) {
+            if !self.replicas.contains_key(&node) {
+                let dir = self.folder().replica(&self.cluster, node);
+                let (shard, seat) = (node.shard.to_string(), node.seat.to_string());
+                let arguments = ["replica", "--shard", &shard, "--seat", &seat, "--dir"];
+                let arguments = arguments.map(OsString::from).into_iter().chain([dir.into()]);
+                let process = self.adopt(format!("replica-{node}"), arguments.collect());
+                process.start().await;
+                self.replicas.insert(node, process);
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts the gateway. On a dev cluster it passes faults on to `dev_control`.
+    pub async fn start_gateway(&mut self, dev_control: Option<SocketAddr>) {
+        let mut arguments =
+            ["gateway", "--machine", &self.launch.machine].map(OsString::from).to_vec();
+        if let Some(address) = dev_control {
+            arguments.extend(["--dev-control".into(), address.to_string().into()]);
+        }
+        let gateway =
+            self.gateway.take().unwrap_or_else(|| self.adopt("gateway".into(), arguments));
+        self.gateway.insert(gateway).start().await;
+    }
+
+    fn adopt(&self, name: String, mut arguments: Vec<OsString>) -> Process {
+        let Launch { binary, folder, secrets, insecure, json_logs, .. } = &self.launch;
+        arguments.extend(["--cluster".into(), folder.cluster_file().into()]);
+        arguments.extend(secrets.iter().flat_map(|secrets| ["--secrets".into(), secrets.into()]));
+        arguments.extend(insecure.then(|| "--insecure".into()));
+        arguments.extend(json_logs.then(|| "--json-logs".into()));
+        let log = folder.logs().join(format!("{name}.log"));
+        self.spawner.adopt(Recipe { name, binary: binary.clone(), arguments, log })
+    }
+
+    /// Follows the cluster's changes. It returns once this machine has been taken out of it, and
+    /// fails if the machine has been started at another address.
+    pub async fn follow(&mut self) -> Result<()> {
+        let name = self.launch.machine.clone();
+        while let Some(machine) = self.cluster.machine(&name) {
+            let revised = self.next_revision(&self.launch.client(&self.cluster)?).await;
+            if let Some(elsewhere) = revised.machine(&name).filter(|it| it.host != machine.host) {
+                bail!(
+                    "machine {name} has since been started at {}, so this is an old copy of it; \
+                     leave it stopped",
+                    elsewhere.host,
+                );
+            }
+            // A full disk must not stop the replicas that are running. This is tried again.
+            if let Err(error) = self.revise(revised).await {
+                tracing::error!("cannot take up the cluster's new revision: {error:#}");
+            }
+        }
+        tracing::info!("this machine is no longer part of the cluster");
+        Ok(())
+    }
+
+    /// Asks one replica for as long as it answers, and then another: they spread the news among
+    /// themselves. One of this machine's could have been cut off by the very revision that we want.
+    async fn next_revision(&self, client: &Client) -> Cluster {
+        let mut nodes: Vec<_> = self.cluster.nodes().collect();
+        if nodes.len() > self.replicas.len() {
+            nodes.retain(|node| !self.replicas.contains_key(node));
+        }
+        let is_ours =
+            |cluster: &Cluster| cluster.check().is_ok() && self.cluster.is_same_cluster(cluster);
         loop {
-            exit_if_orphaned();
-            thread::sleep(std::time::Duration::from_millis(200));
+            let node = nodes[rand::random_range(0..nodes.len())];
+            loop {
+                sleep(FOLLOW_INTERVAL).await;
+                match client.ask_node(node, Request::Describe).await {
+                    Ok(Reply::Cluster(theirs)) if is_ours(&theirs) => {
+                        let merged = self.cluster.merged(&theirs);
+                        if merged != self.cluster {
+                            return merged;
+                        }
+                    }
+                    Ok(_) => {}
+                    Err(_) => break,
+                }
+            }
         }
-    });
+    }
+
+    async fn revise(&mut self, revised: Cluster) -> Result<()> {
+        write_cluster(&self.folder().cluster_file(), &revised)?;
+        tracing::info!("the cluster file is now at revision {}", revised.revision);
+        let has_moved = |node: &Node| revised.has_moved(*node, &self.cluster);
+        let moved: Vec<_> = self.replicas.keys().copied().filter(has_moved).collect();
+        join_all(moved.iter().map(|node| self.replicas[node].terminate())).await;
+        for node in moved {
+            self.replicas.remove(&node);
+            if revised.generation(node) == self.cluster.generation(node) {
+                tracing::info!("replica {node} restarts on another port, with the same folder");
+                continue;
+            }
+            let data = self.folder().replica(&self.cluster, node);
+            tracing::info!(
+                "replica {node} has moved; keep {} until `tollgate status` shows that it serves",
+                data.display(),
+            );
+        }
+        self.cluster = revised;
+        self.start_replicas().await
+    }
+
+    /// Lets every process drain, and waits until all have ended.
+    pub async fn drain(&self) {
+        join_all(self.replicas.values().chain(&self.gateway).map(Process::terminate)).await;
+    }
 }
 
-/// Takes all the open files that this process may have. A client of 320 replicas, or a gateway,
-/// soon passes the usual soft limit.
-pub fn raise_open_files_limit() {
-    let maximum = process::getrlimit(Resource::Nofile).maximum;
-    // macOS reports no maximum, yet refuses more than this.
-    let current = maximum.or(Some(10_240));
-    if let Err(error) = process::setrlimit(Resource::Nofile, Rlimit { current, maximum }) {
-        tracing::debug!(%error, "cannot raise the limit on open files");
+impl Launch {
+    /// A client without a token, which is enough to ask for the cluster file.
+    fn client(&self, cluster: &Cluster) -> Result<Client> {
+        let ca_pem = self.secrets.as_ref().map(|dir| SecretsDir::new(dir).ca_pem()).transpose()?;
+        let options = Options { ca_pem, ..Options::default() };
+        Ok(Client::new(cluster.clone(), options)?.with_deadline(FOLLOW_INTERVAL))
+    }
+
+    /// What to go by when this machine is started with the file `given`, and `known` was before it.
+    fn combine(&self, known: &Cluster, given: &Cluster) -> Result<Cluster> {
+        ensure!(
+            known.id == given.id,
+            "{} belongs to cluster {}, and the cluster file is of {}; pass the right --cluster, or \
+             another --dir",
+            self.folder.path().display(),
+            known.id,
+            given.id,
+        );
+        ensure!(
+            known.digest() != given.digest() || known.settings == given.settings,
+            "the cluster file has been edited; raise its revision to {} for that to take effect",
+            known.revision + 1,
+        );
+        let cluster = known.restarted_with(given, &self.machine)?;
+        let is_overruled = |node| {
+            cluster.generation(node) == given.generation(node) && cluster.has_moved(node, given)
+        };
+        if cluster.settings != given.settings || cluster.nodes().any(is_overruled) {
+            tracing::warn!(
+                "the cluster file is an old copy, so its settings and addresses are ignored; to \
+                 change them, edit a copy of {}, which is up to date",
+                self.folder.cluster_file().display(),
+            );
+        }
+        Ok(cluster)
     }
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tollgate_local::{Folder, Host, Launch, read_cluster};
+use tollgate_local::{Folder, Launch, Supervisor, read_cluster};
 use tollgate_wire::{Cluster, tcp};
 
 use crate::{exit::Exit, logging::Logging, output::counted, signals};
@@ -36,8 +36,8 @@ pub async fn run(args: Args) -> Result<Exit> {
     args.logging.start();
     let stop = signals::stop()?;
     let cluster = read_cluster(&args.cluster)?;
-    let mut host = Host::open(launch(&args, &cluster)?, cluster).await?;
-    host.check_ports()?;
+    let mut supervisor = Supervisor::open(launch(&args, &cluster)?, cluster).await?;
+    supervisor.check_ports()?;
     if !tcp::has_short_timers() {
         tracing::warn!(
             "on this kernel a lost packet can cost 200 ms; use Linux 6.15 or later, or give the \
@@ -45,25 +45,25 @@ pub async fn run(args: Args) -> Result<Exit> {
         );
     }
     if args.found {
-        host.found().await?;
-    } else if !host.folder().cluster_file().exists() {
+        supervisor.found().await?;
+    } else if !supervisor.folder().cluster_file().exists() {
         tracing::info!("the folder is new, so its replicas wait to be filled by their peers");
         tracing::info!("(if the whole cluster is new, stop this and start it again with --found)");
     }
-    host.start_replicas().await?;
-    host.start_gateway(None).await;
-    let replicas = counted(host.replicas().len() as u64, "replica");
+    supervisor.start_replicas().await?;
+    supervisor.start_gateway(None).await;
+    let replicas = counted(supervisor.replicas().len() as u64, "replica");
     tracing::info!(
         "running {replicas} and a gateway; logs are in {}",
-        host.folder().logs().display()
+        supervisor.folder().logs().display()
     );
 
     let followed = tokio::select! {
-        followed = host.follow() => followed,
+        followed = supervisor.follow() => followed,
         () = stop => Ok(()),
     };
     tracing::info!("draining");
-    host.drain().await;
+    supervisor.drain().await;
     followed.map(|()| Exit::Done)
 }
 
