@@ -76,6 +76,7 @@ class Cluster:
         for machine in self.file["machines"]:
             name = machine["name"]
             command = self._command("up", "--found", f"--machine={name}", f"--dir={self.folder / name}")
+            command += ["--process-per-replica"]
             supervisors.append(Process(name, command, machine, None, self.folder / f"up-{name}.log"))
             supervisors[-1].start()
         deadline = time.monotonic() + FOUNDING_LIMIT_S

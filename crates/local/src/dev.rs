@@ -14,15 +14,14 @@ use tokio::{net::TcpStream, time::sleep};
 use tollgate_client::{Client, Options};
 use tollgate_ledger::ShardId;
 use tollgate_wire::{
-    Cluster, Machine, Node, Placement, Seat, Settings, Shard, Token, tls::SecretsDir,
+    Cluster, Machine, Node, Placement, Seat, ServerId, Settings, Shard, Token, tls::SecretsDir,
 };
 
 use crate::{
-    Action, FaultRequest, Folder, Launch, Process, State, Supervisor, birth, control::Control,
-    fault::Saboteur, ports::Ports,
+    Action, FaultRequest, Folder, Launch, Layout, Process, State, Supervisor, birth,
+    control::Control, dev_machines, fault::Saboteur, placement, ports::Ports,
 };
 
-const MACHINE: &str = "local";
 /// Hundreds of processes on two busy cores start slowly; this is for those that never will.
 const START_MAX: Duration = Duration::from_secs(600);
 /// A process that has crashed this often in a row is not going to start.
@@ -44,6 +43,8 @@ pub struct Config {
     pub shards: u16,
     /// How many replicas each has.
     pub replicas: u8,
+    /// How many shared servers run them. With none, each replica has a process of its own.
+    pub machines: Option<u16>,
     /// The gateway's port; 0 for any.
     pub port: u16,
     /// Its settings, which may differ from those that it last ran with.
@@ -57,11 +58,27 @@ pub struct Config {
 }
 
 impl Config {
-    /// Four shards of five, open, with a gateway on any port.
+    /// Four shards of five, with a process for each replica, open, with a gateway on any port.
     pub fn new(binary: impl Into<PathBuf>, dir: impl Into<PathBuf>) -> Self {
         let (binary, dir, settings) = (binary.into(), dir.into(), Settings::default());
         let (secure, gateway, json_logs) = (false, true, false);
-        Self { binary, dir, shards: 4, replicas: 5, port: 0, settings, secure, gateway, json_logs }
+        Self {
+            binary,
+            dir,
+            shards: 4,
+            replicas: 5,
+            machines: None,
+            port: 0,
+            settings,
+            secure,
+            gateway,
+            json_logs,
+        }
+    }
+
+    /// The `machines` with which a dev cluster was made.
+    pub fn machines_of(cluster: &Cluster) -> Option<u16> {
+        (Layout::of_dev(cluster) == Layout::Shared).then_some(cluster.machines.len() as u16)
     }
 }
 
@@ -91,14 +108,15 @@ impl LocalCluster {
         let client = Client::new(cluster.clone(), options)?;
 
         let Config { binary, json_logs, .. } = config;
-        let machine = MACHINE.into();
-        let launch = Launch { binary, folder, machine, secrets, insecure: false, json_logs };
+        let (machine, layout) = (cluster.machines[0].name.clone(), Layout::of_dev(&cluster));
+        let launch =
+            Launch { binary, folder, machine, layout, secrets, insecure: false, json_logs };
         let mut supervisor = Supervisor::with_lock(launch, cluster, lock)?;
         supervisor.check_ports()?;
         if is_new {
             supervisor.found().await?;
         }
-        supervisor.start_replicas().await?;
+        supervisor.start_servers().await?;
         let saboteur = Arc::new(Saboteur::new(&supervisor, &client));
         let control = Control::listen(saboteur.clone()).await?;
         let mut this =
@@ -144,7 +162,7 @@ impl LocalCluster {
     }
 
     fn check_crashes(&self) -> Result<()> {
-        for process in self.supervisor.replicas().values().chain(self.supervisor.gateway()) {
+        for process in self.supervisor.servers().values().chain(self.supervisor.gateway()) {
             if let State::Crashed { times: CRASHES_MAX.., why } = process.state() {
                 bail!("a process cannot start ({why}); see {}", process.log().display());
             }
@@ -158,8 +176,8 @@ impl LocalCluster {
             .await;
         let shards = (0..self.cluster().shard_count()).map(|shard| self.saboteur.quiet(shard));
         let _ = tokio::time::timeout(STOP_GRACE, join_all(shards)).await;
-        let replicas = self.supervisor.replicas().values();
-        join_all(replicas.map(|replica| replica.terminate_within(STOP_GRACE))).await;
+        let servers = self.supervisor.servers().values();
+        join_all(servers.map(|server| server.terminate_within(STOP_GRACE))).await;
     }
 
     /// The cluster file.
@@ -223,9 +241,14 @@ impl LocalCluster {
         self.supervisor.gateway()
     }
 
-    /// A replica's process.
+    /// The server that runs a replica.
+    pub fn server_of(&self, node: Node) -> ServerId {
+        self.supervisor.layout().server_of(self.cluster(), node)
+    }
+
+    /// That server's process. The signals below all go to it, and so to every replica that it runs.
     pub fn process(&self, node: Node) -> &Process {
-        &self.supervisor.replicas()[&node]
+        &self.supervisor.servers()[&self.server_of(node)]
     }
 
     /// SIGKILL. It stays dead until it is restarted, or its shard is healed.
@@ -254,14 +277,19 @@ impl LocalCluster {
         self.resume(node).await;
     }
 
-    /// Kills it and deletes its data. It stays dead, as after [`kill`](Self::kill).
+    /// Kills it and deletes its server's data. It stays dead, as after [`kill`](Self::kill).
     pub async fn wipe(&self, node: Node) -> Result<()> {
         self.saboteur.wipe(node).await
     }
 
-    /// Its data folder.
+    /// The folder of its snapshot and archive.
     pub fn dir_of(&self, node: Node) -> PathBuf {
-        self.folder().replica(self.cluster(), node)
+        self.folder().replica(self.cluster(), self.supervisor.layout(), node)
+    }
+
+    /// Its server's folder, which has the log. With a process for each replica the two are the same.
+    pub fn server_dir_of(&self, node: Node) -> PathBuf {
+        self.folder().server(self.cluster(), &self.server_of(node))
     }
 
     /// Its PID, if it is running or paused.
@@ -279,14 +307,21 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
         bail!("{flaw}");
     }
     let nodes = usize::from(config.shards) * usize::from(config.replicas);
+    ensure!(config.machines != Some(0), "--machines must be at least 1");
     let near = saved.as_ref().map(|saved| saved.shards[0].seats[0].port);
     let ports = Ports::claim(nodes + 1, near, config.port)?;
     let gateway_port = if config.port == 0 { ports.free[nodes] } else { config.port };
-    let (name, host) = (MACHINE.to_owned(), Ipv4Addr::LOCALHOST.to_string());
-    let machines = vec![Machine { zone: name.clone(), name, host, gateway_port }];
-    let seat = |&port: &u16| Placement::first(MACHINE, port);
-    let shards = ports.free[..nodes].chunks(config.replicas.into());
-    let shards = shards.map(|ports| Shard { seats: ports.iter().map(seat).collect() }).collect();
+    let machines = dev_machines(config.machines, gateway_port);
+    let mut shards = match &saved {
+        Some(saved) => check_resumable(config, saved).map(|()| saved.shards.clone())?,
+        None => {
+            let seat = |machine: &Machine| Placement::first(&machine.name, 0);
+            let plan = placement::plan(&machines, config.shards, config.replicas).into_iter();
+            plan.map(|holders| Shard { seats: holders.into_iter().map(seat).collect() }).collect()
+        }
+    };
+    let seats = shards.iter_mut().flat_map(|shard| &mut shard.seats);
+    seats.zip(&ports.free).for_each(|(seat, &port)| seat.port = port);
     let settings = config.settings.clone();
 
     let Some(saved) = saved else {
@@ -297,10 +332,13 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
         }
         return Ok((cluster, ports));
     };
-    check_resumable(config, &saved)?;
     let mut cluster = Cluster { machines, shards, settings, ..saved.clone() };
     cluster.revision += u64::from(cluster != saved);
-    Ok((saved.restarted_with(&cluster, MACHINE)?, ports))
+    // Only a machine may change its own ports, so this speaks for each in turn.
+    for machine in &saved.machines {
+        cluster = saved.restarted_with(&cluster, &machine.name)?;
+    }
+    Ok((cluster, ports))
 }
 
 fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {
@@ -311,6 +349,13 @@ fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {
         (shards, replicas) == (config.shards, config.replicas),
         "{dir} holds a cluster with --shards {shards} --replicas {replicas}, which cannot change; \
          leave those flags out, or pass another --dir"
+    );
+    let machines = Config::machines_of(saved);
+    ensure!(
+        machines == config.machines,
+        "{dir} holds a cluster that was made {}, which cannot change; leave that flag out, or pass \
+         another --dir",
+        machines.map_or("without --machines".into(), |count| format!("with --machines {count}")),
     );
     ensure!(
         saved.root_token_hash.is_some() == config.secure,
@@ -323,10 +368,11 @@ fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {
 /// Removes what a first start that was interrupted has left, and nothing else.
 fn clear_failed_start(folder: &Folder) -> Result<()> {
     let mark = folder.founding_file();
-    for leftover in [folder.replicas(), folder.secrets()].iter().filter(|path| path.exists()) {
+    let data = [Layout::Shared, Layout::ProcessPerReplica].map(|layout| folder.data(layout));
+    for leftover in data.into_iter().chain([folder.secrets()]).filter(|path| path.exists()) {
         let (shown, file) = (leftover.display(), folder.cluster_file());
         ensure!(mark.exists(), "{shown} is there without {}; pass another --dir", file.display());
-        fs::remove_dir_all(leftover).with_context(|| format!("cannot remove {shown}"))?;
+        fs::remove_dir_all(&leftover).with_context(|| format!("cannot remove {shown}"))?;
     }
     Ok(fs::write(mark, "")?)
 }

@@ -2,9 +2,12 @@
 //!
 //! Deaths, pauses and wipes are done to real processes from outside. A partition or a slow disk
 //! would need privileges, so the replica imitates those itself when asked.
+//!
+//! A fault names a shard, but a process and a disk belong to a server. So on shared servers every
+//! fault but a partition also strikes the other replicas of that server, as it would on a machine.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt, fs, io,
     path::PathBuf,
     str::FromStr,
@@ -17,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, time::sleep};
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role, Seat};
+use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role, Seat, ServerId};
 
 use crate::{
     Process, Supervisor,
@@ -44,7 +47,7 @@ pub enum Action {
     IsolateLeader,
     /// Kills replicas, the leader first, until fewer than half are running.
     LoseMajority,
-    /// Kills a follower and deletes its data.
+    /// Kills a follower and deletes its server's data.
     WipeFollower,
     /// Slows every sync of its replicas' logs.
     SlowDisk,
@@ -121,18 +124,35 @@ impl FaultRequest {
 /// Makes faults, and finds out whom to make them on.
 pub(crate) struct Saboteur {
     client: Client,
-    replicas: BTreeMap<Node, (Process, PathBuf)>,
+    replicas: BTreeMap<Node, Server>,
     /// One fault at a time on each shard, and whether its elections may be on hold.
     holds: Vec<Mutex<bool>>,
+    /// One wipe at a time, since that of a shared server takes a disk from many shards.
+    wiping: Mutex<()>,
+}
+
+/// The server that runs a replica.
+struct Server {
+    id: ServerId,
+    process: Process,
+    dir: PathBuf,
 }
 
 impl Saboteur {
     pub fn new(supervisor: &Supervisor, client: &Client) -> Self {
-        let replicas = supervisor.replicas().iter().map(|(&node, process)| {
-            (node, (process.clone(), supervisor.folder().replica(supervisor.cluster(), node)))
-        });
-        let holds = supervisor.cluster().shards.iter().map(|_| Mutex::new(false)).collect();
-        Self { client: client.with_deadline(ASK_MAX), replicas: replicas.collect(), holds }
+        let cluster = supervisor.cluster();
+        let server = |node| {
+            let id = supervisor.layout().server_of(cluster, node);
+            let (process, dir) =
+                (supervisor.servers()[&id].clone(), supervisor.folder().server(cluster, &id));
+            (node, Server { id, process, dir })
+        };
+        Self {
+            client: client.with_deadline(ASK_MAX),
+            replicas: cluster.nodes().map(server).collect(),
+            holds: cluster.shards.iter().map(|_| Mutex::new(false)).collect(),
+            wiping: Mutex::default(),
+        }
     }
 
     /// Makes a fault, and once it is in force says what was done.
@@ -145,7 +165,10 @@ impl Saboteur {
             Action::PauseLeader => {
                 let leader = self.leader(shard).await?;
                 self.process(leader).pause().await;
-                Ok(format!("paused replica {leader}, which led shard {shard}"))
+                Ok(format!(
+                    "paused replica {leader}, which led shard {shard}{}",
+                    self.also(&[leader])
+                ))
             }
             Action::IsolateLeader => {
                 *held |= hold_ms.is_some();
@@ -158,7 +181,11 @@ impl Saboteur {
                 let mut nodes = self.running(shard);
                 nodes.retain(|node| seat.is_none_or(|seat| seat == node.seat));
                 self.tell(&nodes, Fault::SlowDisk(delay_ms)).await?;
-                Ok(format!("each sync takes {delay_ms} ms longer on {}", listed(&nodes)))
+                Ok(format!(
+                    "each sync takes {delay_ms} ms longer on {}{}",
+                    listed(&nodes),
+                    self.also(&nodes)
+                ))
             }
             Action::Heal => {
                 *held = false;
@@ -185,7 +212,7 @@ impl Saboteur {
         if held {
             self.tell(&self.running(shard), Fault::HoldElections(0)).await?;
         }
-        Ok(format!("killed replica {leader}, which led shard {shard}"))
+        Ok(format!("killed replica {leader}, which led shard {shard}{}", self.also(&[leader])))
     }
 
     async fn isolate_leader(&self, shard: ShardId, hold_ms: Option<u64>) -> Result<String> {
@@ -208,7 +235,11 @@ impl Saboteur {
         victims.sort_by_key(|&node| Some(node) != leader);
         victims.truncate(victims.len().saturating_sub(self.nodes(shard).count() / 2));
         join_all(victims.iter().map(|&node| self.process(node).kill())).await;
-        format!("killed {}, so shard {shard} has no majority", listed(&victims))
+        format!(
+            "killed {}, so shard {shard} has no majority{}",
+            listed(&victims),
+            self.also(&victims)
+        )
     }
 
     async fn wipe_follower(&self, shard: ShardId, seat: Option<Seat>) -> Result<String> {
@@ -219,18 +250,58 @@ impl Saboteur {
             None => self.running(shard).into_iter().rfind(|&node| node != leader),
         };
         let follower = follower.context("there is no such follower")?;
+        let _one_at_a_time = self.wiping.lock().await;
+        if self.replicas[&follower].id.is_shared() {
+            self.check_can_spare(&self.replicas[&follower].id).await?;
+        }
         self.wipe(follower).await?;
-        Ok(format!("killed replica {follower} and deleted its data; `heal` brings it back empty"))
+        let also = self.also(&[follower]);
+        Ok(format!(
+            "killed replica {follower} and deleted its data{also}; `heal` brings it back empty"
+        ))
+    }
+
+    /// Fails unless every shard on `server` has a majority that serves from other disks. The server
+    /// may lead some of them, and others may have lost a disk already.
+    async fn check_can_spare(&self, server: &ServerId) -> Result<()> {
+        let is_on = |node: &Node| self.replicas[node].id == *server;
+        let shards: BTreeSet<_> =
+            self.replicas.keys().filter(|it| is_on(it)).map(|it| it.shard).collect();
+        let check = async |shard| {
+            let (statuses, seats) = (self.statuses(shard).await, self.nodes(shard).count());
+            let serves = |it: &&ReplicaStatus| it.role != Role::Rejoining && !is_on(&it.node);
+            let others = statuses.iter().filter(serves).count();
+            ensure!(
+                others > seats / 2,
+                "wiping {server} would leave shard {shard} with only {others} of {seats} replicas \
+                 serving, and could lose commits; heal first, or use more --machines"
+            );
+            Ok(())
+        };
+        try_join_all(shards.into_iter().map(check)).await.map(drop)
     }
 
     pub async fn wipe(&self, node: Node) -> Result<()> {
-        let (process, dir) = &self.replicas[&node];
+        let Server { process, dir, .. } = &self.replicas[&node];
         process.kill().await;
         match fs::remove_dir_all(dir) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 Err(error).context(format!("cannot delete {}", dir.display()))
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Names the shared servers that a fault has struck along with `nodes`, if there are any.
+    fn also(&self, nodes: &[Node]) -> String {
+        let machine = |node| match &self.replicas[node].id {
+            ServerId::Machine(name) => Some(name.as_str()),
+            ServerId::Replica(_) => None,
+        };
+        let machines = Vec::from_iter(BTreeSet::from_iter(nodes.iter().filter_map(machine)));
+        match machines[..] {
+            [] => String::new(),
+            _ => format!(" (this strikes every replica on {})", machines.join(", ")),
         }
     }
 
@@ -295,7 +366,7 @@ impl Saboteur {
     }
 
     fn process(&self, node: Node) -> &Process {
-        &self.replicas[&node].0
+        &self.replicas[&node].process
     }
 
     fn nodes(&self, shard: ShardId) -> impl Iterator<Item = Node> {

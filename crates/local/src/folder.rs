@@ -5,7 +5,8 @@
 //! lock             held by the supervisor that uses the folder
 //! logs/            one file for each process
 //! machine          the name of the machine that has run here
-//! replicas/2.0/    the data of shard 2, seat 0
+//! server/          the data of the shared server. A dev cluster has `server/m0/` and so on
+//! replicas/2.0/    or else, with a process for each replica, the data of shard 2, seat 0
 //! secrets/         on a secure dev cluster: certificates and the root token
 //! ```
 
@@ -18,7 +19,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Node, ServerId};
+
+use crate::Layout;
 
 /// Where things are in a machine's folder.
 #[derive(Clone, Debug)]
@@ -55,17 +58,57 @@ impl Folder {
         self.0.join("logs")
     }
 
-    /// The folder of all replicas' data.
-    pub fn replicas(&self) -> PathBuf {
-        self.0.join("replicas")
+    /// The folder that holds all the data in this layout.
+    pub fn data(&self, layout: Layout) -> PathBuf {
+        self.0.join(match layout {
+            Layout::Shared => "server",
+            Layout::ProcessPerReplica => "replicas",
+        })
     }
 
-    /// One replica's data. A seat that has left and come back starts afresh, beside its old data.
-    pub fn replica(&self, cluster: &Cluster, node: Node) -> PathBuf {
-        self.replicas().join(match cluster.placement(node).map_or(0, |at| at.generation) {
-            0 => node.to_string(),
-            generation => format!("{node}-g{generation}"),
-        })
+    /// One server's data: its log, and the files of its replicas.
+    pub fn server(&self, cluster: &Cluster, server: &ServerId) -> PathBuf {
+        match server {
+            ServerId::Machine(name) if cluster.dev => self.data(Layout::Shared).join(name),
+            ServerId::Machine(_) => self.data(Layout::Shared),
+            ServerId::Replica(node) => {
+                self.data(Layout::ProcessPerReplica).join(replica_name(cluster, *node))
+            }
+        }
+    }
+
+    /// One replica's snapshot and archive.
+    pub fn replica(&self, cluster: &Cluster, layout: Layout, node: Node) -> PathBuf {
+        let server = self.server(cluster, &layout.server_of(cluster, node));
+        match layout {
+            Layout::Shared => server.join(replica_name(cluster, node)),
+            Layout::ProcessPerReplica => server,
+        }
+    }
+
+    /// The layout of the data that is here. A folder without any is shared, unless the operator
+    /// asks otherwise. Changing the layout would leave the data unused beside empty replicas.
+    pub fn layout(&self, process_per_replica: bool) -> Result<Layout> {
+        let [shared, apart] = [Layout::Shared, Layout::ProcessPerReplica].map(|it| self.data(it));
+        match (shared.try_exists()?, apart.try_exists()?, process_per_replica) {
+            (true, true, _) => bail!(
+                "both {} and {} exist, and a machine has only one layout; move the older one away",
+                shared.display(),
+                apart.display(),
+            ),
+            (true, false, true) => bail!(
+                "{} holds the data of a shared server, and a folder keeps its layout; leave out \
+                 --process-per-replica, or `tollgate replace` this machine with a new one",
+                self.0.display(),
+            ),
+            (_, false, false) => Ok(Layout::Shared),
+            (false, true, _) | (false, false, true) => Ok(Layout::ProcessPerReplica),
+        }
+    }
+
+    /// Whether `tollgate up` or `tollgate dev` has started servers here before.
+    pub fn has_run(&self) -> bool {
+        self.machine_file().exists()
     }
 
     /// The cluster that has run here, if any has.
@@ -107,6 +150,15 @@ impl Folder {
             }
             Err(TryLockError::Error(error)) => Err(error).context(format!("cannot lock {shown}")),
         }
+    }
+}
+
+/// The name of a replica's folder. A seat that has left and come back starts afresh, beside its old
+/// data.
+pub(crate) fn replica_name(cluster: &Cluster, node: Node) -> String {
+    match cluster.generation(node).unwrap_or(0) {
+        0 => node.to_string(),
+        generation => format!("{node}-g{generation}"),
     }
 }
 

@@ -1,6 +1,6 @@
 //! One machine's processes: where replicas go, keeping them running, and dev clusters.
 //!
-//! Every replica and gateway is the `tollgate` binary in a process of its own. This crate starts
+//! Every server and gateway is the `tollgate` binary in a process of its own. This crate starts
 //! them and sends them signals; whatever else it learns of them, it learns as a client does.
 //!
 //! A [`Supervisor`] runs one machine's share of a cluster, which is `tollgate up`. A [`LocalCluster`] is
@@ -11,6 +11,7 @@ mod control;
 mod dev;
 mod fault;
 mod folder;
+mod layout;
 pub mod placement;
 mod ports;
 mod process;
@@ -23,6 +24,7 @@ mod survey;
 pub use dev::{Config, LocalCluster};
 pub use fault::{Action, FaultRequest};
 pub use folder::{Folder, read_cluster, write_cluster};
+pub use layout::{Layout, dev_machines};
 pub use ports::listen_ip;
 pub use process::{Process, State};
 pub use remote::Remote;

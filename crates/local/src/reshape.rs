@@ -23,7 +23,7 @@ use tollgate_client::{Client, Error, Options};
 use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Machine, Move, Node, ReplicaStatus, Reply, Request, Role};
 
-use crate::{Folder, Remote, placement, survey, write_cluster};
+use crate::{Remote, folder::replica_name, placement, survey, write_cluster};
 
 const ASK_MAX: Duration = Duration::from_secs(2);
 const HANDOVER_MAX: Duration = Duration::from_secs(10);
@@ -135,10 +135,11 @@ impl Reshaper {
     /// been seen to catch up.
     fn release_folder(&self, node: Node, before: &Cluster) {
         if self.cluster.generation(node) > before.generation(node) {
-            let folder = Folder::new("").replica(before, node);
+            let folder = replica_name(before, node);
             let machine = &before.machine_of(node).expect("it was checked").name;
-            let folder = folder.display();
-            (self.say)(format!("Replica {node} serves, so {folder} on {machine} can be deleted."));
+            (self.say)(format!(
+                "Replica {node} serves, so its folder {folder} on {machine} can be deleted."
+            ));
         }
     }
 

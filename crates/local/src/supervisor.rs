@@ -1,23 +1,28 @@
-//! One machine's share of a cluster: its replicas and its gateway.
+//! One machine's share of a cluster: its servers and its gateway.
 //!
 //! The cluster file says which seats are this machine's. A supervisor follows its changes as the
 //! replicas report them, so a seat that is moved here starts, and one that is moved away stops,
-//! without anyone logging in.
+//! without anyone logging in. With a process for each replica the supervisor does that itself. A
+//! shared server does it from within, and is only handed each new revision of the file.
 
 use std::{
-    collections::BTreeMap, ffi::OsString, fs::File, net::SocketAddr, path::PathBuf, time::Duration,
+    collections::BTreeMap,
+    ffi::OsString,
+    fs::{self, File},
+    net::SocketAddr,
+    path::PathBuf,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use tokio::{process::Command, time::sleep};
 use tollgate_client::{Client, Options};
-use tollgate_wire::{BadCluster, Cluster, Node, Reply, Request, tls::SecretsDir};
+use tollgate_wire::{BadCluster, Cluster, Node, Reply, Request, ServerId, tls::SecretsDir};
 
 use crate::{
-    Folder, Process,
+    Folder, Layout, Process,
     folder::once_released,
-    placement::nodes_on,
     ports::{listen_ip, try_bind},
     process::Recipe,
     spawner::Spawner,
@@ -36,6 +41,8 @@ pub struct Launch {
     pub folder: Folder,
     /// This machine's name in the cluster file.
     pub machine: String,
+    /// How its replicas are divided among processes.
+    pub layout: Layout,
     /// The certificates, if the cluster has TLS.
     pub secrets: Option<PathBuf>,
     /// Whether the operator has agreed to run without TLS and tokens.
@@ -48,7 +55,7 @@ pub struct Launch {
 pub struct Supervisor {
     launch: Launch,
     cluster: Cluster,
-    replicas: BTreeMap<Node, Process>,
+    servers: BTreeMap<ServerId, Process>,
     gateway: Option<Process>,
     // In this order, so that the folder is free only once no process is using it.
     spawner: Spawner,
@@ -109,7 +116,7 @@ impl Supervisor {
             }
         }
         let spawner = Spawner::new().context("cannot start the supervisor")?;
-        Ok(Self { launch, cluster, replicas: BTreeMap::new(), gateway: None, spawner, _lock: lock })
+        Ok(Self { launch, cluster, servers: BTreeMap::new(), gateway: None, spawner, _lock: lock })
     }
 
     /// The cluster file, with all that this supervisor has learnt.
@@ -122,9 +129,23 @@ impl Supervisor {
         &self.launch.folder
     }
 
-    /// Its replicas.
-    pub fn replicas(&self) -> &BTreeMap<Node, Process> {
-        &self.replicas
+    /// How its replicas are divided among processes.
+    pub fn layout(&self) -> Layout {
+        self.launch.layout
+    }
+
+    /// Its servers, once they have been started.
+    pub fn servers(&self) -> &BTreeMap<ServerId, Process> {
+        &self.servers
+    }
+
+    /// The replicas that belong here.
+    pub fn nodes(&self) -> Vec<Node> {
+        self.due_servers().iter().flat_map(|server| server.nodes(&self.cluster)).collect()
+    }
+
+    fn due_servers(&self) -> Vec<ServerId> {
+        self.layout().servers(&self.cluster, &self.launch.machine)
     }
 
     /// Its gateway, once that has been started.
@@ -135,7 +156,7 @@ impl Supervisor {
     /// Fails if another program has one of this machine's ports.
     pub fn check_ports(&self) -> Result<()> {
         let machine = self.cluster.machine(&self.launch.machine).expect("it was checked");
-        let nodes = nodes_on(&self.cluster, &machine.name);
+        let nodes = self.nodes();
         let ports = nodes.iter().filter_map(|&node| Some(self.cluster.placement(node)?.port));
         for port in ports.chain([machine.gateway_port]) {
             once_released(|| try_bind((listen_ip(machine), port).into())).with_context(|| {
@@ -145,7 +166,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Formats the replicas' folders for a cluster's very first start. Only founded replicas can
+    /// Formats the servers' folders for a cluster's very first start. Only founded replicas can
     /// elect a first leader; any other empty folder waits to be filled by its peers.
     pub async fn found(&self) -> Result<()> {
         let Launch { binary, folder, machine, .. } = &self.launch;
@@ -162,37 +183,54 @@ impl Supervisor {
         write_cluster(&draft, &self.cluster)?;
         let mut command = Command::new(binary);
         command.args(["found", "--machine", machine]).arg("--cluster").arg(&draft);
+        command
+            .args((self.layout() == Layout::ProcessPerReplica).then_some("--process-per-replica"));
         let output = command.arg("--dir").arg(folder.path()).kill_on_drop(true).output().await;
         let output = output.with_context(|| format!("cannot run {}", binary.display()))?;
         if !output.status.success() {
             // To `dev` the draft means that the folder holds only what a failed start has left.
             if !self.cluster.dev {
-                std::fs::remove_file(draft)?;
+                fs::remove_file(draft)?;
             }
             bail!(
                 "{}",
                 String::from_utf8_lossy(&output.stderr).trim().trim_start_matches("error: ")
             );
         }
-        Ok(std::fs::rename(draft, folder.cluster_file())?)
+        Ok(fs::rename(draft, folder.cluster_file())?)
     }
 
-    /// Starts each replica that belongs on this machine and that it does not have yet.
-    pub async fn start_replicas(&mut self) -> Result<()> {
+    /// Starts each server that belongs on this machine and that it does not have yet.
+    pub async fn start_servers(&mut self) -> Result<()> {
         write_cluster(&self.folder().cluster_file(), &self.cluster)?;
+        // This records the layout, also on a machine that has no seats yet.
+        let data = self.folder().data(self.layout());
+        fs::create_dir_all(&data).with_context(|| format!("cannot make {}", data.display()))?;
         self.folder().save_machine(&self.launch.machine)?;
-        for node in nodes_on(&self.cluster, &self.launch.machine) {
-            if !self.replicas.contains_key(&node) {
-                let dir = self.folder().replica(&self.cluster, node);
-                let (shard, seat) = (node.shard.to_string(), node.seat.to_string());
-                let arguments = ["replica", "--shard", &shard, "--seat", &seat, "--dir"];
-                let arguments = arguments.map(OsString::from).into_iter().chain([dir.into()]);
-                let process = self.adopt(format!("replica-{node}"), arguments.collect());
+        for server in self.due_servers() {
+            if !self.servers.contains_key(&server) {
+                let process = self.adopt_server(&server);
                 process.start().await;
-                self.replicas.insert(node, process);
+                self.servers.insert(server, process);
             }
         }
         Ok(())
+    }
+
+    fn adopt_server(&self, server: &ServerId) -> Process {
+        let (name, mut arguments) = match server {
+            ServerId::Machine(machine) => (
+                if self.cluster.dev { format!("server-{machine}") } else { "server".into() },
+                ["server", "--machine", machine].map(OsString::from).to_vec(),
+            ),
+            ServerId::Replica(node) => {
+                let (shard, seat) = (node.shard.to_string(), node.seat.to_string());
+                let arguments = ["replica", "--shard", &shard, "--seat", &seat];
+                (format!("replica-{node}"), arguments.map(OsString::from).to_vec())
+            }
+        };
+        arguments.extend(["--dir".into(), self.folder().server(&self.cluster, server).into()]);
+        self.adopt(name, arguments)
     }
 
     /// Starts the gateway. On a dev cluster it passes faults on to `dev_control`.
@@ -243,8 +281,9 @@ impl Supervisor {
     /// themselves. One of this machine's could have been cut off by the very revision that we want.
     async fn next_revision(&self, client: &Client) -> Cluster {
         let mut nodes: Vec<_> = self.cluster.nodes().collect();
-        if nodes.len() > self.replicas.len() {
-            nodes.retain(|node| !self.replicas.contains_key(node));
+        let is_elsewhere = |&node: &Node| !self.cluster.is_on(node, &self.launch.machine);
+        if nodes.iter().any(is_elsewhere) {
+            nodes.retain(is_elsewhere);
         }
         let is_ours =
             |cluster: &Cluster| cluster.check().is_ok() && self.cluster.is_same_cluster(cluster);
@@ -269,28 +308,29 @@ impl Supervisor {
     async fn revise(&mut self, revised: Cluster) -> Result<()> {
         write_cluster(&self.folder().cluster_file(), &revised)?;
         tracing::info!("the cluster file is now at revision {}", revised.revision);
-        let has_moved = |node: &Node| revised.has_moved(*node, &self.cluster);
-        let moved: Vec<_> = self.replicas.keys().copied().filter(has_moved).collect();
-        join_all(moved.iter().map(|node| self.replicas[node].terminate())).await;
+        let mut moved = self.nodes();
+        moved.retain(|&node| revised.has_moved(node, &self.cluster));
+        let own_servers = moved.iter().map(|&node| ServerId::Replica(node));
+        let ended: Vec<_> = own_servers.filter_map(|it| self.servers.remove(&it)).collect();
+        join_all(ended.iter().map(Process::terminate)).await;
         for node in moved {
-            self.replicas.remove(&node);
             if revised.generation(node) == self.cluster.generation(node) {
                 tracing::info!("replica {node} restarts on another port, with the same folder");
                 continue;
             }
-            let data = self.folder().replica(&self.cluster, node);
+            let data = self.folder().replica(&self.cluster, self.layout(), node);
             tracing::info!(
                 "replica {node} has moved; keep {} until `tollgate status` shows that it serves",
                 data.display(),
             );
         }
         self.cluster = revised;
-        self.start_replicas().await
+        self.start_servers().await
     }
 
     /// Lets every process drain, and waits until all have ended.
     pub async fn drain(&self) {
-        join_all(self.replicas.values().chain(&self.gateway).map(Process::terminate)).await;
+        join_all(self.servers.values().chain(&self.gateway).map(Process::terminate)).await;
     }
 }
 

@@ -22,10 +22,10 @@ use crate::{
 const WALLETS: [u64; 4] = [1_000_000_001, 1_000_000_002, 1_000_000_003, 1_000_000_004];
 const FUNDS: Amount = Amount(10_000);
 const FUNDING_MAX: Duration = Duration::from_secs(120);
-/// Up to this many replicas a core keep up with the default heartbeats.
-const REPLICAS_PER_CORE: usize = 8;
-/// However few the cores, this many replicas get the default timeouts.
-const REPLICAS_FEW: usize = 40;
+/// Up to this many processes a core keep up with the default heartbeats.
+const PROCESSES_PER_CORE: usize = 8;
+/// However few the cores, this many processes get the default timeouts.
+const PROCESSES_FEW: usize = 40;
 /// There is no network to spare, so offers need hardly gather.
 const OFFER_FRAMES_PER_S: u32 = 2_500;
 
@@ -37,6 +37,10 @@ pub struct Args {
     /// How many replicas a shard: 1, 3 or 5 [default: 5, or as many as the folder has]
     #[arg(long)]
     replicas: Option<u8>,
+    /// Run this many servers, each with its share of the replicas, as `tollgate up` does on real
+    /// machines [default: a process for each replica, or as the folder has it]
+    #[arg(long)]
+    machines: Option<u16>,
     /// Where to keep data and logs. A cluster that has run there resumes, with its settings
     #[arg(long, default_value = "tollgate-data")]
     dir: PathBuf,
@@ -61,6 +65,8 @@ pub async fn run(args: Args) -> Result<Exit> {
     let config = configure(&args)?;
     let shape =
         format!("{} of {}", counted(config.shards, "shard"), counted(config.replicas, "replica"));
+    let on = config.machines.map(|count| format!(" on {}", counted(count, "machine")));
+    let shape = shape + &on.unwrap_or_default();
     println!("Starting {shape} in {} ...", config.dir.display());
     explain_pace(&config);
     let cluster = tokio::select! {
@@ -80,9 +86,10 @@ fn configure(args: &Args) -> Result<Config> {
     let new = Config::new(std::env::current_exe()?, &args.dir);
     let shards = args.shards.or(saved.map(Cluster::shard_count)).unwrap_or(new.shards);
     let replicas = args.replicas.or(saved.map(Cluster::seat_count)).unwrap_or(new.replicas);
+    let machines = args.machines.or(saved.and_then(Config::machines_of));
     let mut settings = match saved {
         Some(saved) => saved.settings.clone(),
-        None => paced(usize::from(shards) * usize::from(replicas)),
+        None => paced(processes(shards, replicas, machines)),
     };
     if let Some(rtt) = args.rtt {
         settings.simulated_rtt_us = rtt.as_micros().try_into()?;
@@ -93,6 +100,7 @@ fn configure(args: &Args) -> Result<Config> {
     Ok(Config {
         shards,
         replicas,
+        machines,
         port: args.port,
         settings: args.overrides.apply(settings)?,
         secure: args.secure || saved.is_some_and(|saved| saved.root_token_hash.is_some()),
@@ -102,10 +110,16 @@ fn configure(args: &Args) -> Result<Config> {
     })
 }
 
-/// Slows heartbeats and elections down if this machine could not keep up with them. Replicas that
+/// How many server processes a dev cluster has.
+pub fn processes(shards: u16, replicas: u8, machines: Option<u16>) -> usize {
+    machines.map_or(usize::from(shards) * usize::from(replicas), usize::from)
+}
+
+/// Slows heartbeats and elections down if this machine could not keep up with them. Processes that
 /// wait their turn for a core may otherwise depose leaders that are doing the same.
-pub fn paced(replicas: usize) -> Settings {
-    let slowdown = replicas.div_ceil(REPLICAS_FEW.max(cores() * REPLICAS_PER_CORE)).max(1) as u64;
+pub fn paced(processes: usize) -> Settings {
+    let slowdown =
+        processes.div_ceil(PROCESSES_FEW.max(cores() * PROCESSES_PER_CORE)).max(1) as u64;
     let mut settings = Settings { offer_frames_per_s: OFFER_FRAMES_PER_S, ..Settings::default() };
     settings.heartbeat_ms *= slowdown;
     settings.election_timeout_ms *= slowdown;
@@ -116,13 +130,13 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, NonZero::get)
 }
 
-fn explain_pace(Config { shards, replicas, settings, .. }: &Config) {
-    let replicas = usize::from(*shards) * usize::from(*replicas);
+fn explain_pace(Config { shards, replicas, machines, settings, .. }: &Config) {
+    let processes = processes(*shards, *replicas, *machines);
     let Settings { heartbeat_ms, election_timeout_ms, .. } = *settings;
-    if paced(replicas) != paced(1) {
+    if paced(processes) != paced(1) {
         let cores = counted(cores() as u64, "core");
         println!(
-            "That is {replicas} processes on {cores}: heartbeat_ms is {heartbeat_ms} and \
+            "That is {processes} processes on {cores}: heartbeat_ms is {heartbeat_ms} and \
              election_timeout_ms {election_timeout_ms}, which --set can change."
         );
     }

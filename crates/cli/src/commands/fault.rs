@@ -22,7 +22,9 @@ Actions:
   lose-majority   SIGKILL its leader and others, until fewer than half are left
   wipe-follower   SIGKILL a follower and delete its data
   slow-disk       make each sync of its logs take longer
-  heal            undo all of that: what a fault stops stays stopped until then";
+  heal            undo all of that: what a fault stops stays stopped until then
+
+With `tollgate dev --machines`, all but isolate-leader strike a whole server, with its other replicas.";
 
 #[derive(clap::Args)]
 #[command(after_help = ACTIONS)]

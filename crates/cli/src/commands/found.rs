@@ -12,9 +12,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use tollgate_local::{Folder, placement::nodes_on, read_cluster};
+use tollgate_local::{Folder, Layout, read_cluster};
 use tollgate_storage::FolderState;
-use tollgate_wire::{Cluster, Node, ServerId};
+use tollgate_wire::{Cluster, ServerId};
 
 use crate::exit::Exit;
 
@@ -32,16 +32,26 @@ pub struct Args {
     /// The machine's folder
     #[arg(long)]
     dir: PathBuf,
+    /// Give each replica a folder of its own
+    #[arg(long)]
+    process_per_replica: bool,
 }
 
 pub fn run(args: Args) -> Result<Exit> {
     let (cluster, folder) = (read_cluster(&args.cluster)?, Folder::new(args.dir));
+    let layout = folder.layout(args.process_per_replica)?;
     let mut states = Vec::new();
-    for node in nodes_on(&cluster, &args.machine) {
-        let state = tollgate_storage::inspect(&folder.replica(&cluster, node));
-        states.push((node, state.with_context(|| format!("replica {node}"))?));
+    for server in layout.servers(&cluster, &args.machine) {
+        let state = tollgate_storage::inspect(&folder.server(&cluster, &server));
+        let state = state.with_context(|| server.to_string())?;
+        states.push((server, state));
     }
-    let has_run = states.iter().any(|&(_, state)| state == FolderState::Used);
+    let has_run = states.iter().any(|&(_, state)| match state {
+        FolderState::Used => true,
+        // A shared server has no neighbour to show that it has lost its data, but its machine does.
+        FolderState::Empty => layout == Layout::Shared && folder.has_run(),
+        FolderState::Unfounded | FolderState::Founded => false,
+    });
     states.retain(|(_, state)| match state {
         // Beside folders that have been used, an empty one has been lost. Its peers must fill it.
         FolderState::Empty => !has_run,
@@ -53,26 +63,29 @@ pub fn run(args: Args) -> Result<Exit> {
         "{} has run this cluster before; start it without --found",
         folder.path().display()
     );
-    let nodes: Vec<_> = states.into_iter().map(|(node, _)| node).collect();
-    in_parallel(&nodes, |&node| {
-        let dir = folder.replica(&cluster, node);
-        found(&dir, &cluster, node)
-            .with_context(|| format!("cannot found replica {node} in {}", dir.display()))
+    let servers: Vec<_> = states.into_iter().map(|(server, _)| server).collect();
+    in_parallel(&servers, |server| {
+        let dir = folder.server(&cluster, server);
+        found(&dir, &cluster, server)
+            .with_context(|| format!("cannot found {server} in {}", dir.display()))
     })?;
     Ok(Exit::Done)
 }
 
-fn found(dir: &Path, cluster: &Cluster, node: Node) -> Result<()> {
+fn found(dir: &Path, cluster: &Cluster, server: &ServerId) -> Result<()> {
     if tollgate_storage::inspect(dir)? == FolderState::Unfounded {
         fs::remove_dir_all(dir)?;
     }
-    Ok(tollgate_storage::found(dir, cluster, &ServerId::Replica(node))?)
+    Ok(tollgate_storage::found(dir, cluster, server)?)
 }
 
-/// Formats each of `nodes`.
-pub fn in_parallel(nodes: &[Node], format: impl Fn(&Node) -> Result<()> + Sync) -> Result<()> {
+/// Formats each of `servers`.
+pub fn in_parallel(
+    servers: &[ServerId],
+    format: impl Fn(&ServerId) -> Result<()> + Sync,
+) -> Result<()> {
     thread::scope(|scope| {
-        let shares = nodes.chunks(nodes.len().div_ceil(THREADS_MAX).max(1));
+        let shares = servers.chunks(servers.len().div_ceil(THREADS_MAX).max(1));
         let threads: Vec<_> =
             shares.map(|share| scope.spawn(|| share.iter().try_for_each(&format))).collect();
         threads.into_iter().try_for_each(|thread| thread.join().expect("formatting panicked"))

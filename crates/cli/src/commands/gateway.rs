@@ -60,7 +60,8 @@ pub async fn run(args: Args) -> Result<Exit> {
     let machine = cluster.machine(&name).with_context(|| format!("there is no machine {name}"))?;
     let ip: IpAddr = listen_ip(machine);
     let listen = args.listen.unwrap_or((ip, machine.gateway_port).into());
-    let machine = Some(name);
+    // A dev cluster has one gateway, which reports the replicas of all its machines.
+    let machine = (!cluster.dev).then_some(name);
     let options = tollgate_gateway::Options {
         cluster,
         machine,

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use tollgate_local::{Folder, Launch, Supervisor, read_cluster};
+use tollgate_local::{Folder, Launch, Layout, Supervisor, read_cluster};
 use tollgate_wire::{Cluster, tcp};
 
 use crate::{exit::Exit, logging::Logging, output::counted, signals};
@@ -25,6 +25,10 @@ pub struct Args {
     /// The cluster is new. Never for a machine that has lost its disk, or that joins later
     #[arg(long)]
     found: bool,
+    /// Give each replica a process of its own, in place of one server for all. A folder that has
+    /// data keeps its layout, so this is needed only for a new one
+    #[arg(long, env = "TOLLGATE_PROCESS_PER_REPLICA")]
+    process_per_replica: bool,
     /// Agree to run a cluster that has no TLS and no tokens
     #[arg(long)]
     insecure: bool,
@@ -50,11 +54,15 @@ pub async fn run(args: Args) -> Result<Exit> {
         tracing::info!("the folder is new, so its replicas wait to be filled by their peers");
         tracing::info!("(if the whole cluster is new, stop this and start it again with --found)");
     }
-    supervisor.start_replicas().await?;
+    supervisor.start_servers().await?;
     supervisor.start_gateway(None).await;
-    let replicas = counted(supervisor.replicas().len() as u64, "replica");
+    let replicas = counted(supervisor.nodes().len() as u64, "replica");
+    let layout = match supervisor.layout() {
+        Layout::Shared => "in one server",
+        Layout::ProcessPerReplica => "with a process each",
+    };
     tracing::info!(
-        "running {replicas} and a gateway; logs are in {}",
+        "running {replicas} {layout}, and a gateway; logs are in {}",
         supervisor.folder().logs().display()
     );
 
@@ -76,9 +84,11 @@ fn launch(args: &Args, cluster: &Cluster) -> Result<Launch> {
          --insecure if that is what you want"
     );
     let beside = || args.cluster.parent().unwrap_or(Path::new("")).join("secrets");
+    let folder = Folder::new(&args.dir);
     Ok(Launch {
         binary: std::env::current_exe()?,
-        folder: Folder::new(&args.dir),
+        layout: folder.layout(args.process_per_replica)?,
+        folder,
         machine: args.machine.clone(),
         secrets: is_secure.then(|| args.secrets.clone().unwrap_or_else(beside)),
         insecure: args.insecure,

@@ -2,6 +2,7 @@
 
 use std::{
     cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
     fs,
     time::{Duration, Instant},
 };
@@ -29,6 +30,9 @@ const ASK_MAX: Duration = Duration::from_secs(2);
 /// How soon after a majority's return its escrow is promised to resolve.
 const ESCROW_PROMISE: Duration = Duration::from_secs(10);
 
+/// What a server logs when one of its replicas breaks an invariant.
+const ALARMS: [&str; 2] = ["panicked", "diverged"];
+
 pub struct Arena<'a> {
     pub args: &'a Args,
     pub seed: u64,
@@ -46,6 +50,11 @@ impl<'a> Arena<'a> {
         args: &'a Args,
         Needs { shards, replicas, settings }: Needs,
     ) -> Result<Self> {
+        let machines = args.machines;
+        ensure!(
+            machines.is_none_or(|count| count >= replicas.into()),
+            "this drill needs --machines {replicas} or more, so that each replica of a shard fails alone"
+        );
         let (dir, scratch) = match &args.dir {
             Some(dir) => (dir.clone(), None),
             None => {
@@ -58,7 +67,7 @@ impl<'a> Arena<'a> {
             eprintln!("Starting {shards} shards of {replicas} in {}", dir.display());
         }
         let config = Config::new(std::env::current_exe()?, dir);
-        let config = Config { shards, replicas, settings, gateway: false, ..config };
+        let config = Config { shards, replicas, machines, settings, gateway: false, ..config };
         let cluster = LocalCluster::start(config).await?;
         Ok(Self {
             args,
@@ -77,6 +86,38 @@ impl<'a> Arena<'a> {
 
     pub fn nodes(&self, shard: ShardId) -> Vec<Node> {
         self.cluster.cluster().nodes().filter(|node| node.shard == shard).collect()
+    }
+
+    /// The replicas of each server.
+    pub fn servers(&self) -> Vec<Vec<Node>> {
+        let mut servers = BTreeMap::<_, Vec<_>>::new();
+        for node in self.cluster.cluster().nodes() {
+            servers.entry(self.cluster.server_of(node)).or_default().push(node);
+        }
+        servers.into_values().collect()
+    }
+
+    /// The shards, in sets that share no server with each other. A fault stays within one set.
+    pub fn failure_domains(&self) -> Vec<Vec<ShardId>> {
+        let mut domains: Vec<BTreeSet<_>> = Vec::new();
+        for nodes in self.servers() {
+            let mut joined: BTreeSet<_> = nodes.iter().map(|node| node.shard).collect();
+            let (touched, rest): (Vec<_>, _) =
+                domains.into_iter().partition(|it| !it.is_disjoint(&joined));
+            joined.extend(touched.into_iter().flatten());
+            domains = rest;
+            domains.push(joined);
+        }
+        domains.sort();
+        domains.into_iter().map(Vec::from_iter).collect()
+    }
+
+    /// The shards that share no server with `shard`.
+    pub fn apart_from(&self, shard: ShardId) -> Vec<ShardId> {
+        let shared =
+            self.servers().into_iter().filter(|it| it.iter().any(|node| node.shard == shard));
+        let neighbours: BTreeSet<_> = shared.flatten().map(|node| node.shard).collect();
+        (0..self.shards()).filter(|other| !neighbours.contains(other)).collect()
     }
 
     /// Tells what is happening, now and in the report.
@@ -152,13 +193,13 @@ impl<'a> Arena<'a> {
         Ok(took.as_millis() as u64)
     }
 
-    /// The memory of the largest replica of these shards, in MiB, where the system tells.
+    /// The memory of the largest server of these shards, in MiB, where the system tells.
     pub fn resident_mib(&self, shards: impl Iterator<Item = ShardId>) -> Option<u64> {
         let nodes = shards.flat_map(|shard| self.nodes(shard));
         nodes.filter_map(|node| self.memory_bytes(node, "VmRSS:")).max().map(|bytes| bytes >> 20)
     }
 
-    /// A replica's resident memory without its mapped files, which come and go with the page cache.
+    /// The resident memory of a replica's server, without its mapped files, which come and go with the page cache.
     pub fn heap_bytes(&self, node: Node) -> Option<u64> {
         self.memory_bytes(node, "RssAnon:")
     }
@@ -191,11 +232,12 @@ impl<'a> Arena<'a> {
 
     /// A replica that breaks an invariant is restarted at once, so only its log would show it.
     async fn check_health(&self, verdict: &mut Verdict) {
-        for node in self.cluster.cluster().nodes() {
+        for node in self.servers().into_iter().map(|nodes| nodes[0]) {
             let log = fs::read_to_string(self.cluster.process(node).log()).unwrap_or_default();
-            let is_alarm = |line: &&str| line.contains("panicked") || line.contains("diverged");
+            let is_alarm = |line: &&str| ALARMS.iter().any(|alarm| line.contains(alarm));
             if let Some(line) = log.lines().find(is_alarm) {
-                verdict.add(Rule::Healthy, format!("replica {node} logged: {line}"));
+                verdict
+                    .add(Rule::Healthy, format!("{} logged: {line}", self.cluster.server_of(node)));
             }
         }
         for status in self.statuses(self.cluster.cluster().nodes()).await {

@@ -1,9 +1,13 @@
 //! The hot merchant: one wallet is paid from every shard while its own shard's leader is killed,
 //! then another is paused, and then the shard loses its majority.
+//!
+//! On shared servers its neighbours lose theirs with it, so the drill watches the shards that are
+//! on other machines.
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use futures::future::join_all;
 use tokio::time::sleep;
 use tollgate_ledger::ShardId;
 use tollgate_local::Action;
@@ -32,11 +36,18 @@ pub fn needs(small: bool) -> Needs {
 
 pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     let (small, mut trial) = (arena.args.small, Trial::new(arena, 0)?);
+    let apart = arena.apart_from(VICTIM);
+    ensure!(
+        !apart.is_empty(),
+        "this drill needs shards that keep their majority while the merchant's has none; pass \
+         --machines {} or more",
+        2 * arena.cluster.cluster().seat_count(),
+    );
     let (crowd, others) = (trial.crowd().await?, trial.crowd().await?);
     trial.begin(true).await?;
     let rate = sized(small, 8_000.0, 400.0);
     let usual = Mix::usual(rate / 4.0, arena.shards());
-    let elsewhere = Mix { merchant: 0.0, among: (1..arena.shards()).collect(), ..usual.clone() };
+    let elsewhere = Mix { merchant: 0.0, among: apart.clone(), ..usual.clone() };
     let sales = trial.offer(&crowd, &Mix { rate, merchant: 1.0, ..usual }).await?;
     let bystanders = trial.offer(&others, &elsewhere).await?;
     trial.tell(&format!("{rate} payments a second go to wallet {}", crowd.grid.merchant()));
@@ -56,7 +67,7 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     let second =
         || (trial.rig.clock.now_us().saturating_sub(bystanders.start_us) / 1_000_000) as usize;
     let lost = second();
-    outage(&trial, report).await?;
+    outage(&trial, &apart, report).await?;
     let (returned, back) = (Instant::now(), second());
     trial.fault(Action::Heal, VICTIM).await?;
     let resolved_ms = arena.escrow_resolved(returned, &mut report.verdict).await?;
@@ -98,15 +109,15 @@ async fn stall(
 }
 
 /// Takes the majority away, for as long as asked and at least until a window is full.
-async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
+async fn outage(trial: &Trial<'_>, sources: &[ShardId], report: &mut Report) -> Result<()> {
     let arena = trial.arena;
     let length = arena.args.duration.unwrap_or(Duration::from_secs(sized(arena.args.small, 30, 1)));
     let window = u64::from(arena.cluster.cluster().settings.window(arena.shards()));
     let backlog = async || {
-        let leaders = arena.leaders(1..arena.shards()).await?;
+        let leaders = arena.leaders(sources.iter().copied()).await?;
         leaders.iter().map(|leader| leader.escrow_count_max).max()
     };
-    let memory_mib = || arena.resident_mib(1..arena.shards());
+    let memory_mib = || arena.resident_mib(sources.iter().copied());
     let (start, memory_before) = (Instant::now(), memory_mib());
     trial.fault(Action::LoseMajority, VICTIM).await?;
     let full = async || backlog().await.filter(|&receipts| receipts >= window);
@@ -119,7 +130,7 @@ async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
     while Instant::now() < end || readings < READINGS_MIN {
         sleep(pause).await;
         peak = peak.max(backlog().await.unwrap_or(0));
-        read_memory(arena, &mut watch).await;
+        read_memory(arena, sources, &mut watch).await;
         readings += 1;
     }
     judge_memory(&watch, report);
@@ -137,11 +148,18 @@ async fn outage(trial: &Trial<'_>, report: &mut Report) -> Result<()> {
     Ok(())
 }
 
-/// Looks once at every replica of the shards that pay the merchant.
-async fn read_memory(arena: &Arena<'_>, watch: &mut MemoryWatch) {
-    for status in arena.statuses((1..arena.shards()).flat_map(|shard| arena.nodes(shard))).await {
-        if let Some(resident_bytes) = arena.heap_bytes(status.node) {
-            watch.record(status.node, Reading { resident_bytes, last_event: status.last_event });
+/// Looks once at every server of the `sources`. Its first replica stands for it in the watch, with
+/// the events of all.
+async fn read_memory(arena: &Arena<'_>, sources: &[ShardId], watch: &mut MemoryWatch) {
+    let mut servers = arena.servers();
+    servers.retain(|nodes| nodes.iter().any(|node| sources.contains(&node.shard)));
+    let statuses = join_all(servers.iter().map(|nodes| arena.statuses(nodes.clone()))).await;
+    for (nodes, statuses) in servers.iter().zip(statuses) {
+        if statuses.len() == nodes.len()
+            && let Some(resident_bytes) = arena.heap_bytes(nodes[0])
+        {
+            let last_event = statuses.iter().map(|status| status.last_event).sum();
+            watch.record(nodes[0], Reading { resident_bytes, last_event });
         }
     }
 }

@@ -38,6 +38,10 @@ pub struct Args {
     /// How many shards [default: the drill's own]
     #[arg(long, value_parser = clap::value_parser!(u16).range(3..))]
     shards: Option<u16>,
+    /// Run this many shared servers, so that a kill, a pause or a bad disk strikes many replicas
+    /// [default: a process for each replica]
+    #[arg(long)]
+    machines: Option<u16>,
     /// How long `random` makes faults, or `hot-merchant` goes without a majority
     #[arg(long, value_name = "TIME", value_parser = duration)]
     duration: Option<Duration>,

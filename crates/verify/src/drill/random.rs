@@ -1,13 +1,14 @@
 //! The random drill: every shard goes through faults of its own, drawn from the seed, while
 //! ordinary and awkward traffic runs.
 //!
-//! A shard is whole again before its next fault, so at most one of its disks is ever bad. The drill
-//! goes in rounds, each a history of its own, so that the checker's memory stays level however long
-//! it runs. It stops after the first round that has a violation.
+//! Shards that share a server take their faults in turn, and all are whole again before the next.
+//! So at most one of a shard's disks is ever bad. The drill goes in rounds, each a history of its
+//! own, so that the checker's memory stays level however long it runs. It stops after the first
+//! round that has a violation.
 
 use std::{
     fs, io,
-    path::Path,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -36,7 +37,7 @@ enum Trouble {
     Handover,
     /// Every replica is killed at once.
     Outage,
-    /// A replica comes back with a copy of its folder, taken while it ran.
+    /// A replica comes back with a copy of its server's folder, taken while it ran.
     OldDisk,
     /// A replica comes back with one bit flipped.
     FlippedBit,
@@ -106,10 +107,11 @@ async fn round(
     let (ordinary, awkward) = (trial.offer(&crowd, &mix).await?, trial.play(awkward).await?);
 
     let end = Instant::now() + length;
-    let saboteur =
-        |shard| Saboteur { trial: &trial, shard, draws: SmallRng::seed_from_u64(trial.seed()) };
-    let made =
-        try_join_all((0..arena.shards()).map(|shard| saboteur(shard).run(end))).await?.concat();
+    let saboteur = |domain: Vec<ShardId>| {
+        let draws = SmallRng::seed_from_u64(trial.seed());
+        Saboteur { trial: &trial, shard: domain[0], domain, draws }.run(end)
+    };
+    let made = try_join_all(arena.failure_domains().into_iter().map(saboteur)).await?.concat();
     let resolved_ms = arena.escrow_resolved(Instant::now(), &mut report.verdict).await?;
     let ordinary = trial.end(ordinary, &mut report.verdict).await?;
     let awkward = trial.end(awkward, &mut report.verdict).await?;
@@ -121,9 +123,11 @@ async fn round(
     Ok((made, [ordinary, awkward]))
 }
 
-/// Makes one shard's faults.
+/// Makes the faults of some shards that share servers, or of one that shares none.
 struct Saboteur<'a> {
     trial: &'a Trial<'a>,
+    domain: Vec<ShardId>,
+    /// The one whose turn it is.
     shard: ShardId,
     draws: SmallRng,
 }
@@ -136,13 +140,18 @@ impl Saboteur<'_> {
             if Instant::now() >= end {
                 return Ok(made);
             }
+            if self.domain.len() > 1 {
+                self.shard = *self.domain.choose(&mut self.draws).expect("there are several");
+            }
             let &(name, trouble) = TROUBLES.choose(&mut self.draws).expect("there are some");
             self.note(name);
             self.make(trouble).await.with_context(|| format!("{name} on shard {}", self.shard))?;
             self.wait(sized(arena.args.small, 2_000, 700)).await;
             self.note("heal");
             arena.cluster.fault(Action::Heal, self.shard).await?;
-            arena.whole(self.shard).await.with_context(|| format!("after {name}"))?;
+            for &shard in &self.domain {
+                arena.whole(shard).await.with_context(|| format!("after {name}"))?;
+            }
             made.push(name);
         }
     }
@@ -179,7 +188,10 @@ impl Saboteur<'_> {
             Trouble::OldDisk => self.roll_back(anyone).await?,
             Trouble::FlippedBit => {
                 cluster.kill(anyone).await;
-                flip_a_bit(&cluster.dir_of(anyone), self.draws.random())?;
+                flip_a_bit(
+                    [cluster.server_dir_of(anyone), cluster.dir_of(anyone)],
+                    self.draws.random(),
+                )?;
             }
         }
         Ok(())
@@ -188,7 +200,7 @@ impl Saboteur<'_> {
     /// Brings a replica back on an old copy just as the leader, who knows better, goes away.
     async fn roll_back(&mut self, node: Node) -> Result<()> {
         let cluster = &self.trial.arena.cluster;
-        let dir = cluster.dir_of(node);
+        let dir = cluster.server_dir_of(node);
         let copy = dir.with_added_extension("old");
         let (from, to) = (dir.clone(), copy.clone());
         tokio::task::spawn_blocking(move || copy_folder(&from, &to)).await??;
@@ -217,14 +229,18 @@ fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Flips a bit in the written part of the log or the snapshot.
-fn flip_a_bit(dir: &Path, seed: u64) -> Result<()> {
-    let mut draws = SmallRng::seed_from_u64(seed);
-    let entries = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+/// Flips a bit in the written part of a server's log or a replica's snapshot, given their folders.
+fn flip_a_bit(dirs: [PathBuf; 2], seed: u64) -> Result<()> {
+    let (mut draws, mut paths) = (SmallRng::seed_from_u64(seed), Vec::new());
     let is_data = |name: &str| name.starts_with("log-") || name == "snapshot";
-    let entries = entries.iter().filter(|entry| entry.file_name().to_str().is_some_and(is_data));
-    let mut paths: Vec<_> = entries.map(|entry| entry.path()).collect();
+    for dir in dirs {
+        let entries = fs::read_dir(dir)?.collect::<io::Result<Vec<_>>>()?;
+        let entries =
+            entries.iter().filter(|entry| entry.file_name().to_str().is_some_and(is_data));
+        paths.extend(entries.map(|entry| entry.path()));
+    }
     paths.sort();
+    paths.dedup();
     let path = paths.choose(&mut draws).context("the replica has no log")?;
     let mut bytes = fs::read(path)?;
     if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {

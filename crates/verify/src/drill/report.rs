@@ -18,6 +18,8 @@ pub struct Report {
     small: bool,
     shards: u16,
     replicas: u8,
+    /// How many shared servers there were, if the replicas had no processes of their own.
+    machines: Option<u16>,
     seed: u64,
     /// What was done, in order.
     pub story: Vec<String>,
@@ -51,6 +53,7 @@ impl Report {
             small: arena.args.small,
             shards: arena.shards(),
             replicas: arena.cluster.cluster().seat_count(),
+            machines: arena.args.machines,
             seed: arena.seed,
             story: Vec::new(),
             figures: Vec::new(),
@@ -110,8 +113,9 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { drill, shards, replicas, seed, .. } = self;
-        writeln!(f, "The {drill} drill, on {shards} shards of {replicas}, with seed {seed}\n")?;
+        let Self { drill, shards, replicas, machines, seed, .. } = self;
+        let on = machines.map(|count| format!(" on {count} machines")).unwrap_or_default();
+        writeln!(f, "The {drill} drill, on {shards} shards of {replicas}{on}, with seed {seed}\n")?;
         self.story.iter().try_for_each(|line| writeln!(f, "{line}"))?;
         writeln!(f)?;
         let width = self.figures.iter().map(|figure| figure.label.len()).max().unwrap_or(0);
