@@ -77,7 +77,8 @@ impl Site {
     }
 
     fn up(&mut self, name: &'static str, flags: &str) {
-        let up = self.command(&format!("up --machine {name} --dir {name} {flags}"));
+        let up = self
+            .command(&format!("up --machine {name} --dir {name} --process-per-replica {flags}"));
         self.machines.insert(name, Daemon::start(up));
     }
 

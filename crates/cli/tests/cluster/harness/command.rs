@@ -17,7 +17,7 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_tollgate");
 pub fn tollgate(dir: &Path, line: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.args(line.split_whitespace()).current_dir(dir).kill_on_drop(true);
-    for name in ["URL", "CLUSTER", "TOKEN", "CA", "MACHINE"] {
+    for name in ["URL", "CLUSTER", "TOKEN", "CA", "MACHINE", "PROCESS_PER_REPLICA"] {
         command.env_remove(format!("TOLLGATE_{name}"));
     }
     command
@@ -99,13 +99,15 @@ impl Daemon {
     }
 }
 
-/// The PIDs and command lines of the replicas and gateways that were started from `dir`.
+/// The PIDs and command lines of the servers and gateways that were started from `dir`.
 pub fn processes_in(dir: &Path) -> Vec<(u32, String)> {
     let process = |entry: fs::DirEntry| {
         let pid = entry.file_name().to_str()?.parse().ok()?;
         let line = fs::read_to_string(entry.path().join("cmdline")).ok()?.replace('\0', " ");
         let is_here = fs::read_link(entry.path().join("cwd")).ok()? == dir.canonicalize().ok()?;
-        let is_child = line.contains("tollgate replica ") || line.contains("tollgate gateway ");
+        let is_child = ["server", "replica", "gateway"]
+            .iter()
+            .any(|it| line.contains(&format!("tollgate {it} ")));
         (is_here && is_child).then_some((pid, line))
     };
     fs::read_dir("/proc").unwrap().flatten().filter_map(process).collect()
