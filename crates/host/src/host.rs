@@ -136,6 +136,13 @@ impl<A: Archive> Host<A> {
         saved.into_iter().for_each(|position| self.deliver(node, Input::SnapshotSaved(position)));
     }
 
+    /// The archive of `node` has failed, or is no longer full. The replica may have stopped since.
+    pub fn handle_archive_changed(&mut self, node: Node) {
+        if self.members.contains_key(&node) {
+            self.wake(node);
+        }
+    }
+
     /// Prepares to stop: every replica hands its leadership over, and never leads again.
     pub fn drain(&mut self) {
         for node in self.members.keys().copied().collect::<Vec<_>>() {

@@ -33,8 +33,9 @@ impl Mark {
 /// drop what is behind a committed horizon in its own time. A replica leads only once its books have
 /// all that was committed.
 ///
-/// No method can fail. An archive that cannot give the right answer must stop the replica instead
-/// of returning, because a forgotten ID pays twice.
+/// No method returns an error. An archive that cannot give the right answer must unwind instead of
+/// returning, because a forgotten ID pays twice. Whoever catches that must drop the replica, and
+/// send nothing of the turn that it was in.
 pub trait Archive {
     /// The number of the last event, or 0.
     fn last(&self) -> u64;
@@ -65,7 +66,8 @@ pub trait Archive {
         false
     }
 
-    /// Why it can no longer be used, if background work has found that it cannot.
+    /// Why the archive has failed, if it has. It writes nothing more, so its replica must stop.
+    /// This is cheap enough to ask after every poll.
     fn failure(&self) -> Option<String> {
         None
     }

@@ -23,6 +23,9 @@ use crate::{
     server::Server,
 };
 
+/// What the archives of all its replicas share. A machine with 64 busy shards has 4 GiB in all.
+const ARCHIVE_MEMORY_BYTES: u64 = 1 << 30;
+
 /// Gives none if its seat has moved, or its machine has been taken out.
 pub fn boot(options: &Options) -> Result<Option<Server>> {
     let Options { cluster: given, server: id, dir, .. } = options;
@@ -43,7 +46,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let tls = tls(options, &cluster, machine)?;
     let stop = stop_flag()?;
 
-    let (store, log) = tollgate_storage::open(dir, &cluster, id)
+    let (store, log) = tollgate_storage::open(dir, &cluster, id, ARCHIVE_MEMORY_BYTES)
         .with_context(|| format!("cannot run {id} in {}", dir.display()))?;
     saved_cluster.save(&cluster)?;
     info!(tls = tls.is_some(), revision = cluster.revision, "starting {id}");

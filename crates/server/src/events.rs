@@ -20,6 +20,8 @@ pub enum Event {
     Loaded(Node, anyhow::Result<Box<Loaded>>),
     /// A snapshot has been saved, or given up because its replica has stopped.
     SnapshotEnded(Node, Option<Position>),
+    /// A replica's archive has failed, or is no longer full.
+    ArchiveChanged(Node),
     /// The cluster file that the server was started with has been revised.
     Cluster(Box<Cluster>),
     /// A thread has panicked, and somebody may be waiting for its work.

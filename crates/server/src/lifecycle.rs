@@ -18,7 +18,7 @@ use anyhow::{Context, Result, anyhow};
 use tollgate_consensus::Position;
 use tollgate_host::{SnapshotOrder, Stop};
 use tollgate_replica::{Boot, Replica, Snapshot};
-use tollgate_storage::{DiskArchive, Folder, Opened, Snapshots, Store};
+use tollgate_storage::{ArchiveHandle, DiskArchive, Folder, Opened, Snapshots, Store};
 use tollgate_wire::{Cluster, Node, ServerId};
 use tracing::{debug, error, info};
 
@@ -55,6 +55,7 @@ pub struct Lifecycle {
     seats: BTreeMap<Node, Seat>,
     loaders: Pool,
     savers: Pool,
+    notifier: Notifier,
 }
 
 struct Seat {
@@ -71,6 +72,7 @@ enum State {
     Running {
         since: Instant,
         snapshots: Arc<Mutex<Snapshots>>,
+        archive: ArchiveHandle,
         folder: Folder,
     },
 }
@@ -91,6 +93,7 @@ impl Lifecycle {
             seats: BTreeMap::new(),
             loaders: Pool::new("loader", threads, || {}, &notifier)?,
             savers: Pool::new("snapshot", threads, tollgate_storage::give_way, &notifier)?,
+            notifier,
         };
         lifecycle.reconfigure(now, cluster);
         Ok(lifecycle)
@@ -131,9 +134,11 @@ impl Lifecycle {
 
     /// Keeps the folder of a replica that has been loaded, and gives the replica.
     pub fn note_started(&mut self, now: Instant, loaded: Loaded) -> Replica<DiskArchive> {
-        let Loaded { replica, snapshots, folder } = loaded;
-        let snapshots = Arc::new(Mutex::new(snapshots));
-        self.seat(replica.node()).state = State::Running { since: now, snapshots, folder };
+        let Loaded { mut replica, snapshots, folder } = loaded;
+        let (node, notifier) = (replica.node(), self.notifier.clone());
+        replica.archive_mut().set_waker(move || _ = notifier.send(Event::ArchiveChanged(node)));
+        let (snapshots, archive) = (Arc::new(Mutex::new(snapshots)), replica.archive().handle());
+        self.seat(node).state = State::Running { since: now, snapshots, archive, folder };
         replica
     }
 
@@ -146,7 +151,7 @@ impl Lifecycle {
         cluster: &Cluster,
     ) -> Result<()> {
         let seat = self.seat(node);
-        let State::Running { since, folder, .. } =
+        let State::Running { since, archive, folder, .. } =
             std::mem::replace(&mut seat.state, State::Down(now))
         else {
             unreachable!("only a replica that runs can stop");
@@ -165,6 +170,10 @@ impl Lifecycle {
             }
             Stop::Failed(why) => anyhow!(why),
         };
+        if !self.server.is_shared() {
+            // The process is about to end. This returns once any damage to the archive is marked.
+            let _failure = archive.make_durable(0);
+        }
         self.note_failed(now, node, error.context(format!("replica {node} has stopped")))
     }
 

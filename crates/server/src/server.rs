@@ -144,6 +144,7 @@ impl Server {
                 Some(Event::SnapshotEnded(node, saved)) => {
                     self.host.handle_snapshot_ended(node, saved)
                 }
+                Some(Event::ArchiveChanged(node)) => self.host.handle_archive_changed(node),
                 Some(Event::Cluster(cluster)) => self.host.handle_cluster(&cluster),
                 Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }

@@ -3,6 +3,7 @@
 //! ```text
 //! cargo run --release -p tollgate-storage --example bench -- log
 //! cargo run --release -p tollgate-storage --example bench -- archive --keys random
+//! cargo run --release -p tollgate-storage --example bench -- pool --archives 64
 //! ```
 
 use std::{
@@ -23,7 +24,7 @@ use tollgate_ledger::{
     WalletId,
 };
 use tollgate_storage::{DiskArchive, Log, Opened};
-use tollgate_wire::{Node, ServerId};
+use tollgate_wire::{Cluster, Node, ServerId};
 use uuid::Builder;
 
 const CLUSTER: &str = "id = 'bench'
@@ -60,6 +61,21 @@ enum Bench {
         #[arg(long)]
         rate: Option<u64>,
     },
+    /// Does the same to many archives in one pool, by turns on one thread, and opens them again.
+    Pool {
+        #[arg(long, default_value_t = 64)]
+        archives: usize,
+        #[arg(long, default_value_t = 1_024)]
+        memory_mib: u64,
+        /// For each archive.
+        #[arg(long, default_value_t = 500_000)]
+        transfers: u64,
+        #[arg(long, default_value = "ordered")]
+        keys: Keys,
+        /// Transfers a second in all. Unset, as many as it takes.
+        #[arg(long)]
+        rate: Option<u64>,
+    },
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -84,12 +100,20 @@ fn main() -> Result {
             fill_archive(root.path(), transfers, keys, rate)?;
             read_archive(root.path(), keys)
         }
+        Bench::Pool { archives, memory_mib, transfers, keys, rate } => {
+            let (dir, mut cluster) = (root.path().join("shared"), CLUSTER.parse::<Cluster>()?);
+            cluster.shards = vec![cluster.shards[0].clone(); archives];
+            tollgate_storage::found(&dir, &cluster, &ServerId::Machine("m".into()))?;
+            fill_archives(&mut open_pool(&dir, &cluster, memory_mib)?, transfers, keys, rate)?;
+            println!("{:.0} MiB of memory at the most", figure("status", "VmHWM:")? / 1_024.0);
+            open_pool(&dir, &cluster, memory_mib).map(drop)
+        }
     }
 }
 
 fn open(dir: &Path) -> Result<(Opened<DiskArchive>, Log)> {
     let began = Instant::now();
-    let (store, log) = tollgate_storage::open(dir, &CLUSTER.parse()?, &SERVER)?;
+    let (store, log) = tollgate_storage::open(dir, &CLUSTER.parse()?, &SERVER, u64::MAX)?;
     let opened = store.open_replica(&CLUSTER.parse()?, NODE)?;
     println!("opened in {:.1?}", began.elapsed());
     Ok((opened, log))
@@ -122,30 +146,60 @@ fn log(dir: &Path, entries: u64, bytes: usize, wallets: u64) -> Result {
     Ok(())
 }
 
-fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Result {
-    let (mut archive, mut times) = (open(dir)?.0.archive, Times::new());
-    let (began, mut making, mut behind) = (Instant::now(), Duration::ZERO, 0);
+/// Opens the archives, and says what they cost while idle.
+fn open_pool(dir: &Path, cluster: &Cluster, memory_mib: u64) -> Result<Vec<DiskArchive>> {
+    let (began, server) = (Instant::now(), ServerId::Machine("m".into()));
+    let (store, _log) = tollgate_storage::open(dir, cluster, &server, memory_mib << 20)?;
+    let open = |node| Ok(store.open_replica(cluster, node)?.archive);
+    let archives = server.nodes(cluster).into_iter().map(open).collect::<Result<_>>()?;
+    println!("opened in {:.1?}", began.elapsed());
+    let (read, idle) = (figure("io", "rchar:")?, Duration::from_secs(5));
+    thread::sleep(idle);
+    let scrubbed = (figure("io", "rchar:")? - read) / idle.as_secs_f64() / f64::from(1 << 20);
+    let (threads, files) = (figure("status", "Threads:")?, fs::read_dir("/proc/self/fd")?.count());
+    let mib = figure("status", "VmRSS:")? / 1_024.0;
+    println!("idle: {mib:.0} MiB, {threads} threads, {files} files, {scrubbed:.0} MiB/s read");
+    Ok(archives)
+}
+
+/// Gives each archive so many transfers, and returns the time that went into making them up.
+fn fill_archives(
+    archives: &mut [DiskArchive],
+    transfers: u64,
+    keys: Keys,
+    rate: Option<u64>,
+) -> Result<Duration> {
+    let (began, mut making, mut times) = (Instant::now(), Duration::ZERO, Times::new());
+    let (mut done, mut behind) = (0, 0);
     for first in (1..=transfers).step_by(STRIDE as usize) {
-        let due = rate.map_or(0.0, |rate| first as f64 / rate as f64);
-        thread::sleep(Duration::from_secs_f64(due).saturating_sub(began.elapsed()));
-        let now = Instant::now();
-        let events: Vec<_> = (first..first + STRIDE).map(|number| event(number, keys)).collect();
-        making += now.elapsed();
-        behind += u64::from(archive.is_behind()) * STRIDE;
-        times.take(|| {
-            for event in events {
-                let (mark, id) = event.mark().expect("it is a decision");
-                assert_eq!(archive.find(mark, id), None);
-                archive.append(event);
-            }
-        });
+        for archive in &mut *archives {
+            let due = rate.map_or(0.0, |rate| done as f64 / rate as f64);
+            thread::sleep(Duration::from_secs_f64(due).saturating_sub(began.elapsed()));
+            let now = Instant::now();
+            let events: Vec<_> = (first..first + STRIDE).map(|it| event(it, keys)).collect();
+            making += now.elapsed();
+            behind += u64::from(archive.is_behind()) * STRIDE;
+            done += STRIDE;
+            times.take(|| {
+                for event in events {
+                    let (mark, id) = event.mark().expect("it is a decision");
+                    assert_eq!(archive.find(mark, id), None);
+                    archive.append(event);
+                }
+                archive.handle().wait_for_room()
+            })?;
+        }
     }
-    archive.handle().make_durable(archive.last());
-    let each = |total: f64| total / transfers as f64;
-    println!("{:.0} transfers/s", transfers as f64 / began.elapsed().as_secs_f64());
+    archives.iter().try_for_each(|archive| archive.handle().make_durable(archive.last()))?;
+    println!("{:.0} transfers/s", done as f64 / began.elapsed().as_secs_f64());
     times.print("100 misses and appends");
-    println!("behind for {:.1}% of them", each(behind as f64) * 100.0);
-    drop(archive);
+    println!("behind for {:.1}% of them", behind as f64 / done as f64 * 100.0);
+    Ok(making)
+}
+
+fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Result {
+    let making = fill_archives(&mut [open(dir)?.0.archive], transfers, keys, rate)?;
+    let each = |total: f64| total / transfers as f64;
     println!("{:.2} µs of CPU each, on all threads", each(cpu_s()? - making.as_secs_f64()) * 1e6);
     println!("{:.0} bytes each on disk", each(size(&dir.join("archive"))? as f64));
     println!("{:.0} bytes each written", each(figure("io", "wchar:")?));

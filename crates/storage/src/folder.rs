@@ -7,7 +7,7 @@ use tollgate_ledger::{Archive, Books, Event};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
-    DiskArchive, Error, FolderState, Log, Store,
+    ArchivePool, DiskArchive, Error, FolderState, Log, Store,
     error::{Result, damaged},
     files::{Files, RealFiles},
     recovery::{ARCHIVE, DAMAGED},
@@ -87,7 +87,8 @@ fn fill_archive<E: From<Error>>(
     if books.last_event() == 0 {
         return Ok(());
     }
-    let mut archive = DiskArchive::open(&dir.join(ARCHIVE), folder.clone())?;
+    let mut archive =
+        DiskArchive::open(&ArchivePool::for_one(), &dir.join(ARCHIVE), folder.clone())?;
     if let forgotten @ 1.. = books.horizon().forgotten() {
         archive.skip_to(forgotten + 1);
     }
@@ -97,17 +98,30 @@ fn fill_archive<E: From<Error>>(
     if archive.last() != books.last_event() {
         return Ok(damaged("the events given are not those of the books")?);
     }
-    archive.handle().make_durable(archive.last());
-    Ok(())
+    Ok(archive.handle().make_durable(archive.last()).map_err(Error::from)?)
 }
 
 /// Locks a server's folder, creating it if need be, and reads its log.
-pub fn open(dir: &Path, cluster: &Cluster, server: &ServerId) -> Result<(Store, Log)> {
+///
+/// The archives of all its replicas share `memory_bytes`, also those that are moved here later. One
+/// needs 1 MiB at least under load, and 16 is ample. A server of one replica takes 96 at most.
+pub fn open(
+    dir: &Path,
+    cluster: &Cluster,
+    server: &ServerId,
+    memory_bytes: u64,
+) -> Result<(Store, Log)> {
     let (files, dir) = (Arc::new(RealFiles::lock(dir)?), dir.to_owned());
+    let most = if server.is_shared() { u64::MAX } else { ArchivePool::BYTES_PER_ARCHIVE_MAX };
+    let pool = ArchivePool::new(memory_bytes.min(most), server.nodes(cluster).len());
+    let wait_until_closed = {
+        let (pool, dir) = (pool.clone(), dir.clone());
+        move |name: &str| pool.wait_until_closed(&dir.join(name))
+    };
     let open_archive = move |name: &str, folder: &Folder| {
-        let archive = DiskArchive::open(&dir.join(name).join(ARCHIVE), folder.clone())?;
+        let archive = DiskArchive::open(&pool, &dir.join(name).join(ARCHIVE), folder.clone())?;
         let handle = archive.handle();
         Ok((archive, Some(handle)))
     };
-    Store::open(files, cluster, server, Box::new(open_archive))
+    Store::open(files, cluster, server, Box::new(open_archive), Box::new(wait_until_closed))
 }

@@ -37,7 +37,8 @@ mod store;
 mod tests;
 mod whole;
 
-pub use archive::{ArchiveHandle, DiskArchive, EXIT_ARCHIVE_FAILED};
+use archive::ArchivePool;
+pub use archive::{ArchiveHandle, DiskArchive};
 pub use background::give_way;
 pub use error::Error;
 pub use files::MemoryDisk;

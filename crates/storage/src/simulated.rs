@@ -53,7 +53,13 @@ impl MemoryDisk {
         server: &ServerId,
     ) -> Result<(Store<MemoryArchive>, Log)> {
         let open_archive = |_: &str, folder: &Folder| Ok((folder.load_archive()?, None));
-        Store::open(Arc::new(self.clone()), cluster, server, Box::new(open_archive))
+        Store::open(
+            Arc::new(self.clone()),
+            cluster,
+            server,
+            Box::new(open_archive),
+            Box::new(|_| Ok(())),
+        )
     }
 
     /// A handle on one replica's folder, to [wipe](Self::wipe), [copy](Self::copy),

@@ -35,11 +35,12 @@ impl Snapshots {
     }
 
     /// Makes the archive durable through the last event of `books`, replaces the snapshot, and
-    /// drops what it makes needless of the log and the archive. An error loses nothing.
+    /// drops what it makes needless of the log and the archive. An error loses nothing, and the save
+    /// can be tried again unless the archive has failed.
     pub fn save(&mut self, position: Position, books: &Books) -> io::Result<()> {
         let pace = Pace::since(mem::replace(&mut self.begun_at, Instant::now()));
         if let Some(archive) = &self.archive {
-            archive.make_durable(books.last_event());
+            archive.make_durable(books.last_event())?;
         }
         write(&*self.files, position, books, pace)?;
         self.archive.iter().for_each(|archive| archive.forget(books.horizon()));

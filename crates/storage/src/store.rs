@@ -26,6 +26,8 @@ const DAMAGED_LOG: &str = "damaged-log";
 
 /// Opens the archive in a replica's folder, which has this name within the server's.
 type OpenArchive<A> = dyn Fn(&str, &Folder) -> Result<(A, Option<ArchiveHandle>)> + Send + Sync;
+/// Waits until the archive that was last dropped in such a folder has let go of it.
+type WaitUntilClosed = dyn Fn(&str) -> Result<()> + Send + Sync;
 
 /// A server's open folder, from which its replicas are opened. Clones are handles on the same one.
 ///
@@ -39,6 +41,7 @@ struct Shared<A> {
     /// Why the log was discarded at this start, if it was.
     log_damage: Option<String>,
     open_archive: Box<OpenArchive<A>>,
+    wait_until_closed: Box<WaitUntilClosed>,
     /// The replicas' folders that have been handed out.
     folders: Mutex<BTreeMap<GroupId, Weak<dyn Files>>>,
 }
@@ -55,6 +58,7 @@ impl<A: Archive> Store<A> {
         cluster: &Cluster,
         server: &ServerId,
         open_archive: Box<OpenArchive<A>>,
+        wait_until_closed: Box<WaitUntilClosed>,
     ) -> Result<(Self, Log)> {
         let identity = Identity::of_server(cluster, server)?;
         let alone = cluster.seat_count() == 1;
@@ -77,7 +81,8 @@ impl<A: Archive> Store<A> {
         log.groups().into_iter().filter(has_moved).for_each(|id| log.retire(id));
 
         let (server, folders, appender) = (server.clone(), Mutex::default(), Log::new(log.clone()));
-        let shared = Shared { files, server, log, log_damage, open_archive, folders };
+        let shared =
+            Shared { files, server, log, log_damage, open_archive, wait_until_closed, folders };
         Ok((Self(Arc::new(shared)), appender))
     }
 
@@ -109,6 +114,7 @@ impl<A: Archive> Store<A> {
 
     /// Two archives on the same files would destroy each other, so a folder has one user at a time.
     fn claim_folder(&self, id: GroupId, name: &str) -> Result<Folder> {
+        (self.0.wait_until_closed)(name)?;
         let files = self.0.files.subfolder(name)?;
         let mut folders = self.0.folders.lock().expect("no holder panics");
         folders.retain(|_, folder| folder.strong_count() > 0);

@@ -18,9 +18,10 @@ use super::{
     key::{HighWater, IndexKey},
 };
 
-/// At 16 bits a key that is 2 MiB each, and about one new key in 250 passes for a known one.
+/// The most in one generation. At 16 bits a key that is 2 MiB, and about one new key in 250 passes
+/// for a known one.
 const GENERATION_KEYS: usize = if cfg!(test) { 1 << 14 } else { 1 << 20 };
-const GENERATION_WORDS: usize = GENERATION_KEYS / 4;
+const KEYS_PER_WORD: usize = 4;
 const GENERATIONS_MAX: usize = 4;
 
 /// Clones share their bits, which only ever get set. One thread adds keys, and publishes a clone
@@ -45,13 +46,16 @@ impl Filter {
         Self { generations: VecDeque::new(), unfiltered: high }
     }
 
-    pub fn add(&mut self, batch: &Batch) {
-        if self.generations.back().is_none_or(|newest| newest.keys >= GENERATION_KEYS) {
+    /// Adds the keys of `batch`, and forgets the oldest if all would take more than `bytes_max`.
+    pub fn add(&mut self, batch: &Batch, bytes_max: usize) {
+        if self.generations.back().is_none_or(|it| it.keys >= it.words.len() * KEYS_PER_WORD) {
             if self.generations.len() == GENERATIONS_MAX {
                 let oldest = self.generations.pop_front().expect("there are several");
                 self.unfiltered.merge(&oldest.high);
             }
-            let words = iter::repeat_with(AtomicU64::default).take(GENERATION_WORDS).collect();
+            let words = bytes_max / GENERATIONS_MAX / size_of::<AtomicU64>();
+            let words = words.clamp(1, GENERATION_KEYS / KEYS_PER_WORD);
+            let words = iter::repeat_with(AtomicU64::default).take(words).collect();
             self.generations.push_back(Generation { words, keys: 0, high: HighWater::default() });
         }
         let newest = self.generations.back_mut().expect("one has room");
@@ -61,6 +65,11 @@ impl Filter {
             let word = newest.word(hash);
             word.store(word.load(Relaxed) | bits(hash), Relaxed);
         }
+    }
+
+    #[cfg(test)]
+    pub fn bytes(&self) -> usize {
+        self.generations.iter().map(|generation| size_of_val(&*generation.words)).sum()
     }
 
     pub fn may_hold(&self, key: &IndexKey) -> bool {
@@ -79,7 +88,7 @@ impl Filter {
 impl Generation {
     /// All of a key's bits are in one word, so asking waits for memory only once.
     fn word(&self, hash: u64) -> &AtomicU64 {
-        &self.words[(hash >> 36) as usize % GENERATION_WORDS]
+        &self.words[(((hash >> 36) * self.words.len() as u64) >> 28) as usize]
     }
 }
 

@@ -23,6 +23,7 @@ use lsm_tree::{
     compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context},
 };
 
+use super::pool::Pool;
 use crate::{background::rest_for, files::GULP_BYTES};
 
 /// A few hundred entries of the index, which take about 200 µs.
@@ -33,9 +34,8 @@ const NAP_MIN: Duration = Duration::from_micros(500);
 /// halves with each batch that fills meanwhile.
 const COMPACTION_LEISURE: u32 = 8;
 
-/// The pace of all the archive's writing, which follows how quickly batches fill.
-#[derive(Clone)]
-pub(super) struct Tempo(Arc<Mutex<Beat>>);
+/// The pace of all a pool's writing, which follows how quickly batches fill in all its archives.
+pub(super) struct Tempo(Mutex<Beat>);
 
 #[derive(Clone, Copy)]
 struct Beat {
@@ -49,19 +49,14 @@ struct Beat {
 impl Tempo {
     pub fn new() -> Self {
         let beat = Beat { batches: 0, filled_at: Instant::now(), rest: Duration::ZERO };
-        Self(Arc::new(Mutex::new(beat)))
+        Self(Mutex::new(beat))
     }
 
-    /// A batch has filled, and now this many wait for the disk.
+    /// A batch has filled, and now this many of its archive wait for the disk.
     pub fn note_full(&self, unwritten: usize) {
         let mut beat = self.lock();
         let rest = if unwritten > 1 { Duration::ZERO } else { rest_for(beat.filled_at.elapsed()) };
         *beat = Beat { batches: beat.batches.wrapping_add(1), filled_at: Instant::now(), rest };
-    }
-
-    /// There are no rests until the next batch fills.
-    pub fn stop_resting(&self) {
-        self.lock().rest = Duration::ZERO;
     }
 
     fn lock(&self) -> MutexGuard<'_, Beat> {
@@ -75,7 +70,9 @@ pub(super) struct Tables {
     pub dir: PathBuf,
     /// The number of the next. The tree has one only once it is open.
     pub next_id: Arc<OnceLock<SequenceNumberCounter>>,
-    pub tempo: Tempo,
+    pub pool: Arc<Pool>,
+    /// Set when the archive has failed or been dropped. Its writing then ends at the next gulp.
+    pub is_stopped: Arc<AtomicBool>,
     /// Whether compaction is falling behind, and must take no rests.
     pub is_pressed: Arc<AtomicBool>,
 }
@@ -90,7 +87,7 @@ impl Tables {
             synced: BTreeMap::new(),
             bytes: 0,
             leisure,
-            first_batch: self.tempo.lock().batches,
+            first_batch: self.pool.tempo.lock().batches,
             rest_owed: Duration::ZERO,
         }
     }
@@ -118,6 +115,9 @@ impl Gulps {
         let sips = (self.bytes + bytes) / SIP_BYTES - self.bytes / SIP_BYTES;
         self.bytes += bytes;
         if self.bytes >= GULP_BYTES {
+            if self.tables.is_stopped.load(Relaxed) {
+                return Err(io::Error::other("the archive has stopped"));
+            }
             self.bytes = 0;
             (self.first_id..self.tables.next_id()).try_for_each(|id| self.sync(id))?;
         }
@@ -126,13 +126,16 @@ impl Gulps {
     }
 
     fn nap(&mut self) {
-        let Beat { batches, rest, .. } = *self.tables.tempo.lock();
+        let Beat { batches, rest, .. } = *self.tables.pool.tempo.lock();
         let leisure = self.leisure.unbounded_shr(batches.wrapping_sub(self.first_batch));
         if !self.tables.is_pressed.load(Relaxed) {
             self.rest_owed += rest * leisure / (GULP_BYTES / SIP_BYTES) as u32;
         }
         if self.rest_owed >= NAP_MIN {
-            thread::sleep(std::mem::take(&mut self.rest_owed));
+            let rest = std::mem::take(&mut self.rest_owed);
+            if !self.tables.is_stopped.load(Relaxed) && !self.tables.pool.has_backlog() {
+                thread::sleep(rest);
+            }
         }
     }
 

@@ -3,19 +3,23 @@
 //! The archive has its own write buffer, needs no journal and runs compaction on its own thread,
 //! and that is all that fjall would add. Readers keep their own list of the tables, because the
 //! engine holds the lock on its list across several syncs whenever that changes.
+//!
+//! Making a tree takes seven syncs, so that waits for its first entries.
 
 use std::{
     fs,
     hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Read},
     mem,
-    path::Path,
-    sync::{Arc, Mutex, RwLock, RwLockReadGuard, atomic::Ordering::Relaxed},
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex, OnceLock, RwLock, RwLockReadGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter,
-    Table,
+    AbstractTree, AnyTree, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter, Table,
     compaction::Leveled,
     config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
     table::filter::standard_bloom,
@@ -23,8 +27,9 @@ use lsm_tree::{
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
-    gulps::{Tables, Tempo},
+    gulps::Tables,
     manifest,
+    pool::Pool,
     tree::{Sink, Tree, Usage},
 };
 use crate::{
@@ -32,11 +37,8 @@ use crate::{
     error::{Result, damaged},
 };
 
-const INDEX_CACHE_BYTES: u64 = 16 << 20;
-const EVENTS_CACHE_BYTES: u64 = 2 << 20;
-const OPEN_FILES_MAX: usize = 128;
 /// Small, since a merge of keys that rise with time also rewrites the table before them.
-const TABLE_BYTES: u64 = 4 << 20;
+pub(super) const TABLE_BYTES: u64 = 4 << 20;
 /// A lookup may have to ask every run.
 const RUNS_MAX: usize = 24;
 /// With this many, compaction is falling behind, and takes no more rests.
@@ -44,8 +46,22 @@ const RUNS_PRESSED: usize = 16;
 /// Nothing is ever read as of an earlier time.
 const NOW: SeqNo = SeqNo::MAX;
 
+/// What the two trees of an archive have in common.
+#[derive(Clone)]
+pub(super) struct Resources {
+    pub pool: Arc<Pool>,
+    pub open_files: Arc<DescriptorTable>,
+    pub is_stopped: Arc<AtomicBool>,
+}
+
 pub(super) struct Lsm {
-    tree: AnyTree,
+    dir: PathBuf,
+    filter: FilterPolicyEntry,
+    open_files: Arc<DescriptorTable>,
+    /// Unset while it is not on disk.
+    tree: OnceLock<AnyTree>,
+    /// Whether the names of the folders that lead to it are known to be durable.
+    is_named: AtomicBool,
     tables: Tables,
     strategy: Arc<Leveled>,
     /// Runs of tables that do not overlap, newest first.
@@ -55,47 +71,71 @@ pub(super) struct Lsm {
 }
 
 impl Lsm {
-    pub fn open(dir: &Path, usage: Usage, tempo: Tempo) -> Result<Self> {
+    pub fn open(dir: &Path, usage: Usage, resources: Resources) -> Result<Self> {
         manifest::check(dir)?;
-        let (cache_bytes, filter, merged_at_once) = match usage {
-            Usage::Events => (EVENTS_CACHE_BYTES, FilterPolicyEntry::None, 2),
+        let (filter, merged_at_once) = match usage {
+            Usage::Events => (FilterPolicyEntry::None, 2),
             Usage::Index => {
                 let filter = FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(10.0));
                 // Replicas that share a machine must not all compact in the same seconds.
-                (INDEX_CACHE_BYTES, filter, 6 + (RandomState::new().hash_one(dir) % 5) as u8)
+                (filter, 6 + (RandomState::new().hash_one(dir) % 5) as u8)
             }
         };
+        let Resources { pool, open_files, is_stopped } = resources;
         let (next_id, is_pressed) = Default::default();
-        let tables = Tables { dir: dir.join("tables"), next_id, tempo, is_pressed };
-        let clock = SequenceNumberCounter::default();
-        // Whole filters and block indexes would either grow in memory or be read again for each key.
-        let tree = Config::new(dir, clock.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(cache_bytes)))
-            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(OPEN_FILES_MAX))))
-            .filter_policy(FilterPolicy::all(filter))
-            .filter_block_partitioning_policy(PinningPolicy::all(true))
-            .index_block_partitioning_policy(PinningPolicy::all(true))
-            .with_compaction_filter_factory(Some(Arc::new(tables.clone())))
-            .open()?;
-        let AnyTree::Standard(standard) = &tree else { unreachable!("no values are kept apart") };
-        tables.next_id.get_or_init(|| standard.table_id_counter.clone());
-        clock.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
+        let tables = Tables { dir: dir.join("tables"), next_id, pool, is_stopped, is_pressed };
         let strategy = Leveled::default()
             .with_l0_threshold(merged_at_once)
             .with_table_target_size(TABLE_BYTES);
-        let (runs, publishing) = Default::default();
-        let lsm = Self { tree, tables, strategy: Arc::new(strategy), runs, publishing };
-        lsm.publish();
+        let (tree, is_named, runs, publishing) = Default::default();
+        let (dir, strategy) = (dir.to_owned(), Arc::new(strategy));
+        let lsm =
+            Self { dir, filter, open_files, tree, is_named, tables, strategy, runs, publishing };
+        if lsm.dir.join(manifest::CURRENT).try_exists()? {
+            lsm.publish(lsm.engine()?);
+        }
         Ok(lsm)
+    }
+
+    /// The engine's tree, which is opened or made by the first call.
+    fn engine(&self) -> Result<&AnyTree> {
+        if let Some(tree) = self.tree.get() {
+            return Ok(tree);
+        }
+        let clock = SequenceNumberCounter::default();
+        // Whole filters and block indexes would either grow in memory or be read again for each key.
+        let tree = Config::new(&self.dir, clock.clone(), SequenceNumberCounter::default())
+            .use_cache(self.tables.pool.cache.clone())
+            .use_descriptor_table(Some(self.open_files.clone()))
+            .filter_policy(FilterPolicy::all(self.filter))
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true))
+            .with_compaction_filter_factory(Some(Arc::new(self.tables.clone())))
+            .open()?;
+        let AnyTree::Standard(standard) = &tree else { unreachable!("no values are kept apart") };
+        self.tables.next_id.get_or_init(|| standard.table_id_counter.clone());
+        clock.set(tree.get_highest_persisted_seqno().map_or(1, |highest| highest + 1));
+        Ok(self.tree.get_or_init(|| tree))
+    }
+
+    /// Syncs the archive's folder and the one above it, before the first table since opening. A
+    /// process that was killed may have made the tree and not got this far.
+    fn sync_names(&self) -> io::Result<()> {
+        if !self.is_named.swap(true, Relaxed) {
+            for dir in std::path::absolute(&self.dir)?.ancestors().skip(1).take(2) {
+                fs::File::open(dir)?.sync_all()?;
+            }
+        }
+        Ok(())
     }
 
     fn runs(&self) -> RwLockReadGuard<'_, Vec<Vec<Table>>> {
         self.runs.read().expect("no holder panics")
     }
 
-    fn publish(&self) {
+    fn publish(&self, tree: &AnyTree) {
         let _turn = self.publishing.lock().expect("no holder panics");
-        let version = self.tree.current_version();
+        let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
         let runs: Vec<_> = runs.collect();
         self.tables.is_pressed.store(runs.len() >= RUNS_PRESSED, Relaxed);
@@ -121,28 +161,31 @@ impl Tree for Lsm {
     }
 
     fn last_key(&self, prefix: &[u8]) -> Result<Option<Vec<u8>>> {
-        let last = self.tree.prefix(prefix, NOW, None).next_back();
+        let last = self.tree.get().and_then(|tree| tree.prefix(prefix, NOW, None).next_back());
         Ok(last.map(Guard::key).transpose()?.map(|key| key.to_vec()))
     }
 
     fn ingest(&self, fill: &mut dyn FnMut(Sink) -> Result<()>) -> Result<()> {
-        let mut ingestion = self.tree.ingestion()?;
+        let tree = self.engine()?;
+        self.sync_names()?;
+        let mut ingestion = tree.ingestion()?;
         let mut gulps = self.tables.gulps(1);
         fill(&mut |key, value| {
             gulps.take(key.len() + value.len())?;
             Ok(ingestion.write(key, value)?)
         })?;
         ingestion.finish()?;
-        self.publish();
+        self.publish(tree);
         Ok(())
     }
 
     fn tidy(&self) -> Result<bool> {
-        let before = self.tree.current_version().id();
-        self.tree.compact(self.strategy.clone(), NOW)?;
-        let changed = self.tree.current_version().id() != before;
+        let Some(tree) = self.tree.get() else { return Ok(false) };
+        let before = tree.current_version().id();
+        tree.compact(self.strategy.clone(), NOW)?;
+        let changed = tree.current_version().id() != before;
         if changed {
-            self.publish();
+            self.publish(tree);
         }
         Ok(changed)
     }
@@ -150,10 +193,18 @@ impl Tree for Lsm {
     fn drop_below(&self, key: &[u8]) -> Result<()> {
         if self.runs().iter().flatten().any(|table| &**table.metadata.key_range.max() < key) {
             // The engine unlinks them with its next compaction.
-            self.tree.drop_range(..key)?;
-            self.publish();
+            let tree = self.engine()?;
+            tree.drop_range(..key)?;
+            self.publish(tree);
         }
         Ok(())
+    }
+
+    fn close_files(&self) {
+        let Some(AnyTree::Standard(tree)) = self.tree.get() else { return };
+        for table in self.runs().iter().flatten() {
+            self.open_files.remove_for_table(&(tree.id, table.id()).into());
+        }
     }
 
     fn is_cluttered(&self) -> bool {

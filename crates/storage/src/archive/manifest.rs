@@ -16,12 +16,14 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::lsm::classify;
 use crate::error::Result;
 
+/// The file that names a tree's manifest.
+pub(super) const CURRENT: &str = "current";
 /// A table ends with the checksum of its contents list (16 bytes), its offset (8) and length (8).
 const TRAILER_BYTES: u64 = 32;
 const CONTENTS_BYTES_MAX: u64 = 4 << 10;
 
 pub(super) fn check(dir: &Path) -> Result<()> {
-    match fs::read(dir.join("current")) {
+    match fs::read(dir.join(CURRENT)) {
         Ok(current) => check_current(dir, &current).map_err(classify),
         // A tree gets this file before its first table.
         Err(error) if error.kind() == ErrorKind::NotFound => {

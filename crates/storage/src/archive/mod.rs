@@ -1,7 +1,7 @@
 //! A shard's events on disk, and the index from IDs to them.
 //!
 //! Appending touches memory only: the newest events are a [`Batch`](batch::Batch) with a hash
-//! index. A background thread sorts each full batch and adds it to the [`Store`] in one piece.
+//! index. A thread of the server's [`ArchivePool`] sorts each full batch and adds it to the store in one piece.
 //! There is no journal, since the log can replay whatever a crash takes, as long as no snapshot
 //! gets ahead of the store: that is what [`ArchiveHandle::make_durable`] is for.
 //!
@@ -9,36 +9,40 @@
 //! in the store second misses nothing.
 
 mod batch;
+mod budget;
 mod filter;
 mod gulps;
+mod jobs;
 mod key;
 mod lsm;
 mod manifest;
+mod pool;
 mod recent;
+mod scrub;
+mod shared;
 mod store;
+#[cfg(test)]
+mod tests;
 mod tree;
-mod workers;
 
-use std::{path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use key::IndexKey;
+pub(crate) use pool::ArchivePool;
 use recent::Lookup;
-use store::Store;
+use shared::Shared;
 use tollgate_ledger::{Archive, Event, Horizon, Mark, TransferId};
-pub use workers::EXIT_ARCHIVE_FAILED;
-use workers::{Shared, Workers};
 
 use crate::{Folder, error::Result};
 
-/// With this many batches waiting for the disk, new work should be turned away.
-const UNWRITTEN_BEHIND: usize = 4;
-/// With this many, appending waits.
-const UNWRITTEN_MAX: usize = 6;
-
 /// The archive of a data folder.
 ///
-/// If it meets damage or the disk fails, it ends the process with [`EXIT_ARCHIVE_FAILED`] rather
-/// than give a wrong answer. After damage, the next start rebuilds the folder from peers.
+/// If it meets damage or the disk fails, it stops writing and says why in [`Archive::failure`]. A
+/// call that cannot give the right answer unwinds, with that reason as a `String`. After damage,
+/// the next opening rebuilds the folder from peers.
+///
+/// The archive closes when it and all its handles have been dropped. That waits for nothing as
+/// long as its [`Store`](crate::Store) lives on, and opening the replica again waits instead.
 pub struct DiskArchive {
     last: u64,
     handle: ArchiveHandle,
@@ -48,44 +52,62 @@ pub struct DiskArchive {
 #[derive(Clone)]
 pub struct ArchiveHandle {
     shared: Arc<Shared>,
-    _workers: Arc<Workers>,
+    _closer: Arc<Closer>,
+}
+
+/// Closes the archive when dropped. What it had not written, the log still has.
+struct Closer {
+    shared: Option<Arc<Shared>>,
+    _pool: ArchivePool,
+}
+
+impl Drop for Closer {
+    fn drop(&mut self) {
+        self.shared.take().expect("it is dropped once").close();
+    }
 }
 
 impl DiskArchive {
-    pub(crate) fn open(dir: &Path, folder: Folder) -> Result<Self> {
-        let is_new = !dir.try_exists()?;
-        let (store, writer) = Store::open(dir)?;
-        // The name of an older one was synced when the folder was opened.
-        if is_new {
-            folder.0.sync_names()?;
-        }
-        let last = writer.last();
-        let shared = Arc::new(Shared::new(store, &writer, folder)?);
-        let workers = Arc::new(Workers::start(&shared, writer)?);
-        Ok(Self { last, handle: ArchiveHandle { shared, _workers: workers } })
+    pub(crate) fn open(pool: &ArchivePool, dir: &Path, folder: Folder) -> Result<Self> {
+        let shared = Shared::open(pool.join(dir)?, folder)?;
+        let last = shared.recent().last();
+        let closer = Closer { shared: Some(shared.clone()), _pool: pool.clone() };
+        Ok(Self { last, handle: ArchiveHandle { shared, _closer: Arc::new(closer) } })
     }
 
     /// A handle for other threads.
     pub fn handle(&self) -> ArchiveHandle {
         self.handle.clone()
     }
+
+    /// Has `wake` called, from any thread, when the archive fails and when it is no longer full.
+    pub fn set_waker(&mut self, wake: impl Fn() + Send + Sync + 'static) {
+        assert!(self.handle.shared.waker.set(Box::new(wake)).is_ok(), "it has a waker already");
+    }
 }
 
 impl ArchiveHandle {
     /// Returns once the events through number `through`, all of them appended, are on disk.
-    pub fn make_durable(&self, through: u64) {
-        let mut recent = self.shared.recent();
+    ///
+    /// An error means that the archive has failed, so trying again is of no use. If the cause was
+    /// damage, the folder has been marked by then.
+    pub fn make_durable(&self, through: u64) -> io::Result<()> {
+        let mut recent = self.shared.lock();
         assert!(through <= recent.last(), "event {through} is not in the archive");
         if recent.is_unsealed(through) {
-            recent.seal();
-            self.shared.notify();
+            self.shared.seal(&mut recent);
         }
-        drop(self.shared.wait_while(recent, |recent| recent.durable() < through));
+        self.shared.wait_until(recent, |recent| recent.durable() >= through)
+    }
+
+    /// Returns once the archive is not full. An error means that it has failed.
+    pub fn wait_for_room(&self) -> io::Result<()> {
+        self.shared.wait_until(self.shared.lock(), |_| !self.shared.is_full())
     }
 
     /// Lets go of what is behind the horizon of a durable snapshot. The files follow a little later.
     pub(crate) fn forget(&self, horizon: &Horizon) {
-        let floor = &mut self.shared.recent().floor;
+        let floor = &mut self.shared.lock().floor;
         floor.dropped = floor.dropped.max(horizon.forgotten());
         floor.keys_before_ms = floor.keys_before_ms.max(horizon.unindexed_before_ms());
     }
@@ -101,18 +123,17 @@ impl Archive for DiskArchive {
         let mut recent = shared.recent();
         self.last += 1;
         if recent.push(&event) {
-            recent.seal();
-            shared.store.tempo.note_full(recent.unwritten());
-            shared.notify();
-            drop(shared.wait_while(recent, |recent| recent.unwritten() >= UNWRITTEN_MAX));
+            shared.member.pool.tempo.note_full(recent.unwritten() + 1);
+            shared.seal(&mut recent);
+            drop(recent);
+            shared.or_unwind(self.handle.wait_for_room().map_err(Into::into));
         }
     }
 
     fn skip_to(&mut self, first: u64) {
         assert!(first > self.last, "an archive never goes back");
         self.last = first - 1;
-        self.handle.shared.recent().skip_to(first);
-        self.handle.shared.notify();
+        self.handle.shared.skip_to(first);
     }
 
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
@@ -122,7 +143,9 @@ impl Archive for DiskArchive {
             Lookup::Found(number) => Some(number),
             Lookup::Absent => None,
             // After a crash the index may be ahead of the events.
-            Lookup::Unknown => shared.or_die(shared.store.find(&key)).filter(|&it| it <= self.last),
+            Lookup::Unknown => {
+                shared.or_unwind(shared.store.find(&key)).filter(|&it| it <= self.last)
+            }
         };
         number.filter(|&number| number > shared.recent().floor.dropped)
     }
@@ -143,7 +166,7 @@ impl Archive for DiskArchive {
                 let read = shared.store.read(wanted, &mut events);
                 // Its file may have gone since the last look.
                 if read.is_ok() || !is_dropped() {
-                    shared.or_die(read);
+                    shared.or_unwind(read);
                 }
             }
         }
@@ -151,6 +174,10 @@ impl Archive for DiskArchive {
     }
 
     fn is_behind(&self) -> bool {
-        self.handle.shared.recent().unwritten() >= UNWRITTEN_BEHIND
+        self.handle.shared.is_behind()
+    }
+
+    fn failure(&self) -> Option<String> {
+        self.handle.shared.failure().cloned()
     }
 }

@@ -1,5 +1,6 @@
 //! The batches in memory: one that takes events, those that wait for the disk, and the one last
-//! written, since the newest events are the most read.
+//! written, since the newest events are the most read. That last is kept only within the archive's
+//! own share of memory.
 
 use std::{
     collections::VecDeque,
@@ -12,6 +13,7 @@ use tollgate_ledger::{Event, Places, TransferId, fetch};
 
 use super::{
     batch::Batch,
+    budget::Share,
     filter::Filter,
     key::{self, IndexKey},
     store::Floor,
@@ -29,8 +31,8 @@ pub(super) struct Recent {
     /// What is no longer needed, and as much of that as the disk says too.
     pub floor: Floor,
     pub durable_floor: Floor,
-    /// The archive is being dropped.
-    pub closing: bool,
+    /// Whether the folder has yet to be marked for damage that was found.
+    pub is_marking: bool,
 }
 
 /// What memory alone can tell about a key.
@@ -41,8 +43,8 @@ pub(super) enum Lookup {
 }
 
 impl Recent {
-    pub fn new(last: u64, floor: Floor, filter: Filter) -> Self {
-        let open = Batch::new(last + 1);
+    pub fn new(last: u64, floor: Floor, filter: Filter, share: Share) -> Self {
+        let open = Batch::new(last + 1, share.batch_events);
         Self {
             open,
             unwritten: VecDeque::new(),
@@ -51,7 +53,7 @@ impl Recent {
             filter,
             floor,
             durable_floor: floor,
-            closing: false,
+            is_marking: false,
         }
     }
 
@@ -68,6 +70,17 @@ impl Recent {
         self.unwritten.len()
     }
 
+    /// How many batches it cannot do without.
+    pub fn needed(&self) -> usize {
+        1 + self.unwritten.len()
+    }
+
+    /// How many batches have memory.
+    #[cfg(test)]
+    pub fn allocated(&self) -> usize {
+        self.batches().chain(&self.retired).filter(|batch| batch.home(0).is_some()).count()
+    }
+
     pub fn is_unsealed(&self, number: u64) -> bool {
         self.open.numbers().contains(&number)
     }
@@ -79,18 +92,23 @@ impl Recent {
     }
 
     /// Queues the open batch for the disk.
-    pub fn seal(&mut self) {
-        let first = self.last() + 1;
-        let next = self.retired.take().map_or_else(|| Batch::new(first), |it| it.recycle(first));
+    pub fn seal(&mut self, share: Share) {
+        let (first, capacity) = (self.last() + 1, share.batch_events);
+        let is_tight = self.needed() + 1 >= share.batches;
+        let written = self.written.take_if(|_| is_tight).and_then(Arc::into_inner);
+        let next = match self.retired.take().or(written) {
+            Some(used) => used.recycle(first, capacity),
+            None => Batch::new(first, capacity),
+        };
         self.unwritten.push_back(Arc::new(mem::replace(&mut self.open, next)));
     }
 
     /// Gives up all events before number `first`, which is the next.
-    pub fn skip_to(&mut self, first: u64) {
+    pub fn skip_to(&mut self, first: u64, share: Share) {
         if !self.open.numbers().is_empty() {
-            self.seal();
+            self.seal(share);
         }
-        self.open = Batch::new(first);
+        self.open = Batch::new(first, share.batch_events);
         self.floor.dropped = first - 1;
     }
 
@@ -100,12 +118,22 @@ impl Recent {
 
     /// Notes that the oldest `count` unwritten batches are on disk, and in `filter`. Returns what
     /// this makes needless, so that the caller can free it outside the lock.
-    pub fn note_written(&mut self, count: usize, filter: Filter) -> (Vec<Batch>, Filter) {
+    pub fn note_written(
+        &mut self,
+        count: usize,
+        filter: Filter,
+        share: Share,
+    ) -> (Vec<Batch>, Filter) {
         let mut needless = Vec::new();
         for batch in self.unwritten.drain(..count) {
             needless.extend(self.written.replace(batch).and_then(Arc::into_inner));
         }
-        self.retired = self.retired.take().or_else(|| needless.pop());
+        needless.extend(self.retired.take());
+        match share.batches.saturating_sub(self.needed()) {
+            0 => needless.extend(self.written.take().and_then(Arc::into_inner)),
+            1 => {}
+            _ => self.retired = needless.pop(),
+        }
         (needless, mem::replace(&mut self.filter, filter))
     }
 
@@ -123,9 +151,9 @@ impl Recent {
             let hash = key::hash(id);
             // A key with a date is nearly always above all that have left the open batch.
             if id.key.date_ms() > 0 {
-                slots.push(self.open.home(hash));
+                slots.extend(self.open.home(hash));
             } else {
-                slots.extend(self.batches().map(|batch| batch.home(hash)));
+                slots.extend(self.batches().filter_map(|batch| batch.home(hash)));
                 words.extend(self.filter.words(hash));
             }
         }

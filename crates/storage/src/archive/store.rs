@@ -15,9 +15,8 @@ use tollgate_ledger::Event;
 
 use super::{
     batch::Batch,
-    gulps::Tempo,
     key::{self, HighWater, IndexKey, KINDS},
-    lsm::Lsm,
+    lsm::{Lsm, Resources},
     tree::{Sink, Tree, Usage},
 };
 use crate::{
@@ -31,7 +30,6 @@ pub(super) const BLOCK_EVENTS: u64 = 64;
 pub(super) struct Store {
     events: Box<dyn Tree>,
     index: Box<dyn Tree>,
-    pub tempo: Tempo,
 }
 
 /// What the store need no longer hold.
@@ -54,12 +52,10 @@ pub(super) struct Writer {
 }
 
 impl Store {
-    pub fn open(dir: &Path) -> Result<(Self, Writer)> {
-        let tempo = Tempo::new();
-        let events = Box::new(Lsm::open(&dir.join("events"), Usage::Events, tempo.clone())?);
-        let index = Box::new(Lsm::open(&dir.join("index"), Usage::Index, tempo.clone())?);
-        std::fs::File::open(dir)?.sync_all()?;
-        let store = Self { events, index, tempo };
+    pub fn open(dir: &Path, resources: Resources) -> Result<(Self, Writer)> {
+        let events = Box::new(Lsm::open(&dir.join("events"), Usage::Events, resources.clone())?);
+        let index = Box::new(Lsm::open(&dir.join("index"), Usage::Index, resources)?);
+        let store = Self { events, index };
         let writer = store.resume()?;
         store.check_anchor(&writer)?;
         Ok((store, writer))

@@ -30,6 +30,9 @@ pub(super) trait Tree: Send + Sync {
     /// Deletes the files that hold nothing but keys below `key`.
     fn drop_below(&self, key: &[u8]) -> Result<()>;
 
+    /// Closes its files, until they are next read.
+    fn close_files(&self);
+
     /// Whether ingesting should wait for compaction.
     fn is_cluttered(&self) -> bool;
 

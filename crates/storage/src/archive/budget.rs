@@ -1,0 +1,75 @@
+//! How a pool's memory and open files are divided among its archives.
+
+use std::time::Duration;
+
+use super::batch;
+
+/// An archive can make use of no more: 18 MiB of cache, 8 of filter, and nine full batches.
+pub(super) const SHARE_BYTES_MAX: u64 = 96 << 20;
+const FILTER_BYTES_MAX: u64 = 8 << 20;
+/// One batch takes events while the other is written.
+const BATCHES_MIN: usize = 2;
+
+const POOL_FILES: usize = 4_096;
+/// The engine rounds anything less up to this.
+const FILES_MIN: usize = 16;
+const FILES_MAX: usize = 256;
+
+/// Opening verifies files, the newest first, until it has done this much for this long.
+const OPENING_BYTES: u64 = 32 << 20;
+const OPENING_TIME: Duration = Duration::from_millis(300);
+
+/// The part of so much memory that goes to the block cache, which all archives use alike.
+pub(super) fn cache_bytes(memory_bytes: u64) -> u64 {
+    memory_bytes / 16 * 3
+}
+
+/// What each archive of a pool is sure to get.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Share {
+    pub filter_bytes: usize,
+    /// The most events in one batch.
+    pub batch_events: usize,
+    pub batches: usize,
+    /// How many batches are left over in the whole pool, for any archive to borrow.
+    pub spare_batches: usize,
+    pub open_files: usize,
+}
+
+impl Share {
+    pub fn new(memory_bytes: u64, archives: usize) -> Self {
+        let bytes = (memory_bytes / archives as u64).min(SHARE_BYTES_MAX);
+        let (cache_bytes, filter_bytes) = (cache_bytes(bytes), (bytes / 4).min(FILTER_BYTES_MAX));
+        let events = (bytes - cache_bytes - filter_bytes) as usize / batch::MEMORY_PER_EVENT;
+        // Every batch costs a score of syncs and leaves a file for good, so batches are as large
+        // as they can be while a fifth of their memory stays spare.
+        let batch_events =
+            (events * 4 / 5 / BATCHES_MIN).clamp(batch::EVENTS_MIN, batch::EVENTS_MAX);
+        let batches = (events / batch_events).max(BATCHES_MIN);
+        Self {
+            filter_bytes: filter_bytes as usize,
+            batch_events,
+            batches,
+            spare_batches: (archives * events / batch_events).saturating_sub(archives * batches),
+            open_files: (POOL_FILES / archives).clamp(FILES_MIN, FILES_MAX),
+        }
+    }
+}
+
+/// How much has been verified on opening, by one archive or by a whole pool.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Verified {
+    pub bytes: u64,
+    pub time: Duration,
+}
+
+impl Verified {
+    pub fn add(&mut self, more: Self) {
+        (self.bytes, self.time) = (self.bytes + more.bytes, self.time + more.time);
+    }
+
+    /// Whether this is enough for one of `parts` that divide the allowance evenly.
+    pub fn is_enough(&self, parts: usize) -> bool {
+        self.bytes >= OPENING_BYTES / parts as u64 && self.time >= OPENING_TIME / parts as u32
+    }
+}

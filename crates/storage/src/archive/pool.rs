@@ -1,0 +1,251 @@
+//! What the archives of one server share: threads, a block cache, and a budget of memory and disk.
+//!
+//! No code of an archive runs under any lock here, so no archive's failure can poison one.
+
+use std::{
+    collections::HashMap,
+    io,
+    path::{Path, PathBuf},
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use lsm_tree::Cache;
+
+use super::{
+    budget::{SHARE_BYTES_MAX, Share, Verified, cache_bytes},
+    gulps::Tempo,
+    jobs::{Job, JobQueue, Kind},
+};
+use crate::{Error, error::Result};
+
+/// Each of the two queues has a thread for each archive, up to this many.
+const THREADS_MAX: usize = 4;
+/// Files are verified at this rate for each archive, up to the second for the whole pool.
+const SCRUB_BYTES_PER_S: usize = 4 << 20;
+const POOL_SCRUB_BYTES_PER_S: usize = 16 << 20;
+/// How long opening a folder waits for the jobs of the archive that last had it.
+const CLOSING_MAX: Duration = Duration::from_secs(10);
+
+/// The threads, cache and memory of all the archives in one server. Clones are the same pool.
+///
+/// Every archive keeps its pool alive. Dropping the last of them all waits for the threads.
+#[derive(Clone)]
+pub struct ArchivePool {
+    pub(super) shared: Arc<Pool>,
+    threads: Arc<Threads>,
+}
+
+pub(super) struct Pool {
+    memory_bytes: u64,
+    replicas: usize,
+    pub cache: Arc<Cache>,
+    pub tempo: Tempo,
+    /// Apart, so that a batch never waits for a thread behind a long compaction.
+    writes: JobQueue,
+    upkeep: JobQueue,
+    state: Mutex<State>,
+    /// Signalled when an archive has left.
+    left: Condvar,
+}
+
+struct State {
+    members: HashMap<PathBuf, Entry>,
+    next_id: u64,
+    verified: Verified,
+    /// When the scrubbing that has been booked so far is paid for.
+    scrub_free_at: Instant,
+}
+
+#[derive(Default)]
+struct Entry {
+    /// Batches beyond its share.
+    borrowed: usize,
+    is_closing: bool,
+}
+
+impl ArchivePool {
+    /// The most memory that one archive can make use of.
+    pub const BYTES_PER_ARCHIVE_MAX: u64 = SHARE_BYTES_MAX;
+
+    /// A pool that divides `memory_bytes` among the archives of so many `replicas`. If more are
+    /// opened, all shares shrink.
+    pub fn new(memory_bytes: u64, replicas: usize) -> Self {
+        let replicas = replicas.max(1);
+        let (members, next_id, verified) = Default::default();
+        let shared = Arc::new(Pool {
+            memory_bytes,
+            replicas,
+            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes(memory_bytes))),
+            tempo: Tempo::new(),
+            writes: JobQueue::default(),
+            upkeep: JobQueue::default(),
+            state: Mutex::new(State { members, next_id, verified, scrub_free_at: Instant::now() }),
+            left: Condvar::new(),
+        });
+        let threads = Arc::new(Threads { pool: shared.clone(), handles: Mutex::default() });
+        Self { shared, threads }
+    }
+
+    /// A pool for one archive, with all that it can use.
+    pub fn for_one() -> Self {
+        Self::new(SHARE_BYTES_MAX, 1)
+    }
+
+    /// Waits until no archive under `dir` that has been dropped still has a job running. Until then
+    /// its folder stays in use, and its files must be left alone.
+    pub(crate) fn wait_until_closed(&self, dir: &Path) -> Result<()> {
+        let is_closing = |state: &mut State| {
+            state.members.iter().any(|(path, entry)| entry.is_closing && path.starts_with(dir))
+        };
+        let waited =
+            self.shared.left.wait_timeout_while(self.shared.lock(), CLOSING_MAX, is_closing);
+        if waited.expect("no holder panics").1.timed_out() {
+            return Err(io::Error::other("the archive's last write has not ended").into());
+        }
+        Ok(())
+    }
+
+    #[cfg(test)]
+    pub(super) fn thread_count(&self) -> usize {
+        self.threads.handles.lock().unwrap().len()
+    }
+
+    /// Admits the archive in `dir`.
+    pub(super) fn join(&self, dir: &Path) -> Result<Member> {
+        self.wait_until_closed(dir)?;
+        let mut state = self.shared.lock();
+        if state.members.contains_key(dir) {
+            return Err(Error::InUse);
+        }
+        state.members.insert(dir.into(), Entry::default());
+        state.next_id += 1;
+        let (id, count) = (state.next_id, state.members.len());
+        drop(state);
+        let member = Member { pool: self.shared.clone(), id, dir: dir.into() };
+        self.threads.grow_to(count.min(THREADS_MAX))?;
+        Ok(member)
+    }
+}
+
+impl Pool {
+    pub fn submit(
+        &self,
+        archive: u64,
+        kind: Kind,
+        due: Instant,
+        run: impl FnOnce() + Send + 'static,
+    ) {
+        let queue = match kind {
+            Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
+            Kind::Compact | Kind::Scrub => &self.upkeep,
+        };
+        queue.submit(Job { archive, kind, due, run: Box::new(run) });
+    }
+
+    /// Whether any job is waiting for a thread, so that those which have one should not rest.
+    pub fn has_backlog(&self) -> bool {
+        self.writes.has_backlog() || self.upkeep.has_backlog()
+    }
+
+    pub fn share(&self) -> Share {
+        Share::new(self.memory_bytes, self.archives(&self.lock()))
+    }
+
+    /// Whether an archive that is being opened, and has verified `own`, may verify more.
+    pub fn may_verify(&self, own: Verified) -> bool {
+        let state = self.lock();
+        !own.is_enough(self.archives(&state)) && !state.verified.is_enough(1)
+    }
+
+    pub fn note_verified(&self, more: Verified) {
+        self.lock().verified.add(more);
+    }
+
+    /// Books so many bytes of scrubbing behind all others, and says when they will be paid for.
+    pub fn book_scrub(&self, bytes: u64) -> Instant {
+        let mut state = self.lock();
+        let rate = (SCRUB_BYTES_PER_S * self.archives(&state)).min(POOL_SCRUB_BYTES_PER_S);
+        let time = Duration::from_secs_f64(bytes as f64 / rate as f64);
+        state.scrub_free_at = state.scrub_free_at.max(Instant::now()) + time;
+        state.scrub_free_at
+    }
+
+    fn archives(&self, state: &State) -> usize {
+        self.replicas.max(state.members.len())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
+    }
+}
+
+/// One archive's place in a pool. Dropping it returns what was borrowed.
+pub(super) struct Member {
+    pub pool: Arc<Pool>,
+    pub id: u64,
+    dir: PathBuf,
+}
+
+impl Member {
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Borrows or returns spare batches so as to hold `batches` in all. Says whether it may.
+    pub fn hold(&self, batches: usize) -> bool {
+        let mut state = self.pool.lock();
+        let share = Share::new(self.pool.memory_bytes, self.pool.archives(&state));
+        let all: usize = state.members.values().map(|entry| entry.borrowed).sum();
+        let entry = state.members.get_mut(&self.dir).expect("it has joined");
+        let available = entry.borrowed + share.spare_batches.saturating_sub(all);
+        let wanted = batches.saturating_sub(share.batches);
+        entry.borrowed = wanted.min(available);
+        wanted <= available
+    }
+
+    pub fn note_closing(&self) {
+        self.pool.lock().members.get_mut(&self.dir).expect("it has joined").is_closing = true;
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        self.pool.lock().members.remove(&self.dir);
+        self.pool.left.notify_all();
+    }
+}
+
+/// Stops the threads when dropped. No job holds this, so a thread never waits for itself.
+struct Threads {
+    pool: Arc<Pool>,
+    /// By turns one that writes and one for upkeep.
+    handles: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Threads {
+    fn grow_to(&self, pairs: usize) -> io::Result<()> {
+        let mut handles = self.handles.lock().expect("no holder panics");
+        while handles.len() < 2 * pairs {
+            let (pool, writes) = (self.pool.clone(), handles.len().is_multiple_of(2));
+            let name = if writes { "archive-write" } else { "archive-upkeep" };
+            handles.push(thread::Builder::new().name(name.into()).spawn(move || {
+                crate::give_way();
+                if writes { pool.writes.serve() } else { pool.upkeep.serve() }
+            })?);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.pool.writes.close();
+        self.pool.upkeep.close();
+        let handles = self.handles.get_mut().expect("no holder panics");
+        handles.drain(..).for_each(|thread| drop(thread.join()));
+        // The last job of upkeep may have asked for a folder to be marked.
+        self.pool.writes.serve();
+    }
+}

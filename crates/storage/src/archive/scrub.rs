@@ -1,0 +1,59 @@
+//! A walk that verifies every file of an archive, the newest first, again and again.
+
+use std::time::{Duration, Instant};
+
+use super::{budget::Verified, lsm::TABLE_BYTES, pool::Pool, store::Store};
+use crate::error::Result;
+
+/// Between the end of one pass over the files and the start of the next.
+const PAUSE: Duration = Duration::from_secs(3_600);
+
+pub(super) struct Scrub {
+    /// For each tree, the number of the file last verified.
+    below: [u64; 2],
+    /// When to take the next step.
+    pub due: Instant,
+}
+
+impl Scrub {
+    /// Verifies as much as the pool allows an archive that is being opened.
+    pub fn start(store: &Store, pool: &Pool) -> Result<Self> {
+        let mut scrub = Self { below: [u64::MAX; 2], due: Instant::now() };
+        let mut own = Verified::default();
+        while pool.may_verify(own) {
+            let began = Instant::now();
+            let more = Verified { bytes: scrub.verify_next(store)?, time: began.elapsed() };
+            if more.bytes == 0 {
+                return Ok(scrub);
+            }
+            own.add(more);
+            pool.note_verified(more);
+        }
+        // A usual step is booked, so that the archives of a pool do not all begin at once.
+        scrub.due = pool.book_scrub(2 * TABLE_BYTES);
+        Ok(scrub)
+    }
+
+    pub fn step(&mut self, store: &Store, pool: &Pool) -> Result<()> {
+        if let bytes @ 1.. = self.verify_next(store)? {
+            self.due = pool.book_scrub(bytes);
+        }
+        Ok(())
+    }
+
+    /// Verifies the next file of each tree, and gives their size. At the end of a pass that is 0,
+    /// and the next pass is due after a pause.
+    fn verify_next(&mut self, store: &Store) -> Result<u64> {
+        let mut total = 0;
+        for (tree, below) in store.trees().into_iter().zip(&mut self.below) {
+            let (number, bytes) = tree.verify(*below)?.unwrap_or_default();
+            (*below, total) = (number, total + bytes);
+        }
+        if total == 0 {
+            // At random in the last tenth, for archives whose passes end together.
+            let pause = PAUSE.mul_f64(rand::random_range(0.9..1.0));
+            (self.below, self.due) = ([u64::MAX; 2], Instant::now() + pause);
+        }
+        Ok(total)
+    }
+}

@@ -1,0 +1,264 @@
+//! What an archive shares with its background jobs, the jobs themselves, and its failure.
+//!
+//! A sealed batch starts a job that writes, and that starts one that drops and compacts. Apart from
+//! the slow verifying of files, an archive to which nothing is appended has no job at all.
+
+use std::{
+    io,
+    panic::{self, AssertUnwindSafe},
+    sync::{
+        Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use lsm_tree::DescriptorTable;
+
+use super::{
+    filter::Filter,
+    jobs::Kind,
+    lsm::Resources,
+    pool::Member,
+    recent::Recent,
+    scrub::Scrub,
+    store::{Store, Writer},
+};
+use crate::{Error, Folder, error::Result};
+
+/// With this many batches waiting for the disk, new work should be turned away.
+const UNWRITTEN_BEHIND: usize = 4;
+/// With this many the archive is full, whatever its pool could lend.
+const UNWRITTEN_MAX: usize = 6;
+const PANICKED: &str = "it broke an invariant";
+
+pub(super) struct Shared {
+    pub store: Store,
+    recent: Mutex<Recent>,
+    /// Signalled when batches are written, and on failure.
+    changed: Condvar,
+    writer: Mutex<Writer>,
+    /// Changes only under the lock on `recent`.
+    is_full: AtomicBool,
+    /// Set on failure and on closing. No job starts after that.
+    is_stopped: Arc<AtomicBool>,
+    failure: OnceLock<String>,
+    pub waker: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    folder: Folder,
+    /// Dropped last, since it tells the pool that the folder is free.
+    pub member: Member,
+}
+
+impl Shared {
+    pub fn open(member: Member, folder: Folder) -> Result<Arc<Self>> {
+        let (pool, share) = (member.pool.clone(), member.pool.share());
+        let open_files = Arc::new(DescriptorTable::new(share.open_files));
+        let is_stopped = Arc::<AtomicBool>::default();
+        let resources = Resources { pool, open_files, is_stopped: is_stopped.clone() };
+        let (store, writer) = Store::open(member.dir(), resources)?;
+        let filter = Filter::new(store.high_water()?);
+        let scrub = Scrub::start(&store, &member.pool)?;
+        store.trees().iter().for_each(|tree| tree.close_files());
+        let recent = Mutex::new(Recent::new(writer.last(), writer.floor(), filter, share));
+        let (changed, is_full, failure, waker) = Default::default();
+        let writer = Mutex::new(writer);
+        let shared = Arc::new(Self {
+            store,
+            recent,
+            changed,
+            writer,
+            is_full,
+            is_stopped,
+            failure,
+            waker,
+            folder,
+            member,
+        });
+        shared.spawn(Kind::Compact, Instant::now(), Self::compact);
+        shared.scrub(scrub);
+        Ok(shared)
+    }
+
+    /// Ends its jobs at their next gulp, and leaves the closing of its files to the pool.
+    pub fn close(self: Arc<Self>) {
+        self.is_stopped.store(true, Relaxed);
+        self.member.note_closing();
+        let (pool, id) = (self.member.pool.clone(), self.member.id);
+        pool.submit(id, Kind::Close, Instant::now(), move || drop(self));
+    }
+
+    /// The batches, for a caller that relies on them. It unwinds if a panic left them half changed.
+    pub fn recent(self: &Arc<Self>) -> MutexGuard<'_, Recent> {
+        // The guard in the error must be dropped before failing takes the lock again.
+        self.or_unwind(self.recent.lock().map_err(|_| io::Error::other(PANICKED).into()))
+    }
+
+    /// The same for a caller that must not unwind, and trusts nothing in them after a failure.
+    pub fn lock(&self) -> MutexGuard<'_, Recent> {
+        self.recent.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Waits until `is_done`, or until the archive has failed and any damage has been marked.
+    pub fn wait_until(
+        &self,
+        mut recent: MutexGuard<'_, Recent>,
+        is_done: impl Fn(&Recent) -> bool,
+    ) -> io::Result<()> {
+        // Not `wait_while`, which gives up at once if the lock is poisoned.
+        while self.failure().map_or_else(|| !is_done(&recent), |_| recent.is_marking) {
+            recent = self.changed.wait(recent).unwrap_or_else(PoisonError::into_inner);
+        }
+        self.failure().map_or(Ok(()), |why| Err(io::Error::other(why.clone())))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_full.load(Relaxed)
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_full() || self.lock().unwritten() >= UNWRITTEN_BEHIND
+    }
+
+    pub fn failure(&self) -> Option<&String> {
+        self.failure.get()
+    }
+
+    /// Queues the open batch for the disk.
+    pub fn seal(self: &Arc<Self>, recent: &mut Recent) {
+        recent.seal(self.member.pool.share());
+        self.note_sealed(recent);
+    }
+
+    pub fn skip_to(self: &Arc<Self>, first: u64) {
+        let mut recent = self.recent();
+        recent.skip_to(first, self.member.pool.share());
+        self.note_sealed(&recent);
+    }
+
+    #[inline]
+    pub fn or_unwind<T>(self: &Arc<Self>, result: Result<T>) -> T {
+        result.unwrap_or_else(|error| panic::resume_unwind(Box::new(self.fail(error))))
+    }
+
+    /// Records the archive's first failure, and returns that.
+    #[cold]
+    fn fail(self: &Arc<Self>, error: Error) -> String {
+        let mut recent = self.lock();
+        if let Some(first) = self.failure() {
+            return first.clone();
+        }
+        let why = format!("the archive in {} has failed: {error}", self.member.dir().display());
+        self.failure.get_or_init(|| why.clone());
+        self.is_stopped.store(true, Relaxed);
+        if let Error::Damaged(damage) = error {
+            recent.is_marking = true;
+            // Marking takes two syncs, and this may be the thread of other replicas too.
+            let shared = self.clone();
+            self.member.pool.submit(self.member.id, Kind::MarkDamaged, Instant::now(), move || {
+                shared.mark_damaged(&damage);
+            });
+        }
+        drop(recent);
+        tracing::error!("{why}");
+        self.changed.notify_all();
+        self.wake();
+        why
+    }
+
+    fn mark_damaged(&self, damage: &str) {
+        if let Err(error) = self.folder.mark_damaged(damage) {
+            tracing::error!("the data folder could not be marked as damaged: {error}");
+        }
+        self.lock().is_marking = false;
+        self.changed.notify_all();
+    }
+
+    fn wake(&self) {
+        self.waker.get().inspect(|wake| wake());
+    }
+
+    /// Has the pool run `work`, unless the archive has stopped by then.
+    fn spawn(
+        self: &Arc<Self>,
+        kind: Kind,
+        due: Instant,
+        work: impl FnOnce(&Arc<Self>) -> Result<()> + Send + 'static,
+    ) {
+        let archive = Arc::downgrade(self);
+        self.member.pool.submit(self.member.id, kind, due, move || {
+            let is_running = |it: &Arc<Self>| !it.is_stopped.load(Relaxed);
+            let Some(shared) = archive.upgrade().filter(is_running) else { return };
+            let result = panic::catch_unwind(AssertUnwindSafe(|| work(&shared)));
+            match result.unwrap_or_else(|_| Err(io::Error::other(PANICKED).into())) {
+                // A job that is cut short ends in an error, which says nothing of the disk.
+                Err(error) if is_running(&shared) => _ = shared.fail(error),
+                Ok(()) | Err(_) => {}
+            }
+        });
+    }
+
+    fn note_sealed(self: &Arc<Self>, recent: &Recent) {
+        self.update_is_full(recent);
+        self.spawn(Kind::Write, Instant::now(), Self::write);
+    }
+
+    /// A full archive has a batch to write, so it never depends on another for its wake-up.
+    fn update_is_full(&self, recent: &Recent) {
+        let has_memory = self.member.hold(recent.needed());
+        self.is_full.store(!has_memory || recent.unwritten() >= UNWRITTEN_MAX, Relaxed);
+    }
+
+    fn write(self: &Arc<Self>) -> Result<()> {
+        // Each step of compaction starts this job again.
+        if self.store.trees().iter().any(|tree| tree.is_cluttered()) {
+            return Ok(());
+        }
+        let recent = self.recent();
+        let (batches, floor, mut filter) = (recent.to_write(), recent.floor, recent.filter.clone());
+        drop(recent);
+        let (count, share) = (batches.len(), self.member.pool.share());
+        if count == 0 {
+            return Ok(());
+        }
+        batches.iter().for_each(|batch| filter.add(batch, share.filter_bytes));
+        let mut writer = self.writer.lock().expect("no job follows one that panics");
+        writer.write(&self.store, batches, floor)?;
+
+        let mut recent = self.recent();
+        recent.durable_floor = writer.floor();
+        let (_needless, was_full) = (recent.note_written(count, filter, share), self.is_full());
+        self.update_is_full(&recent);
+        drop(recent);
+        self.changed.notify_all();
+        if was_full {
+            self.wake();
+        }
+        self.spawn(Kind::Compact, Instant::now(), Self::compact);
+        Ok(())
+    }
+
+    /// Takes one step, and then queues behind the other archives for the next.
+    fn compact(self: &Arc<Self>) -> Result<()> {
+        let floor = self.recent().durable_floor;
+        self.store.drop_below(floor)?;
+        let mut has_more = false;
+        for tree in self.store.trees() {
+            has_more |= tree.tidy()?;
+        }
+        if has_more {
+            self.spawn(Kind::Compact, Instant::now(), Self::compact);
+        }
+        if self.recent().unwritten() > 0 {
+            self.spawn(Kind::Write, Instant::now(), Self::write);
+        }
+        Ok(())
+    }
+
+    fn scrub(self: &Arc<Self>, mut scrub: Scrub) {
+        self.spawn(Kind::Scrub, scrub.due, move |shared| {
+            scrub.step(&shared.store, &shared.member.pool)?;
+            shared.scrub(scrub);
+            Ok(())
+        });
+    }
+}
