@@ -109,14 +109,14 @@ mod tests {
     }
 
     fn add(filter: &mut Filter, numbers: std::ops::Range<usize>) {
-        let mut batch = Batch::new(1);
+        let mut batch = Batch::new(1, GENERATION_KEYS);
         for id in numbers.map(id) {
             let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
             let (step, payer_earlier, payee_earlier) = (Step::Completed, 0, 0);
             let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier };
             batch.push(&Event { at_ms: 0, fact });
         }
-        filter.add(&batch);
+        filter.add(&batch, usize::MAX);
     }
 
     #[test]

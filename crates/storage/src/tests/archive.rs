@@ -1,9 +1,9 @@
 //! The archive on disk, held against the one in memory.
 
 use std::{
-    env, fs,
+    fs,
+    panic::{self, AssertUnwindSafe},
     path::{Path, PathBuf},
-    process::Command,
 };
 
 use rand::{Rng, SeedableRng, rngs::SmallRng};
@@ -16,7 +16,7 @@ use super::{
     folder::{flip, open, shell, used_folder},
     *,
 };
-use crate::{DiskArchive, EXIT_ARCHIVE_FAILED};
+use crate::DiskArchive;
 
 /// The same for the same `number`. Keys are of every kind, and two wallets share each.
 fn id(number: u64) -> TransferId {
@@ -77,7 +77,7 @@ fn it_agrees_with_the_model_through_batches_compaction_and_restarts() {
         let (durable, last) = (archive.last() + more, archive.last() + more + 7);
         grow(&mut model, last);
         grow(&mut archive, durable);
-        archive.handle().make_durable(durable);
+        archive.handle().make_durable(durable).unwrap();
         grow(&mut archive, last);
         compare(&archive, &model, &mut rng);
         if round % 4 == 3 {
@@ -99,7 +99,7 @@ fn with_old_tree(tree: &str) -> TempDir {
     {
         let mut archive = open(root.path()).archive;
         grow(&mut archive, last);
-        archive.handle().make_durable(last);
+        archive.handle().make_durable(last).unwrap();
         drop(archive);
         shell(root.path(), &format!("t={tree}; {then}"));
     }
@@ -113,7 +113,7 @@ fn an_index_ahead_of_the_events_is_what_a_crash_leaves() {
     assert_eq!((opened.damage, opened.archive.last()), (None, 100));
     assert_eq!(opened.archive.find(Mark::Decision, &id(155)), None);
     grow(&mut opened.archive, 200);
-    opened.archive.handle().make_durable(200);
+    opened.archive.handle().make_durable(200).unwrap();
     assert_eq!(opened.archive.find(Mark::Decision, &id(155)), Some(155));
 }
 
@@ -149,22 +149,18 @@ fn damage_to_any_file_of_a_small_archive_is_found_on_opening() {
 }
 
 #[test]
-fn a_read_that_meets_damage_ends_the_process_and_marks_the_folder() {
-    const VICTIM: &str = "TOLLGATE_TEST_VICTIM";
-    if let Some(dir) = env::var_os(VICTIM).map(PathBuf::from) {
-        let archive = open(&dir).archive;
-        // In the middle, since opening has cached both ends.
-        flip(&files_under(&dir.join("archive/events/tables"))[0], 25_000);
-        archive.read(1, 1_000);
-        return;
-    }
+fn a_read_that_meets_damage_unwinds_and_marks_the_folder() {
     let dir = TempDir::new().unwrap();
     let mut archive = open(dir.path()).archive;
     grow(&mut archive, 1_000);
-    archive.handle().make_durable(1_000);
+    archive.handle().make_durable(1_000).unwrap();
     drop(archive);
-    let mut child = Command::new(env::current_exe().unwrap());
-    let child = child.arg("a_read_that_meets_damage").env(VICTIM, dir.path()).output().unwrap();
-    assert_eq!(child.status.code(), Some(EXIT_ARCHIVE_FAILED));
+    let archive = open(dir.path()).archive;
+    // In the middle, since opening has cached both ends.
+    flip(&files_under(&dir.path().join("archive/events/tables"))[0], 25_000);
+    let why = panic::catch_unwind(AssertUnwindSafe(|| archive.read(1, 1_000))).unwrap_err();
+    assert!(why.downcast_ref::<String>().unwrap().contains("damaged"));
+    assert!(archive.failure().is_some());
+    drop(archive);
     assert!(open(dir.path()).damage.unwrap().contains("marked"));
 }
