@@ -91,6 +91,7 @@ pub struct Consensus {
     applied: u64,
     /// How many bytes had been put in the log at the last poll.
     polled_mark: usize,
+    is_apply_paused: bool,
     /// The index of the caller's last durable snapshot.
     snapshot: u64,
     need_snapshot: Option<Seat>,
@@ -138,6 +139,7 @@ impl Consensus {
             recalled: (0, 0),
             applied: recovered.snapshot.index,
             polled_mark: 0,
+            is_apply_paused: false,
             snapshot: recovered.snapshot.index,
             need_snapshot: None,
             skipping: Skipping::default(),

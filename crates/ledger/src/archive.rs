@@ -66,6 +66,13 @@ pub trait Archive {
         false
     }
 
+    /// Whether it has no room left until more is written. Appending still works and never waits, so
+    /// the caller may finish what it has in hand, but it must take on no more. A full archive is
+    /// also behind. Whoever runs the replica is woken when this ends, and polls it.
+    fn is_full(&self) -> bool {
+        false
+    }
+
     /// Why the archive has failed, if it has. It writes nothing more, so its replica must stop.
     /// This is cheap enough to ask after every poll.
     fn failure(&self) -> Option<String> {

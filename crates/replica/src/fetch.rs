@@ -217,6 +217,8 @@ impl Fetch {
     /// Says whether the content continues what we have.
     fn add(&mut self, content: Content, archive: &mut dyn Archive) -> Result<bool, GiveUp> {
         match content {
+            // The rest of the donor's window is given up, and asked for again when there is room.
+            Content::Events { .. } if archive.is_full() => return Ok(false),
             Content::Events { first, oldest, slices } => {
                 let next = archive.last() + 1;
                 if first < next || (first > next && !oldest) {

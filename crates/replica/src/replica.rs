@@ -1,5 +1,7 @@
 //! The replica: what it holds, and the step that moves it on.
 
+#[cfg(test)]
+mod full_archive;
 mod receive;
 mod term;
 #[cfg(test)]
@@ -34,7 +36,8 @@ use crate::{
     witnesses::Witnesses,
 };
 
-/// One replica of one shard. Poll it after each batch of other calls, and at its next wake.
+/// One replica of one shard. Poll it after each batch of other calls, at its next wake, and when
+/// its archive is no longer [full](Archive::is_full).
 pub struct Replica<A> {
     pub(crate) node: Node,
     /// The cluster file's settings as they were at boot, without the books' overrides.
@@ -260,6 +263,7 @@ impl<A: Archive> Replica<A> {
     fn advance(&mut self, wall_ms: u64) {
         let mut work = std::mem::take(&mut self.work);
         self.consensus.set_unix_time(Duration::from_millis(wall_ms));
+        self.consensus.set_apply_paused(self.state.archive.is_full());
         self.consensus.poll(self.now, &mut work);
         let messages = work.messages.drain(..);
         let out = &mut self.state.out;

@@ -94,6 +94,9 @@ fn fill_archive<E: From<Error>>(
     }
     for event in events {
         archive.append(event?);
+        if archive.is_full() {
+            archive.handle().wait_for_room().map_err(Error::from)?;
+        }
     }
     if archive.last() != books.last_event() {
         return Ok(damaged("the events given are not those of the books")?);

@@ -46,7 +46,23 @@ impl Consensus {
         timer.into_iter().chain(self.node.writer.next_wake()).min().unwrap_or(self.now + IDLE_WAKE)
     }
 
+    /// While this is set, no committed entry is handed out and no barrier beyond them passes. All
+    /// else goes on, until the log has grown to [`Limits::log_only_bytes`](crate::Limits::log_only_bytes).
+    pub fn set_apply_paused(&mut self, is_paused: bool) {
+        self.is_apply_paused = is_paused;
+    }
+
+    /// Whether it must drop the entries that it is sent, as if they had been lost on the way.
+    pub(super) fn has_no_room(&self) -> bool {
+        let is_long = self.node.log().bytes() >= self.limits.log_only_bytes;
+        self.is_log_full() || (self.is_apply_paused && self.has_unapplied() && is_long)
+    }
+
     fn can_apply(&self) -> bool {
+        self.has_unapplied() && !self.is_apply_paused
+    }
+
+    fn has_unapplied(&self) -> bool {
         self.applied < self.node.reached().index && !self.is_log_only()
     }
 
@@ -182,7 +198,7 @@ impl Consensus {
             out.barriers.extend(std::iter::from_fn(|| leadership.take_passed(self.applied)));
         }
         // What the caller compares with the leader must include all that we know to be committed.
-        let need_snapshot = self.need_snapshot.take().filter(|_| !self.can_apply());
+        let need_snapshot = self.need_snapshot.take().filter(|_| !self.has_unapplied());
         out.need_snapshot = need_snapshot.or(out.need_snapshot);
     }
 

@@ -124,7 +124,7 @@ impl Consensus {
             self.need_snapshot = Some(from);
             return self.acknowledge(After::Nothing, from, round, Outcome::Synced(0));
         }
-        if self.is_log_full() {
+        if self.has_no_room() {
             append.entries.clear();
         }
         let pressing =

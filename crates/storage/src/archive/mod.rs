@@ -100,7 +100,7 @@ impl ArchiveHandle {
         self.shared.wait_until(recent, |recent| recent.durable() >= through)
     }
 
-    /// Returns once the archive is not full. An error means that it has failed.
+    /// Returns once the archive is not full, for a caller that may wait for the disk. An error means that it has failed.
     pub fn wait_for_room(&self) -> io::Result<()> {
         self.shared.wait_until(self.shared.lock(), |_| !self.shared.is_full())
     }
@@ -125,8 +125,6 @@ impl Archive for DiskArchive {
         if recent.push(&event) {
             shared.member.pool.tempo.note_full(recent.unwritten() + 1);
             shared.seal(&mut recent);
-            drop(recent);
-            shared.or_unwind(self.handle.wait_for_room().map_err(Into::into));
         }
     }
 
@@ -175,6 +173,10 @@ impl Archive for DiskArchive {
 
     fn is_behind(&self) -> bool {
         self.handle.shared.is_behind()
+    }
+
+    fn is_full(&self) -> bool {
+        self.handle.shared.is_full()
     }
 
     fn failure(&self) -> Option<String> {

@@ -232,6 +232,24 @@ fn spare_batches_are_lent_until_they_run_out_and_a_share_is_never_refused() {
 }
 
 #[test]
+fn appending_never_waits_and_a_full_archive_wakes_its_caller_when_it_has_room() {
+    let server = Server::new(2 * MIB, 2);
+    let [mut slow, mut other] = [0, 1].map(|replica| server.open(replica));
+    let (wakes, release) = (wakes(&mut slow), stall(&slow));
+    let Share { batches, spare_batches, batch_events, .. } = server.share();
+    let room = ((batches + spare_batches) * (batch_events + 64)) as u64;
+    (1..=room).for_each(|number| slow.append(event(number)));
+    assert!(slow.is_full() && slow.is_behind() && wakes.try_recv().is_err());
+    // It has borrowed all that was spare, and the other still has its share.
+    assert_works(&mut other);
+
+    drop(release);
+    wakes.recv_timeout(PATIENCE).unwrap();
+    assert!(!slow.is_full());
+    assert_works(&mut slow);
+}
+
+#[test]
 fn verifying_on_opening_has_one_allowance_for_the_whole_pool() {
     let server = Server::new(64 * MIB, 64);
     let pool = &server.pool.shared;
