@@ -14,7 +14,7 @@ use tollgate_ledger::Tier;
 use tollgate_local::{State, read_cluster};
 use tollgate_wire::{Node, Reply, Request, ServerId, Trouble};
 
-use crate::harness::{BINARY, Dev, Load, copy_folder, files_in, until};
+use crate::harness::{BINARY, Daemon, Dev, Load, copy_folder, files_in, tollgate, until};
 
 const VICTIM: Node = Node { shard: 0, seat: 0 };
 const SECTOR_BYTES: usize = 512;
@@ -127,6 +127,22 @@ async fn a_flipped_bit_in_the_snapshot() {
 #[tokio::test]
 async fn a_flipped_bit_in_the_archive() {
     assert_noticed(&harmed(largest_of_archive, flip_a_bit).await).await;
+}
+
+#[tokio::test]
+async fn an_archive_that_vanishes_under_a_running_replica() {
+    let (dev, load) = loaded().await;
+    dev.kill(VICTIM).await;
+    let dir = dev.dir_of(VICTIM);
+    let line = "replica --cluster cluster.toml --shard 0 --seat 0 --dir .";
+    let mut replica = Daemon::start(tollgate(&dir, line));
+    dev.caught_up(VICTIM).await;
+    // Both trees are on disk after a snapshot, and one that is not yet would just be made anew.
+    until(async || dir.join("archive/events/current").exists(), |&exists| exists).await;
+    fs::rename(dir.join("archive"), dev.folder().path().join("taken")).unwrap();
+    assert_eq!(replica.ended().await, Some(74));
+    assert!(dir.join("damaged").exists());
+    recovers(&dev, load).await;
 }
 
 #[tokio::test]
