@@ -136,7 +136,7 @@ async fn an_archive_that_vanishes_under_a_running_replica() {
     let dir = dev.dir_of(VICTIM);
     let line = "replica --cluster cluster.toml --shard 0 --seat 0 --dir .";
     let mut replica = Daemon::start(tollgate(&dir, line));
-    dev.caught_up(VICTIM).await;
+    replica.prints("leading").await;
     // Both trees are on disk after a snapshot, and one that is not yet would just be made anew.
     until(async || dir.join("archive/events/current").exists(), |&exists| exists).await;
     fs::rename(dir.join("archive"), dev.folder().path().join("taken")).unwrap();
