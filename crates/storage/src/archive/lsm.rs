@@ -167,7 +167,7 @@ impl Tree for Lsm {
 
     fn ingest(&self, fill: &mut dyn FnMut(Sink) -> Result<()>) -> Result<()> {
         let tree = self.engine()?;
-        self.sync_names()?;
+        self.sync_names().map_err(classify)?;
         let mut ingestion = tree.ingestion()?;
         let mut gulps = self.tables.gulps(1);
         fill(&mut |key, value| {
