@@ -33,6 +33,7 @@ in the repository.
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
 | [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB |
+| [shared-archives](shared-archives.md) | The archives of a server share threads and memory, never make it wait, and fail one at a time |
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |

@@ -108,6 +108,7 @@ That ties us to one version of the engine, which is pinned.
 - An old event is read on the replica's own thread, which waits if the page cache does not have it.
 - Opening verifies the newest 32 MiB of the archive, and more for up to 300 ms. The rest is scrubbed at
   4 MiB/s, again an hour after each pass. Every read verifies its own block in any case.
+  Archives in one server [share these allowances](shared-archives.md).
 
 ## How it was tested
 
