@@ -63,7 +63,8 @@ fn largest_of_archive(dir: &Path) -> PathBuf {
     // A kill can leave a table that is half written or has just been merged. Harming one is no
     // damage, since the archive does not list it. Opening the folder removes those.
     let cluster = read_cluster(&dir.join("cluster.toml")).unwrap();
-    let (store, _log) = tollgate_storage::open(dir, &cluster, &ServerId::Replica(VICTIM)).unwrap();
+    let (store, _log) =
+        tollgate_storage::open(dir, &cluster, &ServerId::Replica(VICTIM), u64::MAX).unwrap();
     drop(store.open_replica(&cluster, VICTIM).unwrap());
     files_in(&dir.join("archive"))
         .into_iter()
@@ -140,7 +141,7 @@ async fn an_archive_that_vanishes_under_a_running_replica() {
     // Both trees are on disk after a snapshot, and one that is not yet would just be made anew.
     until(async || dir.join("archive/events/current").exists(), |&exists| exists).await;
     fs::rename(dir.join("archive"), dev.folder().path().join("taken")).unwrap();
-    assert_eq!(replica.ended().await, Some(74));
+    assert_eq!(replica.ended().await, Some(1));
     assert!(dir.join("damaged").exists());
     recovers(&dev, load).await;
 }

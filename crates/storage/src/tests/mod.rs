@@ -78,7 +78,7 @@ impl<A: Archive> Single<A> {
 }
 
 fn open_folder(dir: &Path, cluster: &Cluster, node: Node) -> Result<Single<DiskArchive>> {
-    Single::new(crate::open(dir, cluster, &ServerId::Replica(node))?, cluster, node)
+    Single::new(crate::open(dir, cluster, &ServerId::Replica(node), u64::MAX)?, cluster, node)
 }
 
 fn open_disk(disk: &MemoryDisk, cluster: &Cluster) -> Result<Single<MemoryArchive>> {
