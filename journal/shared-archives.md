@@ -13,7 +13,7 @@ cargo run --release -p tollgate-storage --example bench -- pool --keys random --
 ```
 
 Each is one run, on a 32-core machine that was overloaded by other work, with the system's allocator and a warm page cache.
-"Before" is the same benchmark on commit `06cc541`. The pool was given 1 GiB.
+"Before" is the same benchmark on commit `06cc541`. The pool was given 1 GiB. Both sides had a folder and a log for each archive, since the shared log came later.
 
 | 64 archives | before | after |
 |---|---|---|
@@ -43,7 +43,7 @@ One archive alone is as it was. These are three runs of each, taken by turns (`b
 
 ## Memory and files
 
-`ArchivePool::new(memory_bytes, replicas)` divides its memory evenly. If more archives are opened than it was told of, each share shrinks with its next batch.
+A server's `Store` has one `ArchivePool`, of 1 GiB, or of 96 MiB if it runs one replica. The pool divides its memory evenly. When more replicas are moved in, each share shrinks with its next batch.
 
 | for each archive | alone | 64 in 1 GiB | 256 in 1 GiB |
 |---|---|---|---|
@@ -79,10 +79,10 @@ for each archive and 16 at most. At the target a machine's archives grow by abou
 | `find` and `read` return a `Result` | The compiler shows every place that can fail | It spreads through the books, speculation and the leader. No caller can do anything but stop, and one `.ok()` turns a failed lookup into a new ID, which pays twice. An op that fails halfway leaves the books as broken as unwinding does |
 | **They unwind** | A broken invariant unwinds already, so the host must catch that and discard the turn in any case | The type does not show it, and the build must never use `panic = "abort"` |
 
-Background jobs record a failure, wake the loop, and it asks `Archive::failure` after each poll. `make_durable` returns an error, since its caller has one to return.
+Background jobs record a failure, wake the loop, and the host asks `Archive::failure` after each poll. `make_durable` returns an error, since its caller has one to return.
 A job marks the folder as damaged, because that takes two syncs. `make_durable` returns only after the mark, for a caller that is about to exit.
 
-Dropping an archive waits for nothing. Its jobs end at their next gulp, and a thread of the pool closes its files. The folder stays locked until then, and opening it again in that pool
+Dropping an archive waits for nothing. Its jobs end at their next gulp, and a thread of the pool closes its files. The folder stays in use until then, and opening the replica again
 waits for this. We first thought of a bounded wait in the drop, but a job can be inside a sync, so any bound either stalls the loop or is sometimes missed.
 
 ## A full archive
@@ -98,6 +98,6 @@ The simulator's archive is never full. With a throwaway patch that paused every 
 ## What is left
 
 - A lookup or read that misses the caches still reads the disk on the caller's thread.
-- The block cache is common to all, with no guaranteed part, and it does not grow when more archives are opened than were planned.
+- The block cache is common to all, with no guaranteed part.
 - Every table is opened once at the start, and smaller batches make more tables: twice as many with 64 archives in 1 GiB, and eight times as many with 256.
 - With 64 archives the filter covers the last two million keys of each, and not four. Older random keys are looked up on disk.

@@ -164,3 +164,29 @@ fn a_read_that_meets_damage_unwinds_and_marks_the_folder() {
     drop(archive);
     assert!(open(dir.path()).damage.unwrap().contains("marked"));
 }
+
+#[test]
+fn a_damaged_replica_of_a_shared_server_is_opened_again_at_once_and_the_other_goes_on() {
+    let (root, server, mut cluster) =
+        (TempDir::new().unwrap(), ServerId::Machine("m".into()), cluster(3));
+    cluster.shards.push(cluster.shards[0].clone());
+    let (store, _log) = crate::open(root.path(), &cluster, &server, 16 << 20).unwrap();
+    let open = |node| store.open_replica(&cluster, node).unwrap();
+    let mut other = open(Node { shard: 1, seat: 0 }).archive;
+    for _ in 0..5 {
+        let mut archive = open(NODE).archive;
+        grow(&mut archive, 1_000);
+        archive.handle().make_durable(1_000).unwrap();
+        drop(archive);
+        let archive = open(NODE).archive;
+        flip(&files_under(&root.path().join("0.0/archive/events/tables"))[0], 25_000);
+        panic::catch_unwind(AssertUnwindSafe(|| archive.read(1, 1_000))).unwrap_err();
+        drop(archive);
+        let opened = open(NODE);
+        assert!(opened.damage.unwrap().contains("marked") && opened.archive.last() == 0);
+
+        let last = other.last() + 100;
+        grow(&mut other, last);
+        other.handle().make_durable(last).unwrap();
+    }
+}
