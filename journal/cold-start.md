@@ -50,3 +50,16 @@ The builds took turns on a 32-core machine that other work kept at a load of 40 
 | longest turn, by the clock | 2,236, 2,051, 2,122 ms | 64, 48, 74 ms |
 | greetings that timed out | 172, 260, 213 | 0, 0, 0 |
 | most transfers a second, one shard of three | 370,000, 330,000, 249,000 | 263,000, 363,000, 340,000 |
+
+The target's load is 6,250 transfers a second on those eight shards, and each run took 120 s. In turns, the new build was less punctual all three times.
+But the machine's other work changed from minute to minute, so we also ran both builds at the same time, twice, and they were then level.
+
+| | before | after |
+|---|---|---|
+| in turns: instant transfers on time | 89, 92, 93% | 82, 59, 60% |
+| in turns: the replicas' CPU | 223, 161, 225 s | 219, 203, 193 s |
+| side by side: instant transfers on time | 17.5, 76.0% | 17.6, 76.4% |
+| side by side: the replicas' CPU | 138.5, 199.7 s | 138.2, 199.5 s |
+
+So the change costs no CPU that we can measure. Its effect on punctuality is **not settled**: side by side, both builds feel each other's writes to the disk,
+and no run was on a quiet machine. Snapshots of 9 MB should now come about two or three times as often at that load.
