@@ -24,11 +24,9 @@ use crate::{
 };
 
 /// An append copies this many times its own bytes, so that cleaning outruns writing.
-const COPY_RATIO: usize = 2;
+const COPY_RATIO: usize = 4;
 /// Even the smallest append copies this fraction of a full segment, which is 64 KiB on a real disk.
 const COPY_SHARE_MIN: usize = 128;
-/// So many full segments of dead records are tolerated, however little is live.
-const SLACK_SEGMENTS: u64 = 2;
 
 /// The batches that wait to be copied. They come to two segments at most.
 #[derive(Default)]
@@ -115,7 +113,8 @@ impl SharedLog {
         let full = full_segment(&*self.files);
         let queue = self.copy_queue();
         let from = (queue.bytes < full as usize).then_some(queue.next_segment)?;
-        self.index().usage.next_to_empty(from, SLACK_SEGMENTS * full)
+        // The oldest segment of a healthy log is partly dead, however little is live.
+        self.index().usage.next_to_empty(from, full)
     }
 
     fn read_live_batches(&self, segment: u64) -> Result<Vec<QueuedBatch>> {
