@@ -204,14 +204,17 @@ fn a_replica_folder_that_was_wiped_or_put_back_is_noticed_beside_an_intact_log()
 #[test]
 fn a_log_that_is_damaged_or_gone_loses_every_replica_and_each_keeps_its_books() {
     let harms: [fn(&MemoryDisk); 3] = [
-        |disk| Files::open(disk, &segments(disk)[1]).unwrap().write_at(20, b"rot").unwrap(),
+        |disk| {
+            let mut file = Files::open(disk, &segments(disk)[1]).unwrap();
+            file.write_at(20, b"rot").and_then(|()| file.sync()).unwrap();
+        },
         |disk| segments(disk).iter().for_each(|name| disk.remove(name).unwrap()),
         |disk| disk.remove("server").unwrap(),
     ];
     for (harm, steps) in harms.iter().flat_map(|harm| (0..40).map(move |steps| (harm, steps))) {
         let Server { disk, cluster, .. } = Server::used(SHARDS);
         harm(&disk);
-        disk.crash(0);
+        disk.sync_names().unwrap();
         disk.fail_after(steps);
         drop(disk.open(&cluster, &machine()));
         disk.crash(steps);
