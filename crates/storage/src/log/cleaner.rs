@@ -45,10 +45,12 @@ struct QueuedBatch {
 }
 
 impl CopyQueue {
-    /// Adds to `payload` as many batches as its size pays for.
+    /// Adds to `payload` as many batches as its size pays for. If the active segment has `room` for
+    /// the payload and a batch, they fill that and no more, so that the rest of it is not wasted.
     pub fn drain_into(
         &mut self,
         files: &dyn Files,
+        room: usize,
         index: &mut Index,
         payload: &mut Vec<u8>,
         changes: &mut Vec<Change>,
@@ -56,9 +58,14 @@ impl CopyQueue {
         let budget =
             (COPY_RATIO * payload.len()).max(full_segment(files) as usize / COPY_SHARE_MIN);
         let end = payload.len() + budget;
+        let fits = |payload: &[u8], next: &QueuedBatch| payload.len() + next.item.len() <= room;
+        let fills_segment = self.batches.front().is_some_and(|next| fits(payload, next));
         while payload.len() < end
-            && let Some(QueuedBatch { group, number, from, item }) = self.batches.pop_front()
+            && let Some(next) = self.batches.front()
+            && (!fills_segment || fits(payload, next))
         {
+            let QueuedBatch { group, number, from, item } =
+                self.batches.pop_front().expect("it is there");
             self.bytes -= item.len();
             if index.is_live(group, number, from) {
                 let range = payload.len()..payload.len() + item.len();
