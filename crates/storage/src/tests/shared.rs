@@ -182,6 +182,19 @@ fn a_copied_log_stays_a_copy_wherever_its_first_start_is_cut_off() {
     }
 }
 
+/// The start writes the log's last frame again, and with that the file's times look genuine.
+#[test]
+fn a_log_that_was_overwritten_stays_a_copy_wherever_its_first_start_is_cut_off() {
+    for steps in 0..15 {
+        let Server { disk, cluster, .. } = Server::used(SHARDS);
+        segments(&disk).iter().for_each(|name| disk.backdate(name));
+        disk.fail_after(steps);
+        drop(disk.open(&cluster, &machine()));
+        disk.crash(steps);
+        assert_eq!(Server::start(disk, cluster).verdicts(), [Disk::Copied; 3], "{steps}");
+    }
+}
+
 #[test]
 fn a_replica_folder_that_was_wiped_or_put_back_is_noticed_beside_an_intact_log() {
     let mut server = Server::used(4);
