@@ -66,7 +66,7 @@ fn start(
     server: &ServerId,
 ) -> Result<(Log, Vec<Opened<DiskArchive>>)> {
     let (began, nodes) = (Instant::now(), server.nodes(cluster));
-    let (store, log) = tollgate_storage::open(dir, cluster, server)?;
+    let (store, log) = tollgate_storage::open(dir, cluster, server, 1 << 30)?;
     let (read, memory) = (began.elapsed(), figure("status", "VmHWM:")? / 1_024.0);
     let open = |&node: &Node| store.open_replica(cluster, node).expect("it opens");
     let replicas = thread::scope(|scope| {

@@ -379,7 +379,7 @@ fn a_folder_refuses_the_other_layout_another_machine_and_an_earlier_format() {
     let (shared, single) = (root.path().join("server"), root.path().join("0.0"));
     crate::found(&shared, &cluster, &machine()).unwrap();
     crate::found(&single, &cluster, &SERVER).unwrap();
-    let refusal = |dir: &Path, server| crate::open(dir, &cluster, &server).err().unwrap();
+    let refusal = |dir: &Path, server| crate::open(dir, &cluster, &server, u64::MAX).err().unwrap();
     assert!(matches!(refusal(&shared, SERVER), Error::Layout { .. }));
     assert!(matches!(refusal(&single, machine()), Error::Layout { .. }));
     assert!(matches!(refusal(&shared, ServerId::Machine("other".into())), Error::Foreign { .. }));
@@ -411,7 +411,7 @@ fn what_is_done_to_the_files_of_a_real_shared_folder_shows() {
         crate::found(&dir, &cluster, &machine()).unwrap();
         // It starts, and has the first `writers` of its replicas write.
         let run = |writers| {
-            let (store, mut log) = crate::open(&dir, &cluster, &machine()).unwrap();
+            let (store, mut log) = crate::open(&dir, &cluster, &machine(), 64 << 20).unwrap();
             let verdicts = [0, 1].map(|it| store.open_replica(&cluster, node(it)).unwrap().disk);
             (0..writers).for_each(|shard| log.append(&[write_of(shard, [standing(1)])]).unwrap());
             verdicts
