@@ -31,7 +31,7 @@ const ASK_MAX: Duration = Duration::from_secs(2);
 const ESCROW_PROMISE: Duration = Duration::from_secs(10);
 
 /// What a server logs when one of its replicas breaks an invariant.
-const ALARMS: [&str; 2] = ["panicked", "diverged"];
+const ALARMS: [&str; 3] = ["panicked", "diverged", "its books differ"];
 
 pub struct Arena<'a> {
     pub args: &'a Args,
