@@ -62,6 +62,9 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     };
     try_join_all(sources.clone().map(|shard| arena.cluster.fault_with(slow(shard)))).await?;
     trial.tell(&format!("syncs take {SYNC_DELAY_MS} ms longer on all shards but {DESTINATION}"));
+    if arena.apart_from(DESTINATION).len() < sources.len() {
+        trial.tell(&format!("shard {DESTINATION} shares disks with them, and so is slowed too"));
+    }
     trial.tell(&format!("instant demand rises to {peak_rate} a second on each of them"));
     let ramp = trial.play(acts.remove(0)).await?;
     let mut shown = shown_while_sending(&trial, &ramp, counts[0]).await?;
