@@ -17,10 +17,10 @@ LIBC = ctypes.CDLL(None)
 
 
 class Process:
-    def __init__(self, name, command, machine, port, log, shard=None, folder=None):
+    def __init__(self, name, command, machine, ports, log, folder=None):
         self.name, self.command, self.log = name, command, log
-        self.machine, self.host, self.port = machine["name"], machine["host"], port
-        self.shard, self.folder = shard, folder
+        self.machine, self.host, self.ports = machine["name"], machine["host"], ports
+        self.folder = folder
         self.group = self.child = None
         self.damaged = False
 
@@ -52,21 +52,28 @@ class Process:
 
 
 class Cluster:
-    def __init__(self, binary, folder, shards, replicas, settings, may_cut):
-        self.binary, self.folder = binary, folder
+    """`shards` has each shard's servers by seat. With `shared`, a server is in several of those lists."""
+
+    def __init__(self, binary, folder, shards, replicas, settings, may_cut, shared=False):
+        self.binary, self.folder, self.shared = binary, folder, shared
         # Addresses of its own keep it from other runs, where there is no namespace to do so.
         net = f"127.{random.SystemRandom().randint(1, 254)}.{os.getpid() % 256}"
-        machines = [f"m{n}={net}.{n + 1}:17400" for n in range(replicas)]
+        # Shared servers make two groups, so that some shards go on while others have no majority.
+        machines = [f"m{n}={net}.{n + 1}:17400" for n in range(replicas * (2 if shared else 1))]
         options = [f"--shards={shards}", f"--replicas={replicas}", "--base-port=17401", f"--out={folder}"]
         options += [f"--set={setting}" for setting in settings]
         subprocess.run([binary, "init", *options, *machines], check=True, stdout=subprocess.DEVNULL)
         self.file = tomllib.loads((folder / "cluster.toml").read_text())
         self.ca, self.token = folder / "secrets/ca.pem", (folder / "secrets/root.token").read_text().strip()
         self.gateways = [self._gateway(machine) for machine in self.file["machines"]]
-        self.shards = [[self._replica(shard, seat) for seat in range(replicas)] for shard in range(shards)]
-        self.replicas = sum(self.shards, [])
-        self.processes = self.replicas + self.gateways
-        self.urls = [f"https://{gateway.host}:{gateway.port}" for gateway in self.gateways]
+        if shared:
+            servers = {machine["name"]: self._server(machine) for machine in self.file["machines"]}
+            self.shards = [[servers[seat["machine"]] for seat in shard["seats"]] for shard in self.file["shards"]]
+        else:
+            self.shards = [[self._replica(shard, seat) for seat in range(replicas)] for shard in range(shards)]
+        self.servers = list(dict.fromkeys(sum(self.shards, [])))
+        self.processes = self.servers + self.gateways
+        self.urls = [f"https://{gateway.host}:{gateway.ports[0]}" for gateway in self.gateways]
         for group, process in enumerate(self.processes, 20_000):
             process.group = group if may_cut else None
         self.network = Network(self.processes) if may_cut else None
@@ -76,8 +83,8 @@ class Cluster:
         for machine in self.file["machines"]:
             name = machine["name"]
             command = self._command("up", "--found", f"--machine={name}", f"--dir={self.folder / name}")
-            command += ["--process-per-replica"]
-            supervisors.append(Process(name, command, machine, None, self.folder / f"up-{name}.log"))
+            command += [] if self.shared else ["--process-per-replica"]
+            supervisors.append(Process(name, command, machine, [], self.folder / f"up-{name}.log"))
             supervisors[-1].start()
         deadline = time.monotonic() + FOUNDING_LIMIT_S
         while self.operate("status", "--check").returncode:
@@ -93,6 +100,10 @@ class Cluster:
         connection = {"TOLLGATE_CLUSTER": self.folder / "cluster.toml", "TOLLGATE_CA": self.ca}
         environment = {**os.environ, **connection, "TOLLGATE_TOKEN": self.token}
         return subprocess.run([self.binary, *arguments], env=environment, capture_output=True, text=True)
+
+    def apart_from(self, shard):
+        """The shards that share no server with this one."""
+        return [other for other, servers in enumerate(self.shards) if set(servers).isdisjoint(self.shards[shard])]
 
     def heal(self):
         if self.network:
@@ -120,14 +131,21 @@ class Cluster:
 
     def _gateway(self, machine):
         name, command = f"gateway-{machine['name']}", self._command("gateway", f"--machine={machine['name']}")
-        return Process(name, command, machine, machine["gateway_port"], self.folder / f"{name}.log")
+        return Process(name, command, machine, [machine["gateway_port"]], self.folder / f"{name}.log")
+
+    def _server(self, machine):
+        name, folder = f"server-{machine['name']}", self.folder / machine["name"] / "server"
+        seats = [seat for shard in self.file["shards"] for seat in shard["seats"]]
+        ports = [seat["port"] for seat in seats if seat["machine"] == machine["name"]]
+        command = self._command("server", f"--machine={machine['name']}", f"--dir={folder}")
+        return Process(name, command, machine, ports, self.folder / f"{name}.log", folder)
 
     def _replica(self, shard, seat):
         place = self.file["shards"][shard]["seats"][seat]
         machine = next(machine for machine in self.file["machines"] if machine["name"] == place["machine"])
         name, folder = f"replica-{shard}.{seat}", self.folder / machine["name"] / "replicas" / f"{shard}.{seat}"
         command = self._command("replica", f"--shard={shard}", f"--seat={seat}", f"--dir={folder}")
-        return Process(name, command, machine, place["port"], self.folder / f"{name}.log", shard, folder)
+        return Process(name, command, machine, [place["port"]], self.folder / f"{name}.log", folder)
 
 
 def _die_with_parent():

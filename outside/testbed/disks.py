@@ -1,4 +1,4 @@
-"""What can happen to a stopped replica's folder."""
+"""What can happen to a stopped server's folder, with one replica in it or several."""
 
 import shutil
 
@@ -44,8 +44,8 @@ def roll_back_in_place(replica, _rng):
 
 
 def damage(replica, rng):
-    """Flips a byte among those that are written, in the snapshot or a log segment."""
-    files = sorted(path for path in replica.folder.iterdir() if path.name.startswith(("log-", "snapshot")))
+    """Flips a byte among those that are written, in a snapshot or a log segment."""
+    files = sorted(path for name in ("log-*", "snapshot*", "*.*/snapshot*") for path in replica.folder.glob(name))
     written = [(path, size) for path in files if (size := len(path.read_bytes().rstrip(b"\0")))]
     path, size = rng.choice(written)
     with open(path, "r+b") as file:

@@ -2,6 +2,9 @@
 
 Each is healed, and the cluster is let recover, before the next: docs/disks.md promises nothing with
 more than a minority of bad disks. What a rule needs to know of a fault is written to the record.
+
+A fault is aimed at one shard, and is given the servers of its leader and its followers. If those are
+shared, it strikes their other shards too.
 """
 
 import asyncio
@@ -41,7 +44,8 @@ class Faults:
         while (status := await self.recover()) and self.record.now() < end:
             queue = queue or self.rng.sample(self.kinds, len(self.kinds))
             fault, shard = queue.pop(), self.rng.choice(status["shards"])
-            self.term, followers = shard["term"], list(self.cluster.shards[shard["shard"]])
+            self.shard, self.term = shard["shard"], shard["term"]
+            followers = list(self.cluster.shards[self.shard])
             leader = followers.pop(shard["leader"])
             self.rng.shuffle(followers)
             say(self.api, f"{fault.__name__}, {leader.name} leading")
@@ -86,7 +90,7 @@ class Faults:
         for process in side:
             process.pause()
         self.network.cut(side, [process for process in self.cluster.processes if process not in side])
-        if paid := await self.pay_successor(leader.shard, stale):
+        if paid := await self.pay_successor(self.shard, stale):
             for process, after_s in zip(side, [0.06, 0.03]):
                 asyncio.get_running_loop().call_later(after_s, process.start)
             asking = asyncio.ensure_future(self.ask_again(self.api.through([stale]), *paid))
@@ -100,7 +104,7 @@ class Faults:
         side = [leader, self.cluster.gateways[stale]]
         rest = [process for process in self.cluster.processes if process not in side]
         self.network.reset(rest, side)
-        if paid := await self.pay_successor(leader.shard, stale):
+        if paid := await self.pay_successor(self.shard, stale):
             asking = asyncio.ensure_future(self.ask_again(self.api.through([stale]), *paid))
             await asyncio.wait([asking], timeout=1)
             self.network.heal()
@@ -139,8 +143,8 @@ class Faults:
     async def resend_what_was_lost(self, leader, followers):
         """A chain dies with its leader and its gateway. Its end is sent again, unfunded, before any ticket is shown."""
         load, wallets = self.load, self.load.wallets
-        payer = next(wallet for wallet in wallets.rich if wallet % load.shards == leader.shard)
-        middle = next(wallet for wallet in wallets.poor if wallet % load.shards == leader.shard)
+        payer = next(wallet for wallet in wallets.rich if wallet % load.shards == self.shard)
+        middle = next(wallet for wallet in wallets.poor if wallet % load.shards == self.shard)
         amount = min(load.caps["amount"], 1000)
         chain = [load.payment(*ends, amount, "instant") for ends in ((payer, middle), (middle, payer))]
         for follower in followers:
@@ -165,13 +169,13 @@ class Faults:
         await self.wait(0.2, 4)
 
     async def drain_leader(self, leader, _):
-        self.record.write("drain", shard=leader.shard, term=self.term)
+        self.record.write("drain", shard=self.shard, term=self.term)
         await leader.drain()
 
     async def lose_majority(self, leader, followers):
         for replica in self.rng.sample([leader, *followers], self.minority + 1):
             replica.kill()
-        with self.outage(leader.shard, "no majority"):
+        with self.outage(self.shard, "no majority"):
             await self.wait(5, 7)
 
     async def spoil_disks(self, leader, followers):
@@ -195,7 +199,7 @@ class Faults:
         for replica in [leader, victim, *others]:
             replica.kill()
         self.spoil(victim, [disks.wipe, disks.put_back_copy])
-        with self.outage(leader.shard, "bad disk"):
+        with self.outage(self.shard, "bad disk"):
             for replica in [victim, *behind]:
                 replica.start()
             await self.wait(4.5, 5.5)
@@ -208,14 +212,17 @@ class Faults:
         for replica in replicas:
             disks.keep_copy(replica)
         await self.recover()
-        payer = next(wallet for wallet in load.wallets.rich if wallet % load.shards == leader.shard)
-        payee = next(wallet for wallet in load.wallets.rich if wallet % load.shards != leader.shard)
-        if (await load.send(load.payment(payer, payee, tier="safe")))["body"].get("status") != "completed":
-            return
+        apart = self.cluster.apart_from(self.shard)
+        payee = next(wallet for wallet in load.wallets.rich if wallet % load.shards in apart)
+        # Each shard on these disks needs a witness that is not on them.
+        for shard in set(range(load.shards)).difference(apart):
+            payer = next(wallet for wallet in load.wallets.rich if wallet % load.shards == shard)
+            if (await load.send(load.payment(payer, payee, tier="safe")))["body"].get("status") != "completed":
+                return
         for replica in replicas:
             replica.kill()
             disks.swap_for_copy(replica)
-        with self.outage(leader.shard, "rolled back"):
+        with self.outage(self.shard, "rolled back"):
             for replica in replicas:
                 replica.start()
             await self.wait(4.5, 5.5)
@@ -248,7 +255,7 @@ class Faults:
         for _ in range(12):
             shards = (await self.api.status())["body"].get("shards", [])
             leaders = [self.cluster.shards[s["shard"]][s["leader"]] for s in shards if s["leader"] is not None]
-            victim = self.rng.choice(leaders * 4 + self.cluster.replicas)
+            victim = self.rng.choice(leaders * 4 + self.cluster.servers)
             self.rng.choice([victim.kill, victim.pause])()
             asyncio.get_running_loop().call_later(self.rng.uniform(0, 0.8), victim.start)
             await self.wait(0, 0.3)
@@ -270,14 +277,16 @@ class Faults:
         for follower in followers:
             follower.pause()
         await asyncio.sleep(0.08)
-        self.network.cut([leader, *followers], self.cluster.shards[leader.shard - 1])
+        apart = self.cluster.apart_from(self.shard)
+        previous = max((other for other in apart if other < self.shard), default=apart[-1])
+        self.network.cut([leader, *followers], self.cluster.shards[previous])
         for follower in followers:
             follower.start()
         await self.wait(5.5, 6.5)
 
     async def delay_news(self, leader, followers):
         """Payees are paid, and spend it, while their shard hears nothing of it for less than a second."""
-        others = [replica for replica in self.cluster.replicas if replica.shard != leader.shard]
+        others = [server for server in self.cluster.servers if server not in (leader, *followers)]
         self.network.cut([leader, *followers], others)
         await self.wait(0.2, 0.5)
 

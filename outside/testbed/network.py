@@ -63,8 +63,8 @@ class Network:
 
 def _between(senders, receivers):
     return [
-        *(f"ct mark {_groups(senders)} ip daddr {p.host} tcp dport {p.port}" for p in receivers),
-        *(f"ct mark {_groups(receivers)} ip saddr {p.host} tcp sport {p.port}" for p in senders),
+        *(f"ct mark {_groups(senders)} ip daddr {p.host} tcp dport {port}" for p in receivers for port in p.ports),
+        *(f"ct mark {_groups(receivers)} ip saddr {p.host} tcp sport {port}" for p in senders for port in p.ports),
     ]
 
 
