@@ -1,12 +1,14 @@
 //! The small drills. Each checks its own history; these also see to it that something was at stake.
+//!
+//! Each runs with a process for each replica, and again on shared servers.
 
 use serde_json::Value;
 
-use crate::harness::{Ran, Scratch, tollgate};
+use crate::harness::{Ran, Scratch, in_both_layouts, tollgate};
 
-async fn drill(name: &str) -> Value {
+async fn drill(name: &str, layout: &str) -> Value {
     let scratch = Scratch::new().await;
-    let line = format!("drill {name} --small --json --dir cluster --history history");
+    let line = format!("drill {name} {layout} --small --json --dir cluster --history history");
     let report = Ran::of(tollgate(scratch.path(), &line)).await.says(0, "").json();
     assert_eq!(report["violations"], 0);
     for checked in ["transfers", "exact_reads", "events", "audits"] {
@@ -17,35 +19,36 @@ async fn drill(name: &str) -> Value {
     report
 }
 
-#[tokio::test]
-async fn the_cascade_reverts_every_dependent() {
-    let report = drill("cascade").await;
+// One machine for each leader, so that no other dies with the one that is cut off.
+in_both_layouts!(the_cascade_reverts_every_dependent, "", "--machines 4");
+async fn the_cascade_reverts_every_dependent(layout: &str) {
+    let report = drill("cascade", layout).await;
     let count = |name: &str| report[name].as_u64().unwrap();
     assert_eq!(count("reverted_roots") + count("reverted_dependents"), 360);
     assert_eq!(count("shards_touched"), 4);
 }
 
-#[tokio::test]
-async fn the_hot_merchants_backlog_stops_at_the_window() {
-    let report = drill("hot-merchant").await;
+in_both_layouts!(the_hot_merchants_backlog_stops_at_the_window, "", "--shards 4 --machines 6");
+async fn the_hot_merchants_backlog_stops_at_the_window(layout: &str) {
+    let report = drill("hot-merchant", layout).await;
     assert_eq!(report["backlog_peak"], report["window"]);
     let kib = |name: &str| report[name].as_u64().unwrap();
     assert!(kib("memory_growth_kib") <= kib("memory_allowance_kib"), "{report}");
 }
 
-#[tokio::test]
-async fn a_revert_at_the_peak_of_exposure_fits_the_caps() {
-    let report = drill("exposure").await;
+in_both_layouts!(a_revert_at_the_peak_of_exposure_fits_the_caps, "", "--machines 3");
+async fn a_revert_at_the_peak_of_exposure_fits_the_caps(layout: &str) {
+    let report = drill("exposure", layout).await;
     assert!(report["last_refusals"]["capped"].as_u64() > Some(0), "{report}");
 }
 
-#[tokio::test]
-async fn a_blackout_loses_nothing() {
-    drill("blackout").await;
+in_both_layouts!(a_blackout_loses_nothing, "", "--machines 5");
+async fn a_blackout_loses_nothing(layout: &str) {
+    drill("blackout", layout).await;
 }
 
-#[tokio::test]
-async fn random_faults_break_no_promise() {
-    let report = drill("random").await;
+in_both_layouts!(random_faults_break_no_promise, "", "--machines 5");
+async fn random_faults_break_no_promise(layout: &str) {
+    let report = drill("random", layout).await;
     assert!(report["faults"].as_object().is_some_and(|faults| !faults.is_empty()), "{report}");
 }

@@ -40,6 +40,27 @@ pub fn settings() -> Settings {
 pub const SETTINGS: &str = "--set heartbeat_ms=100 --set election_timeout_ms=1500 \
                             --set pending_timeout_ms=60000 --set caps.age_ms=60000";
 
+/// Makes two tests of an async function, which is given the first argument for a process for each
+/// replica, and the second for shared servers.
+macro_rules! in_both_layouts {
+    ($test:ident, $process_per_replica:expr, $shared:expr) => {
+        mod $test {
+            use super::*;
+
+            #[tokio::test]
+            async fn process_per_replica() {
+                $test($process_per_replica).await;
+            }
+
+            #[tokio::test]
+            async fn shared() {
+                $test($shared).await;
+            }
+        }
+    };
+}
+pub(crate) use in_both_layouts;
+
 /// A folder, and a turn at running a cluster in it. A test that fails prints the logs under it.
 pub struct Scratch {
     dir: TempDir,
