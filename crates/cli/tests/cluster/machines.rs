@@ -1,6 +1,7 @@
 //! A cluster as it is deployed, with TLS: `init`, an `up` for each machine, `move` and `replace`.
 //!
 //! Each machine has an address of its own on loopback, which also keeps tests off each other's ports.
+//! A test is given the machines that run a shared server. The others have a process for each replica.
 
 use std::{collections::BTreeMap, fs};
 
@@ -11,21 +12,30 @@ use tollgate_ledger::Amount;
 use tollgate_local::{birth, placement::nodes_on, read_cluster, write_cluster};
 use tollgate_wire::{Cluster, Node, Reply, Request, Role};
 
-use crate::harness::{Daemon, Load, Ran, SETTINGS, Scratch, processes_in, tollgate, until};
+use crate::harness::{
+    Daemon, Load, Ran, SETTINGS, Scratch, in_both_layouts, processes_in, tollgate, until,
+};
 
 const MACHINES: [&str; 3] = ["a", "b", "c"];
 
+/// The names of the machines that run a shared server.
+type Shared = &'static [&'static str];
+const NONE: Shared = &[];
+const ALL: Shared = &["a", "b", "c", "d"];
+
 struct Site {
     machines: BTreeMap<&'static str, Daemon>,
+    shared: Shared,
     network: [u8; 2],
     scratch: Scratch,
 }
 
 impl Site {
     /// A new cluster's file and secrets. Nothing runs yet.
-    async fn init() -> Self {
+    async fn init(shared: Shared) -> Self {
         let network = [rand::random_range(1..255), rand::random()];
-        let site = Self { machines: BTreeMap::new(), network, scratch: Scratch::new().await };
+        let site =
+            Self { machines: BTreeMap::new(), shared, network, scratch: Scratch::new().await };
         let machines = MACHINES.map(|name| site.spec(name)).join(" ");
         let init = format!("init {machines} --shards 3 --replicas 3 --base-port 12401 {SETTINGS}");
         site.run(&init).await.says(0, "--found");
@@ -34,8 +44,8 @@ impl Site {
         site
     }
 
-    async fn found() -> (Self, Load) {
-        let mut site = Self::init().await;
+    async fn found(shared: Shared) -> (Self, Load) {
+        let mut site = Self::init(shared).await;
         for name in MACHINES {
             site.up(name, "--found");
         }
@@ -77,8 +87,8 @@ impl Site {
     }
 
     fn up(&mut self, name: &'static str, flags: &str) {
-        let up = self
-            .command(&format!("up --machine {name} --dir {name} --process-per-replica {flags}"));
+        let layout = if self.shared.contains(&name) { "" } else { "--process-per-replica" };
+        let up = self.command(&format!("up --machine {name} --dir {name} {layout} {flags}"));
         self.machines.insert(name, Daemon::start(up));
     }
 
@@ -143,7 +153,7 @@ impl Site {
 
 #[tokio::test]
 async fn a_new_cluster_that_was_started_without_found_says_so_and_can_still_be_founded() {
-    let mut site = Site::init().await;
+    let mut site = Site::init(NONE).await;
     for name in MACHINES {
         site.up(name, "");
     }
@@ -191,9 +201,15 @@ async fn a_new_cluster_that_was_started_without_found_says_so_and_can_still_be_f
     assert_eq!(written(&site), before);
 }
 
-#[tokio::test]
-async fn restarting_each_machine_with_a_new_setting_is_not_felt_and_leaders_spread_out_again() {
-    let (mut site, load) = Site::found().await;
+in_both_layouts!(
+    restarting_each_machine_with_a_new_setting_is_not_felt_and_leaders_spread_out_again,
+    NONE,
+    ALL
+);
+async fn restarting_each_machine_with_a_new_setting_is_not_felt_and_leaders_spread_out_again(
+    shared: Shared,
+) {
+    let (mut site, load) = Site::found(shared).await;
     let mut revised = Cluster { revision: 2, ..site.cluster() };
     revised.settings.caps.amount = Amount(500);
     write_cluster(&site.scratch.path().join("cluster.toml"), &revised).unwrap();
@@ -228,7 +244,7 @@ async fn restarting_each_machine_with_a_new_setting_is_not_felt_and_leaders_spre
 
 #[tokio::test]
 async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
-    let (mut site, load) = Site::found().await;
+    let (mut site, load) = Site::found(NONE).await;
     let home = site.cluster().shards[0].seats[0].machine.clone();
     let ping = async || site.client().ask(0, Request::Ping).await;
     until(ping, |reply| matches!(reply, Ok(Reply::Leadership(now)) if now.leader == Some(0)))
@@ -259,9 +275,9 @@ async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
     assert_eq!((told.reverted(), told.errors), (0, vec![]));
 }
 
-#[tokio::test]
-async fn a_dead_machine_is_replaced_and_cannot_come_back() {
-    let (mut site, load) = Site::found().await;
+in_both_layouts!(a_dead_machine_is_replaced_and_cannot_come_back, NONE, ALL);
+async fn a_dead_machine_is_replaced_and_cannot_come_back(shared: Shared) {
+    let (mut site, load) = Site::found(shared).await;
     site.stop("c", Signal::KILL).await;
     site.run("replace a").await.says(1, "bring more back first");
 
@@ -281,9 +297,9 @@ async fn a_dead_machine_is_replaced_and_cannot_come_back() {
     load.finish().await;
 }
 
-#[tokio::test]
-async fn old_files_old_copies_and_wrong_folders_harm_no_other_machine() {
-    let (mut site, load) = Site::found().await;
+in_both_layouts!(old_files_old_copies_and_wrong_folders_harm_no_other_machine, NONE, ALL);
+async fn old_files_old_copies_and_wrong_folders_harm_no_other_machine(shared: Shared) {
+    let (mut site, load) = Site::found(shared).await;
     let dir = site.scratch.path().to_owned();
     let mut replacing =
         Daemon::start(site.command(&format!("replace a --with {}", site.spec("d"))));
@@ -332,7 +348,7 @@ async fn old_files_old_copies_and_wrong_folders_harm_no_other_machine() {
 
 #[tokio::test]
 async fn every_gateway_names_the_one_beside_the_leader_and_bench_outlives_one_that_hangs() {
-    let (mut site, load) = Site::found().await;
+    let (mut site, load) = Site::found(NONE).await;
     let (cluster, leader) = (site.cluster(), Node { shard: 1, seat: 0 });
     let beside = cluster.machine_of(leader).unwrap();
     site.hints_lead_to(|gateway| gateway == beside.gateway()).await;
@@ -354,9 +370,9 @@ async fn every_gateway_names_the_one_beside_the_leader_and_bench_outlives_one_th
     load.finish().await;
 }
 
-#[tokio::test]
-async fn a_hangup_stops_no_process_of_a_machine() {
-    let (mut site, load) = Site::found().await;
+in_both_layouts!(a_hangup_stops_no_process_of_a_machine, NONE, ALL);
+async fn a_hangup_stops_no_process_of_a_machine(shared: Shared) {
+    let (mut site, load) = Site::found(shared).await;
     site.hints_lead_to(|_| true).await;
     let processes = processes_in(site.scratch.path());
     site.machines.values().for_each(|up| up.signal(Signal::HUP));
@@ -369,9 +385,9 @@ async fn a_hangup_stops_no_process_of_a_machine() {
     assert_eq!(site.stop("a", Signal::TERM).await, Some(0));
 }
 
-#[tokio::test]
-async fn a_machines_seats_are_shared_among_the_others() {
-    let (mut site, load) = Site::found().await;
+in_both_layouts!(a_machines_seats_are_shared_among_the_others, NONE, ALL);
+async fn a_machines_seats_are_shared_among_the_others(shared: Shared) {
+    let (mut site, load) = Site::found(shared).await;
     site.run("replace c").await.says(0, "Done").says(0, "a shard stops if machine");
     assert_eq!(site.machines.get_mut("c").unwrap().ended().await, Some(0));
     site.run("status --check").await.says(0, "9 of 9 replicas up");
@@ -382,7 +398,7 @@ async fn a_machines_seats_are_shared_among_the_others() {
 #[tokio::test]
 async fn an_interrupted_replace_that_is_run_again_waits_for_the_replicas_that_it_had_moved() {
     for with in ["", "--with a"] {
-        let (mut site, load) = Site::found().await;
+        let (mut site, load) = Site::found(NONE).await;
         // Their replicas and gateways run on, but they start no new replica.
         let signal_hosts = |signal| ["a", "b"].map(|name| site.machines[name].signal(signal));
         signal_hosts(Signal::STOP);
@@ -400,9 +416,15 @@ async fn an_interrupted_replace_that_is_run_again_waits_for_the_replicas_that_it
     }
 }
 
-#[tokio::test]
-async fn a_machine_that_missed_its_own_change_of_ports_is_not_told_to_give_up_its_folders() {
-    let (mut site, load) = Site::found().await;
+in_both_layouts!(
+    a_machine_that_missed_its_own_change_of_ports_is_not_told_to_give_up_its_folders,
+    NONE,
+    ALL
+);
+async fn a_machine_that_missed_its_own_change_of_ports_is_not_told_to_give_up_its_folders(
+    shared: Shared,
+) {
+    let (mut site, load) = Site::found(shared).await;
     let dir = site.scratch.path().to_owned();
     site.stop("a", Signal::TERM).await;
     let mut edited = Cluster { revision: 2, ..site.cluster() };
@@ -420,7 +442,8 @@ async fn a_machine_that_missed_its_own_change_of_ports_is_not_told_to_give_up_it
     site.machines.get_mut("a").unwrap().prints("restarts on another port").await;
     site.healthy().await;
     for node in nodes_on(&edited, "a") {
-        let log = fs::read_to_string(dir.join(format!("a/logs/replica-{node}.log"))).unwrap();
+        let name = if shared.contains(&"a") { "server".into() } else { format!("replica-{node}") };
+        let log = fs::read_to_string(dir.join(format!("a/logs/{name}.log"))).unwrap();
         assert!(!log.contains("keep this data folder until"), "{log}");
     }
     load.finish().await;
