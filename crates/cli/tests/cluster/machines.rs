@@ -448,3 +448,87 @@ async fn a_machine_that_missed_its_own_change_of_ports_is_not_told_to_give_up_it
     }
     load.finish().await;
 }
+
+#[tokio::test]
+async fn a_shared_server_is_founded_late_but_never_over_data_or_after_losing_it() {
+    let mut site = Site::init(ALL).await;
+    for name in MACHINES {
+        site.up(name, "");
+    }
+    let says_why = |status: &Ran| status.stdout.contains("`tollgate up --found`");
+    let all_say_why =
+        |status: &Ran| says_why(status) && status.stdout.contains("9 of 9 replicas up");
+    until(async || site.run("status").await, all_say_why).await;
+    for name in MACHINES {
+        site.stop(name, Signal::TERM).await;
+    }
+    for name in MACHINES {
+        site.up(name, "--found");
+    }
+    site.healthy().await;
+    let load = Load::start(&site.client()).await;
+    load.advance(100).await;
+
+    site.stop("a", Signal::TERM).await;
+    let (found, data) = ("up --machine a --dir a --found", site.scratch.path().join("a/server"));
+    site.run(found).await.says(1, "without --found");
+    fs::remove_dir_all(&data).unwrap();
+    site.run(found).await.says(1, "without --found");
+    assert!(!data.exists());
+
+    site.up("a", "");
+    site.healthy().await;
+    site.stop("b", Signal::KILL).await;
+    load.advance(100).await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_folder_keeps_its_layout() {
+    let (mut site, load) = Site::found(&["a"]).await;
+    site.stop("a", Signal::TERM).await;
+    site.run("up --machine a --dir a --process-per-replica").await.says(1, "keeps its layout");
+    site.up("a", "");
+    site.healthy().await;
+
+    site.stop("b", Signal::TERM).await;
+    site.shared = ALL;
+    site.up("b", "");
+    site.healthy().await;
+    until(
+        async || ["a", "b"].map(|name| site.running_on(name)),
+        |counts| *counts == [1 + 1, 3 + 1],
+    )
+    .await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn seats_move_between_the_layouts_of_a_mixed_cluster_without_being_felt() {
+    let (mut site, load) = Site::found(&["a", "d"]).await;
+    let leader = nodes_on(&site.cluster(), "a").into_iter().find(|node| node.seat == 0).unwrap();
+    let server = || {
+        let is_it = |line: &str| line.contains("tollgate server --machine a ");
+        processes_in(site.scratch.path()).into_iter().find(|it| is_it(&it.1)).unwrap()
+    };
+    let before = server();
+    site.run(&format!("move {leader} --to b")).await.says(0, "on a can be deleted");
+    until(async || site.running_on("b"), |&count| count == 4 + 1).await;
+    load.advance(100).await;
+    site.run(&format!("move {leader} --to a")).await.says(0, "on b can be deleted");
+    site.healthy().await;
+    assert_eq!(server(), before, "the server was restarted for a move");
+    assert!(site.scratch.path().join(format!("a/server/{leader}-g2/identity")).exists());
+
+    let mut replacing =
+        Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
+    replacing.prints("tollgate up --machine d").await;
+    site.up("d", "");
+    assert_eq!(replacing.ended().await, Some(0));
+    assert_eq!(site.machines.remove("c").unwrap().ended().await, Some(0));
+    site.healthy().await;
+    site.each_replica_is_reported_once().await;
+    assert_eq!(site.running_on("d"), 1 + 1);
+    let told = load.finish().await;
+    assert_eq!((told.reverted(), told.errors), (0, vec![]));
+}

@@ -19,6 +19,7 @@ mod machines;
 mod readme;
 mod rollback;
 mod security;
+mod shared;
 mod spare;
 mod supervision;
 mod tiers;
