@@ -4,6 +4,8 @@ use std::fs;
 
 use futures::future::join_all;
 use rustix::process::Signal;
+use tempfile::TempDir;
+use tollgate_ledger::Tier;
 use tollgate_local::{Action, Config};
 use tollgate_wire::{Node, Role};
 
@@ -155,4 +157,27 @@ async fn dev_resumes_with_its_machines_on_whatever_ports_are_free() {
         squatters.push(std::net::TcpListener::bind(("127.0.0.1", cluster.shards[0].seats[1].port)));
     }
     Ran::of(tollgate(dir, "dev --port 0 --machines 5")).await.says(1, "with --machines 4");
+}
+
+#[tokio::test]
+async fn a_backup_of_one_layout_is_restored_into_the_other() {
+    let (kept, mut dev) = (TempDir::new().unwrap(), Dev::start(4, 3).await);
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    for (round, machines) in [(1, Some(3)), (2, None)] {
+        dev.pay(alice, bob, 10, Tier::Safe).await;
+        let [backup, dir] =
+            ["backup", "data"].map(|name| kept.path().join(format!("{name}{round}")));
+        dev.run(&format!("backup {}", backup.display())).await.says(0, "issued 100");
+        let layout = machines.map(|count| format!("--machines {count}")).unwrap_or_default();
+        let restore = format!(
+            "restore {} --dev --replicas 3 {layout} --dir {}",
+            backup.display(),
+            dir.display()
+        );
+        dev.run(&restore).await.says(0, "Restored 12 replicas");
+        dev.run(&restore).await.says(1, "restore into a new --dir");
+        drop(dev);
+        dev = Dev::start_with(4, 3, |config| (config.machines, config.dir) = (machines, dir)).await;
+        assert_eq!(dev.finals([alice, bob]).await, [100 - 10 * round, 10 * round]);
+    }
 }
