@@ -49,3 +49,21 @@ the known trade of copysets. A dead machine's work also falls on four others, an
 
 A first test expected an even load from ten machines up, and was wrong. With zones of 3, 3, 3 and 2 machines, every shard has a seat in the
 small zone, whose machines therefore hold more. The old dealer did the same, since safety comes before evenness.
+
+## Choosing a machine's layout
+
+Whether a machine runs one server or a process for each replica could have gone into the cluster file. It did not, because nobody else needs to know: every seat has its
+own port in both layouts. It would also have been one more fact to merge. So the machine's folder decides, by whether it holds `server/` or `replicas/`.
+A folder is never converted, since `tollgate replace` already moves data safely, and a wrong guess would start empty replicas beside good data.
+
+`up --found` used to recognise a lost disk by its neighbours: an empty replica beside used ones was never founded. A shared server has no neighbours.
+So an empty one is refused if its machine's folder shows that servers have run there.
+
+## Faults on shared servers
+
+A dev cluster's faults name a shard, but a process and a disk belong to a server. `wipe-follower` could have deleted just one replica's subfolder, which harms no other shard.
+It deletes the server's whole folder, because that is what a lost disk does. The old guard was that the shard has a leader, which holds every commit. That no longer
+suffices, since the wiped server leads other shards. Now each shard on it must have a majority that serves from other disks.
+
+The random drill ran one series of faults for each shard, all at once. On shared servers one shard's healing would restart a process while another's fault was editing its files,
+and three wipes could take a majority. So it now runs one series for each set of shards that share servers. With a process for each replica those sets are single shards, and a seed draws what it always did.
