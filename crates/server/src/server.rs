@@ -234,12 +234,8 @@ impl Server {
             self.network.remove_seat(Instant::now(), node);
             self.lifecycle.note_stopped(Instant::now(), node, stop, cluster)?;
         }
-        let is_here = |machine: &Machine| machine.host == self.machine.host;
-        let has_left = || {
-            self.host.replicas().next().is_none()
-                && !cluster.machine(&self.machine.name).is_some_and(is_here)
-        };
-        Ok(has_moved || has_left())
+        let machine = cluster.machine(&self.machine.name);
+        Ok(has_moved || machine.is_none_or(|machine| machine.host != self.machine.host))
     }
 
     fn is_done_draining(&self, now: Instant, deadline: Instant) -> bool {
