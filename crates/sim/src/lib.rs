@@ -1,12 +1,12 @@
 //! A whole cluster on one thread, from a seed.
 //!
-//! The replicas, their logs and snapshots, and the clients' routers are the real ones, and all that
+//! The replicas, their hosts, their logs and snapshots, and the clients' routers are the real ones, and all that
 //! they say passes through its real encoding. Only time, the network and the disks are made up, and
 //! all their chance comes from one number. So whatever goes wrong goes wrong again on demand.
 //!
 //! | module | its one idea |
 //! |---|---|
-//! | `world` | hosts, network and clients, and the trouble that each can be put in |
+//! | `world` | servers, network and clients, and the trouble that each can be put in |
 //! | `oracle` | the simulator's own view of what is true, and every check against it |
 //! | `plan` | what a seed stands for: shape, settings, workload and faults |
 //! | `workload` | what clients ask, and the history of it for the black-box checker |
@@ -34,3 +34,4 @@ pub use oracle::Violation;
 pub use paths::Paths;
 pub use run::{Batch, Mode, Report, run};
 pub use story::tell;
+pub use world::Layout;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tollgate_sim::{Batch, Mode, Report, Violation};
+use tollgate_sim::{Batch, Layout, Mode, Report, Violation};
 
 /// How many seeds are run between two looks at the results, and the same in a hunt. At each look
 /// the cores wait for the slowest seed.
@@ -27,6 +27,9 @@ struct Args {
     /// Garble frames too, and demand only that no replica panics.
     #[arg(long)]
     fuzz: bool,
+    /// Put the replicas on machines in this way, whatever the seed draws.
+    #[arg(long, conflicts_with = "paths")]
+    layout: Option<Layout>,
     /// Print how often each rare path was reached, and fail if one never was.
     #[arg(long)]
     paths: bool,
@@ -37,8 +40,8 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, trace, fuzz, paths, hunt } = Args::parse();
-    let mut batch = Batch::new(Mode { trace, fuzz });
+    let Args { seed, count, trace, fuzz, layout, paths, hunt } = Args::parse();
+    let mut batch = Batch::new(Mode { trace, fuzz, layout });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

@@ -2,7 +2,8 @@
 //!
 //! Anything may be stopped, paused or cut off at any time. Disks are the exception, because the
 //! promises have limits there: fewer than half of a shard's are bad at once, and one that is rolled
-//! back without a trace has peers who know better, unless the cluster is `strict`.
+//! back without a trace has peers who know better, unless the cluster is `strict`. A shared server's
+//! disk counts against every shard that is on it.
 
 use strum::EnumIter;
 use tollgate_ledger::ShardId;
@@ -14,7 +15,9 @@ use crate::{
     paths::Counted,
     plan::Plan,
     workload::Workload,
-    world::{Damage, Edit, Ends, HostId, Moment, Stop, Weather, World, trace},
+    world::{
+        Breakdown, Damage, Edit, Ends, FolderDamage, HolderId, Moment, Stop, Weather, World, trace,
+    },
 };
 
 /// The longest that an ordinary fault lasts.
@@ -28,10 +31,10 @@ pub enum Fault {
     IsolateLeader,
     Partition,
     OneWayPartition,
-    /// Single pairs of hosts lose touch.
+    /// Single pairs of servers lose touch.
     PartialPartition,
     SeparateShards,
-    /// What a host sends, or is sent, is held up and then arrives all at once.
+    /// What a server sends, or is sent, is held up and then arrives all at once.
     Stall,
     CutClients,
     RestartClient,
@@ -56,9 +59,9 @@ pub enum Fault {
     MoveSeat,
     /// Two operators move seats of one shard at about the same time, perhaps the very same seat.
     RivalMoves,
-    /// A host is down until all is healed, while other seats of its shard move.
+    /// A server is down until all is healed, while other seats of its shard move.
     MissMoves,
-    /// A host is restarted with an edited copy of the cluster's first file.
+    /// A server is restarted with an edited copy of the cluster's first file.
     OldFile,
     /// A machine is copied to another address, and later the old copy comes back.
     OldCopy,
@@ -68,17 +71,22 @@ pub enum Fault {
     /// An operator lowers one of a shard's caps or its timeout of lots, or puts it back.
     SetCap,
     Terminate,
+    /// One replica stops by itself, perhaps with a write or a snapshot in flight.
+    Breakdown,
+    /// One replica's own folder is damaged, wiped, or put back from an old copy.
+    DamageFolder,
+    DamageLog,
 }
 
 enum Step {
     /// The next fault is due. Clients get busy first, so that it has something to break.
     Announce,
-    Strike(Fault, HostId),
-    Pounce(Moment, HostId),
+    Strike(Fault, HolderId),
+    Pounce(Moment, HolderId),
     /// The second half of the trap: this one forgets, and these go away.
-    Spring(HostId, Vec<HostId>),
-    /// An operator moves this host's seat, without looking at what others are moving.
-    Move(HostId),
+    Spring(HolderId, Vec<HolderId>),
+    /// An operator moves this holder's seat, without looking at what others are moving.
+    Move(HolderId),
     /// Those who reach one twin lose touch with those who reach the other.
     Divide(Ends),
 }
@@ -90,8 +98,9 @@ pub struct Nemesis {
     gentle: bool,
     dice: Dice,
     agenda: Agenda<Step>,
-    /// A host that was rolled back without a trace. Nothing else may happen until it has rejoined.
-    truce: Option<HostId>,
+    /// A holder whose disk was rolled back without a trace. Nothing else may happen until all on
+    /// that disk have rejoined.
+    truce: Option<HolderId>,
 }
 
 impl Nemesis {
@@ -108,26 +117,27 @@ impl Nemesis {
 
     /// Whether a disk has gone back without a trace, so that no other fault is allowed yet.
     pub fn has_truce(&self, world: &World) -> bool {
-        self.truce.is_some_and(|host| world.hosts[host].doubtful)
+        let is_doubtful = |id: HolderId| world.holders[id].doubtful;
+        self.truce.is_some_and(|id| world.housemates(id).into_iter().any(is_doubtful))
     }
 
     /// Does what is due, and looks out for delicate moments.
     pub fn act(&mut self, world: &mut World, workload: &mut Workload) {
-        for (moment, host) in world.moments.drain(..) {
+        for (moment, holder) in world.moments.drain(..) {
             // These come in such numbers that they would crowd out the others.
             let common = matches!(moment, Moment::Snapshot | Moment::Checkpoint | Moment::Rejoin);
             if self.dice.chance(self.pouncing / if common { 8.0 } else { 1.0 }) {
                 let wait = self.dice.scale(1..8 * (world.shape.latency + world.shape.sync_time));
-                self.agenda.add(world.now + wait, Step::Pounce(moment, host));
+                self.agenda.add(world.now + wait, Step::Pounce(moment, holder));
             }
         }
         while let Some((_, step)) = self.agenda.pop(world.now) {
-            self.truce.take_if(|host| !world.hosts[*host].doubtful);
+            self.truce = self.truce.filter(|_| self.has_truce(world));
             match step {
                 Step::Announce => self.announce(world, workload),
                 _ if self.truce.is_some() || (self.gentle && !world.is_calm()) => {}
                 Step::Strike(fault, victim) => _ = self.strike(world, workload, fault, victim),
-                Step::Pounce(moment, host) => self.pounce(world, workload, moment, host),
+                Step::Pounce(moment, holder) => self.pounce(world, workload, moment, holder),
                 Step::Spring(forgetful, others) => self.spring(world, forgetful, others),
                 Step::Divide(side) => world.cut(side, !(side | Ends::CLIENTS), LASTING_MAX / 2),
                 Step::Move(id) => _ = move_carelessly(world, id),
@@ -138,22 +148,27 @@ impl Nemesis {
     fn announce(&mut self, world: &mut World, workload: &mut Workload) {
         let shard = self.any_shard(world);
         let (fault, victim) = (self.dice.pick(&self.faults), self.victim(world, shard));
-        let goes_back =
-            |it: &Fault| matches!(it, Fault::RestoreCopy | Fault::RollBack | Fault::Trap);
-        if self.faults.iter().any(goes_back) {
-            world.seated(shard).into_iter().for_each(|host| world.back_up(host));
+        let going_back = [Fault::RestoreCopy, Fault::RollBack, Fault::Trap, Fault::DamageFolder];
+        if self.faults.iter().any(|fault| going_back.contains(fault)) {
+            world.seated(shard).into_iter().for_each(|holder| world.back_up(holder));
         }
         workload.surge(world.now, shard);
         self.agenda.add(world.now + self.dice.scale(100..30 * MS), Step::Strike(fault, victim));
         self.agenda.add(world.now + self.dice.within(0..2 * self.gap), Step::Announce);
     }
 
-    fn pounce(&mut self, world: &mut World, workload: &mut Workload, moment: Moment, host: HostId) {
+    fn pounce(
+        &mut self,
+        world: &mut World,
+        workload: &mut Workload,
+        moment: Moment,
+        holder: HolderId,
+    ) {
         // By the time that a revert is told, the cascade has gone on to other shards.
         let victim = match moment {
-            Moment::Cascade => world.leader(self.any_shard(world)).unwrap_or(host),
-            _ if self.dice.chance(0.3) => self.victim(world, world.hosts[host].node.shard),
-            _ => host,
+            Moment::Cascade => world.leader(self.any_shard(world)).unwrap_or(holder),
+            _ if self.dice.chance(0.3) => self.victim(world, world.holders[holder].node.shard),
+            _ => holder,
         };
         let fault = self.dice.pick(&self.faults);
         if self.strike(world, workload, fault, victim) {
@@ -167,14 +182,14 @@ impl Nemesis {
         world: &mut World,
         workload: &mut Workload,
         fault: Fault,
-        id: HostId,
+        id: HolderId,
     ) -> bool {
         let lasting = match self.dice.chance(0.3) {
             true => self.dice.scale(MS..LASTING_MAX),
             false => self.dice.scale(100 * MS..LASTING_MAX),
         };
-        let node = world.hosts[id].node;
-        trace!(world, "{fault:?} strikes {} for {} ms", world.hosts[id], lasting / MS);
+        let node = world.holders[id].node;
+        trace!(world, "{fault:?} strikes {} for {} ms", world.holders[id], lasting / MS);
         let mut made = true;
         match fault {
             Fault::Storm => world.set_weather(self.storm(), lasting),
@@ -186,8 +201,8 @@ impl Nemesis {
             | Fault::Stall
             | Fault::CutClients => self.obstruct(world, fault, id, lasting),
             Fault::RestartClient => workload.restart_client(world),
-            Fault::FalseAlarm => (0..world.hosts.len()).for_each(|it| world.false_alarm(it, node)),
-            Fault::Pause => world.pause(id, lasting),
+            Fault::FalseAlarm => world.false_alarm(node),
+            Fault::Pause => world.pause(id, self.dice.chance(0.5), lasting),
             Fault::Kill => world.stop(id, Stop::Kill, lasting),
             Fault::PowerCut => world.stop(id, Stop::PowerCut, lasting),
             Fault::Blackout => self.black_out(world, node.shard, lasting),
@@ -198,7 +213,10 @@ impl Nemesis {
             Fault::SlowDisk => {
                 let by = self.dice.scale(5 * MS..SECOND);
                 let others = self.some_of(&world.seated(node.shard));
-                others.into_iter().chain([id]).for_each(|host| world.slow_disk(host, by, lasting));
+                others
+                    .into_iter()
+                    .chain([id])
+                    .for_each(|holder| world.slow_disk(holder, by, lasting));
             }
             Fault::FullDisk => world.fill_disk(id, lasting),
             Fault::FailingDisk => world.fail_disk(id),
@@ -223,6 +241,9 @@ impl Nemesis {
                 world.operate(world.leader(node.shard).unwrap_or(id), Request::Set(vec![change]));
             }
             Fault::Terminate => world.terminate(id, lasting / 4),
+            Fault::Breakdown => self.break_down(world, id, lasting),
+            Fault::DamageFolder => made = self.damage_folder(world, id, lasting / 4),
+            Fault::DamageLog => made = self.damage(world, id, Damage::FlipBitInLog, lasting / 4),
         }
         if made {
             world.oracle.paths.hit(Counted::Fault(fault));
@@ -253,7 +274,7 @@ impl Nemesis {
 
     fn isolate_leader(&mut self, world: &mut World, shard: ShardId, lasting: Micros) {
         let Some(leader) = world.leader(shard) else { return };
-        world.cut(Ends::of([leader]), Ends::of(world.seated(shard)), lasting);
+        world.cut(world.ends([leader]), world.ends(world.seated(shard)), lasting);
         if self.dice.chance(0.6) {
             world.hold_elections(leader, lasting);
         } else {
@@ -261,28 +282,28 @@ impl Nemesis {
         }
     }
 
-    fn obstruct(&mut self, world: &mut World, fault: Fault, id: HostId, lasting: Micros) {
-        let own = world.seated(world.hosts[id].node.shard);
-        let other = Ends::of(world.seated(self.any_shard(world)));
-        let everyone: Vec<HostId> = (0..world.hosts.len()).collect();
+    fn obstruct(&mut self, world: &mut World, fault: Fault, id: HolderId, lasting: Micros) {
+        let own = world.seated(world.holders[id].node.shard);
+        let other = world.ends(world.seated(self.any_shard(world)));
+        let everyone = world.one_of_each_server();
         let among = if self.dice.chance(0.6) { &own } else { &everyone };
-        let side = Ends::of(self.some_of(among)) | Ends::of([id]);
+        let side = world.ends(self.some_of(among)) | world.ends([id]);
         let rest = !(side | Ends::CLIENTS);
         let (from, to) = self.dice.pick(&[(side, rest), (rest, side)]);
         match fault {
             Fault::Partition => world.cut(from, to, lasting),
             Fault::OneWayPartition => world.cut_one_way(from, to, lasting),
             Fault::PartialPartition => {
-                for host in self.some_of(among) {
-                    world.cut(Ends::of([host]), Ends::of([self.dice.pick(among)]), lasting);
+                for holder in self.some_of(among) {
+                    world.cut(world.ends([holder]), world.ends([self.dice.pick(among)]), lasting);
                 }
             }
             Fault::SeparateShards if self.dice.chance(0.5) => {
-                world.cut(Ends::of(own), other, lasting)
+                world.cut(world.ends(own), other, lasting)
             }
-            Fault::SeparateShards => world.cut_one_way(Ends::of(own), other, lasting),
+            Fault::SeparateShards => world.cut_one_way(world.ends(own), other, lasting),
             Fault::Stall => {
-                let (one, far) = (Ends::of([id]), self.dice.pick(&[other, rest, Ends::CLIENTS]));
+                let (one, far) = (world.ends([id]), self.dice.pick(&[other, rest, Ends::CLIENTS]));
                 let (from, to) = self.dice.pick(&[(one, far), (far, one)]);
                 world.stall(from, to, lasting.min(2 * SECOND));
             }
@@ -292,16 +313,17 @@ impl Nemesis {
 
     fn black_out(&mut self, world: &mut World, shard: ShardId, lasting: Micros) {
         let all = self.dice.chance(0.3);
-        for id in 0..world.hosts.len() {
-            if all || world.hosts[id].node.shard == shard {
+        for id in world.one_of_each_server() {
+            let is_of_shard = |id: HolderId| world.holders[id].node.shard == shard;
+            if all || world.housemates(id).into_iter().any(is_of_shard) {
                 world.stop(id, Stop::PowerCut, self.dice.within(0..lasting));
             }
         }
     }
 
-    fn damage(&mut self, world: &mut World, id: HostId, damage: Damage, lasting: Micros) -> bool {
+    fn damage(&mut self, world: &mut World, id: HolderId, damage: Damage, lasting: Micros) -> bool {
         let needs_witnesses = damage == Damage::RollBack && !world.shape.settings.strict;
-        let may = may_spoil(world, id) && (!needs_witnesses || world.is_calm());
+        let may = may_spoil_disk(world, id) && (!needs_witnesses || world.is_calm());
         if may {
             self.truce = needs_witnesses.then_some(id);
             world.damage(id, damage, lasting);
@@ -309,14 +331,36 @@ impl Nemesis {
         may
     }
 
-    fn move_twice(&mut self, world: &mut World, id: HostId) -> bool {
-        let other = self.dice.pick(&world.seated(world.hosts[id].node.shard));
+    fn damage_folder(&mut self, world: &mut World, id: HolderId, lasting: Micros) -> bool {
+        let may = may_spoil(world, &[id]);
+        if may {
+            let damages = [FolderDamage::Wipe, FolderDamage::FlipBit, FolderDamage::RestoreCopy];
+            world.damage_folder(id, self.dice.pick(&damages), lasting);
+        }
+        may
+    }
+
+    /// Half the time, the disk's work under way outlasts the pause before the next start.
+    fn break_down(&mut self, world: &mut World, id: HolderId, lasting: Micros) {
+        let ways =
+            [Breakdown::Now, Breakdown::WhileSyncing, Breakdown::WhileSaving, Breakdown::Panic];
+        let mut pause = lasting / 4;
+        if self.dice.chance(0.5) {
+            let by = self.dice.scale(5 * MS..300 * MS);
+            world.slow_disk(id, by, lasting);
+            pause = self.dice.within(0..by);
+        }
+        world.break_down(id, self.dice.pick(&ways), pause);
+    }
+
+    fn move_twice(&mut self, world: &mut World, id: HolderId) -> bool {
+        let other = self.dice.pick(&world.seated(world.holders[id].node.shard));
         self.agenda.add(world.now + self.dice.scale(1..200 * MS) - 1, Step::Move(other));
         move_seat(world, id)
     }
 
-    fn miss_moves(&mut self, world: &mut World, away: HostId) -> bool {
-        let mut others = world.seated(world.hosts[away].node.shard);
+    fn miss_moves(&mut self, world: &mut World, away: HolderId) -> bool {
+        let mut others = world.seated(world.holders[away].node.shard);
         others.retain(|&id| id != away);
         // Of fewer seats, none can move while one is away.
         let may = world.shape.seats == 5;
@@ -329,23 +373,30 @@ impl Nemesis {
         may
     }
 
-    fn restart_with_old_file(&mut self, world: &mut World, id: HostId) -> bool {
+    fn restart_with_old_file(&mut self, world: &mut World, id: HolderId) -> bool {
         let edit = self.dice.pick(&[Edit::Nothing, Edit::WrongAddresses, Edit::EmptyFolder]);
-        let may = edit != Edit::EmptyFolder || may_spoil(world, id);
+        let may = edit != Edit::EmptyFolder || may_spoil_disk(world, id);
         if may {
             world.restart_with_old_file(id, edit);
         }
         may
     }
 
-    fn duplicate(&mut self, world: &mut World, fault: Fault, id: HostId, lasting: Micros) -> bool {
-        let may = may_spoil(world, id) && world.has_room() && world.is_uncontested(id);
+    fn duplicate(
+        &mut self,
+        world: &mut World,
+        fault: Fault,
+        id: HolderId,
+        lasting: Micros,
+    ) -> bool {
+        let may = may_spoil_disk(world, id) && world.has_room() && world.is_uncontested(id);
         if may && fault == Fault::OldCopy {
             world.readdress(id, lasting);
         } else if may {
-            let unaware = Ends::of((0..world.hosts.len()).filter(|_| self.dice.chance(0.5)));
+            let unaware = world
+                .ends(world.one_of_each_server().into_iter().filter(|_| self.dice.chance(0.5)));
             world.start_twin(id, self.dice.chance(0.5), unaware);
-            self.agenda.add(world.now + lasting, Step::Divide(unaware | Ends::of([id])));
+            self.agenda.add(world.now + lasting, Step::Divide(unaware | world.ends([id])));
         }
         may
     }
@@ -357,7 +408,7 @@ impl Nemesis {
         let (behind, others) = seated.split_at(seated.len() / 2);
         for (&laggard, &other) in behind.iter().zip(others) {
             let away = self.dice.within(lasting / 2..lasting);
-            world.cut(Ends::of([laggard]), Ends::of(seated.clone()), away);
+            world.cut(world.ends([laggard]), world.ends(seated.clone()), away);
             world.stall_copy(laggard, away + self.dice.within(0..2 * LASTING_MAX));
             let fault = self.dice.pick(&[Fault::PowerCut, Fault::Kill, Fault::Wipe]);
             let at = world.now + away + self.dice.scale(MS..SECOND);
@@ -370,30 +421,30 @@ impl Nemesis {
             return false;
         };
         let mut followers = world.seated(shard);
-        followers.retain(|&host| host != leader);
+        followers.retain(|&holder| holder != leader);
         let first = self.dice.below(followers.len());
         followers.rotate_left(first);
         let (informed, ignorant) = followers.split_at(followers.len() / 2);
         let mut others: Vec<_> = informed.iter().copied().chain([leader]).collect();
         let lasting = self.dice.scale(10 * MS..200 * MS);
-        world.cut(Ends::of(others.clone()), Ends::of(ignorant.to_vec()), lasting + 1);
+        world.cut(world.ends(others.clone()), world.ends(ignorant.to_vec()), lasting + 1);
         let forgetful = others.swap_remove(self.dice.below(others.len()));
         self.agenda.add(world.now + lasting, Step::Spring(forgetful, others));
         true
     }
 
-    fn spring(&mut self, world: &mut World, forgetful: HostId, others: Vec<HostId>) {
+    fn spring(&mut self, world: &mut World, forgetful: HolderId, others: Vec<HolderId>) {
         let settings = &world.shape.settings;
         let lasting = (settings.rejoin_grace_ms + 4 * settings.election_timeout_ms) * MS;
         let traceless = if settings.strict { Damage::RollBack } else { Damage::RestoreCopy };
         let damage = self.dice.pick(&[Damage::Wipe, Damage::RestoreCopy, traceless]);
         if self.damage(world, forgetful, damage, MS) {
-            others.into_iter().for_each(|host| world.stop(host, Stop::PowerCut, lasting));
+            others.into_iter().for_each(|holder| world.stop(holder, Stop::PowerCut, lasting));
         }
     }
 
     /// The shard's leader as often as not.
-    fn victim(&mut self, world: &World, shard: ShardId) -> HostId {
+    fn victim(&mut self, world: &World, shard: ShardId) -> HolderId {
         let leader = world.leader(shard).filter(|_| self.dice.chance(0.5));
         leader.unwrap_or_else(|| self.dice.pick(&world.seated(shard)))
     }
@@ -402,24 +453,31 @@ impl Nemesis {
         self.dice.below(world.shape.shards.into()) as ShardId
     }
 
-    fn some_of(&mut self, hosts: &[HostId]) -> Vec<HostId> {
-        hosts.iter().copied().filter(|_| self.dice.chance(0.35)).collect()
+    fn some_of(&mut self, holders: &[HolderId]) -> Vec<HolderId> {
+        holders.iter().copied().filter(|_| self.dice.chance(0.35)).collect()
     }
 }
 
-fn move_seat(world: &mut World, id: HostId) -> bool {
-    may_spoil(world, id) && world.has_room() && world.move_seat(world.hosts[id].node)
+fn move_seat(world: &mut World, id: HolderId) -> bool {
+    may_spoil(world, &[id]) && world.has_room() && world.move_seat(world.holders[id].node)
 }
 
 /// It is for the shard's leader to refuse a move that would leave too few disks.
-fn move_carelessly(world: &mut World, id: HostId) -> bool {
-    let node = world.hosts[id].node;
+fn move_carelessly(world: &mut World, id: HolderId) -> bool {
+    let node = world.holders[id].node;
     world.lacks_only_moved_disks(node) && world.has_room() && world.move_seat(node)
 }
 
-/// Whether the shard could repair this host's disk as well as those that are bad already.
-fn may_spoil(world: &World, id: HostId) -> bool {
-    let seated = world.seated(world.hosts[id].node.shard);
-    let bad = seated.iter().filter(|&&host| host == id || world.hosts[host].doubtful).count();
-    seated.contains(&id) && bad <= seated.len() / 2
+/// Whether every shard on this holder's disk could do without that disk.
+fn may_spoil_disk(world: &World, id: HolderId) -> bool {
+    may_spoil(world, &world.housemates(id))
+}
+
+/// Whether their shards could repair these holders' data as well as what is bad already.
+fn may_spoil(world: &World, spoilt: &[HolderId]) -> bool {
+    spoilt.iter().all(|id| {
+        let seated = world.seated(world.holders[*id].node.shard);
+        let is_bad = |other: &&HolderId| spoilt.contains(other) || world.holders[**other].doubtful;
+        seated.contains(id) && seated.iter().filter(is_bad).count() <= seated.len() / 2
+    })
 }

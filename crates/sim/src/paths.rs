@@ -6,7 +6,11 @@ use strum::{EnumIter, IntoEnumIterator};
 use tollgate_ledger::Reason;
 use tollgate_wire::Cap;
 
-use crate::{liveness::LastingFault, nemesis::Fault, world::Moment};
+use crate::{
+    liveness::LastingFault,
+    nemesis::Fault,
+    world::{Layout, Moment},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, EnumIter)]
 pub enum Path {
@@ -47,6 +51,13 @@ pub enum Path {
     DiskFoundCopied,
     DiskFoundDamaged,
     StoppedByDiskFailure,
+    SyncWasShared,
+    PanickedAlone,
+    StoppedAloneWhileSyncing,
+    StoppedAloneWhileSaving,
+    StartWaitedForDisk,
+    Retired,
+    MovedToRunningServer,
     HeirJoined,
     MoveRefused,
     NewcomerBelieved,
@@ -80,6 +91,7 @@ impl Path {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Counted {
     Path(Path),
+    Layout(Layout),
     Capped(Cap),
     Fault(Fault),
     FaultDuring(Moment),
@@ -130,6 +142,7 @@ impl fmt::Display for Paths {
 
 fn all() -> impl Iterator<Item = Counted> {
     (Path::iter().map(Counted::Path))
+        .chain(Layout::iter().map(Counted::Layout))
         .chain(Cap::ALL.map(Counted::Capped))
         .chain(Fault::iter().map(Counted::Fault))
         .chain(Moment::iter().map(Counted::FaultDuring))

@@ -14,8 +14,17 @@ use crate::{
     dice::Dice,
     nemesis::Fault,
     workload::{Act, Mix},
-    world::Shape,
+    world::{Layout, Shape},
 };
+
+/// How likely each layout is.
+const LAYOUTS: [(Layout, u32); 5] = [
+    (Layout::Separate, 8),
+    (Layout::Groups, 5),
+    (Layout::Overlapping, 3),
+    (Layout::Crowded, 2),
+    (Layout::Mixed, 2),
+];
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -39,7 +48,7 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn draw(dice: &mut Dice) -> Self {
+    pub fn draw(dice: &mut Dice, layout: Option<Layout>) -> Self {
         let gentle = dice.chance(0.08);
         // A few runs outlast the slowest timers, such as the one that returns leadership.
         let duration = dice.within(SECOND..6 * SECOND) * if dice.chance(0.04) { 4 } else { 1 };
@@ -66,6 +75,11 @@ impl Plan {
         if dice.chance(0.15) {
             plan.shape.settings.wallets_max = plan.mix.wallets_per_shard + dice.within(1..4);
         }
+        plan.shape.layout = match layout.unwrap_or(dice.weigh(&LAYOUTS)) {
+            // A planned restart would take two replicas of three, and could not be harmless.
+            Layout::Crowded if gentle && plan.shape.seats == 3 => Layout::Groups,
+            layout => layout,
+        };
         plan
     }
 }
@@ -83,6 +97,7 @@ fn shape(dice: &mut Dice, gentle: bool) -> Shape {
     Shape {
         shards,
         seats,
+        layout: Layout::Separate,
         clients,
         settings,
         limits: Limits {

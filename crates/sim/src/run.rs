@@ -14,10 +14,10 @@ use crate::{
     dice::Dice,
     fuzz, liveness,
     nemesis::Nemesis,
-    paths::Path,
+    paths::{Counted, Path},
     plan::Plan,
     workload::Workload,
-    world::{Stop, World, trace},
+    world::{Breakdown, Layout, Stop, World, trace},
 };
 
 /// How long after a majority's return everything must have been resolved.
@@ -35,6 +35,8 @@ pub struct Mode {
     pub trace: bool,
     /// Garble frames too, and demand only that no replica panics.
     pub fuzz: bool,
+    /// Use this layout, and not the one that the seed draws.
+    pub layout: Option<Layout>,
 }
 
 /// What came of one seed.
@@ -59,7 +61,7 @@ pub struct Report {
 /// Runs one seed.
 pub fn run(seed: u64, mode: Mode) -> Report {
     let mut dice = Dice::new(seed);
-    let plan = Plan::draw(&mut dice);
+    let plan = Plan::draw(&mut dice, mode.layout);
     let mut run = Run {
         world: World::new(plan.shape.clone(), dice.fork()),
         workload: Workload::new(plan.mix.clone(), plan.shape.shards, dice.fork()),
@@ -68,6 +70,7 @@ pub fn run(seed: u64, mode: Mode) -> Report {
     run.world.tracing = mode.trace;
     (run.world.oracle.gentle, run.world.oracle.lenient) = (plan.gentle, mode.fuzz);
     run.world.oracle.misled = plan.shape.drift > 0;
+    run.world.oracle.paths.hit(Counted::Layout(plan.shape.layout));
     trace!(run.world, "{plan:#?}");
 
     let mut checker = None;
@@ -152,7 +155,7 @@ impl Run {
             return None;
         }
         let mut header = Header::new(plan.shape.shards, &plan.shape.settings, true);
-        // A lot's timeout runs on its host's clock, which may be slow.
+        // A lot's timeout runs on its machine's clock, which may be slow.
         header.pending_timeout_ms = header.pending_timeout_ms * 1_000 / (1_000 - plan.shape.drift);
         // It starts when the offer arrives. The checker allows half a second for the way there.
         header.pending_timeout_ms += self.world.longest_delay().saturating_sub(SECOND / 2) / MS;
@@ -194,15 +197,21 @@ impl Run {
 
     /// Stops as many replicas as each shard is promised to do without.
     fn keep_minorities_down(&mut self, dice: &mut Dice) {
-        let world = &mut self.world;
+        let (world, mut down) = (&mut self.world, Vec::new());
         for shard in 0..world.shape.shards {
             let mut seated = world.seated(shard);
             let first = dice.below(seated.len());
             seated.rotate_left(first);
             // Those that return must have sound disks, so the doubtful ones stay down.
-            seated.sort_by_key(|&id| !world.hosts[id].doubtful);
-            for &id in &seated[..seated.len() / 2] {
+            let has_mate_down = |id| world.housemates(id).iter().any(|mate| down.contains(mate));
+            seated.sort_by_key(|&id| (!world.holders[id].doubtful, !has_mate_down(id)));
+            down.extend_from_slice(&seated[..seated.len() / 2]);
+        }
+        for &id in &down {
+            if world.housemates(id).iter().all(|mate| down.contains(mate)) {
                 world.stop(id, Stop::PowerCut, FOREVER);
+            } else {
+                world.break_down(id, Breakdown::Now, FOREVER);
             }
         }
     }
@@ -282,12 +291,15 @@ impl Batch {
 impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         const SPELT_OUT_MAX: usize = 20;
-        let fuzz = if self.mode.fuzz { " --fuzz" } else { "" };
+        let mut flags = String::from(if self.mode.fuzz { " --fuzz" } else { "" });
+        if let Some(layout) = self.mode.layout {
+            flags += &format!(" --layout {layout:?}").to_lowercase();
+        }
         for Report { seed, oracle, checker, .. } in self.failures.iter().take(SPELT_OUT_MAX) {
             writeln!(f, "seed {seed} FAILED")?;
             oracle.iter().try_for_each(|violation| writeln!(f, "  oracle: {violation}"))?;
             checker.iter().try_for_each(|violation| writeln!(f, "  checker: {violation}"))?;
-            writeln!(f, "  repeat: cargo run --release -p tollgate-sim -- {seed}{fuzz} --trace")?;
+            writeln!(f, "  repeat: cargo run --release -p tollgate-sim -- {seed}{flags} --trace")?;
         }
         let Self { seeds, events, .. } = self;
         let (failed, hours) = (self.failures.len(), self.simulated_ms as f64 / 3.6e6);

@@ -10,7 +10,8 @@ use tollgate_wire::{Cluster, Node, ServerId};
 use crate::{
     Error, Folder, FolderState, Log, MemoryDisk, Store,
     error::{Result, damaged},
-    log::GroupId,
+    files::Files,
+    log::{GroupId, segment_number},
     recovery::ARCHIVE,
     store::{self, Founding},
     whole::{Draft, verified},
@@ -60,6 +61,13 @@ impl MemoryDisk {
             Box::new(open_archive),
             Box::new(|_| Ok(())),
         )
+    }
+
+    /// The size of all the log's segments.
+    pub fn log_bytes(&self) -> usize {
+        let names = self.list().expect("a disk in memory can be read");
+        let segments = names.iter().filter(|name| segment_number(name).is_some());
+        segments.filter_map(|name| Some(self.read(name).ok()??.len())).sum()
     }
 
     /// A handle on one replica's folder, to [wipe](Self::wipe), [copy](Self::copy),

@@ -75,7 +75,7 @@ impl Deadlines {
         let start = world.unblocked_at();
         let probes = cores.iter().map(|core| Probe {
             since: world.now,
-            limit: LIMIT + SYNCS_ALLOWED * faults.slowest_sync(core),
+            limit: LIMIT + SYNCS_ALLOWED * faults.slowest_sync(world, core),
             last_commit: (world.oracle.last_commit(core.shard), world.now),
         });
         let pairs = cores.iter().flat_map(|from| cores.iter().map(move |to| (from, to)));
@@ -162,7 +162,7 @@ impl Miss {
             }
         };
         for core in shards.into_iter().map(|shard| &cores[usize::from(shard)]) {
-            for id in core.all_hosts(world) {
+            for id in core.all_holders(world) {
                 let part = if core.members.contains(&id) { "core" } else { "outside" };
                 let state = world.status(id).map_or("down".into(), |it| {
                     let trouble = it.trouble.map_or(String::new(), |it| format!(" {it:?}"));
@@ -170,7 +170,7 @@ impl Miss {
                         (it.leadership.term, it.applied_index, it.last_index);
                     format!("{:?} in term {term}, applied {applied} of {last}{trouble}", it.role)
                 });
-                text += &format!("\n    {} {part} {:?}: {state}", world.hosts[id], faults.of(id));
+                text += &format!("\n    {} {part} {:?}: {state}", world.holders[id], faults.of(id));
             }
         }
         text

@@ -5,6 +5,8 @@
 //! The core is a majority that the promises say is enough (`premise`). All the other replicas, and the
 //! paths between shards, get faults that last or keep coming back (`faults`). Meanwhile each shard
 //! must keep committing, and escrow must resolve wherever there is a path for it (`deadlines`).
+//!
+//! A shared server that any core needs is spared as a whole. Its other replicas may still fail alone.
 
 mod deadlines;
 mod faults;
@@ -26,8 +28,10 @@ const GLANCE: Micros = 20 * MS;
 pub fn check(world: &mut World, workload: &mut Workload, mut dice: Dice) {
     world.stop_the_dying();
     world.heal();
-    let cores: Vec<_> =
-        (0..world.shape.shards).map(|it| Core::draw(world, it, &mut dice)).collect();
+    let mut cores = Vec::new();
+    for shard in 0..world.shape.shards {
+        cores.push(Core::draw(world, shard, &cores, &mut dice));
+    }
     let mut faults = Faults::new(dice.fork());
 
     faults.strand_leaders(world, &cores);

@@ -6,28 +6,29 @@ use tollgate_ledger::ShardId;
 use super::Faults;
 use crate::{
     dice::Dice,
-    world::{HostId, World},
+    world::{HolderId, World},
 };
 
 /// Replicas of one shard that run, reach each other and the clients, and sync within a second.
 #[derive(Debug)]
 pub struct Core {
     pub shard: ShardId,
-    pub members: Vec<HostId>,
+    pub members: Vec<HolderId>,
     /// Whether it is still enough if its members restart.
     pub may_restart: bool,
 }
 
 impl Core {
-    /// Mostly a bare majority, and mostly without the leader.
-    pub fn draw(world: &World, shard: ShardId, dice: &mut Dice) -> Self {
+    /// Mostly a bare majority, and mostly without the leader. It keeps to the servers of the
+    /// `earlier` cores where it can, so that whole servers are left for faults.
+    pub fn draw(world: &World, shard: ShardId, earlier: &[Self], dice: &mut Dice) -> Self {
         let seated = world.seated(shard);
         let (majority, strict) = (seated.len() / 2 + 1, world.shape.settings.strict);
         // A majority is enough if nothing speaks against its disks. Under `strict` no disk is taken
         // on trust, so its members must also have rejoined already.
-        let is_fit = |&id: &HostId| match strict {
-            true => world.hosts[id].is_well(world.now),
-            false => !world.hosts[id].doubtful,
+        let is_fit = |&id: &HolderId| match strict {
+            true => world.is_well(id),
+            false => !world.holders[id].doubtful,
         };
         let mut members: Vec<_> = seated.iter().copied().filter(is_fit).collect();
         if members.len() < majority {
@@ -38,20 +39,26 @@ impl Core {
         if dice.chance(0.7) {
             members.sort_by_key(|&id| Some(id) == world.leader(shard));
         }
+        members.sort_by_key(|&id| !earlier.iter().any(|core| core.needs_server_of(world, id)));
         members.truncate(majority + if dice.chance(0.2) { dice.below(majority) } else { 0 });
         members.sort_unstable();
         let may_restart = !strict || members.len() == seated.len();
         Self { shard, members, may_restart }
     }
 
-    /// Every host of the shard, the former holders of its seats included.
-    pub fn all_hosts(&self, world: &World) -> Vec<HostId> {
-        world.hosts.iter().filter(|it| it.node.shard == self.shard).map(|it| it.id).collect()
+    /// Whether one of its members runs on the same server as this holder.
+    pub fn needs_server_of(&self, world: &World, id: HolderId) -> bool {
+        self.members.iter().any(|&member| world.holders[member].server == world.holders[id].server)
     }
 
-    /// The hosts of the shard of which nothing is assumed.
-    pub fn outsiders(&self, world: &World) -> Vec<HostId> {
-        self.all_hosts(world).into_iter().filter(|id| !self.members.contains(id)).collect()
+    /// Every holder of the shard's seats, the former ones included.
+    pub fn all_holders(&self, world: &World) -> Vec<HolderId> {
+        world.holders.iter().filter(|it| it.node.shard == self.shard).map(|it| it.id).collect()
+    }
+
+    /// The holders of the shard of which nothing is assumed.
+    pub fn outsiders(&self, world: &World) -> Vec<HolderId> {
+        self.all_holders(world).into_iter().filter(|id| !self.members.contains(id)).collect()
     }
 }
 
@@ -72,17 +79,17 @@ fn has_path(
     world: &World,
     faults: &Faults,
     (from, to): (&Core, &Core),
-    may_cross: impl Fn(HostId) -> bool,
+    may_cross: impl Fn(HolderId) -> bool,
 ) -> bool {
     let mut unreached = [world.seated(from.shard), world.seated(to.shard)].concat();
-    unreached.retain(|&id| faults.leaves_a_relay(id) && !world.hosts[id].doubtful);
+    unreached.retain(|&id| faults.leaves_a_relay(id) && !world.holders[id].doubtful);
     let mut senders = from.members.clone();
     while let Some(sender) = senders.pop() {
         if to.members.contains(&sender) {
             return true;
         }
         senders.extend(unreached.extract_if(.., |&mut id| {
-            let crosses = world.hosts[id].node.shard != world.hosts[sender].node.shard;
+            let crosses = world.holders[id].node.shard != world.holders[sender].node.shard;
             world.reaches(sender, id) && (!crosses || (may_cross(sender) && may_cross(id)))
         }));
     }

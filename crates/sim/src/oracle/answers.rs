@@ -11,7 +11,7 @@ use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Req
 use super::{Check, Oracle, Tick, ensure};
 use crate::{
     paths::{Counted, Path},
-    world::Host,
+    world::Running,
 };
 
 /// A request that has not had its last response.
@@ -36,14 +36,14 @@ impl Question {
 impl Oracle {
     pub(super) fn check_response(
         &mut self,
-        host: &Host,
+        holder: Running,
         now: Instant,
         session: Session,
         response: &Response,
     ) -> Check {
         let caller = (session, response.request);
         let Some(question) = self.questions.remove(&caller) else { return Ok(()) };
-        let (shard, asked) = (host.node.shard, question.asked);
+        let (shard, asked) = (holder.node.shard, question.asked);
         match (&question.request, &response.result) {
             (
                 request,
@@ -56,7 +56,7 @@ impl Oracle {
                 }
                 let denied = question.answered && matches!(answer.status, Status::Rejected(_));
                 ensure!(!denied, "P6", "{transfer:?} was acknowledged, and then rejected");
-                self.check_status(host, (now, asked), transfer, answer)?;
+                self.check_status(holder, (now, asked), transfer, answer)?;
                 if !answer.status.is_terminal() {
                     self.questions.insert(caller, Question { answered: true, ..question });
                 }
@@ -74,7 +74,7 @@ impl Oracle {
                     ticket.transfer == **transfer && !matches!(answer.status, Status::Rejected(_))
                 });
                 ensure!(honoured, "P6", "the ticket for {id} was answered {answer:?}");
-                self.check_status(host, (now, asked), transfer, answer)
+                self.check_status(holder, (now, asked), transfer, answer)
             }
             (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
                 self.check_balances((shard, asked), wallets, balances)
@@ -87,7 +87,7 @@ impl Oracle {
             }
             (&Request::Checkpoint(number), Ok(Reply::Cut(cut, _))) => {
                 let ours = self.truth.cut(shard, number);
-                ensure!(ours.as_ref() == Some(cut), "P1", "{host} gave {cut:?}, not {ours:?}");
+                ensure!(ours.as_ref() == Some(cut), "P1", "{holder} gave {cut:?}, not {ours:?}");
                 Ok(())
             }
             (&Request::Close(id), Ok(_)) => {
@@ -151,7 +151,7 @@ impl Oracle {
     /// Anything but `tentative` must be committed already.
     fn check_status(
         &mut self,
-        host: &Host,
+        holder: Running,
         (now, asked): (Instant, Tick),
         transfer: &Transfer,
         answer: &Answer,
@@ -159,13 +159,17 @@ impl Oracle {
         let (status, fate) = (&answer.status, self.truth.fate_of(transfer));
         let real = fate.map(|fate| &fate.status);
         match status {
-            Status::Tentative => return self.check_tentative(host, now, transfer, answer),
+            Status::Tentative => return self.check_tentative(holder, now, transfer, answer),
             Status::Debited => {
                 let debited =
                     matches!(real, Some(Status::Debited | Status::Completed | Status::Refunded(_)));
-                ensure!(debited, "P5", "{host} said that {transfer:?} was debited; it is {real:?}");
+                ensure!(
+                    debited,
+                    "P5",
+                    "{holder} said that {transfer:?} was debited; it is {real:?}"
+                );
                 let told = fate.and_then(|fate| fate.told).is_some_and(|told| told < asked);
-                ensure!(!told, "linearizable", "{host} said less of {transfer:?} than was known");
+                ensure!(!told, "linearizable", "{holder} said less of {transfer:?} than was known");
                 self.funding.debited(&transfer.id, self.tick);
             }
             Status::Reverted { reason: Reason::Superseded, .. } => {
@@ -180,13 +184,13 @@ impl Oracle {
                 ensure!(
                     real == Some(status),
                     "P4",
-                    "{host} said {status} of {transfer:?}: {real:?}"
+                    "{holder} said {status} of {transfer:?}: {real:?}"
                 );
             }
             _ => ensure!(
                 real == Some(status),
                 "P3",
-                "{host} said {status} of {transfer:?}: {real:?}"
+                "{holder} said {status} of {transfer:?}: {real:?}"
             ),
         }
         if status.is_terminal() && fate.is_some() {

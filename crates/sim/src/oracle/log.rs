@@ -5,7 +5,7 @@ use tollgate_consensus::{Entry, Position, Record, Seat, Write};
 use tollgate_ledger::Term;
 
 use super::{Check, ensure};
-use crate::world::HostId;
+use crate::world::HolderId;
 
 pub struct Log {
     majority: u32,
@@ -15,7 +15,7 @@ pub struct Log {
     synced_by: HashMap<Position, u8>,
     /// By seat: how far its log has ever reached while it also had all that came before.
     complete: Vec<Complete>,
-    leaders: HashMap<Term, HostId>,
+    leaders: HashMap<Term, HolderId>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -46,8 +46,8 @@ impl Log {
         }
     }
 
-    pub fn synced(&mut self, seat: Seat, writes: &[Write]) {
-        for record in writes.iter().flat_map(|write| &write.records) {
+    pub fn synced(&mut self, seat: Seat, write: &Write) {
+        for record in &write.records {
             if let Record::Entry(entry) = record {
                 self.holds(seat, entry);
             }
@@ -93,9 +93,9 @@ impl Log {
         self.committed.push(position);
     }
 
-    pub fn led_by(&mut self, term: Term, host: HostId) -> Check {
-        let first = *self.leaders.entry(term).or_insert(host);
-        ensure!(first == host, "agreement", "term {term} has two leaders");
+    pub fn led_by(&mut self, term: Term, holder: HolderId) -> Check {
+        let first = *self.leaders.entry(term).or_insert(holder);
+        ensure!(first == holder, "agreement", "term {term} has two leaders");
         Ok(())
     }
 

@@ -6,15 +6,15 @@ use tollgate_consensus::{Entry, Position};
 use tollgate_wire::Trouble;
 
 use super::{Check, Oracle, ensure};
-use crate::{paths::Path, world::Host};
+use crate::{paths::Path, world::Running};
 
 impl Oracle {
     /// A skip discards a copy of all before it, so a majority must be left that has that in full.
-    pub(super) fn check_skip(&mut self, host: &Host, to: Position) -> Check {
-        let log = &self.logs[usize::from(host.node.shard)];
+    pub(super) fn check_skip(&mut self, holder: Running, to: Position) -> Check {
+        let log = &self.logs[usize::from(holder.node.shard)];
         let is_spare = log.is_complete_on_majority(to);
-        ensure!(is_spare, "P4", "{host} skipped to {to:?}, whose history is on a minority");
-        let observed = self.observed(host);
+        ensure!(is_spare, "P4", "{holder} skipped to {to:?}, whose history is on a minority");
+        let observed = self.observed(holder);
         observed.entries = observed.entries.split_off(&(to.index + 1));
         observed.unapplied_bytes = 0;
         let path = match observed.skipped_to.replace(to.index) {
@@ -25,14 +25,18 @@ impl Oracle {
         Ok(())
     }
 
-    pub(super) fn check_log_only(&mut self, host: &Host) -> Check {
-        let replica = host.replica().expect("it is running");
+    pub(super) fn check_log_only(&mut self, holder: Running) -> Check {
+        let replica = holder.replica;
         let applied = replica.applied().index;
-        let observed = self.observed(host);
+        let observed = self.observed(holder);
         let has_caught_up = observed.skipped_to.take_if(|to| *to <= applied).is_some();
         if observed.skipped_to.is_none() {
             let written = observed.entries.last_key_value().map_or(applied, |(index, _)| *index);
-            self.logs[usize::from(host.node.shard)].note_complete(host.node.seat, applied, written);
+            self.logs[usize::from(holder.node.shard)].note_complete(
+                holder.node.seat,
+                applied,
+                written,
+            );
             if has_caught_up {
                 self.paths.hit(Path::SnapshotFetched);
             }
@@ -45,9 +49,9 @@ impl Oracle {
         ensure!(
             had_room || bytes <= before,
             "P11",
-            "{host} took entries with {before} bytes unapplied"
+            "{holder} took entries with {before} bytes unapplied"
         );
-        ensure!(!replica.is_leader(), "P12", "{host} leads without its shard's history");
+        ensure!(!replica.is_leader(), "P12", "{holder} leads without its shard's history");
         if let Some(Trouble::CopyingHistory { takes_entries: false, .. }) = replica.trouble() {
             self.paths.hit(Path::LogOnlyFull);
         }

@@ -36,7 +36,7 @@ use self::{
 use crate::{
     agenda::Micros,
     paths::Paths,
-    world::{Host, HostId},
+    world::{Holder, HolderId, Running},
 };
 
 /// A promise that was broken.
@@ -88,7 +88,7 @@ pub struct Oracle {
     attempts: Attempts,
     funding: Funding,
     seats: Seats,
-    hosts: BTreeMap<HostId, Observed>,
+    holders: BTreeMap<HolderId, Observed>,
     questions: HashMap<(Session, u64), Question>,
 }
 
@@ -110,7 +110,7 @@ impl Oracle {
             attempts: Attempts::default(),
             funding: Funding::default(),
             seats: Seats::default(),
-            hosts: BTreeMap::new(),
+            holders: BTreeMap::new(),
             questions: HashMap::default(),
         }
     }
@@ -133,19 +133,19 @@ impl Oracle {
         }
     }
 
-    /// A host has opened its disk.
-    pub fn started(&mut self, host: &Host, opened: &Opened<MemoryArchive>) {
-        self.check(|oracle| oracle.check_start(host, opened));
+    /// A replica has been read back from its disk.
+    pub fn started(&mut self, holder: &Holder, opened: &Opened<MemoryArchive>) {
+        self.check(|oracle| oracle.check_start(holder, opened));
     }
 
     /// A replica is no longer mute.
-    pub fn joined(&mut self, host: &Host, now: Instant) {
-        self.check(|oracle| oracle.check_join(host, now));
+    pub fn joined(&mut self, holder: Running, now: Instant) {
+        self.check(|oracle| oracle.check_join(holder, now));
     }
 
-    /// These writes are on a replica's disk.
-    pub fn synced(&mut self, node: Node, writes: &[Write]) {
-        self.logs[usize::from(node.shard)].synced(node.seat, writes);
+    /// This write is on a replica's disk.
+    pub fn synced(&mut self, node: Node, write: &Write) {
+        self.logs[usize::from(node.shard)].synced(node.seat, write);
     }
 
     /// A replica is about to be given a request.
@@ -160,20 +160,20 @@ impl Oracle {
     }
 
     /// A replica has taken a turn, at `now` by its own clock.
-    pub fn turned(&mut self, host: &Host, now: Instant, out: &Output) {
+    pub fn turned(&mut self, holder: Running, now: Instant, out: &Output) {
         self.check(|oracle| {
-            oracle.check_replica(host, &out.writes)?;
-            oracle.check_channels(host, now)?;
+            oracle.check_replica(holder, &out.writes)?;
+            oracle.check_channels(holder, now)?;
             for (session, response, _) in &out.clients {
-                oracle.check_response(host, now, *session, response)?;
+                oracle.check_response(holder, now, *session, response)?;
             }
-            oracle.check_lots(host, now)
+            oracle.check_lots(holder, now)
         });
     }
 
-    /// A host's cluster file changes from `before` to `next`.
-    pub fn revised(&mut self, host: &Host, before: &Cluster, next: &Cluster) {
-        self.check(|oracle| oracle.check_cluster_file(host, before, next));
+    /// A server's cluster file changes from `before` to `next`.
+    pub fn revised(&mut self, whose: &str, before: &Cluster, next: &Cluster) {
+        self.check(|oracle| oracle.check_cluster_file(whose, before, next));
     }
 
     /// The cluster files of the moves that have committed since the last call.

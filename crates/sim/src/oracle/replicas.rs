@@ -7,9 +7,12 @@ use tollgate_ledger::{Archive, Batch, MemoryArchive, Op};
 use tollgate_storage::Opened;
 
 use super::{Check, Oracle, ensure, speculation::Tenure};
-use crate::{paths::Path, world::Host};
+use crate::{
+    paths::Path,
+    world::{Holder, Running},
+};
 
-/// What has been seen of one host's present process.
+/// What has been seen of one replica's present start.
 #[derive(Default)]
 pub struct Observed {
     /// Its log, synced or not, from just after what it has applied.
@@ -26,17 +29,17 @@ pub struct Observed {
 }
 
 impl Oracle {
-    pub(super) fn observed(&mut self, host: &Host) -> &mut Observed {
-        self.hosts.get_mut(&host.id).expect("it was seen to start")
+    pub(super) fn observed(&mut self, holder: Running) -> &mut Observed {
+        self.holders.get_mut(&holder.id).expect("it was seen to start")
     }
 
-    pub(super) fn check_start(&mut self, host: &Host, opened: &Opened<MemoryArchive>) -> Check {
+    pub(super) fn check_start(&mut self, holder: &Holder, opened: &Opened<MemoryArchive>) -> Check {
         let trusted = matches!(opened.disk, Disk::Founding | Disk::Intact);
         let (disk, damage) = (opened.disk, &opened.damage);
         ensure!(
-            trusted || host.doubtful,
+            trusted || holder.doubtful,
             "P10",
-            "{host} took a sound disk as {disk:?}: {damage:?}"
+            "{holder} took a sound disk as {disk:?}: {damage:?}"
         );
         let paths = [
             (Path::BootedFromSnapshot, opened.snapshot.index > 0),
@@ -46,79 +49,84 @@ impl Oracle {
         ];
         paths.into_iter().filter(|it| it.1).for_each(|(path, _)| self.paths.hit(path));
 
-        let log = &mut self.logs[usize::from(host.node.shard)];
-        let promised = log.promised_by(host.node.seat);
-        opened.recovered.entries().for_each(|entry| log.holds(host.node.seat, entry));
+        let log = &mut self.logs[usize::from(holder.node.shard)];
+        let promised = log.promised_by(holder.node.seat);
+        opened.recovered.entries().for_each(|entry| log.holds(holder.node.seat, entry));
         let entries = opened.recovered.entries().map(|it| (it.position.index, it.clone()));
         let applied = opened.snapshot.index;
         let skipped_to = Some(opened.recovered.start().index).filter(|&start| start > applied);
         let entries = entries.collect();
         let observed = Observed { entries, applied, skipped_to, promised, ..Observed::default() };
-        self.hosts.insert(host.id, observed);
+        self.holders.insert(holder.id, observed);
         let sound = log.position(applied) == Some(opened.snapshot)
             && self.truth.agrees(applied, &opened.books);
-        ensure!(sound, "agreement", "{host} has a snapshot of books that never were");
+        ensure!(sound, "agreement", "{holder} has a snapshot of books that never were");
         Ok(())
     }
 
-    pub(super) fn check_join(&mut self, host: &Host, now: Instant) -> Check {
-        let held = host.replica().expect("it is running").status(now).last_index;
-        let promised = self.observed(host).promised;
-        ensure!(self.observed(host).skipped_to.is_none(), "P12", "{host} rejoined without history");
-        ensure!(held >= promised, "P12", "{host} rejoined with {held} entries of {promised}");
+    pub(super) fn check_join(&mut self, holder: Running, now: Instant) -> Check {
+        let held = holder.replica.status(now).last_index;
+        let promised = self.observed(holder).promised;
+        ensure!(
+            self.observed(holder).skipped_to.is_none(),
+            "P12",
+            "{holder} rejoined without history"
+        );
+        ensure!(held >= promised, "P12", "{holder} rejoined with {held} entries of {promised}");
         Ok(())
     }
 
-    pub(super) fn check_replica(&mut self, host: &Host, writes: &[Write]) -> Check {
-        let replica = host.replica().expect("it is running");
-        let (shard, applied) = (usize::from(host.node.shard), replica.applied());
-        self.note_writes(host, writes)?;
-        self.check_log_only(host)?;
+    pub(super) fn check_replica(&mut self, holder: Running, writes: &[Write]) -> Check {
+        let replica = holder.replica;
+        let (shard, applied) = (usize::from(holder.node.shard), replica.applied());
+        self.note_writes(holder, writes)?;
+        self.check_log_only(holder)?;
         if replica.is_leader() {
-            self.logs[shard].led_by(applied.term, host.id)?;
+            self.logs[shard].led_by(applied.term, holder.id)?;
         }
         // No run holds this many elections.
         if applied.term as u32 > 1 << 30 && applied.term > self.logs[shard].last().term {
             self.paths.hit(Path::TermTakenFromClock);
         }
-        if applied.index != self.observed(host).applied {
-            self.commit_through(host, applied.index)?;
+        if applied.index != self.observed(holder).applied {
+            self.commit_through(holder, applied.index)?;
             let committed = self.logs[shard].position(applied.index);
             ensure!(
                 committed == Some(applied),
                 "P4",
-                "{host} applied {applied:?}, not {committed:?}"
+                "{holder} applied {applied:?}, not {committed:?}"
             );
             let agrees = self.truth.agrees(applied.index, replica.books());
-            ensure!(agrees, "agreement", "{host} has other books than the shard at {applied:?}");
+            ensure!(agrees, "agreement", "{holder} has other books than the shard at {applied:?}");
         }
         let archive = replica.archive();
-        let checked = std::mem::replace(&mut self.observed(host).events_checked, archive.last());
+        let checked = std::mem::replace(&mut self.observed(holder).events_checked, archive.last());
         if 0 < checked && checked < archive.dropped() {
             self.paths.hit(Path::SkippedForgottenEvents);
         }
-        let forgotten = self.truth.books(host.node.shard).horizon().forgotten();
-        ensure!(archive.dropped() <= forgotten, "retention", "{host} has dropped what is kept");
+        let forgotten = self.truth.books(holder.node.shard).horizon().forgotten();
+        ensure!(archive.dropped() <= forgotten, "retention", "{holder} has dropped what is kept");
         let checked = checked.max(archive.dropped());
         let count = archive.last().saturating_sub(checked) as usize;
-        let ours = self.truth.archive(host.node.shard);
+        let ours = self.truth.archive(holder.node.shard);
         let agrees =
             count == 0 || archive.read(checked + 1, count) == ours.read(checked + 1, count);
-        ensure!(agrees, "agreement", "{host} has other events than the shard after {checked}");
+        ensure!(agrees, "agreement", "{holder} has other events than the shard after {checked}");
         Ok(())
     }
 
     /// A halt lasts for the leader's term, so it is enough to look now and then.
-    pub(super) fn check_channels(&self, host: &Host, now: Instant) -> Check {
-        let replica = host.replica().filter(|it| it.is_leader() && self.tick.is_multiple_of(16));
+    pub(super) fn check_channels(&self, holder: Running, now: Instant) -> Check {
+        let replica =
+            Some(holder.replica).filter(|it| it.is_leader() && self.tick.is_multiple_of(16));
         let halted = replica.and_then(|it| it.status(now).leader).unwrap_or_default().halted;
-        ensure!(halted.is_empty(), "channels", "{host} has halted its channels with {halted:?}");
+        ensure!(halted.is_empty(), "channels", "{holder} has halted its channels with {halted:?}");
         Ok(())
     }
 
-    fn note_writes(&mut self, host: &Host, writes: &[Write]) -> Check {
+    fn note_writes(&mut self, holder: Running, writes: &[Write]) -> Check {
         for record in writes.iter().flat_map(|write| &write.records) {
-            let entries = &mut self.observed(host).entries;
+            let entries = &mut self.observed(holder).entries;
             match record {
                 Record::Entry(entry) => {
                     let overwritten = entries.split_off(&entry.position.index);
@@ -128,24 +136,24 @@ impl Oracle {
                     }
                 }
                 Record::Reset(_) => entries.clear(),
-                Record::Skip(to) => self.check_skip(host, *to)?,
+                Record::Skip(to) => self.check_skip(holder, *to)?,
                 Record::Standing(_) | Record::Commit(_) => {}
             }
         }
         Ok(())
     }
 
-    /// Takes as committed whatever this host is the first to apply.
-    fn commit_through(&mut self, host: &Host, applied: u64) -> Check {
-        let observed = self.observed(host);
+    /// Takes as committed whatever this holder is the first to apply.
+    fn commit_through(&mut self, holder: Running, applied: u64) -> Check {
+        let observed = self.observed(holder);
         let unapplied = observed.entries.split_off(&(applied + 1));
         let entries = std::mem::replace(&mut observed.entries, unapplied);
         observed.applied = applied;
 
-        let shard = host.node.shard;
+        let shard = holder.node.shard;
         for index in self.logs[usize::from(shard)].last().index + 1..=applied {
             let entry = entries.get(&index);
-            ensure!(entry.is_some(), "P4", "{host} applied entry {index}, which it never wrote");
+            ensure!(entry.is_some(), "P4", "{holder} applied entry {index}, which it never wrote");
             let Entry { position, data } = &entries[&index];
             self.logs[usize::from(shard)].commit(*position)?;
             if !self.logs[usize::from(shard)].is_complete_on_majority(*position) {

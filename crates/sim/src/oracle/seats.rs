@@ -8,7 +8,6 @@ use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node};
 
 use super::{Check, Oracle, ensure};
-use crate::world::Host;
 
 #[derive(Default)]
 pub struct Seats {
@@ -37,10 +36,10 @@ impl Oracle {
         Ok(())
     }
 
-    /// A host's cluster file is about to become `next`, while it runs or as it is started.
+    /// A server's cluster file is about to become `next`, while it runs or as it is started.
     pub(super) fn check_cluster_file(
         &self,
-        host: &Host,
+        whose: &str,
         before: &Cluster,
         next: &Cluster,
     ) -> Check {
@@ -48,9 +47,9 @@ impl Oracle {
             let [old, new] =
                 [before, next].map(|it| it.introduction(node).expect("it has that seat"));
             let [old, new] = [old, new].map(|it| (it.placement.generation, it.machine_version));
-            ensure!(new >= old, "F20", "{host} took {node} back from {old:?} to {new:?}");
+            ensure!(new >= old, "F20", "{whose} took {node} back from {old:?} to {new:?}");
         }
-        self.check_generations(&host.to_string(), next)
+        self.check_generations(whose, next)
     }
 
     fn check_generations(&self, whose: &str, file: &Cluster) -> Check {

@@ -8,7 +8,7 @@ use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, 
 use tollgate_wire::{Answer, Caps, Lot, Settings};
 
 use super::{Check, Oracle, ensure};
-use crate::{paths::Path, world::Host};
+use crate::{paths::Path, world::Running};
 
 /// Every attempt that any leader has acknowledged, and what became of the lots behind them.
 #[derive(Default)]
@@ -58,7 +58,7 @@ impl Oracle {
     /// A leader has said that a transfer is tentative, perhaps not for the first time.
     pub(super) fn check_tentative(
         &mut self,
-        host: &Host,
+        holder: Running,
         now: Instant,
         transfer: &Transfer,
         answer: &Answer,
@@ -72,16 +72,16 @@ impl Oracle {
         let depends_on = answer.depends_on.clone();
         let attempt = Acknowledged { term, transfer: transfer.clone(), depends_on };
         let depth = self.depth(&attempt);
-        ensure!(depth <= self.caps(host).depth, "P9", "{transfer:?} ends a chain of {depth}");
+        ensure!(depth <= self.caps(holder).depth, "P9", "{transfer:?} ends a chain of {depth}");
         self.attempts.acknowledged.entry(transfer.id.clone()).or_default().push(attempt);
         if !answer.depends_on.is_empty() {
             self.paths.hit(Path::SpentOnward);
         }
-        if term < self.logs[usize::from(host.node.shard)].last().term {
-            ensure!(self.misled, "tenure", "{host} has a successor, and took {transfer:?}");
+        if term < self.logs[usize::from(holder.node.shard)].last().term {
+            ensure!(self.misled, "tenure", "{holder} has a successor, and took {transfer:?}");
             self.paths.hit(Path::AcknowledgedByDeposedLeader);
         }
-        self.check_caps(host, now, transfer, answer)
+        self.check_caps(holder, now, transfer, answer)
     }
 
     /// The longest chain of uncommitted attempts that ends with this one.
@@ -98,22 +98,28 @@ impl Oracle {
         depths.max().unwrap_or(0) + 1
     }
 
-    /// The settings with what an operator has overridden in a host's books.
-    fn committed_settings(&self, host: &Host) -> Settings {
-        let books = host.replica().expect("it is running").books();
+    /// The settings with what an operator has overridden in a holder's books.
+    fn committed_settings(&self, holder: Running) -> Settings {
+        let books = holder.replica.books();
         self.settings.with_overrides(books.overrides())
     }
 
-    /// The caps that held all through a host's turn, in which it may have applied a change.
-    fn caps(&mut self, host: &Host) -> Caps {
-        let now = self.committed_settings(host).caps;
-        self.observed(host).tenure.as_ref().map_or(now, |tenure| tenure.caps.loosest(now))
+    /// The caps that held all through a holder's turn, in which it may have applied a change.
+    fn caps(&mut self, holder: Running) -> Caps {
+        let now = self.committed_settings(holder).caps;
+        self.observed(holder).tenure.as_ref().map_or(now, |tenure| tenure.caps.loosest(now))
     }
 
-    fn check_caps(&mut self, host: &Host, now: Instant, new: &Transfer, answer: &Answer) -> Check {
-        let (caps, replica) = (self.caps(host), host.replica().expect("it is running"));
+    fn check_caps(
+        &mut self,
+        holder: Running,
+        now: Instant,
+        new: &Transfer,
+        answer: &Answer,
+    ) -> Check {
+        let (caps, replica) = (self.caps(holder), holder.replica);
         ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
-        let (attempts, observed) = (&self.attempts, self.hosts.get_mut(&host.id));
+        let (attempts, observed) = (&self.attempts, self.holders.get_mut(&holder.id));
         let Some(Tenure { exposed, lots, .. }) = observed.and_then(|it| it.tenure.as_mut()) else {
             return Ok(());
         };
@@ -136,16 +142,17 @@ impl Oracle {
         let capped = total <= caps.total
             && count <= caps.count as usize
             && age <= Duration::from_millis(caps.age_ms);
-        ensure!(capped, "P9", "{host} has {count} exposed, worth {total}, for up to {age:?}");
+        ensure!(capped, "P9", "{holder} has {count} exposed, worth {total}, for up to {age:?}");
         Ok(())
     }
 
-    pub(super) fn check_lots(&mut self, host: &Host, now: Instant) -> Check {
-        let replica = host.replica().expect("it is running");
+    pub(super) fn check_lots(&mut self, holder: Running, now: Instant) -> Check {
+        let replica = holder.replica;
         let term = replica.is_leader().then(|| replica.applied().term);
-        let Settings { caps, pending_timeout_ms, .. } = self.committed_settings(host);
-        let (cap, timeout) = (self.caps(host).incoming, Duration::from_millis(pending_timeout_ms));
-        let (shown, mut tenure) = (replica.lots(), self.observed(host).tenure.take());
+        let Settings { caps, pending_timeout_ms, .. } = self.committed_settings(holder);
+        let (cap, timeout) =
+            (self.caps(holder).incoming, Duration::from_millis(pending_timeout_ms));
+        let (shown, mut tenure) = (replica.lots(), self.observed(holder).tenure.take());
         if let Some(Tenure { term, lots, timeout: earlier, .. }) = &mut tenure {
             // Either may have been in force during the turn.
             let timeout = timeout.min(*earlier);
@@ -153,7 +160,7 @@ impl Oracle {
                 lots.extract_if(.., |(old, _)| !shown.iter().any(|it| is_same(it, old)))
             {
                 if now >= since + timeout {
-                    self.attempts.expired.insert((host.node.shard, *term, lot.transfer.id));
+                    self.attempts.expired.insert((holder.node.shard, *term, lot.transfer.id));
                     self.paths.hit(Path::LotExpired);
                 }
             }
@@ -162,15 +169,15 @@ impl Oracle {
         let new = || Tenure { term, caps, timeout, exposed: Vec::new(), lots: Vec::new() };
         let mut tenure = tenure.filter(|tenure| tenure.term == term).unwrap_or_else(new);
 
-        self.funding.showed((host.node.shard, term), &shown, self.tick);
+        self.funding.showed((holder.node.shard, term), &shown, self.tick);
         let (mut incoming, mut has_grown) = (Amount::ZERO, false);
         for lot in shown {
-            self.check_backing(host, &lot)?;
+            self.check_backing(holder, &lot)?;
             let remote = replica.books().remote(lot.transfer.id.wallet).is_some();
             incoming += if remote { lot.transfer.amount } else { Amount::ZERO };
             match tenure.lots.iter().find(|(old, _)| is_same(old, &lot)) {
                 Some(&(_, since)) => {
-                    ensure!(!remote || now < since + timeout, "P2", "{host} still shows {lot:?}");
+                    ensure!(!remote || now < since + timeout, "P2", "{holder} still shows {lot:?}");
                 }
                 None => {
                     has_grown |= remote;
@@ -179,19 +186,19 @@ impl Oracle {
             }
         }
         // Lowering the cap withdraws nothing, so it binds only when another lot is shown.
-        ensure!(incoming <= cap || !has_grown, "P9", "{host} shows {incoming} incoming");
-        self.observed(host).tenure = Some(Tenure { caps, timeout, ..tenure });
+        ensure!(incoming <= cap || !has_grown, "P9", "{holder} shows {incoming} incoming");
+        self.observed(holder).tenure = Some(Tenure { caps, timeout, ..tenure });
         Ok(())
     }
 
-    fn check_backing(&self, host: &Host, lot: &Lot) -> Check {
+    fn check_backing(&self, holder: Running, lot: &Lot) -> Check {
         let backed = self.attempts.find(&lot.transfer, lot.attempt.term).is_some()
             && lot.unspent <= lot.transfer.amount;
-        ensure!(backed, "P2", "{host} shows {lot:?}, which no debit backs");
+        ensure!(backed, "P2", "{holder} shows {lot:?}, which no debit backs");
         let credited_at = self.truth.fate_of(&lot.transfer).and_then(|fate| fate.credited_at);
-        let applied = host.replica().expect("it is running").applied().index;
+        let applied = holder.replica.applied().index;
         let twice = credited_at.is_some_and(|index| index <= applied);
-        ensure!(!twice, "P2", "{host} shows {lot:?}, which is final there already");
+        ensure!(!twice, "P2", "{holder} shows {lot:?}, which is final there already");
         Ok(())
     }
 

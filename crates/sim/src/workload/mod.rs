@@ -381,7 +381,7 @@ fn wallet(number: u64) -> WalletId {
 
 /// A peek at a wallet's final balance, to pick amounts that only just fit, or only just do not.
 fn balance(world: &World, id: WalletId) -> u64 {
-    let leader = world.leader(world.shard_of(id)).and_then(|host| world.hosts[host].replica());
+    let leader = world.leader(world.shard_of(id)).and_then(|leader| world.replica(leader));
     let wallet = leader.and_then(|replica| replica.books().wallet(id));
     wallet.map_or(FUNDING_MAX / 8, |wallet| wallet.balance.0.min(u32::MAX.into()))
 }

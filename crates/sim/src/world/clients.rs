@@ -1,4 +1,4 @@
-//! The clients' routers, and their connections to hosts.
+//! The clients' routers, and their sessions with replicas.
 //!
 //! A connection delivers in order until it breaks. One that breaks in a partition or a power cut
 //! just falls silent, and what was already on its way still arrives, however late.
@@ -13,7 +13,7 @@ use tollgate_ledger::ShardId;
 use tollgate_replica::Session;
 use tollgate_wire::{Call, Cluster, Node, Reply, Request, Response, Seat, frame};
 
-use super::{Event, HostId, Shape, World, network::CLIENTS, process::Input, trace};
+use super::{Event, HolderId, Shape, World, network::CLIENTS, process::Input, trace};
 use crate::agenda::{Alarm, FOREVER, Micros};
 
 const OUTSTANDING_MAX: usize = 10_000;
@@ -52,19 +52,19 @@ struct Line {
 struct Connection {
     line: usize,
     seat: Seat,
-    host: HostId,
-    /// The host that the client itself knew of when it dialled. A follower may have named another.
-    known: HostId,
-    /// Which start of the host accepted it.
+    holder: HolderId,
+    /// The holder that the client itself knew of when it dialled. A follower may have named another.
+    known: HolderId,
+    /// Which start of the replica accepted it.
     start: Option<u32>,
-    /// When the last frame arrives at the host, and at the client.
+    /// When the last frame arrives at the server, and at the client.
     last_arrival: [Micros; 2],
     broken: bool,
 }
 
 #[derive(Clone, Copy)]
 enum Way {
-    ToHost,
+    ToServer,
     ToClient,
 }
 
@@ -118,8 +118,8 @@ impl World {
             },
             ClientEvent::Call(session, frame) => self.receive_call(session, &frame),
             ClientEvent::HangUp(session) => {
-                let host = self.clients.connections[session as usize].host;
-                self.deliver(host, Input::SessionClosed(session));
+                let id = self.clients.connections[session as usize].holder;
+                self.deliver(self.holders[id].server, Input::SessionClosed(id, session));
             }
             ClientEvent::Response(session, frame) => {
                 let Some((line, seat)) = self.open_end(session) else { return };
@@ -147,10 +147,10 @@ impl World {
         }
     }
 
-    /// A host's process has been killed, and its kernel closes its connections.
-    pub(super) fn reset_sessions(&mut self, id: HostId) {
+    /// A replica has stopped, and its server or its kernel closes its sessions.
+    pub(super) fn reset_sessions(&mut self, id: HolderId) {
         for session in 0..self.clients.connections.len() as Session {
-            if self.clients.connections[session as usize].host == id {
+            if self.clients.connections[session as usize].holder == id {
                 self.transmit(session, Way::ToClient, ClientEvent::Reset(session));
             }
         }
@@ -158,14 +158,16 @@ impl World {
 
     fn receive_call(&mut self, session: Session, frame: &[u8]) {
         let connection = &mut self.clients.connections[session as usize];
-        let host = &self.hosts[connection.host];
-        if !host.powered {
+        let holder = &self.holders[connection.holder];
+        if !self.servers[holder.server].powered {
             connection.broken = true;
-        } else if host.process.is_some()
-            && *connection.start.get_or_insert(host.starts) == host.starts
+        } else if holder.is_running
+            && *connection.start.get_or_insert(holder.starts) == holder.starts
         {
             match frame::decode(&mut &*frame, frame::CALL_BYTES_MAX) {
-                Ok(Some(call)) => self.deliver(host.id, Input::Call(session, call)),
+                Ok(Some(call)) => {
+                    self.deliver(holder.server, Input::Call(holder.id, session, call))
+                }
                 _ => self.oracle.fail("encoding", "a call cannot be read".into()),
             }
         } else {
@@ -202,23 +204,23 @@ impl World {
         let known = self.address(Node { shard: self.clients.lines[line].shard, seat });
         let open = self.clients.lines[line].sessions[usize::from(seat)];
         let session = open.unwrap_or_else(|| self.connect(line, seat, known));
-        // Like the real client, it leaves a host once it has heard that the seat has moved on.
+        // Like the real client, it leaves a replica once it has heard that the seat has moved on.
         if self.clients.connections[session as usize].known < known {
             self.agenda.add(self.now, Event::Client(ClientEvent::Reset(session)));
         }
         let mut frame = self.encode(call);
         self.network.garble(self.now, &mut frame);
-        self.transmit(session, Way::ToHost, ClientEvent::Call(session, frame));
+        self.transmit(session, Way::ToServer, ClientEvent::Call(session, frame));
     }
 
-    fn connect(&mut self, line: usize, seat: Seat, host: HostId) -> Session {
+    fn connect(&mut self, line: usize, seat: Seat, holder: HolderId) -> Session {
         let known = self.address(Node { shard: self.clients.lines[line].shard, seat });
         let Clients { lines, connections } = &mut self.clients;
         let (session, last_arrival) = (connections.len() as Session, [0; 2]);
         connections.push(Connection {
             line,
             seat,
-            host,
+            holder,
             known,
             start: None,
             last_arrival,
@@ -233,38 +235,38 @@ impl World {
         let node = Node { shard: self.clients.lines[line].shard, seat };
         let open = self.clients.lines[line].sessions[usize::from(seat)];
         let dialled =
-            open.map_or(self.address(node), |it| self.clients.connections[it as usize].host);
-        let address = theirs.machine_of(node).map(|machine| &machine.host);
-        let is_there = |id: HostId| Some(&self.hosts[id].introduction.machine.host) == address;
+            open.map_or(self.address(node), |it| self.clients.connections[it as usize].holder);
+        let is_there = |id: HolderId| Some(self.holders[id].address()) == theirs.address(node);
         if !is_there(dialled)
-            && let Some(host) = self.holders_of(node).iter().copied().rfind(|&id| is_there(id))
+            && let Some(holder) = self.holders_of(node).iter().copied().rfind(|&id| is_there(id))
         {
             self.hang_up(line, seat);
             let (now, loss) = (self.client_time(), Loss::Broken("it is elsewhere".into()));
             self.clients.lines[line].router.handle_lost(now, seat, loss);
-            self.connect(line, seat, host);
+            self.connect(line, seat, holder);
         }
     }
 
     /// Where a client looks for a replica. It hears of a move from any of the shard that knows.
-    fn address(&self, node: Node) -> HostId {
-        let running =
-            self.hosts.iter().filter(|it| it.node.shard == node.shard && it.process.is_some());
-        let known = running.filter_map(|host| host.routes.get(&node).copied()).max();
+    fn address(&self, node: Node) -> HolderId {
+        let running = self.holders.iter().filter(|it| it.node.shard == node.shard && it.is_running);
+        let known =
+            running.filter_map(|it| self.servers[it.server].routes.get(&node).copied()).max();
         known.unwrap_or_else(|| self.holder(node))
     }
 
     fn hang_up(&mut self, line: usize, seat: Seat) {
         if let Some(session) = self.clients.lines[line].sessions[usize::from(seat)].take() {
-            self.transmit(session, Way::ToHost, ClientEvent::HangUp(session));
+            self.transmit(session, Way::ToServer, ClientEvent::HangUp(session));
         }
     }
 
     fn transmit(&mut self, session: Session, way: Way, event: ClientEvent) {
         let connection = &mut self.clients.connections[session as usize];
+        let server = self.holders[connection.holder].server;
         let (from, to) = match way {
-            Way::ToHost => (CLIENTS, connection.host),
-            Way::ToClient => (connection.host, CLIENTS),
+            Way::ToServer => (CLIENTS, server),
+            Way::ToClient => (server, CLIENTS),
         };
         match self.network.arrival(self.now, from, to).filter(|_| !connection.broken) {
             Some(arrival) => {

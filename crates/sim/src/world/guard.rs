@@ -11,6 +11,11 @@ thread_local! {
     static LAST_PANIC: RefCell<String> = const { RefCell::new(String::new()) };
 }
 
+/// The place and message of the last panic that a host has contained.
+pub fn last_panic() -> Option<String> {
+    Some(LAST_PANIC.take()).filter(|panic| !panic.is_empty())
+}
+
 /// Runs a replica's code, and gives a panic's place and message instead of printing them.
 pub fn guarded<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     static HOOK: Once = Once::new();

@@ -1,15 +1,22 @@
-//! Hosts, network and clients, moved on one event at a time.
+//! Servers, network and clients, moved on one event at a time.
 //!
-//! The world does what the server and the client's driver do, and decides nothing: it carries
-//! frames, finishes writes and rings alarms. It shows the oracle all that each replica takes in and
-//! puts out.
+//! The world drives each server's real `Host` and log, and each client's real router. It decides
+//! nothing: it carries frames, finishes writes and rings alarms. It shows the oracle all that each
+//! replica takes in and puts out.
+//!
+//! A *server* is a machine with one process, and a *holder* is one replica's stay on one server.
+//! Trouble is aimed at a holder. Most kinds then hit its whole server.
 
+mod archive;
 mod clients;
 mod guard;
-mod host;
+mod holder;
+mod layout;
 mod network;
 mod operator;
+mod peers;
 mod process;
+mod server;
 mod trouble;
 
 use std::{collections::VecDeque, time::Instant};
@@ -17,21 +24,23 @@ use std::{collections::VecDeque, time::Instant};
 use strum::EnumIter;
 use tollgate_consensus::Limits;
 use tollgate_ledger::{ShardId, WalletId};
-use tollgate_wire::{Cluster, Machine, Node, Placement, ReplicaStatus, ServerId, Settings, Shard};
+use tollgate_wire::{Cluster, Node, Placement, ReplicaStatus, ServerId, Settings, Shard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::{
     clients::News,
-    host::{EPOCH_MS, Host, HostId},
+    holder::{Holder, HolderId, Running},
+    layout::Layout,
     network::{Ends, Weather},
     operator::Edit,
-    trouble::{Damage, Stop},
+    server::{EPOCH_MS, ServerIndex},
+    trouble::{Breakdown, Damage, FolderDamage, Stop},
 };
 use self::{
     clients::{ClientEvent, Clients},
-    host::HostEvent,
     network::Network,
     operator::Operator,
+    server::{Server, ServerEvent},
 };
 use crate::{
     agenda::{Agenda, Micros},
@@ -44,6 +53,7 @@ use crate::{
 pub struct Shape {
     pub shards: u16,
     pub seats: u8,
+    pub layout: Layout,
     pub clients: usize,
     pub settings: Settings,
     pub limits: Limits,
@@ -52,9 +62,9 @@ pub struct Shape {
     pub sync_time: Micros,
     /// The share of frames between replicas that is lost even when all is well.
     pub loss: f64,
-    /// By how many thousandths a host's clock may run fast or slow.
+    /// By how many thousandths a machine's clock may run fast or slow.
     pub drift: u64,
-    /// How often a host lets input gather before it takes a turn.
+    /// How often a server lets input gather before it takes a turn.
     pub batching: f64,
 }
 
@@ -72,7 +82,7 @@ pub enum Moment {
 }
 
 enum Event {
-    Host(HostId, HostEvent),
+    Server(ServerIndex, ServerEvent),
     Client(ClientEvent),
 }
 
@@ -81,12 +91,12 @@ pub struct World {
     pub shape: Shape,
     /// The operator's cluster file, which is the latest.
     pub cluster: Cluster,
-    /// Every host that there has been, the former holders of seats among them.
-    pub hosts: Vec<Host>,
+    /// Every holder of a seat that there has been.
+    pub holders: Vec<Holder>,
     pub oracle: Oracle,
     /// For whoever gives the clients orders, and for whoever makes the trouble.
     pub news: VecDeque<News>,
-    pub moments: Vec<(Moment, HostId)>,
+    pub moments: Vec<(Moment, HolderId)>,
     /// A hash of every frame sent and its time, by which two runs are known to be the same.
     pub digest: u64,
     pub events: u64,
@@ -94,7 +104,8 @@ pub struct World {
     pub checkpoint: u64,
     pub tracing: bool,
     /// By shard and seat: its holders, oldest first.
-    holders: Vec<Vec<Vec<HostId>>>,
+    seats: Vec<Vec<Vec<HolderId>>>,
+    servers: Vec<Server>,
     operator: Operator,
     clients: Clients,
     network: Network,
@@ -115,7 +126,7 @@ macro_rules! trace {
 pub(crate) use trace;
 
 impl World {
-    /// A cluster that has been founded, and whose hosts are about to start.
+    /// A cluster that has been founded, and whose servers are about to start.
     pub fn new(shape: Shape, dice: Dice) -> Self {
         let oracle = Oracle::new(&cluster_file(&shape));
         Self::found(shape, oracle, dice)
@@ -133,7 +144,7 @@ impl World {
         let mut world = Self {
             now: oracle.now,
             cluster: cluster_file(&shape),
-            hosts: Vec::new(),
+            holders: Vec::new(),
             oracle,
             news: VecDeque::new(),
             moments: Vec::new(),
@@ -141,7 +152,8 @@ impl World {
             events: 0,
             checkpoint: 0,
             tracing: false,
-            holders: vec![vec![Vec::new(); shape.seats.into()]; shape.shards.into()],
+            servers: Vec::new(),
+            seats: vec![vec![Vec::new(); shape.seats.into()]; shape.shards.into()],
             operator: Operator::new(cluster_file(&shape)),
             clients: Clients::new(&shape),
             network: Network::new(&shape, dice.fork()),
@@ -150,14 +162,20 @@ impl World {
             origin: Instant::now(),
             shape,
         };
-        for node in world.cluster.nodes() {
-            let id = world.add_host(node, world.cluster.clone());
-            let (position, books, archive) = world.oracle.foundation(node.shard);
-            let (server, source) = (ServerId::Replica(node), |_| (books.clone(), archive.clone()));
-            let founded =
-                world.hosts[id].disk.found_from(&world.cluster, &server, position, source);
-            founded.expect("a new disk can be formatted");
+        let file = world.cluster.clone();
+        for name in file.machines.iter().map(|machine| &machine.name) {
+            let first = file.nodes().find(|&node| file.is_on(node, name)).expect("it has a seat");
+            let id = match world.shape.layout.shared_server(first, world.shape.seats) {
+                Some(_) => ServerId::Machine(name.clone()),
+                None => ServerId::Replica(first),
+            };
+            let index = world.add_server(id.clone(), name, file.clone());
+            for node in id.nodes(&file) {
+                world.add_holder(index, file.introduction(node).expect("it has a seat"));
+            }
+            world.found_disk(index);
         }
+        world.find_addresses();
         world
     }
 
@@ -171,7 +189,7 @@ impl World {
         self.oracle.now = at;
         self.events += 1;
         match event {
-            Event::Host(id, event) => self.handle_host_event(id, event),
+            Event::Server(index, event) => self.handle_server_event(index, event),
             Event::Client(event) => self.handle_client_event(event),
         }
         true
@@ -182,29 +200,45 @@ impl World {
     }
 
     /// The present holders of a shard's seats.
-    pub fn seated(&self, shard: ShardId) -> Vec<HostId> {
+    pub fn seated(&self, shard: ShardId) -> Vec<HolderId> {
         (0..self.shape.seats).map(|seat| self.holder(Node { shard, seat })).collect()
     }
 
     /// The present holders of all seats.
-    pub fn all_seated(&self) -> impl Iterator<Item = &Host> {
-        self.cluster.nodes().map(|node| &self.hosts[self.holder(node)])
+    pub fn all_seated(&self) -> impl Iterator<Item = &Holder> {
+        self.cluster.nodes().map(|node| &self.holders[self.holder(node)])
+    }
+
+    /// The holders on the same server as this one that have not left it, and this one.
+    pub fn housemates(&self, id: HolderId) -> Vec<HolderId> {
+        let all = self.servers[self.holders[id].server].holders.iter().copied();
+        all.filter(|&other| other == id || !self.holders[other].has_left).collect()
+    }
+
+    /// One holder from each server.
+    pub fn one_of_each_server(&self) -> Vec<HolderId> {
+        self.servers.iter().map(|server| server.holders[0]).collect()
+    }
+
+    /// The servers of these holders, as ends of the network.
+    pub fn ends(&self, holders: impl IntoIterator<Item = HolderId>) -> Ends {
+        Ends::of(holders.into_iter().map(|id| self.holders[id].server))
     }
 
     /// Of those that believe they lead a shard, the one with the latest term.
-    pub fn leader(&self, shard: ShardId) -> Option<HostId> {
-        let term = |id: HostId| {
-            let replica = self.hosts[id].replica().filter(|replica| replica.is_leader())?;
+    pub fn leader(&self, shard: ShardId) -> Option<HolderId> {
+        let term = |id: HolderId| {
+            let replica = self.replica(id).filter(|replica| replica.is_leader())?;
             Some((replica.applied().term, id))
         };
-        let holders = self.holders[usize::from(shard)].iter().flatten();
+        let holders = self.seats[usize::from(shard)].iter().flatten();
         holders.copied().filter_map(term).max().map(|(_, id)| id)
     }
 
-    /// What a host's replica would tell an operator, if it is running.
-    pub fn status(&self, id: HostId) -> Option<ReplicaStatus> {
-        let host = &self.hosts[id];
-        host.replica().map(|replica| replica.status(host.clock.read(self.now)))
+    /// What a holder's replica would tell an operator, if it is running.
+    pub fn status(&self, id: HolderId) -> Option<ReplicaStatus> {
+        let clock = &self.servers[self.holders[id].server].clock;
+        self.replica(id).map(|replica| replica.status(clock.read(self.now)))
     }
 
     /// What keeps the cluster from being at rest: escrow, or a leader's speculation or links.
@@ -213,11 +247,10 @@ impl World {
             return Some("escrow is left".into());
         }
         (0..self.shape.shards).find_map(|shard| {
-            let Some(leader) = self.leader(shard).map(|id| &self.hosts[id]) else {
+            let Some(leader) = self.leader(shard) else {
                 return Some(format!("shard {shard} has no leader"));
             };
-            let replica = leader.replica()?;
-            let status = replica.status(leader.clock.read(self.now)).leader?;
+            let (replica, status) = (self.replica(leader)?, self.status(leader)?.leader?);
             let at_rest = replica.lots().is_empty()
                 && (status.exposure_count, status.held, status.escrow_count) == (0, 0, 0)
                 && (status.halted.is_empty() && status.links_down.is_empty());
@@ -227,31 +260,36 @@ impl World {
 
     /// A replica that has not rejoined, or lacks some of its shard's events.
     pub fn laggard(&self) -> Option<String> {
-        let events = |host: &Host| host.replica().map(|replica| replica.books().last_event());
-        let laggard = self.all_seated().find(|host| {
-            let leader = self.leader(host.node.shard).map(|id| &self.hosts[id]);
-            !host.is_well(self.now) || events(host) != leader.and_then(events)
+        let events = |id| self.replica(id).map(|replica| replica.books().last_event());
+        let laggard = self.all_seated().find(|holder| {
+            !self.is_well(holder.id)
+                || events(holder.id) != self.leader(holder.node.shard).and_then(events)
         });
-        laggard.map(|host| format!("{host} has not caught up"))
+        laggard.map(|holder| format!("{holder} has not caught up"))
     }
 
-    fn holder(&self, node: Node) -> HostId {
+    fn holder(&self, node: Node) -> HolderId {
         *self.holders_of(node).last().expect("every seat has a holder")
     }
 
-    fn holders_of(&self, node: Node) -> &[HostId] {
-        &self.holders[usize::from(node.shard)][usize::from(node.seat)]
+    fn holders_of(&self, node: Node) -> &[HolderId] {
+        &self.seats[usize::from(node.shard)][usize::from(node.seat)]
     }
 
-    fn add_host(&mut self, node: Node, file: Cluster) -> HostId {
-        let id = self.hosts.len();
-        let pace = 1_000 - self.shape.drift + self.dice.within(0..2 * self.shape.drift + 1);
-        self.hosts.push(Host::new(id, node, file, self.origin, pace));
-        self.holders[usize::from(node.shard)][usize::from(node.seat)].push(id);
-        self.find_addresses();
-        let wait = self.dice.within(0..4 * self.shape.latency);
-        self.start_after(id, wait);
-        id
+    /// The holders on a server that have not left it.
+    fn residents(&self, index: ServerIndex) -> Vec<HolderId> {
+        let all = self.servers[index].holders.iter().copied();
+        all.filter(|&id| !self.holders[id].has_left).collect()
+    }
+
+    fn found_disk(&mut self, index: ServerIndex) {
+        let Server { disk, id, cluster, .. } = &self.servers[index];
+        let (position, ..) = self.oracle.foundation(0);
+        let source = |node: Node| {
+            let (_, books, archive) = self.oracle.foundation(node.shard);
+            (books.clone(), archive.clone())
+        };
+        disk.found_from(cluster, id, position, source).expect("a new disk can be formatted");
     }
 
     /// Encodes a frame that is about to be sent.
@@ -264,10 +302,21 @@ impl World {
 }
 
 fn cluster_file(shape: &Shape) -> Cluster {
-    let count = usize::from(shape.shards) * usize::from(shape.seats);
-    let machines: Vec<_> = (0..count).map(operator::machine).collect();
-    let seat = |machine: &Machine| Placement::first(&machine.name, operator::PORT);
-    let shard = |machines: &[Machine]| Shard { seats: machines.iter().map(seat).collect() };
+    // By machine: the number of its shared server, if it has one.
+    let mut shared_servers = Vec::new();
+    let mut place = |node: Node| {
+        let server = shape.layout.shared_server(node, shape.seats);
+        let known = shared_servers.iter().position(|other| server.is_some() && *other == server);
+        let number = known.unwrap_or_else(|| {
+            shared_servers.push(server);
+            shared_servers.len() - 1
+        });
+        let port = 1 + node.shard * u16::from(shape.seats) + u16::from(node.seat);
+        Placement::first(&operator::machine(number).name, port)
+    };
+    let shard =
+        |shard| Shard { seats: (0..shape.seats).map(|seat| place(Node { shard, seat })).collect() };
+    let shards = (0..shape.shards).map(shard).collect();
     let cluster = Cluster {
         id: "simulated".into(),
         revision: 1,
@@ -276,8 +325,8 @@ fn cluster_file(shape: &Shape) -> Cluster {
         restored_from: None,
         machine_versions: Default::default(),
         settings: shape.settings.clone(),
-        shards: machines.chunks(shape.seats.into()).map(shard).collect(),
-        machines,
+        shards,
+        machines: (0..shared_servers.len()).map(operator::machine).collect(),
     };
     cluster.check().expect("the shape is one that an operator may choose");
     cluster

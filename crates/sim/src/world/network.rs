@@ -5,31 +5,31 @@
 
 use std::ops::{BitOr, Not};
 
-use super::{HostId, Shape};
+use super::{ServerIndex, Shape};
 use crate::{
     agenda::{Micros, SECOND},
     dice::Dice,
     fuzz,
 };
 
-/// The clients share the last end, and hosts have the others.
+/// The clients share the last end, and servers have the others.
 pub const CLIENTS: usize = 63;
 const ENDS: usize = CLIENTS + 1;
 
 /// The longest that a stray frame is on its way.
 const STRAY_MAX: Micros = 2 * SECOND;
 
-/// A set of hosts, with or without the clients.
+/// A set of servers, with or without the clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ends(u64);
 
 impl Ends {
     pub const CLIENTS: Self = Self(1 << CLIENTS);
-    /// How many hosts a world has room for.
-    pub const HOSTS_MAX: usize = CLIENTS;
+    /// How many servers a world has room for.
+    pub const SERVERS_MAX: usize = CLIENTS;
 
-    pub fn of(hosts: impl IntoIterator<Item = HostId>) -> Self {
-        Self(hosts.into_iter().fold(0, |set, id| set | 1 << id))
+    pub(super) fn of(servers: impl IntoIterator<Item = ServerIndex>) -> Self {
+        Self(servers.into_iter().fold(0, |set, index| set | 1 << index))
     }
 
     pub(super) fn has(self, end: usize) -> bool {
@@ -128,8 +128,13 @@ impl Network {
         Some(leaves + self.dice.within(self.latency..2 * self.latency))
     }
 
-    /// When the copies of a frame between two replicas arrive. There may be none, one or two.
-    pub fn carry(&mut self, now: Micros, from: HostId, to: HostId) -> [Option<Micros>; 2] {
+    /// When the copies of a frame between two servers arrive. There may be none, one or two.
+    pub fn carry(
+        &mut self,
+        now: Micros,
+        from: ServerIndex,
+        to: ServerIndex,
+    ) -> [Option<Micros>; 2] {
         let weather = self.weather(now);
         let Some(arrival) = self.arrival(now, from, to) else { return [None, None] };
         let first = if self.dice.chance(weather.loss.max(self.loss)) {

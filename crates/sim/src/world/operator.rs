@@ -1,41 +1,44 @@
 //! What an operator does to the cluster's shape, carefully or not.
 //!
-//! Each host is a machine of its own, and finds the others by the addresses in its own cluster file.
+//! Each server has a machine of its own, and finds the others by the addresses in its own cluster file.
 
 use std::collections::BTreeSet;
 
 use tollgate_ledger::Term;
 use tollgate_replica::Session;
 use tollgate_storage::MemoryDisk;
-use tollgate_wire::{Call, Cluster, Machine, Move, Node, Recognition, Request, Trouble};
+use tollgate_wire::{
+    Call, Cluster, Machine, Move, Node, Recognition, Request, Response, ServerId, Trouble,
+};
 
-use super::{Damage, Ends, HostId, Moment, Stop, World, process::Input, trace};
+use super::{
+    Damage, Ends, Holder, HolderId, Layout, Moment, ServerIndex, Stop, World, process::Input, trace,
+};
 use crate::{
     agenda::{MS, Micros},
     paths::Path,
 };
 
-/// The operator's own connection.
-pub(super) const OPERATOR: Session = Session::MAX;
-/// The port of every replica.
-pub(super) const PORT: u16 = 1;
+/// The first port that no founding seat has.
+const FIRST_FREE_PORT: u16 = 1_000;
 
 pub(super) struct Operator {
     /// The file that the cluster was founded with, of which old copies lie around.
     first_file: Cluster,
-    /// How many addresses have been used.
+    /// How many addresses have been used, and the port that the next move gets.
     addresses: usize,
-    /// Whether the last request was refused.
-    pub was_refused: bool,
+    port: u16,
+    /// The session of the move that is being asked for, until that is refused.
+    asking: Option<Session>,
     /// The moves that a leader has proposed and that may yet commit, with that leader's term.
     proposed: Vec<(Node, Term)>,
     /// The seats that have two disks. Either may take the seat from the other when it starts, so
     /// they count as bad disks until all is healed.
     contested: BTreeSet<Node>,
-    /// Each host that has a twin at its own address, and those who reach it and not the twin.
-    shadowed: Vec<(HostId, Ends)>,
-    /// The hosts that were started with a wrong address for another.
-    pub misinformed: Vec<HostId>,
+    /// Each server that has a twin at its own address, and those who reach it and not the twin.
+    shadowed: Vec<(ServerIndex, Ends)>,
+    /// The servers that were started with a wrong address for another.
+    pub misinformed: Vec<ServerIndex>,
 }
 
 /// What is wrong with a cluster file, besides its being the first one with a raised revision.
@@ -53,7 +56,8 @@ impl Operator {
         Self {
             addresses: first_file.machines.len(),
             first_file,
-            was_refused: false,
+            port: FIRST_FREE_PORT,
+            asking: None,
             proposed: Vec::new(),
             contested: BTreeSet::new(),
             shadowed: Vec::new(),
@@ -66,6 +70,10 @@ impl Operator {
         self.is_moving(node) || self.contested.contains(&node)
     }
 
+    pub fn note_response(&mut self, session: Session, response: &Response) {
+        self.asking.take_if(|asking| *asking == session && response.result.is_err());
+    }
+
     fn is_moving(&self, node: Node) -> bool {
         self.proposed.iter().any(|&(moving, _)| moving == node)
     }
@@ -76,6 +84,11 @@ impl Operator {
     }
 }
 
+/// The operator's own session with one replica.
+fn operator_session(id: HolderId) -> Session {
+    Session::MAX - id as Session
+}
+
 pub(super) fn machine(number: usize) -> Machine {
     let host = format!("127.0.{}.{}", number / 256, number % 256);
     Machine { name: format!("m{number}"), host, zone: "here".into(), gateway_port: 0 }
@@ -83,67 +96,92 @@ pub(super) fn machine(number: usize) -> Machine {
 
 impl World {
     /// Gives a replica an operator's request, whatever the network is doing.
-    pub fn operate(&mut self, id: HostId, request: Request) {
-        self.deliver(id, Input::Call(OPERATOR, Call::Request(0, request)));
+    pub fn operate(&mut self, id: HolderId, request: Request) {
+        let call = Input::Call(id, operator_session(id), Call::Request(0, request));
+        self.deliver(self.holders[id].server, call);
     }
 
-    /// Whether a move may yet commit, so that nobody can say which hosts will hold the seats.
+    /// Whether a move may yet commit, so that nobody can say who will hold the seats.
     pub fn has_uncommitted_move(&self) -> bool {
         !self.operator.proposed.is_empty()
     }
 
-    /// Whether another host would fit, beside those that proposed moves may bring.
+    /// Whether another server would fit, beside those that proposed moves may bring.
     pub fn has_room(&self) -> bool {
-        self.hosts.len() + self.operator.proposed.len() < Ends::HOSTS_MAX
+        self.servers.len() + self.operator.proposed.len() < Ends::SERVERS_MAX
     }
 
-    /// Asks a shard to give a seat to a new machine, and says whether its leader has proposed that.
-    /// The new host starts when the move commits. The old one is neither told nor stopped.
+    /// Asks a shard to give a seat to another machine, and says whether its leader has proposed that.
+    /// The new holder starts when the move commits. The old one is neither told nor stopped.
     pub fn move_seat(&mut self, node: Node) -> bool {
-        let is_awake = |&id: &HostId| self.hosts[id].is_awake(self.now);
-        let Some(leader) = self.leader(node.shard).filter(is_awake) else { return false };
-        let term = self.hosts[leader].replica().expect("it leads").applied().term;
-        let (mut file, machine) = (self.cluster.clone(), self.operator.new_machine());
-        let generation = self.hosts[self.holder(node)].generation;
-        let order = Move { seat: node.seat, generation, machine: machine.name.clone(), port: PORT };
-        file.add_machine(machine);
-        self.operator.was_refused = false;
+        let Some(leader) = self.leader(node.shard).filter(|&id| self.is_awake(id)) else {
+            return false;
+        };
+        let term = self.replica(leader).expect("it leads").applied().term;
+        let mut file = self.cluster.clone();
+        let machine = self.choose_machine(node).unwrap_or_else(|| {
+            let machine = self.operator.new_machine();
+            file.add_machine(machine.clone());
+            machine.name
+        });
+        let generation = self.holders[self.holder(node)].generation;
+        let order = Move { seat: node.seat, generation, machine, port: self.operator.port };
+        self.operator.port += 1;
+        self.operator.asking = Some(operator_session(leader));
         for request in [Request::Reconfigure(Box::new(file)), Request::Move(order)] {
             // It may have applied the move of its own seat meanwhile, and stopped.
-            if !self.hosts[leader].is_awake(self.now) {
+            if !self.is_awake(leader) {
                 return false;
             }
             self.operate(leader, request);
-            if self.hosts[leader].is_awake(self.now) {
-                self.take_turn(leader);
-            }
+            self.finish_calls(self.holders[leader].server);
         }
-        if self.operator.was_refused {
+        if self.operator.asking.take().is_none() {
             self.oracle.paths.hit(Path::MoveRefused);
             return false;
         }
         self.operator.proposed.push((node, term));
         let holder = self.holder(node);
-        self.hosts[holder].doubtful = true;
+        self.holders[holder].doubtful = true;
         let seated = self.seated(node.shard);
-        let bad = seated.iter().filter(|&&id| self.hosts[id].doubtful).count();
+        let bad = seated.iter().filter(|&&id| self.holders[id].doubtful).count();
         if bad > seated.len() / 2 {
             self.oracle.fail("seats", format!("moving {node} leaves its shard {bad} disks short"));
         }
         true
     }
 
-    /// Whether the cluster file of host `id` has `other` in its seat, at its present address.
-    pub fn knows(&self, id: HostId, other: HostId) -> bool {
-        let recognition = self.hosts[id].cluster.recognise(&self.hosts[other].introduction);
-        matches!(recognition, Recognition::Holder)
+    /// More often than not, a machine with a shared server that holds no seat of this shard.
+    fn choose_machine(&mut self, node: Node) -> Option<String> {
+        let shared = self.servers.iter().filter(|server| server.id.is_shared());
+        let mut names: Vec<_> = shared.map(|server| server.machine.name.clone()).collect();
+        for id in self.seated(node.shard) {
+            names.retain(|name| *name != self.holders[id].introduction.machine.name);
+        }
+        self.dice.try_pick(&names).filter(|_| self.dice.chance(0.7))
+    }
+
+    /// Lets a server take turns until its replicas have seen every call.
+    fn finish_calls(&mut self, index: ServerIndex) {
+        while self.servers[index].is_awake(self.now) {
+            self.take_turn(index);
+            if self.servers[index].process.as_ref().is_none_or(|it| it.host.waiting_calls() == 0) {
+                break;
+            }
+        }
+    }
+
+    /// Whether the cluster file of holder `id` has `other` in its seat, at its present address.
+    pub fn knows(&self, id: HolderId, other: HolderId) -> bool {
+        let cluster = &self.servers[self.holders[id].server].cluster;
+        cluster.recognise(&self.holders[other].introduction) == Recognition::Holder
     }
 
     /// Whether a shard lacks no disks but those that moves have taken, which its leader must know of.
     pub fn lacks_only_moved_disks(&self, node: Node) -> bool {
-        self.seated(node.shard).into_iter().map(|id| &self.hosts[id]).all(|host| {
-            let is_moved = host.is_newcomer || self.operator.is_moving(host.node);
-            !host.doubtful || (is_moved && !self.operator.contested.contains(&host.node))
+        self.seated(node.shard).into_iter().map(|id| &self.holders[id]).all(|holder| {
+            let is_moved = holder.is_newcomer || self.operator.is_moving(holder.node);
+            !holder.doubtful || (is_moved && !self.operator.contested.contains(&holder.node))
         })
     }
 
@@ -156,9 +194,7 @@ impl World {
                 if self.cluster.placement(node) != before.placement(node) {
                     self.operator.proposed.retain(|&(moving, _)| moving != node);
                     self.operator.contested.remove(&node);
-                    let heir = self.add_host(node, self.cluster.clone());
-                    (self.hosts[heir].doubtful, self.hosts[heir].is_newcomer) = (true, true);
-                    self.moments.push((Moment::Move, heir));
+                    self.add_heir(node);
                 }
             }
         }
@@ -166,67 +202,104 @@ impl World {
         self.operator.proposed.retain(|&(node, term)| oracle.committed_term(node.shard) <= term);
     }
 
-    /// Restarts a host with the cluster's first file, under a revision above every other.
-    pub fn restart_with_old_file(&mut self, id: HostId, edit: Edit) {
+    fn add_heir(&mut self, node: Node) {
+        let introduction = self.cluster.introduction(node).expect("it has a seat");
+        let name = &introduction.machine.name;
+        let running = self.servers.iter().rposition(|server| server.machine.name == *name);
+        let index = running.unwrap_or_else(|| {
+            let is_shared = match self.shape.layout {
+                Layout::Separate => false,
+                Layout::Groups | Layout::Overlapping | Layout::Crowded => true,
+                Layout::Mixed => self.dice.chance(0.5),
+            };
+            let id =
+                if is_shared { ServerId::Machine(name.clone()) } else { ServerId::Replica(node) };
+            self.add_server(id, name, self.cluster.clone())
+        });
+        if running.is_some() {
+            self.oracle.paths.hit(Path::MovedToRunningServer);
+        }
+        let heir = self.add_holder(index, introduction);
+        (self.holders[heir].doubtful, self.holders[heir].is_newcomer) = (true, true);
+        self.find_addresses();
+        self.moments.push((Moment::Move, heir));
+    }
+
+    /// Restarts a server with the cluster's first file, under a revision above every other.
+    pub fn restart_with_old_file(&mut self, id: HolderId, edit: Edit) {
+        let index = self.holders[id].server;
         let mut file = self.operator.first_file.clone();
         (file.revision, file.settings) = (self.next_revision(), self.shape.settings.clone());
         match edit {
-            Edit::Nothing => self.restart_with(id, &file),
+            Edit::Nothing => self.restart_with(index, &file),
             Edit::WrongAddresses => {
-                let own = &self.hosts[id].introduction.machine.name;
+                let own = &self.servers[index].machine.name;
                 for other in file.machines.iter_mut().filter(|machine| machine.name != *own) {
                     other.host = other.host.replacen("127.0", "127.9", 1);
                 }
-                self.operator.misinformed.push(id);
-                self.restart_with(id, &file);
+                self.operator.misinformed.push(index);
+                self.restart_with(index, &file);
             }
             Edit::EmptyFolder => {
                 self.damage(id, Damage::Wipe, MS);
-                // With any other file it would not run this replica, or not at this address.
-                let host = &self.hosts[id];
-                if file.introduction(host.node).as_ref() == Some(&host.introduction) {
-                    self.set_cluster_file(id, file);
-                    self.operator.misinformed.push(id);
+                // With any other file it would not run these replicas, or not at this address.
+                let listed = self.servers[index].id.nodes(&file);
+                let actual =
+                    self.housemates(id).into_iter().map(|id| &self.holders[id].introduction);
+                if listed.into_iter().filter_map(|node| file.introduction(node)).eq(actual.cloned())
+                {
+                    self.set_cluster_file(index, file);
+                    self.operator.misinformed.push(index);
                 }
             }
         }
     }
 
-    /// Copies a host's folder to a machine with another address, and starts that with an edited
+    /// Copies a server's folder to a machine with another address, and starts that with an edited
     /// file. The old machine comes back after `lasting`, with its own folder and file.
-    pub fn readdress(&mut self, old: HostId, lasting: Micros) {
-        self.stop(old, Stop::Kill, lasting);
+    pub fn readdress(&mut self, id: HolderId, lasting: Micros) {
+        self.stop(id, Stop::Kill, lasting);
         let mut edited = Cluster { revision: self.next_revision(), ..self.cluster.clone() };
-        let name = self.hosts[old].introduction.machine.name.clone();
-        let listed = edited.machines.iter_mut().find(|machine| machine.name == name);
+        let old = &self.servers[self.holders[id].server];
+        let name = &old.machine.name;
+        let listed = edited.machines.iter_mut().find(|machine| machine.name == *name);
         listed.expect("it holds a seat").host = self.operator.new_machine().host;
-        let file = self.hosts[old].cluster.restarted_with(&edited, &name).expect("it is allowed");
+        let file = old.cluster.restarted_with(&edited, name).expect("it is allowed");
         self.cluster = self.cluster.merged(&file);
-        self.add_rival(old, file, self.hosts[old].disk.copy());
+        self.add_rival(id, file, old.disk.copy());
     }
 
-    /// Gives a host's seat, generation and even address to a second machine, with an empty disk or a
-    /// copy. The hosts in `unaware` still reach the first, and all others the second.
-    pub fn start_twin(&mut self, first: HostId, is_copy: bool, unaware: Ends) {
-        let host = &self.hosts[first];
-        let disk = if is_copy { host.disk.image().copy() } else { MemoryDisk::default() };
-        self.operator.shadowed.push((first, unaware));
-        self.add_rival(first, host.cluster.clone(), disk);
+    /// Gives a server's seats, generations and even address to a second machine, with an empty disk
+    /// or a copy. The servers in `unaware` still reach the first, and all others the second.
+    pub fn start_twin(&mut self, id: HolderId, is_copy: bool, unaware: Ends) {
+        let first = &self.servers[self.holders[id].server];
+        let disk = if is_copy { first.disk.image().copy() } else { MemoryDisk::default() };
+        self.operator.shadowed.push((first.index, unaware));
+        self.add_rival(id, first.cluster.clone(), disk);
     }
 
-    /// Whether a host holds its seat, and is the only one that has been given it.
-    pub fn is_uncontested(&self, id: HostId) -> bool {
-        let host = &self.hosts[id];
-        let is_misinformed = self.operator.misinformed.contains(&id);
-        self.holder(host.node) == id && !self.operator.is_unsettled(host.node) && !is_misinformed
+    /// Whether all on a holder's server hold their seats, and are the only ones that were given them.
+    pub fn is_uncontested(&self, id: HolderId) -> bool {
+        let is_settled = |id: HolderId| {
+            let node = self.holders[id].node;
+            self.holder(node) == id && self.knows(id, id) && !self.operator.is_unsettled(node)
+        };
+        let is_misinformed = self.operator.misinformed.contains(&self.holders[id].server);
+        self.housemates(id).into_iter().all(is_settled) && !is_misinformed
     }
 
-    fn add_rival(&mut self, first: HostId, file: Cluster, disk: MemoryDisk) {
-        let node = self.hosts[first].node;
-        let rival = self.add_host(node, file);
-        trace!(self, "{} is started beside {}", self.hosts[rival], self.hosts[first]);
-        (self.hosts[rival].disk, self.hosts[rival].doubtful) = (disk, true);
-        self.operator.contested.insert(node);
+    fn add_rival(&mut self, id: HolderId, file: Cluster, disk: MemoryDisk) {
+        let first = &self.servers[self.holders[id].server];
+        let rival = self.add_server(first.id.clone(), &first.machine.name.clone(), file.clone());
+        self.servers[rival].disk = disk;
+        for first in self.housemates(id) {
+            let node = self.holders[first].node;
+            let second = self.add_holder(rival, file.introduction(node).expect("it has a seat"));
+            trace!(self, "{} is started beside {}", self.holders[second], self.holders[first]);
+            self.holders[second].doubtful = true;
+            self.operator.contested.insert(node);
+        }
+        self.find_addresses();
         // Its peers may find one of the two dead while the other leads.
         self.oracle.misled = true;
     }
@@ -235,7 +308,7 @@ impl World {
     /// replicas of every shard stay down. Nothing else would help it.
     pub fn reintroduce_shards(&mut self, down: usize) {
         for shard in 0..self.shape.shards {
-            let knows_enough = |id: HostId, other| {
+            let knows_enough = |id: HolderId, other| {
                 let known = self.seated(other).into_iter().filter(|&it| self.knows(id, it));
                 other == shard || known.count() > down
             };
@@ -243,33 +316,37 @@ impl World {
             lost.retain(|&id| !(0..self.shape.shards).all(|other| knows_enough(id, other)));
             if lost.len() + down >= usize::from(self.shape.seats) {
                 let file = Cluster { revision: self.next_revision(), ..self.cluster.clone() };
-                lost.into_iter().for_each(|id| self.restart_with(id, &file));
+                lost.into_iter().for_each(|id| self.restart_with(self.holders[id].server, &file));
             }
         }
     }
 
     /// Does what the logs ask for: stops one of each pair of twins, and corrects wrong files.
     pub fn correct_mistakes(&mut self) {
-        for (id, _) in std::mem::take(&mut self.operator.shadowed) {
-            self.hosts[id].has_left = true;
-            self.stop(id, Stop::Kill, MS);
+        for (index, _) in std::mem::take(&mut self.operator.shadowed) {
+            self.servers[index].holders.iter().for_each(|&id| self.holders[id].has_left = true);
+            self.stop_server(index, Stop::Kill, MS);
         }
         self.find_addresses();
-        for id in std::mem::take(&mut self.operator.misinformed) {
-            self.restart_with_latest_file(id);
+        for index in std::mem::take(&mut self.operator.misinformed) {
+            self.restart_with_latest_file(index);
         }
     }
 
     /// Does what a replica's status asks for, in the two cases that only an operator can end.
-    pub(super) fn apply_remedy(&mut self, id: HostId, trouble: Option<Trouble>) {
-        let knows_nobody =
-            || self.hosts[id].routes.values().all(|&peer| peer == id || self.hosts[peer].has_left);
+    pub(super) fn apply_remedy(&mut self, id: HolderId) {
+        let (trouble, index) =
+            (self.replica(id).and_then(|it| it.trouble()), self.holders[id].server);
+        let knows_nobody = || {
+            let mut peers = self.servers[index].routes.values().map(|&peer| &self.holders[peer]);
+            peers.all(|peer| peer.server == index || peer.has_left)
+        };
         if trouble == Some(Trouble::Superseded) {
             // Its twin may then meet the same fate.
             self.oracle.paths.hit(Path::TwinSuperseded);
-            self.stop(id, Stop::Kill, 500 * MS);
+            self.stop_server(index, Stop::Kill, 500 * MS);
         } else if matches!(trouble, Some(Trouble::MissedMove { .. })) && knows_nobody() {
-            self.restart_with_latest_file(id);
+            self.restart_with_latest_file(index);
         }
     }
 
@@ -282,30 +359,33 @@ impl World {
         }
     }
 
-    /// The host that `from` reaches when it dials the address that its file gives for `node`.
-    pub(super) fn find_address(&self, from: HostId, node: Node) -> Option<HostId> {
-        let wanted = self.hosts[from].cluster.machine_of(node)?;
-        let is_there = |&id: &HostId| self.hosts[id].introduction.machine.host == wanted.host;
-        let mut there = self.holders_of(node).iter().copied().filter(is_there);
-        let is_reached = |id| self.operator.shadowed.iter().any(|it| it.0 == id && it.1.has(from));
-        there.clone().find(|&id| is_reached(id)).or(there.next_back())
+    /// The holder that `from` reaches when it dials the address that its file gives for `node`.
+    pub(super) fn find_address(&self, from: ServerIndex, node: Node) -> Option<HolderId> {
+        let wanted = self.servers[from].cluster.address(node)?;
+        let is_there = |holder: &&Holder| holder.address() == wanted;
+        let mut there = self.holders_of(node).iter().map(|&id| &self.holders[id]).filter(is_there);
+        let is_reached = |holder: &&Holder| {
+            self.operator.shadowed.iter().any(|it| it.0 == holder.server && it.1.has(from))
+        };
+        there.clone().find(is_reached).or(there.next_back()).map(|holder| holder.id)
     }
 
-    fn restart_with_latest_file(&mut self, id: HostId) {
-        self.restart_with(id, &Cluster { revision: self.next_revision(), ..self.cluster.clone() });
+    fn restart_with_latest_file(&mut self, index: ServerIndex) {
+        let file = Cluster { revision: self.next_revision(), ..self.cluster.clone() };
+        self.restart_with(index, &file);
     }
 
-    fn restart_with(&mut self, id: HostId, given: &Cluster) {
-        let host = &self.hosts[id];
-        let file = host.cluster.restarted_with(given, &host.introduction.machine.name);
+    fn restart_with(&mut self, index: ServerIndex, given: &Cluster) {
+        let server = &self.servers[index];
+        let file = server.cluster.restarted_with(given, &server.machine.name);
         let file = file.expect("it moves no seat by hand");
-        self.oracle.revised(host, &host.cluster, &file);
-        self.set_cluster_file(id, file);
-        self.stop(id, Stop::Kill, MS);
+        self.oracle.revised(&server.to_string(), &server.cluster, &file);
+        self.set_cluster_file(index, file);
+        self.stop_server(index, Stop::Kill, MS);
     }
 
     fn next_revision(&self) -> u64 {
-        let files = self.hosts.iter().map(|host| &host.cluster).chain([&self.cluster]);
+        let files = self.servers.iter().map(|server| &server.cluster).chain([&self.cluster]);
         files.map(|file| file.revision.saturating_add(1)).max().expect("there is a file")
     }
 }

@@ -1,18 +1,19 @@
-//! One run of the server around one replica: its turns, its writes and its frames.
+//! One run of a server around its [`Host`]: its turns, its syncs and its snapshots.
 
-use std::{io, mem, time::Instant};
+use std::{collections::BTreeMap, io, mem, sync::Arc, time::Instant};
 
 use tollgate_consensus::{Position, Record, Write};
+use tollgate_host::{Host, Output, SnapshotOrder};
 use tollgate_ledger::{MemoryArchive, Status};
-use tollgate_replica::{Output, PeerMessage, Replica, Session, Snapshot};
-use tollgate_storage::{Folder, Log, Snapshots};
-use tollgate_wire::{Call, Cluster, Introduction, Node, Recognition, Reply, Request, Role, frame};
+use tollgate_replica::{self as replica, Boot, PeerMessage, Replica, Session, Snapshot};
+use tollgate_storage::{Folder, Log, Snapshots, Store};
+use tollgate_wire::{Call, Cluster, Introduction, Node, Reply, Request, Role};
 
 use super::{
-    Event, HostId, Moment, Stop, World,
+    Breakdown, Event, Holder, HolderId, Moment, ServerIndex, Stop, World,
+    archive::FallibleArchive,
     guard::guarded,
-    host::{Host, HostEvent, RESTART_AFTER, generation},
-    operator::OPERATOR,
+    server::{RESTART_AFTER, ServerEvent},
     trace,
 };
 use crate::{
@@ -22,18 +23,19 @@ use crate::{
 
 /// How long a turn takes, so that time moves on even for a replica that always has more to do.
 const TURN_TIME: Micros = 20;
-/// How many turns in a row a replica may ask for at once, with no input, before it is spinning.
+/// How many turns in a row a replica or a host may ask for at once, with no input, before it is spinning.
 const HASTY_TURNS_MAX: u32 = 1_000;
 
+/// What waits in a process's sockets and channels until its next turn.
 #[derive(Debug)]
 pub(super) enum Input {
-    Peer(Node, PeerMessage),
+    Peer(Node, HolderId, Box<PeerMessage>),
     PeerLost(Node),
     PeerGone(Node, u32),
-    Call(Session, Call),
-    SessionClosed(Session),
-    Synced(u64),
-    SnapshotSaved(Position),
+    Call(HolderId, Session, Call),
+    SessionClosed(HolderId, Session),
+    Synced,
+    SnapshotEnded(Node, Option<Position>),
     Cluster(Box<Cluster>),
     Newcomer(Box<Introduction>),
     Drain,
@@ -42,278 +44,307 @@ pub(super) enum Input {
 pub(super) enum ProcessEvent {
     Alarm,
     Synced,
-    SnapshotSaved,
+    SnapshotSaved(Node),
+    Open(HolderId),
 }
 
 pub(super) struct Process {
-    pub replica: Replica<MemoryArchive>,
-    node: Node,
+    pub host: Host<FallibleArchive>,
+    pub store: Store<MemoryArchive>,
     log: Log,
-    snapshots: Snapshots,
-    folder: Folder,
+    /// The last start of each replica, also if it has stopped since.
+    pub runs: BTreeMap<Node, Run>,
     inbox: Vec<Input>,
     alarm: Alarm,
     hasty_turns: u32,
     pub paused_until: Micros,
+    /// If it was paused at the beginning of a poll: what that had just read of the clock.
+    pub read_before_pause: Option<Instant>,
     /// Set by SIGTERM: when it stops even if it has not drained, and for how long.
     pub terminating: Option<(Micros, Micros)>,
-    joined: bool,
-    /// The writes that are being synced, and those that wait for the next sync.
-    syncing: Vec<Write>,
-    waiting: Vec<Write>,
+    /// The batch that is being synced.
+    syncing: Vec<(Node, Write)>,
+}
+
+/// One start of one replica.
+pub(super) struct Run {
+    pub holder: HolderId,
+    /// The cluster file that it was started with.
+    pub cluster: Arc<Cluster>,
+    snapshots: Snapshots,
+    pub folder: Folder,
     saving: Option<Snapshot>,
-    /// The digest of the cluster file that it last saved.
-    cluster_digest: u64,
+    /// Its archive as it was before it broke down, with which a snapshot can still be finished.
+    last_archive: Option<MemoryArchive>,
+    pub has_joined: bool,
+    /// The numbers of its last write, and of the last that is on disk.
+    written: u64,
+    synced: u64,
+    /// As of its last turn.
+    is_leader: bool,
+    checkpoint: u64,
+    hasty_turns: u32,
 }
 
 impl Process {
-    pub fn new(
-        node: Node,
-        replica: Replica<MemoryArchive>,
-        log: Log,
-        snapshots: Snapshots,
-        folder: Folder,
-    ) -> Self {
+    pub fn new(host: Host<FallibleArchive>, store: Store<MemoryArchive>, log: Log) -> Self {
         Self {
-            cluster_digest: replica.cluster_digest(),
-            replica,
-            node,
+            host,
+            store,
             log,
-            snapshots,
-            folder,
+            runs: BTreeMap::new(),
             inbox: Vec::new(),
             alarm: Alarm::OFF,
             hasty_turns: 0,
             paused_until: 0,
+            read_before_pause: None,
             terminating: None,
-            joined: false,
             syncing: Vec::new(),
-            waiting: Vec::new(),
-            saving: None,
         }
     }
 
-    pub fn is_well(&self, now: Micros) -> bool {
-        self.joined && self.paused_until <= now && self.terminating.is_none()
+    pub fn is_syncing_for(&self, node: Node) -> bool {
+        self.syncing.iter().any(|(writer, _)| *writer == node)
     }
 
     /// Gets as far with the disk's work under way as the disk allows, and tells nobody.
-    pub fn abandon(mut self, snapshot_first: bool) {
-        if snapshot_first {
-            let _ = self.save_snapshot();
+    pub fn abandon(mut self, mut is_before_sync: impl FnMut() -> bool) {
+        let saving = self.runs.iter().filter(|(_, run)| run.is_saving()).map(|(node, _)| *node);
+        let (before, after): (Vec<_>, Vec<_>) = saving.partition(|_| is_before_sync());
+        before.into_iter().for_each(|node| _ = self.save_snapshot(node));
+        if !self.syncing.is_empty() {
+            let _ = self.log.append(&self.syncing);
         }
-        let writes = mem::take(&mut self.syncing);
-        let _ = self.append(&writes);
-        let _ = self.save_snapshot();
+        after.into_iter().for_each(|node| _ = self.save_snapshot(node));
     }
 
-    fn append(&mut self, writes: &[Write]) -> io::Result<()> {
-        self.log.append(&writes.iter().map(|write| (self.node, write.clone())).collect::<Vec<_>>())
-    }
-
-    fn save_snapshot(&mut self) -> io::Result<Option<Position>> {
-        let Some(Snapshot { position, books }) = self.saving.take() else { return Ok(None) };
-        self.folder.save_archive(self.replica.archive())?;
-        self.snapshots.save(position, &books)?;
-        self.replica.archive_mut().forget(books.horizon());
+    /// Gives the snapshot's position, unless its replica has stopped and left no archive to save.
+    fn save_snapshot(&mut self, node: Node) -> io::Result<Option<Position>> {
+        let run = self.runs.get_mut(&node).expect("it has ordered a snapshot");
+        let Snapshot { position, books } = run.saving.take().expect("one was begun");
+        let live = self.host.replica_mut(node).map(|replica| &mut **replica.archive_mut());
+        let Some(archive) = live.or(run.last_archive.as_mut()) else { return Ok(None) };
+        run.folder.save_archive(archive)?;
+        run.snapshots.save(position, &books)?;
+        archive.forget(books.horizon());
         Ok(Some(position))
     }
 
-    fn work(&mut self, now: Instant, wall_ms: u64) -> Output {
-        let replica = &mut self.replica;
+    fn hand_over_input(&mut self, holders: &[Holder], now: Instant) {
+        let host = &mut self.host;
         for input in self.inbox.drain(..) {
+            if let Input::Peer(_, to, _) | Input::Call(to, ..) = input {
+                self.runs.get_mut(&holders[to].node).expect("it is running").hasty_turns = 0;
+            }
             match input {
-                Input::Peer(from, message) => replica.handle_peer(now, from, message),
-                Input::PeerLost(node) => replica.handle_peer_lost(now, node),
-                Input::PeerGone(node, generation) => {
-                    replica.handle_peer_gone(now, node, generation)
+                Input::Peer(from, to, message) => host.handle_peer(from, holders[to].node, message),
+                Input::PeerLost(node) => host.handle_peer_lost(node),
+                Input::PeerGone(node, generation) => host.handle_peer_gone(node, generation),
+                Input::Call(to, session, call) => host.handle_call(holders[to].node, session, call),
+                Input::SessionClosed(to, session) => {
+                    host.handle_session_closed(holders[to].node, session);
                 }
-                Input::Call(session, call) => replica.handle_call(now, session, call),
-                Input::SessionClosed(session) => replica.handle_session_closed(session),
-                Input::Synced(number) => replica.handle_synced(number),
-                Input::SnapshotSaved(position) => replica.handle_snapshot_saved(now, position),
-                Input::Cluster(cluster) => _ = replica.handle_cluster(now, &cluster),
-                Input::Newcomer(newcomer) => replica.handle_newcomer(now, &newcomer),
-                Input::Drain => replica.drain(now),
+                Input::Synced => host.handle_synced(now),
+                Input::SnapshotEnded(node, saved) => host.handle_snapshot_ended(node, saved),
+                Input::Cluster(cluster) => host.handle_cluster(&cluster),
+                Input::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
+                Input::Drain => host.drain(),
             }
         }
-        let mut out = Output::default();
-        replica.poll(now, wall_ms, &mut out);
-        out
+    }
+}
+
+impl Run {
+    pub fn new(holder: HolderId, boot: &Boot, snapshots: Snapshots, folder: Folder) -> Self {
+        Self {
+            holder,
+            cluster: boot.cluster.clone(),
+            snapshots,
+            folder,
+            saving: None,
+            last_archive: None,
+            has_joined: false,
+            written: 0,
+            synced: 0,
+            is_leader: false,
+            checkpoint: boot.books.checkpoint(),
+            hasty_turns: 0,
+        }
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.saving.is_some()
+    }
+
+    /// Takes note of a turn, and gives the delicate moments that it has brought.
+    fn note_turn(
+        &mut self,
+        replica: &Replica<FallibleArchive>,
+        now: Instant,
+        out: &replica::Output,
+    ) -> impl Iterator<Item = Moment> + use<> {
+        self.written = out.writes.last().map_or(self.written, |write| write.number);
+        self.hasty_turns = if replica.next_wake() <= now { self.hasty_turns + 1 } else { 0 };
+        let led = mem::replace(&mut self.is_leader, replica.is_leader());
+        let checkpoint = mem::replace(&mut self.checkpoint, replica.books().checkpoint());
+        let tells_of_revert = out.clients.iter().any(|(_, response, _)| {
+            matches!(&response.result, Ok(Reply::Answer(it)) if matches!(it.status, Status::Reverted { .. }))
+        });
+        let mut records = out.writes.iter().flat_map(|write| &write.records);
+        let moments = [
+            (Moment::Election, self.is_leader && !led),
+            (Moment::Checkpoint, self.is_leader && self.checkpoint > checkpoint),
+            (Moment::Snapshot, out.snapshot.is_some()),
+            (Moment::Skip, records.any(|record| matches!(record, Record::Skip(_)))),
+            (Moment::Cascade, tells_of_revert),
+        ];
+        moments.into_iter().filter(|it| it.1).map(|(moment, _)| moment)
     }
 }
 
 impl World {
-    pub(super) fn handle_process_event(&mut self, id: HostId, event: ProcessEvent) {
-        let host = &mut self.hosts[id];
-        let process = host.process.as_mut().expect("it is running");
+    pub(super) fn handle_process_event(&mut self, index: ServerIndex, event: ProcessEvent) {
+        let server = &mut self.servers[index];
+        let process = server.process.as_mut().expect("it is running");
         if !matches!(event, ProcessEvent::Alarm) {
-            host.disk.set_full(self.now < host.full_until);
+            server.disk.set_full(self.now < server.full_until);
         }
         match event {
             ProcessEvent::Alarm => match process.alarm.ring(self.now) {
-                due if due <= self.now => self.take_turn(id),
-                due => self.set_alarm(id, due),
+                due if due <= self.now => self.take_turn(index),
+                due => self.set_alarm(index, due),
             },
             ProcessEvent::Synced => {
-                let writes = mem::take(&mut process.syncing);
-                if process.append(&writes).is_err() {
-                    return self.disk_failed(id);
+                let batch = mem::take(&mut process.syncing);
+                if process.log.append(&batch).is_err() {
+                    return self.disk_failed(index);
                 }
-                self.oracle.synced(host.node, &writes);
-                self.begin_sync(id);
-                self.deliver(id, Input::Synced(writes.last().expect("no sync is empty").number));
+                for (node, write) in &batch {
+                    self.oracle.synced(*node, write);
+                    let run = process.runs.get_mut(node).expect("it has written");
+                    (run.synced, run.hasty_turns) = (write.number, 0);
+                }
+                if batch.iter().any(|(node, _)| *node != batch[0].0) {
+                    self.oracle.paths.hit(Path::SyncWasShared);
+                }
+                self.deliver(index, Input::Synced);
             }
-            ProcessEvent::SnapshotSaved => match process.save_snapshot() {
-                Ok(saved) => self.deliver(id, Input::SnapshotSaved(saved.expect("one was begun"))),
-                Err(_) => self.disk_failed(id),
+            ProcessEvent::SnapshotSaved(node) => match process.save_snapshot(node) {
+                Ok(saved) => self.deliver(index, Input::SnapshotEnded(node, saved)),
+                Err(_) => self.disk_failed(index),
             },
-        }
-    }
-
-    pub(super) fn receive_frame(&mut self, id: HostId, from: HostId, frame: &[u8]) {
-        if self.hosts[id].process.is_none() {
-            return self.receive_dial(id, from);
-        }
-        let sender = self.hosts[from].node;
-        if self.hosts[id].routes.get(&sender) != Some(&from) && !self.admit(id, from) {
-            return;
-        }
-        let host = &self.hosts[id];
-        match frame::decode(&mut &*frame, frame::FRAME_BYTES_MAX) {
-            Ok(Some(message)) => self.deliver(id, Input::Peer(sender, message)),
-            _ => self.oracle.fail("encoding", format!("{host} cannot read a frame from {sender}")),
-        }
-    }
-
-    /// Does what the server does with a caller that is not the one whom it would dial for that seat.
-    /// Says whether the replica gets the caller's frame.
-    fn admit(&mut self, id: HostId, from: HostId) -> bool {
-        let (host, caller) = (&self.hosts[id], &self.hosts[from]);
-        let (node, is_own_shard) = (caller.node, caller.node.shard == host.node.shard);
-        match host.cluster.recognise(&caller.introduction) {
-            Recognition::Refused(_) => {
-                let is_behind = caller.cluster.epoch() < host.cluster.epoch();
-                if is_behind && let Some(at) = self.network.arrival(self.now, id, from) {
-                    let refusal = HostEvent::TurnedAway(Box::new(host.cluster.clone()));
-                    self.agenda.add(at, Event::Host(from, refusal));
-                }
-                // The server would not let this in either. Here the replica has to cope with it.
-                caller.generation < generation(&host.cluster, node)
-            }
-            Recognition::Newcomer => {
-                let introduction = Box::new(caller.introduction.clone());
-                self.deliver(id, Input::Newcomer(introduction));
-                if self.hosts[id].routes.get(&node) == Some(&from) {
-                    self.oracle.paths.hit(Path::NewcomerBelieved);
-                }
-                false
-            }
-            // It is dialled back, and does not answer.
-            Recognition::Holder if is_own_shard => false,
-            Recognition::Holder | Recognition::Readdressed => {
-                self.hosts[id].routes.insert(node, from);
-                true
-            }
-        }
-    }
-
-    /// Lets `peer` find that its connection with host `id` is gone.
-    pub(super) fn reset_connection(&mut self, id: HostId, peer: HostId) {
-        if let Some(at) = self.network.arrival(self.now, id, peer) {
-            self.agenda.add(at, Event::Host(peer, HostEvent::Reset(id)));
-        }
-    }
-
-    /// A host finds its connection with `peer` reset, and dials again.
-    pub(super) fn receive_reset(&mut self, id: HostId, peer: HostId) {
-        let node = self.hosts[peer].node;
-        self.deliver(id, Input::PeerLost(node));
-        if node.shard == self.hosts[id].node.shard
-            && let Some(at) = self.network.arrival(self.now, id, peer)
-        {
-            self.agenda.add(at, Event::Host(peer, HostEvent::Dial(id)));
-        }
-    }
-
-    /// A host that has power and no process refuses whoever dials it.
-    pub(super) fn receive_dial(&mut self, id: HostId, from: HostId) {
-        let Host { node, generation, powered, ref process, .. } = self.hosts[id];
-        if powered
-            && process.is_none()
-            && let Some(at) = self.network.arrival(self.now, id, from)
-        {
-            self.agenda.add(at, Event::Host(from, HostEvent::Refused(node, generation)));
+            ProcessEvent::Open(id) => self.open(id),
         }
     }
 
     /// Gives a process some input. It takes its turn at once, or lets more gather.
-    pub(super) fn deliver(&mut self, id: HostId, input: Input) {
-        let Some(process) = &mut self.hosts[id].process else { return };
+    pub(super) fn deliver(&mut self, index: ServerIndex, input: Input) {
+        let Some(process) = &mut self.servers[index].process else { return };
+        if let Input::Peer(_, to, _) | Input::Call(to, ..) | Input::SessionClosed(to, _) = input
+            && !self.holders[to].is_running
+        {
+            return;
+        }
         process.inbox.push(input);
         process.hasty_turns = 0;
         if process.inbox.len() > 1 {
             // Its turn is coming.
         } else if self.dice.chance(self.shape.batching) {
             let wait = self.dice.scale(TURN_TIME..50 * TURN_TIME);
-            self.set_alarm(id, self.now + wait);
+            self.set_alarm(index, self.now + wait);
         } else {
-            self.take_turn(id);
+            self.take_turn(index);
         }
     }
 
-    pub(super) fn set_alarm(&mut self, id: HostId, due: Micros) {
-        let Some(process) = &mut self.hosts[id].process else { return };
+    pub(super) fn set_alarm(&mut self, index: ServerIndex, due: Micros) {
+        let Some(process) = &mut self.servers[index].process else { return };
         if let Some(at) = process.alarm.set(due) {
-            self.add_process_event(id, at, ProcessEvent::Alarm);
+            self.add_process_event(index, at, ProcessEvent::Alarm);
         }
     }
 
-    fn add_process_event(&mut self, id: HostId, at: Micros, event: ProcessEvent) {
-        self.agenda.add(at, Event::Host(id, HostEvent::Process(self.hosts[id].starts, event)));
+    pub(super) fn add_process_event(
+        &mut self,
+        index: ServerIndex,
+        at: Micros,
+        event: ProcessEvent,
+    ) {
+        let event = ServerEvent::Process(self.servers[index].starts, event);
+        self.agenda.add(at, Event::Server(index, event));
     }
 
-    /// Hands the replica its input, polls it, and does all that it asks.
-    pub(super) fn take_turn(&mut self, id: HostId) {
-        let process = self.hosts[id].process.as_ref().expect("it is running");
+    /// Hands the host its input, polls it, and does all that it asks.
+    pub(super) fn take_turn(&mut self, index: ServerIndex) {
+        let process = self.servers[index].process.as_ref().expect("it is running");
         if self.now < process.paused_until {
-            return self.set_alarm(id, process.paused_until);
+            return self.set_alarm(index, process.paused_until);
         }
-        let before = (process.replica.is_leader(), process.replica.books().checkpoint());
-        self.note_input(id);
-
-        let host = &mut self.hosts[id];
-        let (now, wall_ms) = (host.clock.read(self.now), host.clock.wall_ms(self.now));
-        let process = host.process.as_mut().expect("it is running");
-        match guarded(|| process.work(now, wall_ms)) {
-            Ok(out) if out.diverged => {
-                let _ = process.folder.mark_damaged("it diverged");
-                self.give_up(id, "agreement", "found that it had diverged");
+        self.note_input(index);
+        match self.poll_host(index) {
+            Ok((out, turned)) => {
+                self.follow_moves();
+                self.carry_out(index, out);
+                turned.iter().for_each(|&id| self.note_rejoining(id));
+                self.end_turn(index, &turned);
             }
-            Ok(out) => {
-                self.oracle.turned(&self.hosts[id], now, &out);
-                self.note_moments(id, before, &out);
-                self.carry_out(id, out);
-                self.end_turn(id, now);
-            }
-            Err(panic) => self.give_up(id, "assertion", &panic),
+            Err(panic) => self.give_up(index, "assertion", &panic),
         }
     }
 
-    fn give_up(&mut self, id: HostId, rule: &'static str, why: &str) {
-        self.oracle.fail(rule, format!("{} {why}", self.hosts[id]));
-        self.stop(id, Stop::Kill, RESTART_AFTER);
+    /// Gives the host's output, and the holders that have had a turn.
+    fn poll_host(&mut self, index: ServerIndex) -> Result<(Output, Vec<HolderId>), String> {
+        let server = &mut self.servers[index];
+        let (process, now) =
+            (server.process.as_mut().expect("it is running"), server.clock.read(self.now));
+        let clock = server.clock.for_poll(self.now, process.read_before_pause.take());
+        process.hand_over_input(&self.holders, now);
+
+        let (mut out, mut turned) = (Output::default(), Vec::new());
+        let observe = |replica: &Replica<FallibleArchive>, work: &replica::Output| {
+            let run = process.runs.get_mut(&replica.node()).expect("it was started");
+            let holder = &self.holders[run.holder];
+            self.oracle.turned(holder.with(replica), now, work);
+            self.moments.extend(run.note_turn(replica, now, work).map(|it| (it, holder.id)));
+            self.checkpoint = self.checkpoint.max(run.checkpoint);
+            if holder.breakdown.is_some() && (run.is_saving() || work.snapshot.is_some()) {
+                run.last_archive = Some(MemoryArchive::clone(replica.archive()));
+            }
+            for (session, response, _) in &work.clients {
+                trace!(self, "{holder} tells {session} {response:?}");
+            }
+            turned.push(holder.id);
+        };
+        guarded(|| process.host.poll(&clock, &mut out, observe))?;
+        Ok((out, turned))
     }
 
-    fn note_input(&mut self, id: HostId) {
-        let host = &self.hosts[id];
-        for input in host.process.iter().flat_map(|process| &process.inbox) {
-            trace!(self, "{host} takes {input:?}");
+    fn give_up(&mut self, index: ServerIndex, rule: &'static str, why: &str) {
+        self.oracle.fail(rule, format!("{} {why}", self.servers[index]));
+        self.stop_server(index, Stop::Kill, RESTART_AFTER);
+    }
+
+    fn note_input(&mut self, index: ServerIndex) {
+        let server = &self.servers[index];
+        for input in server.process.iter().flat_map(|process| &process.inbox) {
             match input {
-                Input::Call(_, Call::Request(_, Request::HandOver(_))) | Input::Drain => {
-                    self.moments.push((Moment::Handover, id));
+                Input::Peer(from, to, message) => {
+                    trace!(self, "{} takes from {from} {message:?}", self.holders[*to]);
                 }
-                Input::Call(session, Call::Request(number, request)) => {
+                Input::Call(to, session, call) => {
+                    trace!(self, "{} takes from {session} {call:?}", self.holders[*to]);
+                }
+                _ => trace!(self, "{server} takes {input:?}"),
+            }
+            match input {
+                Input::Call(to, _, Call::Request(_, Request::HandOver(_))) => {
+                    self.moments.push((Moment::Handover, *to));
+                }
+                Input::Drain => {
+                    let running = server.holders.iter().filter(|&&id| self.holders[id].is_running);
+                    self.moments.extend(running.map(|&id| (Moment::Handover, id)));
+                }
+                Input::Call(_, session, Call::Request(number, request)) => {
                     self.oracle.asked((*session, *number), request);
                 }
                 _ => {}
@@ -321,122 +352,114 @@ impl World {
         }
     }
 
-    fn note_moments(&mut self, id: HostId, (led, checkpoint): (bool, u64), out: &Output) {
-        let replica = self.hosts[id].replica().expect("it is running");
-        let tells_of_revert = out.clients.iter().any(|(_, response, _)| {
-            matches!(&response.result, Ok(Reply::Answer(it)) if matches!(it.status, Status::Reverted { .. }))
-        });
-        self.checkpoint = self.checkpoint.max(replica.books().checkpoint());
-        let mut records = out.writes.iter().flat_map(|write| &write.records);
-        let moments = [
-            (Moment::Election, replica.is_leader() && !led),
-            (Moment::Checkpoint, replica.is_leader() && replica.books().checkpoint() > checkpoint),
-            (Moment::Snapshot, out.snapshot.is_some()),
-            (Moment::Skip, records.any(|record| matches!(record, Record::Skip(_)))),
-            (Moment::Cascade, tells_of_revert),
-        ];
-        self.moments.extend(moments.iter().filter(|it| it.1).map(|&(moment, _)| (moment, id)));
-    }
-
-    fn carry_out(&mut self, id: HostId, out: Output) {
-        for (to, message) in &out.peers {
-            self.send_frame(id, *to, message);
+    fn carry_out(&mut self, index: ServerIndex, out: Output) {
+        let Output { cluster_changed, peers, clients, batch, snapshots, stopped, .. } = out;
+        if cluster_changed {
+            let server = &self.servers[index];
+            let process = server.process.as_ref().expect("it is running");
+            let file = Cluster::clone(process.host.cluster());
+            self.oracle.revised(&server.to_string(), &server.cluster, &file);
+            self.set_cluster_file(index, file);
         }
-        for (session, response, _) in &out.clients {
-            trace!(self, "{} tells {session} {response:?}", self.hosts[id]);
-            self.operator.was_refused |= *session == OPERATOR && response.result.is_err();
+        peers.iter().for_each(|envelope| self.send_frame(index, envelope));
+        for (session, response, _) in &clients {
+            self.operator.note_response(*session, response);
             self.respond(*session, response);
         }
-        let process = self.hosts[id].process.as_mut().expect("it is running");
-        process.waiting.extend(out.writes);
-        if let Some(snapshot) = out.snapshot {
-            process.saving = Some(snapshot);
-            let at = self.now + self.disk_time(id) + self.shape.sync_time * self.dice.scale(1..100);
-            self.add_process_event(id, at, ProcessEvent::SnapshotSaved);
+        if !batch.is_empty() {
+            let earlier = mem::replace(&mut self.process(index).syncing, batch);
+            assert!(earlier.is_empty(), "a host has one batch at a time");
+            let at = self.now + self.disk_time(index);
+            self.add_process_event(index, at, ProcessEvent::Synced);
         }
-        self.begin_sync(id);
-    }
-
-    fn send_frame(&mut self, id: HostId, to: Node, message: &PeerMessage) {
-        let Some(&peer) = self.hosts[id].routes.get(&to) else { return };
-        if message.is_snapshot_piece() && self.now < self.hosts[peer].copy_stalled_until {
-            return;
+        for SnapshotOrder { node, snapshot, .. } in snapshots {
+            self.process(index).runs.get_mut(&node).expect("it was started").saving =
+                Some(snapshot);
+            let time = self.disk_time(index) + self.shape.sync_time * self.dice.scale(1..100);
+            self.add_process_event(index, self.now + time, ProcessEvent::SnapshotSaved(node));
         }
-        let mut frame = self.encode(message);
-        self.network.garble(self.now, &mut frame);
-        let [first, second] = self.network.carry(self.now, id, peer);
-        if let Some(at) = second {
-            self.agenda.add(at, Event::Host(peer, HostEvent::Frame(id, frame.clone())));
-        }
-        if let Some(at) = first {
-            self.agenda.add(at, Event::Host(peer, HostEvent::Frame(id, frame)));
+        for (node, stop) in &stopped {
+            let id = self.process(index).runs[node].holder;
+            self.handle_stopped(id, stop);
         }
     }
 
-    fn begin_sync(&mut self, id: HostId) {
-        let process = self.hosts[id].process.as_mut().expect("it is running");
-        if process.syncing.is_empty() && !process.waiting.is_empty() {
-            process.syncing = mem::take(&mut process.waiting);
-            let at = self.now + self.disk_time(id);
-            self.add_process_event(id, at, ProcessEvent::Synced);
-        }
+    fn process(&mut self, index: ServerIndex) -> &mut Process {
+        self.servers[index].process.as_mut().expect("it is running")
     }
 
-    fn disk_time(&mut self, id: HostId) -> Micros {
-        let (slow_until, slower_by) = self.hosts[id].slow;
+    fn disk_time(&mut self, index: ServerIndex) -> Micros {
+        let (slow_until, slower_by) = self.servers[index].slow;
         let usual = self.dice.within(self.shape.sync_time..2 * self.shape.sync_time);
         usual + slower_by.min(slow_until.saturating_sub(self.now))
     }
 
     /// Does what the server does between turns: it may stop, and otherwise sets its alarm.
-    fn end_turn(&mut self, id: HostId, now: Instant) {
-        self.follow_moves();
-        self.note_rejoining(id, now);
-        self.save_cluster_file(id);
-        let host = &mut self.hosts[id];
-        let process = host.process.as_mut().expect("it is running");
+    fn end_turn(&mut self, index: ServerIndex, turned: &[HolderId]) {
+        self.break_archives(index);
+        let server = &mut self.servers[index];
+        let Some(process) = &mut server.process else { return };
         let (deadline, down_for) = process.terminating.unwrap_or((FOREVER, 0));
-        let drained = process.terminating.is_some() && process.replica.is_drained();
-        let wake = host.clock.when(process.replica.next_wake()).min(deadline);
+        let drained = process.terminating.is_some() && process.host.is_drained();
+        let wake =
+            process.host.next_wake().map_or(FOREVER, |at| server.clock.when(at)).min(deadline);
         process.hasty_turns = if wake <= self.now { process.hasty_turns + 1 } else { 0 };
-        if process.hasty_turns > HASTY_TURNS_MAX {
-            self.give_up(id, "P11", "spins");
-        } else if drained || self.now >= deadline || host.has_left {
-            self.stop(id, Stop::Kill, down_for);
+        let of_replicas = turned.iter().map(|&id| process.runs[&self.holders[id].node].hasty_turns);
+        if of_replicas.fold(process.hasty_turns, u32::max) > HASTY_TURNS_MAX {
+            self.give_up(index, "P11", "spins");
+        } else if drained || self.now >= deadline {
+            self.stop_server(index, Stop::Kill, down_for);
         } else {
-            let trouble = process.replica.trouble();
-            self.set_alarm(id, wake.max(self.now + TURN_TIME));
-            self.apply_remedy(id, trouble);
+            self.set_alarm(index, wake.max(self.now + TURN_TIME));
+            turned.iter().for_each(|&id| self.apply_remedy(id));
         }
     }
 
-    fn save_cluster_file(&mut self, id: HostId) {
-        let process = self.hosts[id].process.as_mut().expect("it is running");
-        let digest = process.replica.cluster_digest();
-        if mem::replace(&mut process.cluster_digest, digest) != digest {
-            let (file, host) = (Cluster::clone(process.replica.cluster()), &self.hosts[id]);
-            self.oracle.revised(host, &host.cluster, &file);
-            self.set_cluster_file(id, file);
+    /// Breaks the archives of the replicas whose breakdown is due. Each fails in its next turn.
+    pub(super) fn break_archives(&mut self, index: ServerIndex) {
+        let server = &mut self.servers[index];
+        let Some(process) = &mut server.process else { return };
+        for holder in server.holders.iter().map(|&id| &self.holders[id]) {
+            let Some((breakdown, _)) = holder.breakdown else { continue };
+            let is_due = match breakdown {
+                Breakdown::Now | Breakdown::Panic => true,
+                Breakdown::WhileSyncing => process.is_syncing_for(holder.node),
+                Breakdown::WhileSaving => process.runs[&holder.node].is_saving(),
+            };
+            let archive = process.host.replica_mut(holder.node).expect("it runs").archive_mut();
+            if breakdown == Breakdown::Panic {
+                archive.panics = true;
+            } else if is_due && !mem::replace(&mut archive.has_failed, true) {
+                process.host.handle_archive_changed(holder.node);
+            }
         }
     }
 
-    fn note_rejoining(&mut self, id: HostId, now: Instant) {
-        let host = &mut self.hosts[id];
-        let process = host.process.as_mut().expect("it is running");
-        if !process.joined && process.replica.status(now).role != Role::Rejoining {
-            process.joined = true;
-            if mem::take(&mut host.is_newcomer) {
+    fn note_rejoining(&mut self, id: HolderId) {
+        let holder = &mut self.holders[id];
+        let server = &mut self.servers[holder.server];
+        let Some(process) = server.process.as_mut().filter(|_| holder.is_running) else { return };
+        let run = process.runs.get_mut(&holder.node).expect("it is running");
+        if !run.has_joined {
+            let replica = process.host.replica(holder.node).expect("it is running");
+            let now = server.clock.read(self.now);
+            if replica.status(now).role == Role::Rejoining {
+                return;
+            }
+            run.has_joined = true;
+            if mem::take(&mut holder.is_newcomer) {
                 self.oracle.paths.hit(Path::HeirJoined);
             }
-            self.oracle.joined(host, now);
-            trace!(self, "{host} has rejoined");
+            self.oracle.joined(holder.with(replica), now);
+            trace!(self, "{holder} has rejoined");
         }
         // Only once its log says so would another restart find the disk above suspicion.
-        if host.doubtful
-            && !self.operator.is_unsettled(host.node)
-            && host.process.as_ref().is_some_and(|it| it.joined && it.syncing.is_empty())
+        if holder.doubtful
+            && run.synced == run.written
+            && holder.folder_damage.is_none()
+            && !self.operator.is_unsettled(holder.node)
         {
-            host.doubtful = false;
+            holder.doubtful = false;
         }
     }
 }

@@ -1,12 +1,17 @@
 //! All that can be done to a world. Each trouble lasts for a given time, or until it is healed.
+//!
+//! Trouble with a process, a clock or a disk is aimed at one holder, and hits its whole server.
 
 use tollgate_storage::MemoryDisk;
 use tollgate_wire::{Fault, Node, Request};
 
-use super::{Ends, Host, HostId, Weather, World, network::Obstacle, process::Input, trace};
+use super::{
+    Ends, Holder, HolderId, ServerIndex, Weather, World, network::Obstacle, process::Input,
+    server::Server, trace,
+};
 use crate::agenda::{MS, Micros, SECOND};
 
-/// How long the server lets a replica drain.
+/// How long the server lets its replicas drain.
 const DRAIN_MAX: Micros = 5 * SECOND;
 /// More steps than an append and a snapshot take together, so that some crashes come after both.
 const DISK_STEPS_MAX: u64 = 24;
@@ -20,17 +25,39 @@ pub enum Stop {
     PowerCut,
 }
 
-/// What can happen to the disk of a host that has stopped.
+/// What can happen to the disk of a server that has stopped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Damage {
     Wipe,
     FlipBit,
+    FlipBitInLog,
     /// The folder is replaced by a copy of itself, which loses nothing but is doubted.
     Copy,
     /// An older copy of the folder is put back.
     RestoreCopy,
     /// The whole volume goes back in time, without a trace.
     RollBack,
+}
+
+/// What can happen to the folder of one replica that has stopped, and not to its neighbours'.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FolderDamage {
+    Wipe,
+    FlipBit,
+    /// An older copy of it is put back.
+    RestoreCopy,
+}
+
+/// How one replica comes to stop by itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Breakdown {
+    /// Its archive fails.
+    Now,
+    /// Its archive fails when it next has a write in flight, or a snapshot.
+    WhileSyncing,
+    WhileSaving,
+    /// It panics in the middle of a turn, when it next applies an event.
+    Panic,
 }
 
 impl World {
@@ -55,123 +82,198 @@ impl World {
         self.network.weather = (weather, self.now + lasting);
     }
 
-    /// Tells a host that `peer` has refused its dial, though nothing is wrong.
-    pub fn false_alarm(&mut self, id: HostId, peer: Node) {
+    /// Tells every server that `peer` has refused its dial, though nothing is wrong.
+    pub fn false_alarm(&mut self, peer: Node) {
         self.oracle.misled = true;
-        let generation = super::host::generation(&self.hosts[id].cluster, peer);
-        self.deliver(id, Input::PeerGone(peer, generation));
-    }
-
-    /// Resets the connections of a leader's followers with it. It is not told, and still runs.
-    pub fn reset_followers(&mut self, leader: HostId) {
-        let node = self.hosts[leader].node;
-        for id in self.seated(node.shard).into_iter().filter(|&id| id != leader) {
-            self.deliver(id, Input::PeerLost(node));
+        for index in 0..self.servers.len() {
+            let generation = self.servers[index].cluster.generation(peer).expect("it has a seat");
+            self.deliver(index, Input::PeerGone(peer, generation));
         }
     }
 
-    /// Stops a host's process, perhaps in the middle of a write, and starts it again later.
-    pub fn stop(&mut self, id: HostId, how: Stop, lasting: Micros) {
-        trace!(self, "{} stops: {how:?} for {} ms", self.hosts[id], lasting / MS);
-        let host = &mut self.hosts[id];
-        let was_running = host.process.is_some();
-        if let Some(process) = host.process.take() {
-            host.disk.fail_after(self.dice.scale(1..DISK_STEPS_MAX) - 1);
-            process.abandon(self.dice.chance(0.5));
+    /// Resets the connections of a leader's followers with its server. That is not told, and still runs.
+    pub fn reset_followers(&mut self, leader: HolderId) {
+        let Holder { node, server, .. } = self.holders[leader];
+        for id in self.seated(node.shard) {
+            let index = self.holders[id].server;
+            for lost in self.housemates(leader).into_iter().filter(|_| index != server) {
+                self.deliver(index, Input::PeerLost(self.holders[lost].node));
+            }
         }
-        (host.powered, host.failing) = (how == Stop::Kill, false);
+    }
+
+    /// Stops a holder's process, perhaps in the middle of a write, and starts it again later.
+    pub fn stop(&mut self, id: HolderId, how: Stop, lasting: Micros) {
+        self.stop_server(self.holders[id].server, how, lasting);
+    }
+
+    pub(super) fn stop_server(&mut self, index: ServerIndex, how: Stop, lasting: Micros) {
+        trace!(self, "{} stops: {how:?} for {} ms", self.servers[index], lasting / MS);
+        let server = &mut self.servers[index];
+        if let Some(process) = server.process.take() {
+            server.disk.fail_after(self.dice.scale(1..DISK_STEPS_MAX) - 1);
+            process.abandon(|| self.dice.chance(0.5));
+        }
+        (server.powered, server.failing) = (how == Stop::Kill, false);
         match how {
-            Stop::Kill => host.disk.heal(),
-            Stop::PowerCut => host.disk.crash(self.dice.any()),
+            Stop::Kill => server.disk.heal(),
+            Stop::PowerCut => server.disk.crash(self.dice.any()),
         }
-        if was_running && how == Stop::Kill {
-            (0..self.hosts.len()).for_each(|peer| self.reset_connection(id, peer));
-            self.reset_sessions(id);
+        let mut running = server.holders.clone();
+        running.retain(|&id| self.holders[id].is_running);
+        for &id in &running {
+            (self.holders[id].is_running, self.holders[id].breakdown) = (false, None);
         }
-        self.start_after(id, lasting);
+        if how == Stop::Kill && !running.is_empty() {
+            self.close_ports(index, &running);
+        }
+        self.start_after(index, lasting);
     }
 
-    /// SIGTERM: the replica hands over, stops, and is started again later.
-    pub fn terminate(&mut self, id: HostId, lasting: Micros) {
-        if let Some(process) = &mut self.hosts[id].process {
-            process.terminating.get_or_insert((self.now + DRAIN_MAX, lasting));
-            self.deliver(id, Input::Drain);
+    /// Makes one replica stop by itself, and stay down for a time. A shared server goes on without it.
+    pub fn break_down(&mut self, id: HolderId, how: Breakdown, lasting: Micros) {
+        let holder = &mut self.holders[id];
+        let index = holder.server;
+        if how == Breakdown::Now {
+            holder.down_until = self.now + lasting;
+        }
+        if holder.is_running {
+            holder.breakdown = Some((how, lasting));
+            self.break_archives(index);
+            self.set_alarm(index, self.now);
+        } else {
+            self.open_after(id, 0);
         }
     }
 
-    pub fn pause(&mut self, id: HostId, lasting: Micros) {
-        if let Some(process) = &mut self.hosts[id].process {
-            process.paused_until = self.now + lasting;
+    /// SIGTERM: the replicas hand over, and the process stops and is started again later.
+    pub fn terminate(&mut self, id: HolderId, lasting: Micros) {
+        let deadline = self.now + DRAIN_MAX;
+        if let Some(process) = &mut self.server_of(id).process {
+            process.terminating.get_or_insert((deadline, lasting));
+            self.deliver(self.holders[id].server, Input::Drain);
+        }
+    }
+
+    /// Freezes a process, between two turns or in a poll that has just read the clock.
+    pub fn pause(&mut self, id: HolderId, is_in_poll: bool, lasting: Micros) {
+        let now = self.now;
+        let Server { process: Some(process), clock, .. } = self.server_of(id) else { return };
+        process.paused_until = now + lasting;
+        if is_in_poll {
+            process.read_before_pause.get_or_insert(clock.read(now));
         }
     }
 
     /// Keeps a replica from standing for election, and a leader from stepping down.
-    pub fn hold_elections(&mut self, id: HostId, lasting: Micros) {
+    pub fn hold_elections(&mut self, id: HolderId, lasting: Micros) {
         self.oracle.misled |= lasting > 0;
         self.operate(id, Request::Fault(Fault::HoldElections(lasting / MS)));
     }
 
-    /// Makes a host's monotonic clock leap ahead, and its wall clock go either way.
-    pub fn jump_clock(&mut self, id: HostId, ahead: Micros, wall_ms: i64) {
+    /// Makes a machine's monotonic clock leap ahead, and its wall clock go either way.
+    pub fn jump_clock(&mut self, id: HolderId, ahead: Micros, wall_ms: i64) {
         self.oracle.misled |= ahead > 0;
-        let clock = &mut self.hosts[id].clock;
+        let clock = &mut self.server_of(id).clock;
         clock.leapt += ahead;
         clock.wall_leapt_ms += wall_ms;
-        self.set_alarm(id, self.now);
+        self.set_alarm(self.holders[id].server, self.now);
     }
 
-    pub fn slow_disk(&mut self, id: HostId, by: Micros, lasting: Micros) {
-        self.hosts[id].slow = (self.now + lasting, by);
+    pub fn slow_disk(&mut self, id: HolderId, by: Micros, lasting: Micros) {
+        self.server_of(id).slow = (self.now + lasting, by);
     }
 
-    /// Keeps a host from getting a peer's snapshot, as if the history were very long.
-    pub fn stall_copy(&mut self, id: HostId, lasting: Micros) {
-        self.hosts[id].copy_stalled_until = self.now + lasting;
+    /// Keeps a replica from getting a peer's snapshot, as if the history were very long.
+    pub fn stall_copy(&mut self, id: HolderId, lasting: Micros) {
+        self.holders[id].copy_stalled_until = self.now + lasting;
     }
 
-    pub fn fill_disk(&mut self, id: HostId, lasting: Micros) {
-        self.hosts[id].full_until = self.now + lasting;
+    pub fn fill_disk(&mut self, id: HolderId, lasting: Micros) {
+        self.server_of(id).full_until = self.now + lasting;
     }
 
     /// Makes one of the disk's next steps fail.
-    pub fn fail_disk(&mut self, id: HostId) {
-        self.hosts[id].failing = true;
-        self.hosts[id].disk.fail_after(self.dice.within(0..DISK_STEPS_MAX));
+    pub fn fail_disk(&mut self, id: HolderId) {
+        let steps = self.dice.within(0..DISK_STEPS_MAX);
+        let server = self.server_of(id);
+        server.failing = true;
+        server.disk.fail_after(steps);
     }
 
     /// Keeps the disk as it is now, for a later restore or rollback.
-    pub fn back_up(&mut self, id: HostId) {
-        let host = &mut self.hosts[id];
-        if host.backups.len() == BACKUPS_MAX {
-            host.backups.remove(self.dice.below(BACKUPS_MAX));
+    pub fn back_up(&mut self, id: HolderId) {
+        let server = &mut self.servers[self.holders[id].server];
+        if server.backups.len() == BACKUPS_MAX {
+            server.backups.remove(self.dice.below(BACKUPS_MAX));
         }
-        host.backups.push_back(host.disk.image());
+        server.backups.push_back(server.disk.image());
     }
 
-    /// Cuts a host's power, and damages its disk before it returns.
-    pub fn damage(&mut self, id: HostId, damage: Damage, lasting: Micros) {
+    /// Cuts a machine's power, and damages its disk before it returns.
+    pub fn damage(&mut self, id: HolderId, damage: Damage, lasting: Micros) {
         self.stop(id, Stop::PowerCut, lasting);
-        let host = &mut self.hosts[id];
-        host.doubtful = true;
-        let backup = self.dice.try_pick(host.backups.make_contiguous());
+        self.housemates(id).into_iter().for_each(|id| self.holders[id].doubtful = true);
+        let server = &mut self.servers[self.holders[id].server];
+        let backup = self.dice.try_pick(server.backups.make_contiguous());
         match (damage, backup) {
-            (Damage::FlipBit, _) => _ = host.disk.flip_bit(self.dice.any()),
-            (Damage::Copy, _) => host.disk = host.disk.copy(),
-            (Damage::RestoreCopy, Some(backup)) => host.disk = backup.copy(),
-            (Damage::RollBack, Some(backup)) => host.disk = backup.image(),
-            (Damage::Wipe, _) | (_, None) => host.disk = MemoryDisk::default(),
+            (Damage::FlipBit, _) => _ = server.disk.flip_bit(self.dice.any()),
+            (Damage::FlipBitInLog, _) => {
+                let hits_log = |seed: &u64| {
+                    server.disk.image().flip_bit(*seed).is_some_and(|name| name.starts_with("log"))
+                };
+                let seed = (0..100).map(|_| self.dice.any()).find(hits_log);
+                seed.into_iter().for_each(|seed| _ = server.disk.flip_bit(seed));
+            }
+            (Damage::Copy, _) => server.disk = server.disk.copy(),
+            (Damage::RestoreCopy, Some(backup)) => server.disk = backup.copy(),
+            (Damage::RollBack, Some(backup)) => server.disk = backup.image(),
+            (Damage::Wipe, _) | (_, None) => server.disk = MemoryDisk::default(),
         }
     }
 
-    /// Sets a retention, and restarts most hosts on it. The others read it when they next start.
+    /// Stops one replica, and damages its own folder before it returns.
+    pub fn damage_folder(&mut self, id: HolderId, damage: FolderDamage, lasting: Micros) {
+        if self.servers[self.holders[id].server].id.is_shared() {
+            (self.holders[id].doubtful, self.holders[id].folder_damage) = (true, Some(damage));
+            return self.break_down(id, Breakdown::Now, lasting);
+        }
+        let whole = match damage {
+            FolderDamage::Wipe => Damage::Wipe,
+            FolderDamage::FlipBit => Damage::FlipBit,
+            FolderDamage::RestoreCopy => Damage::RestoreCopy,
+        };
+        self.damage(id, whole, lasting);
+    }
+
+    pub(super) fn damage_closed_folder(&mut self, id: HolderId, damage: FolderDamage) {
+        trace!(self, "the folder of {} is damaged: {damage:?}", self.holders[id]);
+        let Holder { node, server: index, .. } = self.holders[id];
+        let server = &mut self.servers[index];
+        let backup = self.dice.try_pick(server.backups.make_contiguous());
+        let folder_on = |disk: &MemoryDisk| disk.replica_folder(&server.cluster, &server.id, node);
+        let folder = folder_on(&server.disk);
+        match (damage, backup) {
+            (FolderDamage::FlipBit, _) => _ = folder.flip_bit(self.dice.any()),
+            (FolderDamage::RestoreCopy, Some(old)) => folder.replace_with_copy_of(&folder_on(&old)),
+            (FolderDamage::Wipe, _) | (FolderDamage::RestoreCopy, None) => folder.wipe(),
+        }
+    }
+
+    /// How much room the log takes on a holder's disk.
+    pub fn log_bytes(&self, id: HolderId) -> usize {
+        self.servers[self.holders[id].server].disk.log_bytes()
+    }
+
+    /// Sets a retention, and restarts most servers on it. The others read it when they next start.
     pub fn set_retention(&mut self, period: Micros) {
         let hours = Some(period as f64 / (3_600 * SECOND) as f64);
         (self.shape.settings.retention_hours, self.cluster.settings.retention_hours) =
             (hours, hours);
-        for id in 0..self.hosts.len() {
-            self.hosts[id].cluster.settings.retention_hours = hours;
+        for index in 0..self.servers.len() {
+            self.servers[index].cluster.settings.retention_hours = hours;
             if self.dice.chance(0.9) {
-                self.stop(id, Stop::Kill, MS);
+                self.stop_server(index, Stop::Kill, MS);
             }
         }
     }
@@ -180,22 +282,23 @@ impl World {
     pub fn is_calm(&self) -> bool {
         self.network.is_calm(self.now)
             && self.operator.misinformed.is_empty()
-            && self.all_seated().all(|host| host.is_well(self.now))
+            && self.all_seated().all(|holder| self.is_well(holder.id))
     }
 
     /// Stops the processes that are bound to stop soon, after a SIGTERM or an error of their disk.
     pub fn stop_the_dying(&mut self) {
-        for id in 0..self.hosts.len() {
-            let Host { process, failing, .. } = &self.hosts[id];
+        for index in 0..self.servers.len() {
+            let Server { process, failing, .. } = &self.servers[index];
             if process.as_ref().is_some_and(|process| *failing || process.terminating.is_some()) {
-                self.stop(id, Stop::Kill, 0);
+                self.stop_server(index, Stop::Kill, 0);
             }
         }
     }
 
-    /// Whether no cut lies on the path from one host to another.
-    pub fn reaches(&self, from: HostId, to: HostId) -> bool {
-        self.network.is_open(self.now, from, to)
+    /// Whether no cut lies on the path from one holder to another.
+    pub fn reaches(&self, from: HolderId, to: HolderId) -> bool {
+        let (from, to) = (self.holders[from].server, self.holders[to].server);
+        from == to || self.network.is_open(self.now, from, to)
     }
 
     /// The longest that the network has held up a path between two replicas.
@@ -214,27 +317,42 @@ impl World {
         self.set_weather(Weather::default(), 0);
     }
 
-    /// Ends all trouble, and starts every host that is down.
+    /// Ends all trouble, and starts every server and replica that is down.
     pub fn heal(&mut self) {
         trace!(self, "all is healed");
         self.reconnect();
         self.end_contests();
-        for id in 0..self.hosts.len() {
-            let host = &mut self.hosts[id];
-            (host.full_until, host.slow, host.failing) = (0, (0, 0), false);
-            host.copy_stalled_until = 0;
-            host.disk.heal();
-            match &mut host.process {
+        (0..self.holders.len()).for_each(|id| self.heal_replica(id));
+        for index in 0..self.servers.len() {
+            let server = &mut self.servers[index];
+            (server.full_until, server.slow, server.failing) = (0, (0, 0), false);
+            server.disk.heal();
+            match &mut server.process {
                 Some(process) => {
                     process.paused_until = 0;
                     if let Some((_, down_for)) = &mut process.terminating {
                         *down_for = 0;
                     }
-                    self.hold_elections(id, 0);
-                    self.set_alarm(id, self.now);
+                    self.residents(index).into_iter().for_each(|id| self.hold_elections(id, 0));
+                    self.set_alarm(index, self.now);
                 }
-                None => self.start_after(id, 0),
+                None => self.start_after(index, 0),
             }
         }
+    }
+
+    fn heal_replica(&mut self, id: HolderId) {
+        let holder = &mut self.holders[id];
+        (holder.copy_stalled_until, holder.down_until) = (0, 0);
+        if holder.breakdown.take().is_some() {
+            let process = self.servers[holder.server].process.as_mut().expect("it is running");
+            let archive = process.host.replica_mut(holder.node).expect("it runs").archive_mut();
+            (archive.has_failed, archive.panics, holder.folder_damage) = (false, false, None);
+        }
+        self.open_after(id, 0);
+    }
+
+    fn server_of(&mut self, id: HolderId) -> &mut Server {
+        &mut self.servers[self.holders[id].server]
     }
 }

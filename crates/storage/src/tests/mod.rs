@@ -6,8 +6,6 @@ mod folder;
 mod forgetting;
 mod kills;
 mod mutations;
-mod shared;
-mod shared_crashes;
 
 use std::path::Path;
 

@@ -1,0 +1,143 @@
+//! The connections between servers: frames, resets, and dials that are refused.
+//!
+//! Two servers have one ordered connection, which all their replicas share. A seat's port is bound
+//! only while its replica runs, so a refused dial means that this one replica is dead.
+
+use tollgate_host::Envelope;
+use tollgate_wire::{Cluster, Node, Recognition, frame};
+
+use super::{Event, Holder, HolderId, ServerIndex, World, process::Input, server::ServerEvent};
+use crate::paths::Path;
+
+pub(super) enum PeerEvent {
+    /// A frame from the first replica to the second.
+    Frame(HolderId, HolderId, Vec<u8>),
+    /// These replicas of one server can no longer be reached on the connection with it.
+    Lost(Vec<HolderId>),
+    /// That server tries to connect to this replica's port.
+    Dial(ServerIndex, HolderId),
+    /// Nothing listened at that replica's address.
+    Refused(Node, u32),
+    /// A peer has refused a former holder of a seat, and sent this file to say why.
+    TurnedAway(Box<Cluster>),
+}
+
+impl World {
+    pub(super) fn handle_peer_event(&mut self, index: ServerIndex, event: PeerEvent) {
+        match event {
+            PeerEvent::Frame(from, to, frame) => self.receive_frame(from, to, &frame),
+            PeerEvent::Lost(peers) => peers.into_iter().for_each(|peer| self.lose(index, peer)),
+            PeerEvent::Dial(from, to) => self.receive_dial(from, to),
+            PeerEvent::Refused(node, generation) => {
+                self.deliver(index, Input::PeerGone(node, generation));
+            }
+            PeerEvent::TurnedAway(cluster) => self.deliver(index, Input::Cluster(cluster)),
+        }
+    }
+
+    pub(super) fn send_frame(&mut self, index: ServerIndex, envelope: &Envelope) {
+        let server = &self.servers[index];
+        let from = server.process.as_ref().expect("it is running").runs[&envelope.from].holder;
+        let Some(&to) = server.routes.get(&envelope.to) else { return };
+        let Holder { server: peer, copy_stalled_until, .. } = self.holders[to];
+        // The host delivers to its own replicas, so one on this server is not running.
+        if peer == index || (envelope.message.is_snapshot_piece() && self.now < copy_stalled_until)
+        {
+            return;
+        }
+        let mut frame = self.encode(&envelope.message);
+        self.network.garble(self.now, &mut frame);
+        let event =
+            |frame| Event::Server(peer, ServerEvent::Peer(PeerEvent::Frame(from, to, frame)));
+        let [first, second] = self.network.carry(self.now, index, peer);
+        if let Some(at) = second {
+            self.agenda.add(at, event(frame.clone()));
+        }
+        if let Some(at) = first {
+            self.agenda.add(at, event(frame));
+        }
+    }
+
+    /// Lets peers and clients find that these replicas of a server have stopped.
+    pub(super) fn close_ports(&mut self, index: ServerIndex, closed: &[HolderId]) {
+        for peer in (0..self.servers.len()).filter(|&peer| peer != index) {
+            self.signal(index, peer, PeerEvent::Lost(closed.to_vec()));
+        }
+        closed.iter().for_each(|&id| self.reset_sessions(id));
+    }
+
+    fn receive_frame(&mut self, from: HolderId, to: HolderId, frame: &[u8]) {
+        let (index, sender) = (self.holders[to].server, self.holders[from].node);
+        if !self.holders[to].is_running {
+            return self.receive_dial(self.holders[from].server, to);
+        }
+        if self.servers[index].routes.get(&sender) != Some(&from) && !self.admit(index, from) {
+            return;
+        }
+        match frame::decode(&mut &*frame, frame::FRAME_BYTES_MAX) {
+            Ok(Some(message)) => self.deliver(index, Input::Peer(sender, to, Box::new(message))),
+            _ => {
+                let why = format!("{} cannot read a frame from {sender}", self.holders[to]);
+                self.oracle.fail("encoding", why);
+            }
+        }
+    }
+
+    /// Does what the server does with a caller that is not the one whom it would dial for that seat.
+    /// Says whether the host gets the caller's frame.
+    fn admit(&mut self, index: ServerIndex, from: HolderId) -> bool {
+        let (cluster, caller) = (&self.servers[index].cluster, &self.holders[from]);
+        let Holder { node, generation, server: theirs, .. } = *caller;
+        match cluster.recognise(&caller.introduction) {
+            Recognition::Refused(_) => {
+                // The server would not let this in either. Here the replica has to cope with it.
+                let is_former = Some(generation) < cluster.generation(node);
+                if self.servers[theirs].cluster.epoch() < cluster.epoch() {
+                    self.signal(index, theirs, PeerEvent::TurnedAway(Box::new(cluster.clone())));
+                }
+                is_former
+            }
+            Recognition::Newcomer => {
+                self.deliver(index, Input::Newcomer(Box::new(caller.introduction.clone())));
+                if self.servers[index].routes.get(&node) == Some(&from) {
+                    self.oracle.paths.hit(Path::NewcomerBelieved);
+                }
+                false
+            }
+            // It is dialled back, and does not answer.
+            Recognition::Holder if self.has_shard_of(index, node) => false,
+            Recognition::Holder | Recognition::Readdressed => {
+                self.servers[index].routes.insert(node, from);
+                true
+            }
+        }
+    }
+
+    /// A server finds that it has lost `peer`, and dials it if they have a shard in common.
+    fn lose(&mut self, index: ServerIndex, peer: HolderId) {
+        let Holder { node, server: theirs, .. } = self.holders[peer];
+        self.deliver(index, Input::PeerLost(node));
+        if self.has_shard_of(index, node) {
+            self.signal(index, theirs, PeerEvent::Dial(index, peer));
+        }
+    }
+
+    /// A machine that has power refuses whoever dials a replica that is not running.
+    fn receive_dial(&mut self, from: ServerIndex, to: HolderId) {
+        let Holder { node, generation, server, is_running, .. } = self.holders[to];
+        if self.servers[server].powered && !is_running {
+            self.signal(server, from, PeerEvent::Refused(node, generation));
+        }
+    }
+
+    fn has_shard_of(&self, index: ServerIndex, node: Node) -> bool {
+        let mut holders = self.servers[index].holders.iter().map(|&id| &self.holders[id]);
+        holders.any(|holder| holder.node.shard == node.shard && !holder.has_left)
+    }
+
+    fn signal(&mut self, from: ServerIndex, to: ServerIndex, event: PeerEvent) {
+        if let Some(at) = self.network.arrival(self.now, from, to) {
+            self.agenda.add(at, Event::Server(to, ServerEvent::Peer(event)));
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! A machine that runs one server: its disk, its clock, and the starts of its process.
+
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    time::{Duration, Instant},
+};
+
+use tollgate_host::Host;
+use tollgate_storage::{Error, MemoryDisk};
+use tollgate_wire::{Cluster, Machine, Node, ServerId};
+
+use super::{
+    Event, HolderId, Stop, World,
+    peers::PeerEvent,
+    process::{Process, ProcessEvent},
+    trace,
+};
+use crate::{
+    agenda::{FOREVER, MS, Micros},
+    paths::Path,
+};
+
+/// A server's place in [`World::servers`].
+pub type ServerIndex = usize;
+
+/// How long the supervisor waits before it restarts a process that stopped by itself.
+pub(super) const RESTART_AFTER: Micros = 100 * MS;
+
+/// The wall clock at time zero.
+pub const EPOCH_MS: u64 = 1_800_000_000_000;
+
+pub(super) enum ServerEvent {
+    Start,
+    Peer(PeerEvent),
+    /// For the process of the start with this number, and no later one.
+    Process(u32, ProcessEvent),
+}
+
+pub(super) struct Server {
+    pub index: ServerIndex,
+    pub id: ServerId,
+    /// Its machine, as it was first started.
+    pub machine: Machine,
+    /// Every replica that it has been given, also those that have left.
+    pub holders: Vec<HolderId>,
+    /// Its own copy of the cluster file.
+    pub cluster: Cluster,
+    /// The holder that its frames for each replica go to.
+    pub routes: BTreeMap<Node, HolderId>,
+    pub disk: MemoryDisk,
+    /// Older states of the disk.
+    pub backups: VecDeque<MemoryDisk>,
+    /// Until when its disk is full, and until when and by how much it is slow.
+    pub full_until: Micros,
+    pub slow: (Micros, Micros),
+    /// Whether its disk is about to fail.
+    pub failing: bool,
+    pub clock: Clock,
+    pub process: Option<Process>,
+    pub starts: u32,
+    pub start_at: Micros,
+    /// A machine without power refuses no connection: it is just silent.
+    pub powered: bool,
+}
+
+pub(super) struct Clock {
+    origin: Instant,
+    /// In thousandths of true time.
+    pace: u64,
+    /// How far each of its two readings has jumped. Only the wall clock may go back.
+    pub leapt: Micros,
+    pub wall_leapt_ms: i64,
+}
+
+impl Clock {
+    pub fn read(&self, now: Micros) -> Instant {
+        self.origin + Duration::from_micros(now * self.pace / 1_000 + self.leapt)
+    }
+
+    /// The first time at which it reads `instant` or later.
+    pub fn when(&self, instant: Instant) -> Micros {
+        let own = (instant - self.origin).as_nanos().div_ceil(1_000).min(FOREVER.into()) as u64;
+        (own.saturating_sub(self.leapt) * 1_000).div_ceil(self.pace)
+    }
+
+    /// What a poll reads of it. If the process was paused in that poll, its first reading is old.
+    pub fn for_poll(&self, now: Micros, before_pause: Option<Instant>) -> PollClock {
+        let wall_ms = EPOCH_MS + now * self.pace / 1_000 / MS;
+        PollClock {
+            first: Cell::new(before_pause),
+            now: self.read(now),
+            wall_ms: wall_ms.saturating_add_signed(self.wall_leapt_ms),
+        }
+    }
+}
+
+pub(super) struct PollClock {
+    first: Cell<Option<Instant>>,
+    now: Instant,
+    wall_ms: u64,
+}
+
+impl tollgate_host::Clock for PollClock {
+    fn now(&self) -> Instant {
+        self.first.take().unwrap_or(self.now)
+    }
+
+    fn wall_ms(&self) -> u64 {
+        self.wall_ms
+    }
+}
+
+impl Server {
+    /// Whether it is running, and in no trouble of its own.
+    pub fn is_well(&self, now: Micros) -> bool {
+        self.is_awake(now)
+            && self.process.as_ref().is_some_and(|process| process.terminating.is_none())
+            && !self.failing
+            && self.full_until.max(self.slow.0) <= now
+    }
+
+    /// Whether it is running, and not paused.
+    pub fn is_awake(&self, now: Micros) -> bool {
+        self.process.as_ref().is_some_and(|process| process.paused_until <= now)
+    }
+}
+
+impl fmt::Display for Server {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "server {}", self.index)
+    }
+}
+
+impl World {
+    /// Adds a server with an empty disk and no replicas, which is about to start.
+    pub(super) fn add_server(&mut self, id: ServerId, name: &str, file: Cluster) -> ServerIndex {
+        let index = self.servers.len();
+        let pace = 1_000 - self.shape.drift + self.dice.within(0..2 * self.shape.drift + 1);
+        self.servers.push(Server {
+            index,
+            id,
+            machine: file.machine(name).expect("its file lists it").clone(),
+            holders: Vec::new(),
+            cluster: file,
+            routes: BTreeMap::new(),
+            disk: MemoryDisk::default(),
+            backups: VecDeque::new(),
+            full_until: 0,
+            slow: (0, 0),
+            failing: false,
+            clock: Clock { origin: self.origin, pace, leapt: 0, wall_leapt_ms: 0 },
+            process: None,
+            starts: 0,
+            start_at: FOREVER,
+            powered: true,
+        });
+        let wait = self.dice.within(0..4 * self.shape.latency);
+        self.start_after(index, wait);
+        index
+    }
+
+    pub(super) fn handle_server_event(&mut self, index: ServerIndex, event: ServerEvent) {
+        let server = &self.servers[index];
+        match event {
+            ServerEvent::Start if server.start_at == self.now && server.process.is_none() => {
+                self.start(index);
+            }
+            ServerEvent::Peer(event) => self.handle_peer_event(index, event),
+            ServerEvent::Process(start, event)
+                if start == server.starts && server.process.is_some() =>
+            {
+                self.handle_process_event(index, event);
+            }
+            ServerEvent::Start | ServerEvent::Process(..) => {}
+        }
+    }
+
+    /// Saves a server's copy of the cluster file.
+    pub(super) fn set_cluster_file(&mut self, index: ServerIndex, file: Cluster) {
+        for &id in &self.servers[index].holders {
+            let holder = &mut self.holders[id];
+            let own = file.introduction(holder.node).expect("it has a seat");
+            if own.placement == holder.introduction.placement {
+                let is_old_copy = own.machine.host != holder.introduction.machine.host;
+                if is_old_copy && !holder.has_left {
+                    self.oracle.paths.hit(Path::OldCopyLeft);
+                }
+                holder.has_left |= is_old_copy;
+            } else {
+                holder.has_left |= own.placement.generation >= holder.generation;
+            }
+        }
+        self.servers[index].cluster = file;
+        self.find_addresses_for(index);
+    }
+
+    /// Works out again where every server's frames go.
+    pub(super) fn find_addresses(&mut self) {
+        (0..self.servers.len()).for_each(|index| self.find_addresses_for(index));
+    }
+
+    fn find_addresses_for(&mut self, index: ServerIndex) {
+        let route = |node| Some((node, self.find_address(index, node)?));
+        self.servers[index].routes = self.cluster.nodes().filter_map(route).collect();
+    }
+
+    /// Replaces any earlier plan to start the server.
+    pub(super) fn start_after(&mut self, index: ServerIndex, wait: Micros) {
+        self.servers[index].start_at = self.now + wait;
+        self.agenda.add(self.now + wait, Event::Server(index, ServerEvent::Start));
+    }
+
+    fn start(&mut self, index: ServerIndex) {
+        let mut residents = self.residents(index);
+        let server = &mut self.servers[index];
+        if residents.is_empty() && !server.id.is_shared() {
+            return;
+        }
+        server.powered = true;
+        server.disk.set_full(self.now < server.full_until);
+        let (store, log) = match server.disk.open(&server.cluster, &server.id) {
+            Ok(opened) => opened,
+            Err(Error::Io(_)) => return self.stop_server(index, Stop::Kill, RESTART_AFTER),
+            Err(error) => {
+                return self.oracle.fail("P12", format!("{server} cannot start: {error}"));
+            }
+        };
+        trace!(self, "{server} starts");
+        let host = Host::new(server.cluster.clone().into(), server.clock.read(self.now));
+        server.process = Some(Process::new(host, store, log));
+        server.starts += 1;
+
+        // Replicas are opened one by one, and some take long.
+        self.dice.shuffle(&mut residents);
+        let (mut wait, longest) = (0, self.dice.pick(&[100, 100, 5 * MS, 100 * MS]));
+        for id in residents {
+            self.open_after(id, wait);
+            wait += self.dice.scale(1..longest);
+        }
+    }
+
+    /// Stops a process whose disk has returned an error, as the server does.
+    pub(super) fn disk_failed(&mut self, index: ServerIndex) {
+        self.oracle.paths.hit(Path::StoppedByDiskFailure);
+        let how = self.dice.pick(&[Stop::Kill, Stop::PowerCut]);
+        self.stop_server(index, how, RESTART_AFTER);
+    }
+}
