@@ -6,7 +6,7 @@ the traces of the slowest runs of the consensus crate's liveness check, failed o
 
 | what the traces showed | the rule now |
 |---|---|
-| A write missed a sync by a few milliseconds, and waited for two. It happened to the first proposal of nearly every term | A slow disk's sync starts a twelfth of a sync late (`group_commit.rs`) |
+| A write missed a sync by a few milliseconds, and waited for two. It happened to the first proposal of nearly every term | A slow disk's sync starts a twelfth of a sync late (`sync_delay.rs`) |
 | A term was ended just before it was won, because the candidate had guessed wrongly how long its voters needed, or they had given up on it | Voters say that they are syncing, and the candidate says that it is about to win. The guesses are gone |
 | A lost vote was asked for again only when the others were ready to move on | The candidate asks again with each such notice |
 | A follower granted a pre-vote, took one more entry from the stalled leader, and refused the vote | It ignores that leader for a moment after the pre-vote |

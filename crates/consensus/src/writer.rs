@@ -8,8 +8,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use crate::group_commit::GroupCommit;
-use crate::record::{BySeat, Doubt, Holder};
+use crate::record::{BySeat, Holder};
 use crate::{Entry, Position, Record, Seat, Standing, Write};
 
 /// How often a standing that holds no new promise rides along with entries.
@@ -19,10 +18,7 @@ const STANDING_EVERY: Duration = Duration::from_secs(1);
 pub(crate) struct Writer {
     records: Vec<Record>,
     unsynced: VecDeque<Unsynced>,
-    group_commit: GroupCommit,
     issued: u64,
-    /// The last write that the caller has been given.
-    released: u64,
     synced: u64,
     /// The standing last written, and when.
     standing: Option<(Standing, Instant)>,
@@ -101,32 +97,6 @@ impl Writer {
         has_leader: bool,
     ) -> Option<Write> {
         self.time_syncs(now);
-        let is_doubted = self.standing.as_ref().is_some_and(|(it, _)| it.doubt != Doubt::None);
-        if let Some(write) = self.issue(now, standing, last, commit, has_leader) {
-            self.group_commit.push(write);
-        }
-        // The shard is one good disk short until a doubt has been cleared, so that is not delayed.
-        let sync_time =
-            if is_doubted { Duration::ZERO } else { self.sync_time(now, Duration::MAX) };
-        let write = self.group_commit.pop(now, sync_time, self.busy_since.is_some())?;
-        self.released = write.number;
-        self.busy_since.get_or_insert(now);
-        Some(write)
-    }
-
-    /// When to flush again, because a write is being held.
-    pub fn next_wake(&self) -> Option<Instant> {
-        self.group_commit.next_wake()
-    }
-
-    fn issue(
-        &mut self,
-        now: Instant,
-        standing: Standing,
-        last: u64,
-        commit: u64,
-        has_leader: bool,
-    ) -> Option<Write> {
         let (is_urgent, rides_along) =
             self.standing.as_ref().map_or((true, true), |(written, at)| {
                 let has_changed = promises_more(&standing, written);
@@ -160,6 +130,7 @@ impl Writer {
         }
         let complete = self.standing.as_ref().map_or(0, |(written, _)| written.complete);
         self.unsynced.push_back(Unsynced { index: last, complete, issued_at: now });
+        self.busy_since.get_or_insert(now);
         Some(Write { number: self.issued, records })
     }
 
@@ -171,11 +142,11 @@ impl Writer {
     fn time_syncs(&mut self, now: Instant) {
         if std::mem::take(&mut self.has_synced) {
             self.last_sync = self.busy_since.map(|since| (now, now - since));
-            self.busy_since = (self.synced < self.released).then_some(now);
+            self.busy_since = (self.synced < self.issued).then_some(now);
         }
     }
 
-    /// Leaves out of our sync's time the wait for another replica's, on a log that they share.
+    /// Leaves out of our sync's time the wait before it, as for another replica's on a shared log.
     pub fn handle_sync_began(&mut self, at: Instant, previous: Duration) {
         // If the sync before was ours, the next flush starts the clock again.
         if self.busy_since.is_some() && !self.has_synced {
@@ -197,7 +168,7 @@ impl Writer {
 
     /// Returns the index up to which the log is now durable, if the sync is news.
     pub fn handle_synced(&mut self, number: u64) -> Option<u64> {
-        assert!(number <= self.released, "write {number} was never issued");
+        assert!(number <= self.issued, "write {number} was never issued");
         let count = number.saturating_sub(self.synced);
         self.synced += count;
         self.has_synced |= count > 0;

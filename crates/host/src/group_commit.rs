@@ -1,11 +1,14 @@
 //! Group commit: the writes that arrive during one sync all share the next.
+//!
+//! On a slow disk that one starts [a little late](sync_delay), so that the writes which follow from
+//! the last can share it too.
 
 use std::{
     mem,
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::{Record, Write};
+use tollgate_consensus::{Record, Write, sync_delay};
 use tollgate_wire::Node;
 
 type Batch = Vec<(Node, Write)>;
@@ -17,8 +20,12 @@ pub(crate) struct GroupCommit {
     /// The replica and number of each write that is being synced, and when that sync began.
     syncing: Vec<(Node, u64)>,
     began_at: Option<Instant>,
-    /// How long the last sync took, if the waiting writes have had to wait for it.
-    waited_for: Option<Duration>,
+    /// How long the last sync took.
+    sync_time: Duration,
+    /// When the next begins, once the disk is free and a write is waiting.
+    due: Option<Instant>,
+    /// Whether the waiting writes could not be synced at once.
+    has_waited: bool,
 }
 
 impl GroupCommit {
@@ -27,20 +34,32 @@ impl GroupCommit {
         self.waiting.push((node, write));
     }
 
-    /// Begins a sync unless one is under way. Also gives the length of the sync that held it up.
+    /// Begins a sync if one is due. If its writes have had to wait, also gives the last one's length.
     pub fn begin(&mut self, now: Instant) -> Option<(Batch, Option<Duration>)> {
-        if self.began_at.is_some() || self.waiting.is_empty() {
+        if self.waiting.is_empty() {
+            (self.due, self.has_waited) = (None, false);
+            return None;
+        }
+        let delay = sync_delay(self.sync_time);
+        if self.began_at.is_some() || now < *self.due.get_or_insert(now + delay) {
+            self.has_waited = true;
             return None;
         }
         self.syncing.extend(self.waiting.iter().map(|(node, write)| (*node, write.number)));
-        (self.began_at, self.waiting_bytes) = (Some(now), 0);
-        Some((mem::take(&mut self.waiting), self.waited_for.take()))
+        (self.began_at, self.due, self.waiting_bytes) = (Some(now), None, 0);
+        let previous = mem::take(&mut self.has_waited).then_some(self.sync_time);
+        Some((mem::take(&mut self.waiting), previous))
+    }
+
+    /// When a sync that is being delayed will begin.
+    pub fn next_wake(&self) -> Option<Instant> {
+        self.due
     }
 
     /// Ends the sync, and gives the writes that it has made durable.
     pub fn end(&mut self, now: Instant) -> impl Iterator<Item = (Node, u64)> {
         let began_at = self.began_at.take().expect("a sync was under way");
-        self.waited_for = (!self.waiting.is_empty()).then(|| now - began_at);
+        self.sync_time = now - began_at;
         self.syncing.drain(..)
     }
 

@@ -181,7 +181,7 @@ impl<A: Archive> Host<A> {
 
     /// When to poll again if nothing else happens first. A host with no replicas has no timers.
     pub fn next_wake(&self) -> Option<Instant> {
-        let timers = self.members.values().map(|member| member.wake);
+        let timers = self.members.values().map(|member| member.wake).chain(self.log.next_wake());
         if self.ready.is_empty() { timers.min() } else { Some(self.origin) }
     }
 

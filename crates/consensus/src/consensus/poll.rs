@@ -43,7 +43,7 @@ impl Consensus {
             None if self.rejoin.is_under_way() => Some(self.greet_at),
             None => self.election.next_wake(self.may_stand(), !self.node.writer.is_idle()),
         };
-        timer.into_iter().chain(self.node.writer.next_wake()).min().unwrap_or(self.now + IDLE_WAKE)
+        timer.unwrap_or(self.now + IDLE_WAKE)
     }
 
     /// While this is set, no committed entry is handed out and no barrier beyond them passes. All
@@ -155,8 +155,6 @@ impl Consensus {
                 term: self.term(),
                 last: self.node.log().last(),
                 relayable: self.log_fetch.relayable(self.now),
-                committed: self.node.reached(),
-                has_other_history: self.other_history[usize::from(seat)],
                 doubt: self.rejoin.doubt(),
                 met: *self.roster.met(),
                 known,
