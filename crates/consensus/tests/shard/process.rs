@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tollgate_consensus::{Consensus, Message, Output, Role, Seat, Write};
+use tollgate_consensus::{Consensus, Message, Output, Role, Seat, Write, sync_delay};
 
 use crate::oracle::{Oracle, State};
 
@@ -16,6 +16,8 @@ pub struct Process {
     pub unsynced: VecDeque<(Instant, Write)>,
     /// When the last sync that has been scheduled keeps the disk busy.
     last_sync: Range<Instant>,
+    /// When that begins and how long the one before it took, until consensus has been told.
+    pub late_start: Option<(Instant, Duration)>,
     pub inbox: Vec<(Seat, Message)>,
     pub paused_until: Instant,
     pub wake: Instant,
@@ -38,6 +40,7 @@ impl Process {
             incarnation,
             state,
             unsynced: VecDeque::new(),
+            late_start: None,
             last_sync: now..now,
             inbox: Vec::new(),
             paused_until: now,
@@ -58,10 +61,12 @@ impl Process {
         [sync, fetch].into_iter().flatten().fold(self.wake, Instant::min).max(self.paused_until)
     }
 
-    /// When the disk will be done with a write that is issued now.
+    /// When the disk will be done with a write that is issued now. It delays its syncs as a host does.
     pub fn schedule_sync(&mut self, now: Instant, sync_time: Duration) -> Instant {
         if self.last_sync.start <= now {
-            let start = self.last_sync.end.max(now);
+            let previous = self.last_sync.end - self.last_sync.start;
+            let start = self.last_sync.end.max(now) + sync_delay(previous);
+            self.late_start = (start > now).then_some((start, previous));
             self.last_sync = start..start + sync_time;
         }
         self.last_sync.end

@@ -340,6 +340,9 @@ impl Shard {
         }
         let machine = &mut self.machines[id];
         let process = machine.process.as_mut().expect("it is due");
+        if let Some((at, previous)) = process.late_start.take_if(|(at, _)| *at <= now) {
+            process.consensus.handle_sync_began(at, previous);
+        }
         while let Some((_, write)) = process.unsynced.pop_front_if(|(at, _)| *at <= now) {
             machine.drive.sync(write.records);
             machine.syncs += 1;
