@@ -79,8 +79,7 @@ impl Gossip {
         }
         let everyone = self.told_at.replace(now).is_none() || replaced;
         self.turns += 1;
-        let seats = (0..self.cluster.seat_count()).map(|seat| Node { seat, ..self.node });
-        for group in [seats.filter(|&peer| peer != self.node).collect(), neighbours()] {
+        for group in [self.own_shard().collect(), neighbours()] {
             let chosen = |place: &usize| everyone || *place == self.turns % group.len();
             (0..group.len()).filter(chosen).for_each(|place| self.tell(group[place], out));
         }
@@ -98,6 +97,15 @@ impl Gossip {
         for shard in (0..self.cluster.shard_count()).filter(|&shard| shard != self.node.shard) {
             self.tell(Node { shard, seat }, out);
         }
+    }
+
+    pub fn tell_own_shard(&self, out: &mut Output) {
+        self.own_shard().for_each(|peer| self.tell(peer, out));
+    }
+
+    fn own_shard(&self) -> impl Iterator<Item = Node> {
+        let seats = (0..self.cluster.seat_count()).map(|seat| Node { seat, ..self.node });
+        seats.filter(|&peer| peer != self.node)
     }
 
     pub fn tell(&self, to: Node, out: &mut Output) {

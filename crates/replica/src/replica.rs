@@ -176,6 +176,10 @@ impl<A: Archive> Replica<A> {
     pub fn adopt_cluster(&mut self, now: Instant, cluster: &Arc<Cluster>, digest: u64) {
         if self.gossip.adopt(cluster, digest) {
             self.consensus.set_generations(now, &generations(cluster, self.node));
+            // The neighbour that heard it first may have followers on other machines than ours.
+            if self.leader.is_some() {
+                self.gossip.tell_own_shard(&mut self.state.out);
+            }
         }
     }
 
