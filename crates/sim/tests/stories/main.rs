@@ -22,5 +22,7 @@ mod refunds;
 mod reservations;
 mod rollbacks;
 mod routes;
+mod shared_disks;
+mod shared_servers;
 mod tickets;
 mod tiers;

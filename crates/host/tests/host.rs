@@ -1,0 +1,279 @@
+//! What a host does for its replicas, one poll at a time. The simulator has the rest.
+
+use std::{
+    cell::Cell,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::{Disk, Position, Recovered};
+use tollgate_host::{Clock, Host, Output, Stop};
+use tollgate_ledger::{Archive, Books, Event, Mark, MemoryArchive, TransferId, WalletId};
+use tollgate_replica::{Boot, Replica};
+use tollgate_wire::{Call, Cluster, Machine, Node, Placement, Request, Settings, Shard, Trouble};
+
+const MS: Duration = Duration::from_millis(1);
+const A: Node = Node { shard: 0, seat: 0 };
+const B: Node = Node { shard: 1, seat: 0 };
+
+/// Once the flag is set, it panics when it is asked anything that a poll asks.
+struct FragileArchive(MemoryArchive, Rc<Cell<bool>>);
+
+impl Archive for FragileArchive {
+    fn last(&self) -> u64 {
+        self.0.last()
+    }
+
+    fn append(&mut self, event: Event) {
+        self.0.append(event);
+    }
+
+    fn skip_to(&mut self, first: u64) {
+        self.0.skip_to(first);
+    }
+
+    fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
+        self.0.find(mark, id)
+    }
+
+    fn read(&self, from: u64, limit: usize) -> Vec<Event> {
+        self.0.read(from, limit)
+    }
+
+    fn is_full(&self) -> bool {
+        assert!(!self.1.get(), "an invariant is broken");
+        false
+    }
+}
+
+struct TestClock(Cell<Instant>);
+
+impl TestClock {
+    fn advance(&self, by: Duration) {
+        self.0.set(self.0.get() + by);
+    }
+}
+
+impl Clock for TestClock {
+    fn now(&self) -> Instant {
+        self.0.get()
+    }
+
+    fn wall_ms(&self) -> u64 {
+        0
+    }
+}
+
+/// A host that runs a whole cluster.
+struct Server {
+    host: Host<FragileArchive>,
+    clock: TestClock,
+    /// Breaks the archive of `A`.
+    is_broken: Rc<Cell<bool>>,
+    wallets: u64,
+}
+
+impl Server {
+    /// It has run until every shard has a leader and the disk is at rest.
+    fn new(shards: u16, seats: u8) -> Self {
+        let (cluster, now) = (Arc::new(cluster(shards, seats)), Instant::now());
+        let (mut host, is_broken) = (Host::new(cluster.clone(), now), Rc::new(Cell::new(false)));
+        for (number, node) in (0..).zip(cluster.nodes()) {
+            let (books, snapshot) = (Books::new(node.shard, shards), Position::default());
+            let (cluster, recovered) = (cluster.clone(), Recovered::new(Disk::Founding, snapshot));
+            let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [number; 32] };
+            let flag = if node == A { is_broken.clone() } else { Rc::default() };
+            host.start(Replica::new(boot, FragileArchive(MemoryArchive::default(), flag), now));
+        }
+        let mut server = Self { host, clock: TestClock(Cell::new(now)), is_broken, wallets: 0 };
+        server.run(500 * MS);
+        assert_eq!(server.host.replicas().filter(|it| it.is_leader()).count(), shards.into());
+        server
+    }
+
+    fn poll(&mut self) -> Output {
+        let mut out = Output::default();
+        self.host.poll(&self.clock, &mut out, |_, _| {});
+        out
+    }
+
+    /// Lets time pass on a disk that takes none.
+    fn run(&mut self, time: Duration) {
+        let end = self.clock.now() + time;
+        while self.clock.now() < end {
+            while !self.poll().batch.is_empty() {
+                self.host.handle_synced(self.clock.now());
+            }
+            self.clock.advance(MS);
+        }
+    }
+
+    /// Gives a leader something to write.
+    fn open_wallet(&mut self, node: Node) {
+        let shards = self.host.cluster().shard_count();
+        let mut unused = (self.wallets + 1..).filter_map(WalletId::new);
+        let wallet = unused.find(|it| it.shard(shards) == node.shard).expect("there are enough");
+        self.wallets += 100;
+        self.host.handle_call(node, 1, Call::Request(self.wallets, Request::Open(vec![wallet])));
+    }
+
+    /// Polls until a sync begins. Gives whose writes it has, and how long that took.
+    fn begin_sync(&mut self) -> (Vec<Node>, Duration) {
+        let began = self.clock.now();
+        loop {
+            let batch = self.poll().batch;
+            if !batch.is_empty() {
+                return (batch.iter().map(|(node, _)| *node).collect(), self.clock.now() - began);
+            }
+            let wake = self.host.next_wake().expect("it has replicas");
+            self.clock.0.set(wake.max(self.clock.now()));
+        }
+    }
+
+    /// Lets time pass while the disk is busy.
+    fn wait_for_disk(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() {
+            assert!(self.poll().batch.is_empty(), "there is one batch at a time");
+            self.clock.advance(MS);
+        }
+    }
+
+    fn end_sync(&mut self) {
+        self.host.handle_synced(self.clock.now());
+    }
+
+    fn break_invariant(&mut self) -> Output {
+        self.is_broken.set(true);
+        self.host.handle_call(A, 2, Call::Request(0, Request::Ping));
+        self.poll()
+    }
+}
+
+fn cluster(shards: u16, seats: u8) -> Cluster {
+    let machine = |name: &str| Machine {
+        name: name.into(),
+        host: "127.0.0.1".into(),
+        zone: "here".into(),
+        gateway_port: 0,
+    };
+    let seat = |shard: u16, seat: u8| Placement::first("ours", 1 + 10 * shard + u16::from(seat));
+    let shard = |shard| Shard { seats: (0..seats).map(|it| seat(shard, it)).collect() };
+    Cluster {
+        id: "hosted".into(),
+        revision: 1,
+        dev: true,
+        root_token_hash: None,
+        restored_from: None,
+        machine_versions: Default::default(),
+        settings: Settings::default(),
+        machines: vec![machine("ours"), machine("another")],
+        shards: (0..shards).map(shard).collect(),
+    }
+}
+
+#[test]
+fn the_writes_that_arrive_during_a_sync_share_the_next() {
+    let mut server = Server::new(3, 1);
+    server.open_wallet(Node { shard: 2, seat: 0 });
+    server.begin_sync();
+    server.open_wallet(A);
+    server.wait_for_disk(5 * MS);
+    server.open_wallet(B);
+    server.wait_for_disk(5 * MS);
+    assert!(server.host.unwritten_bytes() > 0);
+    server.end_sync();
+    assert_eq!(server.begin_sync(), (vec![A, B], Duration::ZERO));
+    assert_eq!(server.host.unwritten_bytes(), 0);
+}
+
+#[test]
+fn on_a_slow_disk_a_write_that_closely_follows_a_sync_is_not_left_out_of_the_next() {
+    let mut server = Server::new(2, 1);
+    server.open_wallet(A);
+    server.begin_sync();
+    server.open_wallet(B);
+    server.wait_for_disk(1_200 * MS);
+    server.end_sync();
+    server.wait_for_disk(20 * MS);
+    server.open_wallet(A);
+    let (writers, wait) = server.begin_sync();
+    assert!(writers.contains(&A) && writers.contains(&B), "{writers:?}");
+    assert_eq!(wait, 80 * MS);
+}
+
+#[test]
+fn a_replica_does_not_count_a_neighbours_sync_as_part_of_its_own() {
+    let mut server = Server::new(2, 1);
+    server.open_wallet(B);
+    server.begin_sync();
+    server.open_wallet(A);
+    server.wait_for_disk(3_000 * MS);
+    server.end_sync();
+    assert!(server.begin_sync().0.contains(&A));
+    server.wait_for_disk(2_900 * MS);
+    let trouble = server.host.replica(A).expect("it runs").trouble();
+    assert!(matches!(trouble, Some(Trouble::SlowDisk { ms: ..=3_000 })), "{trouble:?}");
+}
+
+#[test]
+fn a_replica_that_panics_stops_alone_and_nothing_more_of_it_leaves() {
+    let mut server = Server::new(2, 1);
+    server.open_wallet(B);
+    server.begin_sync();
+    server.open_wallet(A);
+    server.open_wallet(B);
+    server.wait_for_disk(5 * MS);
+
+    let out = server.break_invariant();
+    assert_eq!(out.stopped, [(A, Stop::Failed("an invariant is broken".into()))]);
+    assert!(out.clients.is_empty() && server.host.replica(A).is_none());
+    assert!(server.host.can_start(A), "its writes were only waiting");
+    server.end_sync();
+    assert_eq!(server.begin_sync().0, [B]);
+}
+
+#[test]
+fn a_replica_cannot_start_again_until_its_last_sync_has_ended() {
+    let mut server = Server::new(2, 1);
+    server.open_wallet(A);
+    server.begin_sync();
+    server.break_invariant();
+    assert!(!server.host.can_start(A));
+    server.end_sync();
+    assert!(server.host.can_start(A));
+}
+
+#[test]
+fn the_neighbours_of_a_leader_that_has_stopped_wait_for_no_timeout() {
+    let mut server = Server::new(1, 3);
+    server.break_invariant();
+    server.run(MS * Settings::default().election_timeout_ms as u32 / 2);
+    assert!(server.host.replicas().any(Replica::is_leader));
+}
+
+#[test]
+fn a_long_turn_leaves_the_other_replicas_for_the_next_poll() {
+    let mut server = Server::new(2, 1);
+    [A, B].into_iter().for_each(|node| server.open_wallet(node));
+    let mut turns = Vec::new();
+    server.host.poll(&server.clock, &mut Output::default(), |replica, _| {
+        turns.push(replica.node());
+        server.clock.advance(10 * MS);
+    });
+    assert_eq!((turns, server.host.waiting_calls()), (vec![A], 1));
+    assert!(server.host.next_wake() <= Some(server.clock.now()));
+}
+
+#[test]
+fn a_moved_seat_stops_its_replica_and_the_others_share_the_new_file() {
+    let mut server = Server::new(3, 1);
+    let mut next = Cluster::clone(server.host.cluster());
+    next.move_seat(A, "another", 100, &[0; 32]);
+    server.host.handle_cluster(&next);
+    let out = server.poll();
+    assert_eq!((out.stopped, out.cluster_changed), (vec![(A, Stop::Moved)], true));
+    assert_eq!(**server.host.cluster(), next);
+    let shares = |replica: &&Replica<_>| Arc::ptr_eq(replica.cluster(), server.host.cluster());
+    assert_eq!(server.host.replicas().filter(shares).count(), 2);
+}
