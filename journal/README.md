@@ -32,6 +32,7 @@ in the repository.
 | [longest-log](longest-log.md) | A log whose holder cannot lead is copied by those who can, and is never ignored |
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
+| [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |
 | [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB |
 | [shared-archives](shared-archives.md) | The archives of a server share threads and memory, never make it wait, and fail one at a time |
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |

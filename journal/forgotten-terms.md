@@ -23,8 +23,18 @@ The new term must differ from the forgotten ones, so that the logs differ. It sh
 These were judged by argument, and only the last was built. The bound is in the lower half of the term, so the count of restores is untouched, and terms
 stay exact in JSON. A clock beyond 2097 is ignored, so that it cannot use up that half. A handover never jumps, because its leader recalls it by its term.
 
-What remains is in [docs/disks.md](../docs/disks.md#what-the-default-cannot-detect). With clocks that are wrong by an hour or more in
-most runs, the returning replica was elected in 10 of 50 seeds, and the other two stopped. In none did both sides go on.
+### When the clocks are wrong
+
+The first version let the higher term decide. With clocks that are wrong by an hour or more in most runs, the returning replica was elected and the healthy two stopped
+in 36 of 50 seeds. (This entry first said 10.) Its test accepted that, although no promise had assumed that clocks are right.
+
+| option | result |
+|---|---|
+| A pre-vote carries the voter's last commit, and counts only if the candidate holds that | It was enough for those seeds. But when all three started together, the healthy two took the stale log for their floor, and nobody went on |
+| **Reports carry it too. A peer whose commits contradict ours gives no floor and no evidence, and a majority of such peers stops us** | Chosen. The returning replica stopped in all of 5,000 seeds |
+
+Often only one side can see the contradiction, so it tells the other. Otherwise the healthy replicas would store the stale one's commit, and wait for it at their next start.
+The two defects that remain are in [docs/disks.md](../docs/disks.md#what-the-default-cannot-detect). Both need something that names a history better than a term and an index do, such as a hash of the log.
 
 ## A commit that a peer had told of was forgotten
 

@@ -90,6 +90,24 @@ A test that is changed after it has failed may have been bent to fit a defect. S
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
 
+### From `3821a66` to `d1eb01e`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `738b96a`, `d5fb6e2`, `ee6bc2b` | A failed archive unwinds and gives exit code 1, not 74. The test waits for the replica's own word that it leads | Justified by the shared server. Code 1 says less, but both tests still demand the mark of damage | Reading alone |
+| `e357d49` | A test syncs the harm that it does to the log | Stricter: its own power cut had undone the harm | Reading alone |
+| `7e94f6e` | The tests of `up` ask for a process for each replica | As strict, but they no longer run the default layout | Reading alone |
+| `e66c6a6`, `012e1e4`, `d6d1b6e` | Tests follow the new frames, the shared log and the default of 64 shards. One network test starts a new server where it reconfigured one | As strict | Reading alone |
+| `c6d52b3` | Slow disks get seven more syncs, not twenty | Stricter | Only the constant changed |
+| `87a2034` | The simulated client follows `Action::Redirect` | Justified: it does what the real client does, and only when the real router says so | The new story fails if the router never asks |
+| `c4f3972` | Two tests expect exit code 5 where they expected 3 | Justified, and as strict: the code and the words are still exact | Reading alone |
+| `57a8d21` | The test of wrong clocks turned off the check that a leader holds every commit, and let either side stop | **A loosening, which hid [a real defect](forgotten-terms.md#when-the-clocks-are-wrong).** It is now `it_stops_too_however_wrong_the_clocks_are`, with the check on | Made strict, it failed in 36 of 50 seeds until the fix |
+| `57a8d21` | The twin's test without `strict` partitions for 1.8 s, not 5 s | Justified: after the grace of 2 s, this is the documented loss. The test under `strict` keeps 5 s | It fails without the fix, and also if the fix applies only under `strict` |
+| `57a8d21` | The story of an announced commit makes a second payment | Justified: with one payment, the peer restarts without knowing of the commit, and so announces none. Waiting for ever for such an entry would contradict `a_floor_that_died_with_its_only_holder_is_worked_out_again`. That case is now in [limits.md](../docs/limits.md) | It fails without the fix. With one payment it fails with the fix too |
+| `e7c32e1` | The test shard has wall clocks, and the simulator counts one more rare path | It only adds | Reading alone |
+| `83926f8` | Two stories expect a later payment to wait | Justified, and as strict: the old answer was the defect, and both now check the end too | Both fail under the old rule. The added story fails if every later payment waits |
+| `db4d0cd`, `c67a2f4`, `28afc98`, `ccaab40` | A helper moved, a field was added, and three planted bugs were refreshed | As strict | Reading alone |
+
 ### Up to `3821a66`
 
 | commit | what it changed | verdict | evidence |

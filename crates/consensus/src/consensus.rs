@@ -71,6 +71,8 @@ pub struct Consensus {
     pre_votes: Option<Tally>,
     /// The highest term that we, or a peer that granted us a pre-vote, may have forgotten.
     forgotten_terms: u64,
+    /// The peers whose commits contradict ours, which only a wrongly trusted disk can bring about.
+    other_history: BySeat<bool>,
     log_fetch: LogFetch,
     /// The write that counts this start, until it is on disk.
     boot_write: Option<u64>,
@@ -125,6 +127,7 @@ impl Consensus {
             votes: None,
             pre_votes: None,
             forgotten_terms: 0,
+            other_history: BySeat::default(),
             log_fetch: LogFetch::new(&config),
             boot_write: None,
             followed: 0,
@@ -390,6 +393,7 @@ impl Consensus {
     fn forget(&mut self, seat: Seat) {
         self.outbox.forget(seat);
         self.rejoin.forget(seat);
+        self.other_history[usize::from(seat)] = false;
         if let Some(leadership) = &mut self.leadership {
             leadership.forget(self.now, &mut self.node, seat);
         }

@@ -169,6 +169,8 @@ pub(crate) struct PreVote {
     pub sync_time: Option<Duration>,
     /// The candidate must stand above this term (see [`crate::forgotten_terms`]).
     pub forgotten_terms: u64,
+    /// The last entry that the sender knows to be committed. The candidate must hold it.
+    pub committed: Position,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -190,6 +192,10 @@ pub(crate) struct Report {
     pub last: Position,
     /// The end of a better log that the sender cannot copy, but can pass on.
     pub relayable: Option<Position>,
+    /// The last entry that the sender knows to be committed.
+    pub committed: Position,
+    /// The sender has found that its commits and the receiver's cannot be in one log.
+    pub has_other_history: bool,
     pub doubt: Doubt,
     /// The process that the sender took to hold each seat when it wrote this.
     pub met: BySeat<Incarnation>,

@@ -206,6 +206,16 @@ impl Node {
             .any(|position| !self.holds(position))
     }
 
+    /// Whether no log could hold both `committed` and all that we know to be committed.
+    pub fn contradicts_commit(&self, committed: Position) -> bool {
+        let ours = self.reached();
+        if committed.index <= ours.index {
+            !self.holds(committed)
+        } else {
+            committed.term < ours.term
+        }
+    }
+
     /// Takes entries from the leader that we follow. `Synced` is true only after the next write.
     pub fn handle_append(&mut self, from: Seat, append: Append) -> Outcome {
         let (previous, last) = (append.previous, self.log().last());

@@ -147,6 +147,20 @@ async fn an_archive_that_vanishes_under_a_running_replica() {
 }
 
 #[tokio::test]
+async fn an_archive_that_vanishes_in_a_shared_server_ends_only_its_replica() {
+    let dev = Dev::start_with(2, 3, |config| {
+        (config.machines, config.settings.snapshot_bytes) = (Some(3), 16 << 10);
+    })
+    .await;
+    let (load, dir, pid) = (Load::start(&dev.client).await, dev.dir_of(VICTIM), dev.pid_of(VICTIM));
+    until(async || dir.join("archive/events/current").exists(), |&exists| exists).await;
+    fs::rename(dir.join("archive"), dev.folder().path().join("taken")).unwrap();
+    until(async || dir.join("aside").exists(), |&exists| exists).await;
+    recovers(&dev, load).await;
+    assert_eq!(dev.pid_of(VICTIM), pid);
+}
+
+#[tokio::test]
 async fn a_whole_shard_runs_out_of_room_and_carries_on_once_there_is_some() {
     let dev = Dev::start_with(2, 3, |config| {
         let stand_in = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/full-disk.sh");

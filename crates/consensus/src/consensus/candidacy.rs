@@ -183,6 +183,7 @@ impl Consensus {
             granted,
             sync_time: has_synced.then_some(sync_time),
             forgotten_terms: self.forgotten_terms,
+            committed: self.node.reached(),
         };
         self.outbox.send(After::Nothing, from, Body::PreVote(answer));
         // Of two whose pre-votes cross, the one with the worse claim withdraws.
@@ -223,6 +224,10 @@ impl Consensus {
     pub(super) fn handle_pre_vote(&mut self, from: Seat, pre_vote: PreVote) {
         if !pre_vote.granted {
             return self.node.observe(pre_vote.term);
+        }
+        if !self.node.holds(pre_vote.committed) {
+            // A log can outrank another and still lack its commits, if a term was forgotten.
+            return self.compare_history(from, pre_vote.committed);
         }
         self.forgotten_terms = self.forgotten_terms.max(pre_vote.forgotten_terms);
         let counts = self.election.counts_pre_vote(self.now, pre_vote.sync_time);

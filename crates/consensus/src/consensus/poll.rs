@@ -155,6 +155,8 @@ impl Consensus {
                 term: self.term(),
                 last: self.node.log().last(),
                 relayable: self.log_fetch.relayable(self.now),
+                committed: self.node.reached(),
+                has_other_history: self.other_history[usize::from(seat)],
                 doubt: self.rejoin.doubt(),
                 met: *self.roster.met(),
                 known,

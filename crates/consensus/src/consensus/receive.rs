@@ -34,6 +34,15 @@ impl Consensus {
             // Reports from before this meeting no longer add up to a floor.
             self.greet_at = now;
         }
+        if let Body::Report(report) = &message.body {
+            self.compare_history(from, report.committed);
+            if report.has_other_history && self.roster.is_for_us(&message) {
+                self.note_other_history(from);
+            }
+        }
+        if self.rejoin.is_halted() {
+            return;
+        }
         if !self.roster.is_for_us(&message) {
             return self.owe_report(from, Ask::Yes);
         }
@@ -65,8 +74,21 @@ impl Consensus {
         }
     }
 
+    pub(super) fn compare_history(&mut self, peer: Seat, committed: Position) {
+        if self.node.contradicts_commit(committed) {
+            self.note_other_history(peer);
+        }
+    }
+
+    /// Of two histories, the one that a majority holds goes on, whichever has the higher term.
+    fn note_other_history(&mut self, peer: Seat) {
+        self.other_history[usize::from(peer)] = true;
+        if self.other_history.iter().filter(|&&differs| differs).count() >= self.config.majority() {
+            self.halt(Mute::Diverged);
+        }
+    }
+
     fn handle_report(&mut self, from: Seat, report: Box<Report>) {
-        self.learn(&report.known);
         if let Some(leadership) = self.leadership.as_mut().filter(|_| report.needs_floor) {
             leadership.lay_floor(&mut self.node, from);
         }
@@ -81,6 +103,11 @@ impl Consensus {
                 }
             }
         }
+        if self.other_history[usize::from(from)] {
+            // Its positions are those of another log, so they are no floor and no evidence.
+            return;
+        }
+        self.learn(&report.known);
         self.log_fetch.note_log(
             self.now,
             from,

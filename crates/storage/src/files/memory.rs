@@ -62,6 +62,14 @@ impl MemoryDisk {
         state.clock - state.chore_clock
     }
 
+    /// Leaves a file as `cp -p` does when it writes over one: the same inode, with an earlier time.
+    #[cfg(test)]
+    pub(crate) fn backdate(&self, name: &str) {
+        let state = &mut *self.state();
+        let inode = state.inodes.get_mut(&state.names[&self.path(name)]);
+        inode.expect("it has a name").stamp.backdated = true;
+    }
+
     /// Counts the syncs of files and of names.
     pub fn syncs(&self) -> u64 {
         self.state().syncs

@@ -24,11 +24,9 @@ use crate::{
 };
 
 /// An append copies this many times its own bytes, so that cleaning outruns writing.
-const COPY_RATIO: usize = 2;
+const COPY_RATIO: usize = 4;
 /// Even the smallest append copies this fraction of a full segment, which is 64 KiB on a real disk.
 const COPY_SHARE_MIN: usize = 128;
-/// So many full segments of dead records are tolerated, however little is live.
-const SLACK_SEGMENTS: u64 = 2;
 
 /// The batches that wait to be copied. They come to two segments at most.
 #[derive(Default)]
@@ -47,10 +45,12 @@ struct QueuedBatch {
 }
 
 impl CopyQueue {
-    /// Adds to `payload` as many batches as its size pays for.
+    /// Adds to `payload` as many batches as its size pays for. If the active segment has `room` for
+    /// the payload and a batch, they fill that and no more, so that the rest of it is not wasted.
     pub fn drain_into(
         &mut self,
         files: &dyn Files,
+        room: usize,
         index: &mut Index,
         payload: &mut Vec<u8>,
         changes: &mut Vec<Change>,
@@ -58,9 +58,14 @@ impl CopyQueue {
         let budget =
             (COPY_RATIO * payload.len()).max(full_segment(files) as usize / COPY_SHARE_MIN);
         let end = payload.len() + budget;
+        let fits = |payload: &[u8], next: &QueuedBatch| payload.len() + next.item.len() <= room;
+        let fills_segment = self.batches.front().is_some_and(|next| fits(payload, next));
         while payload.len() < end
-            && let Some(QueuedBatch { group, number, from, item }) = self.batches.pop_front()
+            && let Some(next) = self.batches.front()
+            && (!fills_segment || fits(payload, next))
         {
+            let QueuedBatch { group, number, from, item } =
+                self.batches.pop_front().expect("it is there");
             self.bytes -= item.len();
             if index.is_live(group, number, from) {
                 let range = payload.len()..payload.len() + item.len();
@@ -115,7 +120,8 @@ impl SharedLog {
         let full = full_segment(&*self.files);
         let queue = self.copy_queue();
         let from = (queue.bytes < full as usize).then_some(queue.next_segment)?;
-        self.index().usage.next_to_empty(from, SLACK_SEGMENTS * full)
+        // The oldest segment of a healthy log is partly dead, however little is live.
+        self.index().usage.next_to_empty(from, full)
     }
 
     fn read_live_batches(&self, segment: u64) -> Result<Vec<QueuedBatch>> {

@@ -93,6 +93,12 @@ impl Place {
     }
 }
 
+/// The most payload that a frame written at `end` can hold without passing the sector boundary `limit`.
+pub(super) fn capacity(end: usize, limit: usize) -> usize {
+    let start = align(end).min(limit);
+    limit - start - (limit - start).div_ceil(SECTOR_BYTES) * HEADER_BYTES
+}
+
 /// The offset of the byte of a payload that comes `bytes` after the one at `offset`.
 fn advance(offset: usize, bytes: usize) -> usize {
     const PIECE_BYTES: usize = SECTOR_BYTES - HEADER_BYTES;

@@ -244,7 +244,7 @@ impl SharedLog {
         let (mut payload, mut changes) = (Vec::new(), Vec::new());
         let (mut copy_queue, mut index) = (self.copy_queue(), self.index());
         index.encode_writes(writes, &mut payload, &mut changes)?;
-        copy_queue.drain_into(&*self.files, &mut index, &mut payload, &mut changes);
+        copy_queue.drain_into(&*self.files, writer.room(), &mut index, &mut payload, &mut changes);
         if let Some(head) = writer.begin_frame(payload.len())? {
             item::encode(&Item::Head(head), &mut payload);
             index.encode_all_states(&mut payload);

@@ -68,11 +68,15 @@ impl Writer {
         Ok(Self { files, active, active_since, end, head, next_segment: None, frame: Vec::new() })
     }
 
-    /// Chooses the segment for a payload of about this size, and returns a head if the frame needs one.
+    /// The most payload that still fits in the active segment, before the sector of zeros that ends it.
+    pub fn room(&self) -> usize {
+        let sectors = self.active.bytes as usize / SECTOR_BYTES;
+        frame::capacity(self.end, sectors.saturating_sub(1) * SECTOR_BYTES)
+    }
+
+    /// Chooses the segment for a payload of this size, and returns a head if the frame needs one.
     pub fn begin_frame(&mut self, payload_bytes: usize) -> io::Result<Option<Head>> {
-        // With room for the framing, and for the sector of zeros that ends a segment.
-        let wanted = self.end + payload_bytes + payload_bytes / 32 + 3 * SECTOR_BYTES;
-        if wanted as u64 > self.active.bytes && self.end > 0 {
+        if payload_bytes > self.room() && self.end > 0 {
             self.rotate()?;
         }
         Ok(self.head.take())

@@ -6,6 +6,8 @@ mod folder;
 mod forgetting;
 mod kills;
 mod mutations;
+mod shared;
+mod shared_crashes;
 
 use std::path::Path;
 
