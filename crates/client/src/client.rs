@@ -13,10 +13,11 @@ use tollgate_wire::{Cluster, Node, Reply, Request, Ticket, Token};
 use crate::{
     Error, ErrorKind, Handle, Outcome, Progress,
     dial::Dialer,
-    driver::{Driver, Waiter},
+    driver::Driver,
     http,
     payees::PAYEES,
     router::{Order, Route},
+    shard::Waiter,
 };
 
 /// How a [`Client`] behaves.
@@ -66,26 +67,25 @@ pub fn new_key() -> Key {
     uuid::Uuid::now_v7().into()
 }
 
-/// Talks to a cluster. Clones are cheap, and share their connections.
+/// Talks to a cluster. Clones are cheap, and share their connections and their one task. A program that
+/// needs more than one thread for its requests makes a client for each.
 #[derive(Clone)]
 pub struct Client {
-    drivers: Arc<[Driver]>,
+    driver: Arc<Driver>,
     dialer: Arc<Dialer>,
     token: Option<Arc<Token>>,
     deadline: Duration,
 }
 
 impl Client {
-    /// A client of `cluster`, whose tasks run on the current tokio runtime. It connects to each
+    /// A client of `cluster`, whose task runs on the current tokio runtime. It connects to each
     /// shard when it first has something to ask there.
     pub fn new(cluster: Cluster, options: Options) -> Result<Self, Error> {
         cluster.check().map_err(Error::config)?;
         let runtime = tokio::runtime::Handle::try_current().map_err(Error::config)?;
-        let shards = 0..cluster.shard_count();
         let dialer = Arc::new(Dialer::new(cluster, options.ca_pem.as_deref())?);
-        let drivers = shards.map(|shard| Driver::spawn(&runtime, shard, &dialer, &options));
-        let drivers = drivers.collect();
-        Ok(Self { drivers, dialer, token: options.token.map(Arc::new), deadline: options.deadline })
+        let driver = Arc::new(Driver::spawn(&runtime, &dialer, &options));
+        Ok(Self { driver, dialer, token: options.token.map(Arc::new), deadline: options.deadline })
     }
 
     /// A client of the cluster whose gateway is at `url`. The gateway is asked only where the
@@ -124,7 +124,7 @@ impl Client {
 
     /// How many shards the cluster has.
     pub fn shard_count(&self) -> u16 {
-        self.drivers.len() as u16
+        self.driver.shard_count()
     }
 
     /// The shard that `wallet` lives on.
@@ -134,12 +134,12 @@ impl Client {
 
     /// The replica that it takes for a shard's leader, if it has found one. That may be out of date.
     pub fn leader(&self, shard: ShardId) -> Option<Node> {
-        Some(Node { shard, seat: self.drivers.get(usize::from(shard))?.leader()? })
+        Some(Node { shard, seat: self.driver.standing(shard)?.borrow().leader? })
     }
 
     /// False while the shard's [circuit breaker](Options::circuit_breaker) is open.
     pub fn is_reachable(&self, shard: ShardId) -> bool {
-        *self.drivers[usize::from(shard)].reachable().borrow()
+        self.driver.standing(shard).expect("there is such a shard").borrow().is_reachable
     }
 
     /// Waits until the shard's [circuit breaker](Options::circuit_breaker) is closed.
@@ -153,9 +153,9 @@ impl Client {
     }
 
     async fn until_reachability_is(&self, shard: ShardId, wanted: bool) {
-        let mut reachable = self.drivers[usize::from(shard)].reachable().clone();
+        let mut standing = self.driver.standing(shard).expect("there is such a shard").clone();
         // This fails only if the runtime has shut down, which the next request will report.
-        _ = reachable.wait_for(|&is| is == wanted).await;
+        _ = standing.wait_for(|standing| standing.is_reachable == wanted).await;
     }
 
     /// Sends a transfer. `downgrade` lets an instant one beyond a cap become fast.
@@ -181,7 +181,7 @@ impl Client {
 
     /// Like [`submit`](Self::submit), but calls `on_progress` with each piece of news.
     ///
-    /// It is called on the shard's own task, so it must be quick. A transfer that cannot even be
+    /// It is called on the client's one task, so it must be quick. A transfer that cannot even be
     /// queued fails before this returns.
     pub fn submit_with(
         &self,
@@ -240,19 +240,19 @@ impl Client {
         waiter: Waiter,
     ) {
         let shard = self.shard_of(transfer.id.wallet);
-        if self.drivers.len() > 1 {
+        if self.shard_count() > 1 {
             self.hurry_funds(shard, &transfer);
         }
         let request = Request::Submit { transfer, tier, downgrade, after };
-        self.drivers[usize::from(shard)].send(self.order(Route::Leader, request), waiter);
+        self.driver.send(shard, self.order(Route::Leader, request), waiter);
     }
 
     /// If the payer, on `shard`, has only just been paid, asks that the money not linger.
     fn hurry_funds(&self, shard: ShardId, transfer: &Transfer) {
         let now = Instant::now();
         let source = PAYEES.take(now, transfer.id.wallet);
-        if let Some(driver) = source.and_then(|source| self.drivers.get(usize::from(source))) {
-            driver.hurry(shard);
+        if let Some(source) = source.filter(|&source| source < self.shard_count()) {
+            self.driver.hurry(source, shard);
         }
         if let Some(payee) = transfer.payee().filter(|&payee| self.shard_of(payee) != shard) {
             PAYEES.note(now, payee, shard);
@@ -268,10 +268,11 @@ impl Client {
         if matches!(request, Request::Submit { .. }) {
             return Err(Error::config("a transfer has several answers: use submit"));
         }
-        let driver = self.drivers.get(usize::from(shard));
-        let driver = driver.ok_or_else(|| Error::config(format!("there is no shard {shard}")))?;
+        if shard >= self.shard_count() {
+            return Err(Error::config(format!("there is no shard {shard}")));
+        }
         let (sender, reply) = oneshot::channel();
-        driver.send(self.order(route, request), Waiter::Reply(sender));
+        self.driver.send(shard, self.order(route, request), Waiter::Reply(sender));
         reply.await.unwrap_or(Err(Error::unknown(ErrorKind::Closed)))
     }
 

@@ -1,50 +1,77 @@
-//! One connection to one replica: calls out and responses in, with a
+//! One connection to one server: a stream to each replica there that is in use, and a
 //! [spare](tollgate_wire::spare) beside it once it has been busy.
+//!
+//! Calls leave in the order in which they were queued, until the socket falls behind. Then they wait
+//! with their streams, which take turns. So one shard's backlog delays another shard by no more than
+//! the socket holds.
 
 use std::{
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     task::{Context, Poll, ready},
     time::{Duration, Instant},
 };
 
 use tollgate_wire::{
-    Buffer, Call, Cluster, Node, Response,
-    frame::{BadFrame, ClientFrame, FRAME_BYTES_MAX, ServerFrame, StreamId, Welcome},
+    Buffer, Call, Node, Response,
+    frame::{
+        self, Accepted, BadFrame, ClientFrame, FRAME_BYTES_MAX, STREAM_MAX, ServerFrame, StreamId,
+        Welcome,
+    },
     spare::{PATCH_BYTES_MAX, Patch, Purpose, Turn, Turns},
 };
 use uuid::Uuid;
 
-use crate::{dial::Dialer, router::Loss, spacing::Spacing, strand::Strand};
+use crate::{
+    dial::{Dialer, Target},
+    router::Loss,
+    spacing::{RecentWrites, Spacing},
+    strand::Strand,
+};
 
-/// The most that may wait to be written. A replica that far behind is hung up on.
-const UNSENT_BYTES_MAX: usize = 64 << 20;
+/// With this much waiting for the socket, further calls wait with their streams.
+const OUTPUT_BYTES: usize = 64 << 10;
 
-/// The least time between two tries for a spare, which a crowded replica refuses.
+/// What a stream with a backlog sends in its turn.
+const CHUNK_BYTES: usize = 16 << 10;
+
+/// The longest backlog, which is 64 MiB unless its calls are very large.
+const CHUNKS_MAX: usize = 4_096;
+
+/// The least time between two tries for a spare, which a crowded server refuses.
 const SPARE_RETRY_GAP: Duration = Duration::from_secs(10);
 
-/// The one stream of each connection.
-const STREAM: StreamId = 1;
-
-/// What a replica has sent.
+/// What a server has sent about one replica.
 pub(crate) enum Incoming {
-    /// The epoch of its cluster file.
+    /// The epoch of the server's cluster file, if this is the replica that was dialled.
     Welcome(u64),
     Response(Response),
 }
 
 pub(crate) struct Connection {
     dialer: Arc<Dialer>,
-    /// The cluster file whose address for the replica was dialled.
-    pub cluster: Arc<Cluster>,
-    node: Node,
+    dialled: Node,
     /// What its spare calls it.
     name: u128,
     main: Strand,
-    welcomed: bool,
+    accepted: Option<Accepted>,
+    /// When the server last sent anything, or else when it was dialled.
+    heard_at: Instant,
+    streams: BTreeMap<StreamId, Stream>,
+    last_stream: StreamId,
+    /// The streams that have a backlog, in the order of their turns.
+    backlogged: VecDeque<StreamId>,
     spacing: Spacing,
     turns: Turns,
     spare: Option<Spare>,
     spare_tried_at: Option<Instant>,
+}
+
+struct Stream {
+    target: Target,
+    /// Chunks of whole frames.
+    backlog: VecDeque<Vec<u8>>,
+    writes: RecentWrites,
 }
 
 struct Spare {
@@ -53,23 +80,19 @@ struct Spare {
 }
 
 impl Connection {
-    /// It takes calls at once, and opens as it is polled.
-    pub fn new(
-        dialer: &Arc<Dialer>,
-        cluster: Arc<Cluster>,
-        node: Node,
-        write_gap: Duration,
-    ) -> Self {
+    /// It takes streams and calls at once, and opens as it is polled.
+    pub fn new(now: Instant, dialer: &Arc<Dialer>, target: &Target, write_gap: Duration) -> Self {
         let name = Uuid::new_v4().as_u128();
-        let mut main = dialer.dial(cluster.clone(), node, Purpose::Main(name));
-        main.output.push_frame(&<ClientFrame>::Open(STREAM, node));
         Self {
             dialer: dialer.clone(),
-            cluster,
-            node,
+            dialled: target.node,
             name,
-            main,
-            welcomed: false,
+            main: dialer.dial(target, Purpose::Main(name)),
+            accepted: None,
+            heard_at: now,
+            streams: BTreeMap::new(),
+            last_stream: 0,
+            backlogged: VecDeque::new(),
             spacing: Spacing::new(write_gap),
             turns: Turns::default(),
             spare: None,
@@ -77,21 +100,67 @@ impl Connection {
         }
     }
 
-    pub fn is_open(&self) -> bool {
-        self.main.is_open()
+    pub fn dialled(&self) -> Node {
+        self.dialled
     }
 
-    pub fn is_welcomed(&self) -> bool {
-        self.welcomed
+    /// Whether the server runs all the replicas of its machine, once its welcome has said so.
+    pub fn is_shared(&self) -> Option<bool> {
+        self.accepted.map(|accepted| accepted.is_shared)
     }
 
-    pub fn queue(&mut self, call: &Call) {
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at
+    }
+
+    /// The replicas that it has streams to.
+    pub fn nodes(&self) -> impl ExactSizeIterator<Item = Node> {
+        self.streams.values().map(|stream| stream.target.node)
+    }
+
+    pub fn target(&self, id: StreamId) -> &Target {
+        &self.streams[&id].target
+    }
+
+    pub fn open(&mut self, target: Target) -> StreamId {
+        self.last_stream += 1;
+        self.main.output.push_frame(&<ClientFrame>::Open(self.last_stream, target.node));
+        let stream = Stream { target, backlog: VecDeque::new(), writes: RecentWrites::default() };
+        self.streams.insert(self.last_stream, stream);
+        self.last_stream
+    }
+
+    /// Nothing more is passed on from this stream. The server may have closed it already.
+    pub fn close(&mut self, id: StreamId) {
+        if self.streams.remove(&id).is_some() {
+            self.main.output.push_frame(&<ClientFrame>::Close(id));
+        }
+    }
+
+    /// Fails if the stream is so far behind that it should be closed.
+    pub fn queue(&mut self, id: StreamId, call: &Call) -> Result<(), Loss> {
+        let stream = self.streams.get_mut(&id).expect("it is open");
         match call {
-            Call::Request(number, _) => self.spacing.note_queued(*number),
+            Call::Request(number, _) => self.spacing.note_queued(&mut stream.writes, *number),
             Call::Hurry(_) => self.spacing.hurry(),
             Call::Token(_) => {}
         }
-        self.main.output.push_frame(&ClientFrame::Call(STREAM, call));
+        let call = ClientFrame::Call(id, call);
+        if stream.backlog.is_empty() {
+            if self.main.output.len() < OUTPUT_BYTES {
+                self.main.output.push_frame(&call);
+                return Ok(());
+            }
+            self.backlogged.push_back(id);
+        }
+        if stream.backlog.back().is_none_or(|chunk| chunk.len() >= CHUNK_BYTES) {
+            stream.backlog.push_back(Vec::new());
+        }
+        frame::encode(&call, stream.backlog.back_mut().expect("there is a chunk"));
+        if stream.backlog.len() > CHUNKS_MAX {
+            return Err(Loss::Broken("it does not read what it is sent".into()));
+        }
+        Ok(())
     }
 
     /// When something that has been held back is to be written.
@@ -99,11 +168,14 @@ impl Connection {
         self.spacing.held_until(now).or(self.turns.next_wake())
     }
 
-    /// Reads each socket once, and passes on each whole frame.
+    /// Reads each socket once, and passes on each whole frame. The replicas whose streams the server
+    /// has closed are added to `closed`.
     pub fn poll_read(
         &mut self,
         cx: &mut Context<'_>,
-        mut take: impl FnMut(Incoming),
+        now: Instant,
+        closed: &mut Vec<Node>,
+        mut take: impl FnMut(Node, Incoming),
     ) -> Poll<Result<(), Loss>> {
         let patched = self.spare.as_mut().map(|spare| spare.poll_read(cx, &mut self.main.input));
         let read = self.main.poll_read(cx)?;
@@ -112,27 +184,31 @@ impl Connection {
             Some(Poll::Ready(Ok(()))) => {}
             Some(Poll::Ready(Err(_))) => self.spare = None,
         }
-        if !self.welcomed {
-            let Some(epoch) = pop_welcome(&mut self.main.input)? else {
-                return Poll::Ready(Ok(()));
-            };
-            self.welcomed = true;
-            take(Incoming::Welcome(epoch));
+        self.heard_at = now;
+        if self.accepted.is_none() {
+            self.accepted = pop_welcome(&mut self.main.input)?;
+            let Some(accepted) = self.accepted else { return Poll::Ready(Ok(())) };
+            take(self.dialled, Incoming::Welcome(accepted.epoch));
         }
         while let Some(frame) = self.main.input.pop_frame::<ServerFrame>(FRAME_BYTES_MAX)? {
-            let ServerFrame::Response(_, response) = frame else {
-                return Poll::Ready(Err(Loss::Broken("it has stopped or moved".into())));
-            };
-            self.spacing.note_answered(response.request);
-            take(Incoming::Response(response));
+            match frame {
+                ServerFrame::Response(id, response) => {
+                    let Some(stream) = self.streams.get(&id) else { continue };
+                    self.spacing.note_answered(&stream.writes, response.request);
+                    take(stream.target.node, Incoming::Response(response));
+                }
+                ServerFrame::Closed(id) => {
+                    closed.extend(self.streams.remove(&id).map(|stream| stream.target.node));
+                }
+            }
         }
         Poll::Ready(Ok(()))
     }
 
-    /// Writes all that is queued, unless it is too soon.
+    /// Writes what is queued, unless it is too soon.
     pub fn poll_write(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<(), Loss>> {
-        if self.main.output.len() > UNSENT_BYTES_MAX {
-            return Poll::Ready(Err(Loss::Broken("it does not read what it is sent".into())));
+        if self.last_stream > STREAM_MAX {
+            return Poll::Ready(Err(Loss::Broken("its connection has run out of streams".into())));
         }
         if self.spacing.held_until(now).is_some() {
             return Poll::Ready(Ok(()));
@@ -140,20 +216,41 @@ impl Connection {
         if self.spacing.note_written(now) {
             self.try_for_spare(cx, now);
         }
-        let ready = self.spare.as_mut().filter(|it| it.welcomed && it.strand.is_written());
-        let turn = self.turns.take(now, &self.main.output, ready.is_some());
-        if let Turn::Spare(patch) = &turn {
-            ready.expect("it was ready").strand.output.push_frame(patch);
+        loop {
+            self.take_from_backlogs();
+            let ready = self.spare.as_mut().filter(|it| it.welcomed && it.strand.is_written());
+            let turn = self.turns.take(now, &self.main.output, ready.is_some());
+            if let Turn::Spare(patch) = &turn {
+                ready.expect("it was ready").strand.output.push_frame(patch);
+            }
+            self.spare.take_if(|spare| matches!(spare.strand.poll_write(cx), Poll::Ready(Err(_))));
+            if turn == Turn::Main {
+                ready!(self.main.poll_write(cx))?;
+            }
+            if self.backlogged.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
         }
-        self.spare.take_if(|spare| matches!(spare.strand.poll_write(cx), Poll::Ready(Err(_))));
-        if turn == Turn::Main { self.main.poll_write(cx) } else { Poll::Ready(Ok(())) }
     }
 
+    fn take_from_backlogs(&mut self) {
+        while self.main.output.len() < OUTPUT_BYTES
+            && let Some(id) = self.backlogged.pop_front()
+        {
+            let Some(stream) = self.streams.get_mut(&id) else { continue };
+            self.main.output.extend(&stream.backlog.pop_front().expect("it has a backlog"));
+            if !stream.backlog.is_empty() {
+                self.backlogged.push_back(id);
+            }
+        }
+    }
+
+    /// The replica that was dialled may have stopped since, so the spare goes to one that is in use.
     fn try_for_spare(&mut self, cx: &Context<'_>, now: Instant) {
         let is_due = self.spare_tried_at.is_none_or(|at| at + SPARE_RETRY_GAP <= now);
-        if self.welcomed && self.spare.is_none() && is_due {
-            let strand =
-                self.dialer.dial(self.cluster.clone(), self.node, Purpose::Spare(self.name));
+        let is_wanted = self.accepted.is_some() && self.spare.is_none() && is_due;
+        if is_wanted && let Some(stream) = self.streams.values().next() {
+            let strand = self.dialer.dial(&stream.target, Purpose::Spare(self.name));
             (self.spare, self.spare_tried_at) =
                 (Some(Spare { strand, welcomed: false }), Some(now));
             cx.waker().wake_by_ref();
@@ -176,12 +273,12 @@ impl Spare {
     }
 }
 
-/// The epoch of the replica's cluster file, once its welcome is all there.
-fn pop_welcome(input: &mut Buffer) -> Result<Option<u64>, Loss> {
+/// The server's welcome, once it is all there.
+fn pop_welcome(input: &mut Buffer) -> Result<Option<Accepted>, Loss> {
     let welcome = input.pop_frame::<Welcome>(FRAME_BYTES_MAX).map_err(|_| {
         Loss::Mismatch("it is no replica, or it has TLS and the cluster file does not".into())
     })?;
-    Ok(welcome.transpose().map_err(Loss::Mismatch)?.map(|accepted| accepted.epoch))
+    welcome.transpose().map_err(Loss::Mismatch)
 }
 
 impl From<BadFrame> for Loss {

@@ -1,4 +1,4 @@
-//! Where the replicas are, and how to reach one. All of a client's tasks share this.
+//! Where the replicas are, and how to reach one. A client shares this with its task.
 
 use std::{
     io,
@@ -21,12 +21,22 @@ use tollgate_wire::{
 
 use crate::{Error, router::Loss, strand::Strand};
 
+/// What the kernel may hold unsent. Beyond that, calls wait where the shards can take turns.
+const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
+
 pub(crate) trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
 
 /// A socket, with TLS or without.
-pub(crate) type Stream = Box<dyn Duplex>;
+pub(crate) type Transport = Box<dyn Duplex>;
+
+/// A replica, and the cluster file whose address for it is to be used.
+#[derive(Clone)]
+pub(crate) struct Target {
+    pub node: Node,
+    pub cluster: Arc<Cluster>,
+}
 
 pub(crate) struct Dialer {
     cluster: RwLock<Arc<Cluster>>,
@@ -63,8 +73,8 @@ impl Dialer {
         is_acceptable
     }
 
-    /// Dials `node` at the address that it has in `cluster`.
-    pub fn dial(&self, cluster: Arc<Cluster>, node: Node, purpose: Purpose) -> Strand {
+    pub fn dial(&self, target: &Target, purpose: Purpose) -> Strand {
+        let Target { node, cluster } = target.clone();
         let tls = self.tls.clone();
         let hello = Hello {
             version: VERSION,
@@ -91,7 +101,7 @@ pub(crate) async fn open(
     host: &str,
     port: u16,
     tls: Option<(TlsConnector, ServerName<'static>)>,
-) -> Result<Stream, Loss> {
+) -> Result<Transport, Loss> {
     let socket = connect(host, port).await?;
     let Some((connector, name)) = tls else { return Ok(Box::new(socket)) };
     match connector.connect(name, socket).await {
@@ -119,5 +129,6 @@ async fn connect(host: &str, port: u16) -> io::Result<TcpStream> {
 async fn connect_to(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     tcp::tune(&socket)?;
+    tcp::limit_unsent(&socket, KERNEL_UNSENT_BYTES);
     socket.connect(address).await
 }

@@ -1,139 +1,99 @@
-//! The task around one shard's router: its inbox, sockets and one timer.
+//! A client's one task: its inbox, its shards, its connections and one timer.
 //!
 //! Each turn takes all the orders that have come, reads what there is, and then writes once to each
 //! connection. That is all the batching there is: the busier the task, the more a write carries.
+//! A turn touches only the shards and connections that have something to do.
 
 use std::{
+    mem,
     pin::Pin,
     sync::{Arc, Mutex, MutexGuard, PoisonError},
     task::{Context, Poll, Waker},
     time::{Duration, Instant},
 };
 
-use slab::Slab;
-use tokio::{
-    runtime,
-    sync::{oneshot, watch},
-    time::Sleep,
-};
-use tollgate_ledger::{ShardId, Tier};
-use tollgate_wire::{Cluster, Node, Reply, Request, Seat};
+use tokio::{runtime, sync::watch, task::unconstrained, time::Sleep};
+use tollgate_ledger::ShardId;
+use tollgate_wire::{Cluster, Node};
 
 use crate::{
-    Error, ErrorKind, Handle, Options, Progress,
-    connection::{Connection, Incoming},
+    ErrorKind, Options,
+    agenda::Agenda,
     dial::Dialer,
-    router::{Action, Loss, Order, Route, Router, Tag},
+    pool::Pool,
+    router::{Loss, Order},
+    shard::{Shard, Standing, Waiter},
 };
-
-/// The most reads from one connection in a turn, so that writing gets its turn too.
-const READS_PER_TURN_MAX: usize = 8;
-
-/// The least time between two requests for the cluster file, and the deadline of each.
-const DESCRIBE_GAP: Duration = Duration::from_millis(500);
-
-/// Who is told what becomes of an order.
-pub(crate) enum Waiter {
-    Handle(Handle),
-    Callback(Box<dyn FnMut(Progress) + Send>),
-    Reply(oneshot::Sender<Result<Reply, Error>>),
-    /// The task itself, which has asked for the cluster file.
-    Describe,
-}
-
-impl Waiter {
-    fn progress(&mut self, progress: Progress, is_last: bool) {
-        match self {
-            Self::Handle(handle) => handle.record(progress, is_last),
-            Self::Callback(callback) => callback(progress),
-            Self::Reply(_) | Self::Describe => {}
-        }
-    }
-
-    fn fail(mut self, kind: ErrorKind) {
-        match self {
-            Self::Reply(sender) => _ = sender.send(Err(Error::unknown(kind))),
-            _ => self.progress(Progress::Failed(Error::unknown(kind)), true),
-        }
-    }
-}
 
 #[derive(Default)]
 struct Inbox {
-    orders: Vec<(Order, Waiter)>,
-    /// The shards that the leader should hurry its offers to. Each is there at most once.
-    hurries: Vec<ShardId>,
+    orders: Vec<(ShardId, Order, Waiter)>,
+    /// How many of them are for each shard.
+    counts: Vec<usize>,
+    /// The first shard's leader should hurry its offers to the second.
+    hurries: Vec<(ShardId, ShardId)>,
     waker: Option<Waker>,
-    /// This goes the other way: whom the task takes for the leader.
-    leader: Option<Seat>,
     /// Set when either the client or the task is gone.
     closed: bool,
 }
 
-/// The client's end of a shard's task. Once it is dropped, the task ends with its last order.
+/// The client's end of its task. Once it is dropped, the task ends with its last order.
 pub(crate) struct Driver {
     inbox: Arc<Mutex<Inbox>>,
-    reachable: watch::Receiver<bool>,
+    /// By shard.
+    standings: Vec<watch::Receiver<Standing>>,
     orders_max: usize,
 }
 
 impl Driver {
-    pub fn spawn(
-        runtime: &runtime::Handle,
-        shard: ShardId,
-        dialer: &Arc<Dialer>,
-        options: &Options,
-    ) -> Self {
-        let inbox = Arc::<Mutex<Inbox>>::default();
-        let seats = dialer.cluster().seat_count();
-        let mut router = Router::new(shard, seats, options.outstanding_max)
-            .following_until(options.follow_until);
-        if options.circuit_breaker {
-            router = router.with_circuit_breaker(Instant::now());
-        }
-        let (reachable_sender, reachable) = watch::channel(true);
-        runtime.spawn(Task {
-            shard,
+    pub fn spawn(runtime: &runtime::Handle, dialer: &Arc<Dialer>, options: &Options) -> Self {
+        let (now, cluster) = (Instant::now(), dialer.cluster());
+        let shards = (0..cluster.shard_count()).map(|id| Shard::new(now, id, dialer, options));
+        let shards: Vec<_> = shards.collect();
+        let standings = shards.iter().map(Shard::standing).collect();
+        let inbox = Inbox { counts: vec![0; shards.len()], ..Inbox::default() };
+        let inbox = Arc::new(Mutex::new(inbox));
+        let mut to_poll = Agenda::default();
+        (0..shards.len()).for_each(|shard| to_poll.mark_ready(shard));
+        // A turn limits its own reads. Under tokio's budget, they could leave none for its writes.
+        runtime.spawn(unconstrained(Task {
             inbox: inbox.clone(),
             orders: Vec::new(),
-            router,
-            follow_until: options.follow_until,
-            reachable: reachable_sender,
-            waiters: Slab::new(),
+            shards,
+            to_poll,
+            pool: Pool::new(dialer, options.write_gap),
             dialer: dialer.clone(),
-            cluster: dialer.cluster(),
-            connections: (0..seats).map(|_| None).collect(),
-            write_gap: options.write_gap,
-            next_describe: Instant::now(),
-            described_by: 0,
+            cluster,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
-        });
-        Self { inbox, reachable, orders_max: options.outstanding_max }
+        }));
+        Self { inbox, standings, orders_max: options.outstanding_max }
     }
 
-    pub fn leader(&self) -> Option<Seat> {
-        lock(&self.inbox).leader
+    pub fn shard_count(&self) -> u16 {
+        self.standings.len() as u16
     }
 
-    pub fn reachable(&self) -> &watch::Receiver<bool> {
-        &self.reachable
+    pub fn standing(&self, shard: ShardId) -> Option<&watch::Receiver<Standing>> {
+        self.standings.get(usize::from(shard))
     }
 
-    pub fn send(&self, order: Order, waiter: Waiter) {
+    pub fn send(&self, shard: ShardId, order: Order, waiter: Waiter) {
         let mut inbox = lock(&self.inbox);
-        if inbox.closed || inbox.orders.len() >= self.orders_max {
+        if inbox.closed || inbox.counts[usize::from(shard)] >= self.orders_max {
             let kind = if inbox.closed { ErrorKind::Closed } else { ErrorKind::Backlog };
             drop(inbox);
             return waiter.fail(kind);
         }
-        inbox.orders.push((order, waiter));
+        inbox.counts[usize::from(shard)] += 1;
+        inbox.orders.push((shard, order, waiter));
         wake(inbox);
     }
 
-    pub fn hurry(&self, to: ShardId) {
+    pub fn hurry(&self, shard: ShardId, to: ShardId) {
         let mut inbox = lock(&self.inbox);
-        if !inbox.hurries.contains(&to) {
-            inbox.hurries.push(to);
+        // A hurry is only a hint, so it can be dropped if the task is that far behind.
+        if inbox.hurries.len() < self.orders_max {
+            inbox.hurries.push((shard, to));
         }
         wake(inbox);
     }
@@ -160,191 +120,90 @@ fn wake(mut inbox: MutexGuard<'_, Inbox>) {
 }
 
 struct Task {
-    shard: ShardId,
     inbox: Arc<Mutex<Inbox>>,
     /// Empty between turns. It trades places with the inbox's, so neither is allocated again.
-    orders: Vec<(Order, Waiter)>,
-    router: Router,
-    follow_until: Tier,
-    reachable: watch::Sender<bool>,
-    /// By tag.
-    waiters: Slab<Waiter>,
+    orders: Vec<(ShardId, Order, Waiter)>,
+    shards: Vec<Shard>,
+    to_poll: Agenda,
+    pool: Pool,
     dialer: Arc<Dialer>,
     /// The cluster file as it was on the last turn.
     cluster: Arc<Cluster>,
-    /// By seat.
-    connections: Vec<Option<Connection>>,
-    write_gap: Duration,
-    next_describe: Instant,
-    /// The seat that was last asked for the cluster file.
-    described_by: Seat,
     timer: Pin<Box<Sleep>>,
 }
 
 impl Future for Task {
     type Output = ();
 
-    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        let now = Instant::now();
-        let seats = 0..self.connections.len() as Seat;
-        let (hurries, closed) = self.take_orders(cx, now);
-        seats.clone().for_each(|seat| self.read(cx, now, seat));
-        self.leave_former_holders(now);
-        // A seat can move without any connection breaking.
-        if self.router.doubted_for(now) >= DESCRIBE_GAP {
-            self.ask_around(now);
+    fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
+        let (task, now) = (self.get_mut(), Instant::now());
+        let closed = task.take_orders(cx, now);
+        task.pool.read(cx, now, |node, incoming| {
+            task.shards[usize::from(node.shard)].handle_incoming(now, node.seat, incoming);
+            task.to_poll.mark_ready(node.shard.into());
+        });
+        while let Some((node, loss)) = task.pool.pop_lost() {
+            task.lose(now, node, loss);
         }
-        self.router.poll(now);
-        lock(&self.inbox).leader = self.router.leader();
-        if *self.reachable.borrow() != self.router.is_reachable() {
-            self.reachable.send_replace(self.router.is_reachable());
+        task.leave_former_holders(now);
+        task.to_poll.advance(now);
+        while let Some(shard) = task.to_poll.pop_ready() {
+            task.to_poll.schedule(shard, task.shards[shard].poll(now, &mut task.pool));
         }
-        hurries.into_iter().for_each(|to| self.router.hurry(to));
-        while let Some(action) = self.router.poll_action() {
-            self.act(action);
-        }
-        seats.for_each(|seat| self.write(cx, now, seat));
-        if closed && self.waiters.is_empty() {
+        task.pool.write(cx, now);
+        if closed && task.shards.iter().all(Shard::is_idle) {
             return Poll::Ready(());
         }
-        self.set_timer(cx, now);
+        task.set_timer(cx);
         Poll::Pending
     }
 }
 
 impl Task {
-    /// Gives the hurries, which go behind the orders, and whether these were the last.
-    fn take_orders(&mut self, cx: &Context<'_>, now: Instant) -> (Vec<ShardId>, bool) {
+    /// Returns whether these were the last.
+    fn take_orders(&mut self, cx: &Context<'_>, now: Instant) -> bool {
         let mut inbox = lock(&self.inbox);
-        std::mem::swap(&mut inbox.orders, &mut self.orders);
+        if !inbox.orders.is_empty() {
+            mem::swap(&mut inbox.orders, &mut self.orders);
+            inbox.counts.fill(0);
+        }
         inbox.waker.get_or_insert_with(|| cx.waker().clone());
-        let rest = (std::mem::take(&mut inbox.hurries), inbox.closed);
+        let (hurries, closed) = (mem::take(&mut inbox.hurries), inbox.closed);
         drop(inbox);
-        for (order, waiter) in self.orders.drain(..) {
-            self.router.handle_order(now, self.waiters.insert(waiter) as Tag, order);
+        for (shard, order, waiter) in self.orders.drain(..) {
+            self.shards[usize::from(shard)].handle_order(now, order, waiter);
+            self.to_poll.mark_ready(shard.into());
         }
-        rest
-    }
-
-    fn read(&mut self, cx: &mut Context<'_>, now: Instant, seat: Seat) {
-        for _ in 0..READS_PER_TURN_MAX {
-            let Some(connection) = &mut self.connections[usize::from(seat)] else { return };
-            let mut epoch = None;
-            let read = connection.poll_read(cx, |incoming| match incoming {
-                Incoming::Welcome(theirs) => epoch = Some(theirs),
-                Incoming::Response(response) => self.router.handle_response(now, seat, response),
-            });
-            if epoch.is_some_and(|theirs| theirs > self.dialer.cluster().epoch()) {
-                self.describe(now, seat);
-            }
-            match read {
-                Poll::Pending => return,
-                Poll::Ready(Ok(())) => {}
-                Poll::Ready(Err(loss)) => return self.lose(now, seat, loss),
-            }
+        for (shard, to) in hurries {
+            self.shards[usize::from(shard)].hurry(to);
+            self.to_poll.mark_ready(shard.into());
         }
-        cx.waker().wake_by_ref();
-    }
-
-    fn write(&mut self, cx: &mut Context<'_>, now: Instant, seat: Seat) {
-        let Some(connection) = &mut self.connections[usize::from(seat)] else { return };
-        let was_open = connection.is_open();
-        if let Poll::Ready(Err(loss)) = connection.poll_write(cx, now) {
-            self.lose(now, seat, loss);
-        } else if was_open == connection.is_open() {
-            return;
-        }
-        // The router has news to act on, or the new socket has yet to be read.
-        cx.waker().wake_by_ref();
-    }
-
-    fn act(&mut self, action: Action) {
-        match action {
-            Action::Send(seat, call) => {
-                let node = Node { shard: self.shard, seat };
-                let connection = &mut self.connections[usize::from(seat)];
-                let dial =
-                    || Connection::new(&self.dialer, self.dialer.cluster(), node, self.write_gap);
-                connection.get_or_insert_with(dial).queue(&call);
-            }
-            Action::HangUp(seat) => self.forget(Instant::now(), seat),
-            Action::Redirect(seat, cluster) => self.redirect(Instant::now(), seat, *cluster),
-            Action::Progress(tag, progress) if progress.is_last_at(self.follow_until) => {
-                self.waiters.remove(tag as usize).progress(progress, true);
-            }
-            Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress, false),
-            Action::Reply(tag, result) => match (self.waiters.remove(tag as usize), result) {
-                (Waiter::Reply(sender), result) => _ = sender.send(result),
-                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => _ = self.dialer.learn(&cluster),
-                _ => {}
-            },
-        }
-    }
-
-    /// The follower's address is used for one connection only, so it cannot outlast its truth.
-    fn redirect(&mut self, now: Instant, seat: Seat, theirs: Cluster) {
-        if !self.dialer.learn(&theirs) {
-            return;
-        }
-        let (node, ours) = (Node { shard: self.shard, seat }, self.dialer.cluster());
-        let dialled = self.connections[usize::from(seat)].as_ref().map_or(&ours, |it| &it.cluster);
-        if theirs.has_moved(node, dialled) {
-            self.lose(now, seat, Loss::Broken("its followers have another address for it".into()));
-            let connection = Connection::new(&self.dialer, theirs.into(), node, self.write_gap);
-            self.connections[usize::from(seat)] = Some(connection);
-        }
+        closed
     }
 
     /// A replica that has been replaced may not know it, and go on answering pings for its seat.
     fn leave_former_holders(&mut self, now: Instant) {
-        let before = std::mem::replace(&mut self.cluster, self.dialer.cluster());
+        let before = mem::replace(&mut self.cluster, self.dialer.cluster());
         if Arc::ptr_eq(&before, &self.cluster) {
             return;
         }
-        for seat in 0..self.connections.len() as Seat {
-            let node = Node { shard: self.shard, seat };
+        for node in before.nodes() {
             if self.cluster.has_moved(node, &before) {
-                self.lose(now, seat, Loss::Broken("its seat has moved".into()));
+                self.lose(now, node, Loss::Broken("its seat has moved".into()));
             }
         }
     }
 
-    fn lose(&mut self, now: Instant, seat: Seat, loss: Loss) {
-        self.router.handle_lost(now, seat, loss);
-        self.forget(now, seat);
+    fn lose(&mut self, now: Instant, node: Node, loss: Loss) {
+        self.shards[usize::from(node.shard)].lose(now, &mut self.pool, node.seat, loss);
+        self.to_poll.mark_ready(node.shard.into());
     }
 
-    /// Drops a connection. Its replica may have moved, which the others would know.
-    fn forget(&mut self, now: Instant, seat: Seat) {
-        self.connections[usize::from(seat)] = None;
-        self.ask_around(now);
-    }
-
-    /// Asks the seats for the cluster file in turn, since any one of them may be behind.
-    fn ask_around(&mut self, now: Instant) {
-        let seats = self.connections.len();
-        let mut turns = (1..=seats).map(|step| (usize::from(self.described_by) + step) % seats);
-        let is_welcomed =
-            |&seat: &usize| self.connections[seat].as_ref().is_some_and(Connection::is_welcomed);
-        if now >= self.next_describe
-            && let Some(seat) = turns.find(is_welcomed)
-        {
-            self.describe(now, seat as Seat);
-        }
-    }
-
-    fn describe(&mut self, now: Instant, seat: Seat) {
-        (self.next_describe, self.described_by) = (now + DESCRIBE_GAP, seat);
-        let (request, route) = (Request::Describe, Route::Seat(seat));
-        let order = Order { request, route, token: None, deadline: DESCRIBE_GAP };
-        self.router.handle_order(now, self.waiters.insert(Waiter::Describe) as Tag, order);
-    }
-
-    /// Under load the next wake moves later on every turn. Leaving the timer early, to go off for
-    /// nothing now and then, is cheaper than moving it each time.
-    fn set_timer(&mut self, cx: &mut Context<'_>, now: Instant) {
-        let writes = self.connections.iter().flatten().filter_map(|each| each.next_wake(now));
-        let Some(due) = writes.chain(self.router.next_wake()).min() else { return };
+    /// Leaving the timer early, to go off for nothing now and then, is cheaper than moving it on
+    /// every turn.
+    fn set_timer(&mut self, cx: &mut Context<'_>) {
+        let wakes = self.to_poll.next_wake().into_iter().chain(self.pool.next_wake());
+        let Some(due) = wakes.min() else { return };
         if self.timer.is_elapsed() || due < self.timer.deadline().into_std() {
             self.timer.as_mut().reset(due.into());
         }
@@ -358,9 +217,8 @@ impl Drop for Task {
     fn drop(&mut self) {
         let mut inbox = lock(&self.inbox);
         inbox.closed = true;
-        let unread = std::mem::take(&mut inbox.orders);
+        let unread = mem::take(&mut inbox.orders);
         drop(inbox);
-        let waiters = self.waiters.drain().chain(unread.into_iter().map(|(_, waiter)| waiter));
-        waiters.for_each(|waiter| waiter.fail(ErrorKind::Closed));
+        unread.into_iter().for_each(|(_, _, waiter)| waiter.fail(ErrorKind::Closed));
     }
 }

@@ -1,9 +1,10 @@
 //! The async client of a Tollgate cluster.
 //!
 //! A [`Client`] talks straight to each shard's leader, finds the next one when it fails, and sends
-//! a request again under the same ID until its deadline. Whatever has queued up goes out in one
-//! write, so it batches under load. It never waits for a batch to fill, but spaces its writes by
-//! half a millisecond or more while several are unanswered.
+//! a request again under the same ID until its deadline. It keeps one connection to each server.
+//! Whatever has queued up for a server goes out in one write, so it batches under load. It never
+//! waits for a batch to fill, but spaces its writes by half a millisecond or more while several are
+//! unanswered.
 //!
 //! ```no_run
 //! use tollgate_client::{Client, Options};
@@ -36,6 +37,7 @@
 //! All decisions are made by the [`router`], which has no sockets and no clock.
 
 mod admin;
+mod agenda;
 mod audit;
 mod backing;
 mod checkpoint;
@@ -49,7 +51,9 @@ mod http;
 mod outcome;
 mod payees;
 mod pending;
+mod pool;
 pub mod router;
+mod shard;
 mod spacing;
 mod strand;
 mod wallets;

@@ -1,4 +1,4 @@
-//! One socket to a replica, and its two buffers.
+//! One socket to a server, and its two buffers.
 
 use std::{
     io,
@@ -11,14 +11,14 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tollgate_wire::{Buffer, frame::Hello};
 
-use crate::{dial::Stream, router::Loss};
+use crate::{dial::Transport, router::Loss};
 
 /// The most that one read takes.
 const READ_BYTES: usize = 32 << 10;
 
 enum Socket {
-    Dialing(BoxFuture<'static, Result<Stream, Loss>>),
-    Open(Stream),
+    Dialing(BoxFuture<'static, Result<Transport, Loss>>),
+    Open(Transport),
 }
 
 /// It takes output at once, and opens as it is polled.
@@ -33,14 +33,10 @@ pub(crate) struct Strand {
 }
 
 impl Strand {
-    pub fn new(hello: &Hello, dialing: BoxFuture<'static, Result<Stream, Loss>>) -> Self {
+    pub fn new(hello: &Hello, dialing: BoxFuture<'static, Result<Transport, Loss>>) -> Self {
         let (socket, mut output) = (Socket::Dialing(dialing), Buffer::default());
         output.push_frame(hello);
         Self { socket, input: Buffer::default(), output, read_bytes: 0, unflushed: false }
-    }
-
-    pub fn is_open(&self) -> bool {
-        matches!(self.socket, Socket::Open(_))
     }
 
     pub fn is_written(&self) -> bool {
@@ -80,11 +76,13 @@ impl Strand {
 }
 
 impl Socket {
-    fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<Pin<&mut Stream>, Loss>> {
+    fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<Pin<&mut Transport>, Loss>> {
         match self {
             Self::Open(stream) => Poll::Ready(Ok(Pin::new(stream))),
             Self::Dialing(dialing) => {
                 *self = Self::Open(ready!(dialing.poll_unpin(cx))?);
+                // If it opened for a write, it has yet to be read.
+                cx.waker().wake_by_ref();
                 self.poll_open(cx)
             }
         }

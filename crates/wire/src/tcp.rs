@@ -23,6 +23,14 @@ pub fn tune(socket: &impl AsFd) -> io::Result<()> {
     Ok(())
 }
 
+/// Makes a socket take no more while it has so many `bytes` that have not been sent. Linux would
+/// otherwise queue megabytes, and only Linux is told.
+#[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
+pub fn limit_unsent(socket: &impl AsFd, bytes: u32) {
+    #[cfg(target_os = "linux")]
+    SockRef::from(socket).set_tcp_notsent_lowat(bytes).ok();
+}
+
 /// Whether this kernel lets [`tune`] shorten the wait for a lost packet.
 pub fn has_short_timers() -> bool {
     #[cfg(target_os = "linux")]

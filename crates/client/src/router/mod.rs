@@ -5,7 +5,8 @@
 //! always give the same actions.
 //!
 //! It has one connection to each seat. A connection delivers in order until it is lost, and
-//! nothing from a connection that was lost or hung up may be handled afterwards.
+//! nothing from a connection that was lost or hung up may be handled afterwards. Over real sockets
+//! such a connection is a [stream](tollgate_wire::frame), which may share its socket with others.
 //!
 //! Why it is right:
 //!
@@ -50,7 +51,7 @@ const PING: u64 = 0;
 
 /// How long a connection may be silent with a ping unanswered. After that it is made anew, since
 /// a machine that lost power closes nothing.
-const SILENCE_MAX: Duration = Duration::from_secs(3);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(3);
 
 /// How long a leader may stay out of reach before a follower that names it is asked for its
 /// address, and the least time between two such questions to one follower.

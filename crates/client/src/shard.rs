@@ -1,0 +1,210 @@
+//! What surrounds one shard's router: the callers who wait for it, and keeping its addresses fresh.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use slab::Slab;
+use tokio::sync::{oneshot, watch};
+use tollgate_ledger::{ShardId, Tier};
+use tollgate_wire::{Cluster, Node, Reply, Request, Seat};
+
+use crate::{
+    Error, ErrorKind, Handle, Options, Progress,
+    connection::Incoming,
+    dial::{Dialer, Target},
+    pool::Pool,
+    router::{Action, Loss, Order, Route, Router, Tag},
+};
+
+/// The least time between two requests for the cluster file, and the deadline of each.
+const DESCRIBE_GAP: Duration = Duration::from_millis(500);
+
+/// Who is told what becomes of an order.
+pub(crate) enum Waiter {
+    Handle(Handle),
+    Callback(Box<dyn FnMut(Progress) + Send>),
+    Reply(oneshot::Sender<Result<Reply, Error>>),
+    /// The client itself, which has asked for the cluster file.
+    Describe,
+}
+
+impl Waiter {
+    fn progress(&mut self, progress: Progress, is_last: bool) {
+        match self {
+            Self::Handle(handle) => handle.record(progress, is_last),
+            Self::Callback(callback) => callback(progress),
+            Self::Reply(_) | Self::Describe => {}
+        }
+    }
+
+    pub fn fail(mut self, kind: ErrorKind) {
+        match self {
+            Self::Reply(sender) => _ = sender.send(Err(Error::unknown(kind))),
+            _ => self.progress(Progress::Failed(Error::unknown(kind)), true),
+        }
+    }
+}
+
+/// What callers may know of a shard without asking it.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Standing {
+    pub leader: Option<Seat>,
+    pub is_reachable: bool,
+}
+
+pub(crate) struct Shard {
+    id: ShardId,
+    seats: Seat,
+    router: Router,
+    follow_until: Tier,
+    standing: watch::Sender<Standing>,
+    /// By tag.
+    waiters: Slab<Waiter>,
+    /// The shards that the leader should hurry its offers to. Each is there at most once.
+    hurries: Vec<ShardId>,
+    dialer: Arc<Dialer>,
+    next_describe: Instant,
+    /// The seat that was last asked for the cluster file.
+    described_by: Seat,
+}
+
+impl Shard {
+    pub fn new(now: Instant, id: ShardId, dialer: &Arc<Dialer>, options: &Options) -> Self {
+        let seats = dialer.cluster().seat_count();
+        let mut router =
+            Router::new(id, seats, options.outstanding_max).following_until(options.follow_until);
+        if options.circuit_breaker {
+            router = router.with_circuit_breaker(now);
+        }
+        Self {
+            id,
+            seats,
+            router,
+            follow_until: options.follow_until,
+            standing: watch::Sender::new(Standing { leader: None, is_reachable: true }),
+            waiters: Slab::new(),
+            hurries: Vec::new(),
+            dialer: dialer.clone(),
+            next_describe: now,
+            described_by: 0,
+        }
+    }
+
+    pub fn standing(&self) -> watch::Receiver<Standing> {
+        self.standing.subscribe()
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiters.is_empty()
+    }
+
+    pub fn handle_order(&mut self, now: Instant, order: Order, waiter: Waiter) {
+        self.router.handle_order(now, self.waiters.insert(waiter) as Tag, order);
+    }
+
+    pub fn hurry(&mut self, to: ShardId) {
+        if !self.hurries.contains(&to) {
+            self.hurries.push(to);
+        }
+    }
+
+    pub fn handle_incoming(&mut self, now: Instant, seat: Seat, incoming: Incoming) {
+        match incoming {
+            Incoming::Response(response) => self.router.handle_response(now, seat, response),
+            Incoming::Welcome(epoch) if epoch > self.dialer.cluster().epoch() => {
+                self.describe(now, seat);
+            }
+            Incoming::Welcome(_) => {}
+        }
+    }
+
+    /// Gives up the stream to `seat`. Its replica may have moved, which the others would know.
+    pub fn lose(&mut self, now: Instant, pool: &mut Pool, seat: Seat, loss: Loss) {
+        self.router.handle_lost(now, seat, loss);
+        pool.close(self.node(seat));
+        self.ask_around(now, pool);
+    }
+
+    /// Does what is due, and returns when to be polled again if nothing else happens.
+    pub fn poll(&mut self, now: Instant, pool: &mut Pool) -> Option<Instant> {
+        // A seat can move without any connection breaking.
+        if self.router.doubted_for(now) >= DESCRIBE_GAP {
+            self.ask_around(now, pool);
+        }
+        self.router.poll(now);
+        let standing =
+            Standing { leader: self.router.leader(), is_reachable: self.router.is_reachable() };
+        if *self.standing.borrow() != standing {
+            self.standing.send_replace(standing);
+        }
+        // A hurry goes behind the orders, since it is about one of them.
+        self.hurries.drain(..).for_each(|to| self.router.hurry(to));
+        while let Some(action) = self.router.poll_action() {
+            self.act(now, pool, action);
+        }
+        self.router.next_wake()
+    }
+
+    fn act(&mut self, now: Instant, pool: &mut Pool, action: Action) {
+        match action {
+            Action::Send(seat, call) => pool.send(now, self.node(seat), call),
+            Action::HangUp(seat) => {
+                pool.hang_up(now, self.node(seat));
+                self.ask_around(now, pool);
+            }
+            Action::Redirect(seat, cluster) => self.redirect(now, pool, seat, *cluster),
+            Action::Progress(tag, progress) if progress.is_last_at(self.follow_until) => {
+                self.waiters.remove(tag as usize).progress(progress, true);
+            }
+            Action::Progress(tag, progress) => self.waiters[tag as usize].progress(progress, false),
+            Action::Reply(tag, result) => match (self.waiters.remove(tag as usize), result) {
+                (Waiter::Reply(sender), result) => _ = sender.send(result),
+                (Waiter::Describe, Ok(Reply::Cluster(cluster))) => _ = self.dialer.learn(&cluster),
+                _ => {}
+            },
+        }
+    }
+
+    /// The follower's address is used for one stream only, so it cannot outlast its truth.
+    fn redirect(&mut self, now: Instant, pool: &mut Pool, seat: Seat, theirs: Cluster) {
+        if !self.dialer.learn(&theirs) {
+            return;
+        }
+        let (node, ours) = (self.node(seat), self.dialer.cluster());
+        if theirs.has_moved(node, pool.cluster_of(node).unwrap_or(&ours)) {
+            let loss = Loss::Broken("its followers have another address for it".into());
+            self.lose(now, pool, seat, loss);
+            pool.open(now, Target { node, cluster: theirs.into() });
+        }
+    }
+
+    /// Asks the seats for the cluster file in turn, since any one of them may be behind.
+    fn ask_around(&mut self, now: Instant, pool: &Pool) {
+        let next = self.described_by + 1;
+        let mut turns = (next..self.seats).chain(0..next);
+        if now >= self.next_describe
+            && let Some(seat) = turns.find(|&seat| pool.is_welcomed(self.node(seat)))
+        {
+            self.describe(now, seat);
+        }
+    }
+
+    fn describe(&mut self, now: Instant, seat: Seat) {
+        (self.next_describe, self.described_by) = (now + DESCRIBE_GAP, seat);
+        let (request, route) = (Request::Describe, Route::Seat(seat));
+        let order = Order { request, route, token: None, deadline: DESCRIBE_GAP };
+        self.handle_order(now, order, Waiter::Describe);
+    }
+
+    fn node(&self, seat: Seat) -> Node {
+        Node { shard: self.id, seat }
+    }
+}
+
+impl Drop for Shard {
+    fn drop(&mut self) {
+        self.waiters.drain().for_each(|waiter| waiter.fail(ErrorKind::Closed));
+    }
+}
