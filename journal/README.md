@@ -48,6 +48,7 @@ in the repository.
 | [cold-start](cold-start.md) | A snapshot is due by the work that a start would replay, and a replay goes in slices |
 | **Around the ledger** | |
 | [client](client.md) | The client doubts a leader early, moves only on evidence, and says when it does not know |
+| [client-streams](client-streams.md) | A client has one task and one connection to each server, and finds out each machine's layout by dialling |
 | [gateway](gateway.md) | Large numbers, timeouts, streams and metrics over HTTP; the second round trip |
 | [idempotency-key](idempotency-key.md) | No money moves without exactly one key, and nothing makes a key up for the caller |
 | [dead-shards](dead-shards.md) | A gateway stops waiting for a shard after 2 s, and evicts connections rather than refuse newcomers |

@@ -64,7 +64,7 @@ linearizable read of every shard.
 
 ## Cost
 
-One task for each shard, one timer for each task, and none when idle. A request's number contains
+A client has [one task](client-streams.md) and one timer, which is not set when it is idle. A request's number contains
 its slot, so a response needs no search. Deadlines share one lower bound, and are all looked at only
 when it passes: once in ten seconds when healthy.
 

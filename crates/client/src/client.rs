@@ -29,7 +29,7 @@ pub struct Options {
     pub ca_pem: Option<Vec<u8>>,
     /// How long a request may take to be answered, or a transfer to be acknowledged.
     pub deadline: Duration,
-    /// The least time between two writes on one connection. More than zero trades latency for
+    /// The least time between two writes to one server. More than zero trades latency for
     /// fewer packets, as a crowded connection does by itself. Timers are only exact to a millisecond.
     pub write_gap: Duration,
     /// The most transfers under way for one shard, acknowledged or not, and likewise the most other

@@ -56,7 +56,7 @@ pub struct Args {
     /// The least time between two wake-ups of a thread's timer. More makes larger batches
     #[arg(long, value_name = "MICROSECONDS", default_value_t = Rig::TICK_US)]
     pub(super) tick_us: u64,
-    /// The least time between two writes to one leader. More makes fewer packets
+    /// The least time between two writes to one server. More makes fewer packets
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]
     pub(super) write_gap_us: u64,
     /// Report as JSON
