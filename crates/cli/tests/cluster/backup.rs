@@ -164,8 +164,8 @@ async fn machines_are_restored_one_at_a_time_and_only_from_the_same_sound_backup
         run(dir, line).await.says(1, complaint);
     }
     fs::write(&events, sound).unwrap();
-    for machine in ["a", "b", "c"] {
-        let line = format!("restore good --machine {machine} --dir {machine}");
+    for (machine, layout) in [("a", ""), ("b", ""), ("c", "--process-per-replica")] {
+        let line = format!("restore good --machine {machine} --dir {machine} {layout}");
         run(dir, &line).await.says(0, "Restored 2 replicas");
         run(dir, &line).await.says(1, "restore into a new --dir");
     }
@@ -182,6 +182,8 @@ async fn machines_are_restored_one_at_a_time_and_only_from_the_same_sound_backup
     let paid = client.submit(payment(alice, bob, 100), Tier::Safe, false).acknowledged().await;
     assert_eq!(paid.unwrap().status, Status::Completed);
     assert!(client.audit().await.balanced);
+    let logs = ["a/logs/server.log", "c/logs/replica-0.2.log"].map(|log| dir.join(log));
+    until(async || logs.iter().all(|log| log.exists()), |&both| both).await;
     let as_old_root = client.with_token(dev.root_token().cloned()).balance(alice).await;
     assert_eq!(as_old_root.unwrap_err().refusal(), Some(&Refusal::Unauthenticated));
     join_all(machines.map(|machine| machine.stop(rustix::process::Signal::TERM))).await;
