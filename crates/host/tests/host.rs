@@ -266,6 +266,24 @@ fn a_long_turn_leaves_the_other_replicas_for_the_next_poll() {
 }
 
 #[test]
+fn distant_timers_fire_on_a_shared_tick() {
+    let mut server = Server::new(1, 3);
+    let origin = server.clock.now() - 500 * MS;
+    let mut wakes = Vec::new();
+    while wakes.len() < 10 {
+        // Each poll is a little late, as a real one is.
+        server.clock.advance(MS / 7);
+        if !server.poll().batch.is_empty() {
+            server.end_sync();
+        }
+        let wake = server.host.next_wake().expect("it has replicas").max(server.clock.now());
+        wakes.extend((wake > server.clock.now() + 40 * MS).then(|| (wake - origin).as_micros()));
+        server.clock.0.set(wake);
+    }
+    assert!(wakes.iter().all(|micros| micros % 5_000 == 0), "{wakes:?}");
+}
+
+#[test]
 fn a_moved_seat_stops_its_replica_and_the_others_share_the_new_file() {
     let mut server = Server::new(3, 1);
     let mut next = Cluster::clone(server.host.cluster());
