@@ -61,7 +61,7 @@ stories! {
         fund alice 5000
         fund bob 7
         break seat 0 of bob
-        keep busy alice for 1000 payments
+        keep busy alice for 2500 payments
         log of seat 1 of alice is within 100000 bytes
         mend seat 0 of bob
         disk of seat 0 of bob          => intact

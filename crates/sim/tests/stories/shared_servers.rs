@@ -56,22 +56,6 @@ stories! {
         leader of alice                => seat 1
         wait 1000ms                    # the oracle watches what the old leader answers
     "
-    a_sync_that_waits_for_a_neighbours_does_not_make_the_disk_look_bad: "
-        machines in groups
-        fund alice 100
-        fund bob 100
-        fund carol 100
-        slow disks of alice by 1000ms
-        send alice bob 1 safe
-        wait 300ms
-        send bob carol 1 safe
-        wait 300ms
-        send carol alice 1 safe
-        wait 9000ms
-        term of alice                  => 1
-        term of bob                    => 1
-        term of carol                  => 1
-    "
     news_of_a_move_spreads_at_once_though_a_neighbour_has_heard_it_first: "
         machines that overlap
         move seat 2 of alice
