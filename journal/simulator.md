@@ -8,7 +8,7 @@ old just when its peers are away. Real processes meet a few such a minute, and n
 
 | question | chosen | instead of |
 |---|---|---|
-| What runs? | The pure state machines, under a stand-in for the server | The whole server on a simulated runtime. It would cover the sockets too, but tie the server's threads to that runtime. Not built |
+| What runs? | The pure state machines, the host among them, under a stand-in for the server's sockets and threads | The whole server on a simulated runtime. It would cover the sockets too, but tie the server's threads to that runtime. Not built |
 | Who judges? | Both an oracle that sees disks and leaders, and the black-box checker | Either alone. Of 22 planted bugs the checker missed 8, and needed up to 2,445 seeds where the oracle needed 361. But the oracle uses the real books, and the checker found a bug that it had no rule for (6 below) |
 | What is committed? | Whatever any replica first applies, which must by then be synced on a majority | Asking the leader, which is the thing under test |
 | Which faults? | A few kinds a seed, and more at delicate moments | All at once, under which a shard seldom has a leader to be wrong. Not measured |
@@ -31,6 +31,42 @@ No seed found money lost or made, or a commit forgotten. The bugs were at the ed
 | 6 | the checker, 1 of 100,000 | Pending value showed 1.7 s after its revert was told, with a timeout of 71 ms. A deposed leader offered it anew to each new leader of the payee's shard, and each started the timeout again | A link's opening names all live offers, but makes again only those under 500 ms old | story `a_new_leader_is_shown_a_fresh_offer_…` |
 
 The replica of 5 still runs until somebody stops it. It is fenced, and harms nothing.
+
+## Shared servers
+
+The simulator had its own copy of the server's rules for one replica: the order of a turn, the batching of writes, and when a process stops.
+A server with many replicas has many more such rules, and a copy would have tested only itself. So they live in `Host`, which both drive.
+
+| question | chosen | instead of |
+|---|---|---|
+| What is a fault aimed at? | One replica, and it hits that replica's whole server | A server drawn at random. The nemesis could then not aim at a leader, and the stories would need new words |
+| How does one replica stop alone? | Its archive fails or panics, which the host must find by itself | A call that removes it, which no real server would make |
+| How is a pause inside a poll shown? | The poll runs when the pause ends, and its first reading of the clock is from before it | Interleaving servers within a poll, which needs threads or coroutines |
+| When does the oracle see a request? | When the host is handed it, just before the poll | When it arrives, which would let a read miss what was committed in between |
+| Which replicas may fail in the liveness check? | Whole servers that no core needs, and single replicas on the others | Whole servers only. Where shards overlap, hardly any would be left |
+
+The first 6,500 seeds in each of five layouts gave no wrong answer. They and the stories found two defects.
+
+**Slow disks took two syncs for each step.** Nine of the 26,000 seeds on shared servers missed a deadline of the liveness check, and none of those with separate processes did.
+A slow disk's sync starts [a twelfth of a sync late](lost-terms.md), and each replica did that by holding back its own writes. On a shared log a neighbour's write
+began the next sync meanwhile, so the held write just missed it. We expected that sharing a disk would cost up to two syncs a step whatever we did.
+To compare the remedies, we gave every liveness check slow disks, in seeds 100,000 to 101,999. These are the longest waits in a seed at the 99th percentile, as shares of their limits:
+
+| layout | who delays the sync | a commit | an answer | escrow | seeds that failed |
+|---|---|--:|--:|--:|--:|
+| separate | each replica | 54% | 45% | 50% | 0 |
+| groups | each replica | 81% | 71% | 85% | 10 |
+| groups | nobody | 64% | 59% | 67% | 0 |
+| groups | the host, by a quarter of a sync | 60% | 50% | 57% | 0 |
+| groups | **the host, by a twelfth** | 61% | 48% | 55% | 0 |
+| separate | the host, by a twelfth | 54% | 45% | 51% | 0 |
+
+So most of the cost was our own, and the delay has moved from consensus to the host's group commit.
+
+**News of a move could take seconds.** Only the first replica of a host to hear of a new cluster file told its peers. Where shards overlap, the followers of its neighbours are on other machines,
+and waited for their turn in the gossip. Now a leader that takes the file from its host tells its own followers. If every replica told all its peers, each pair of servers could exchange the whole file dozens of times.
+
+Two of the new stories could not fail at first, which we learnt by removing what each was meant to guard. One was too short to fill the log. The other, about the time of a sync, is now a test of the host alone.
 
 ## What it missed
 
