@@ -221,8 +221,9 @@ impl World {
                 }
                 for (node, write) in &batch {
                     self.oracle.synced(*node, write);
-                    let run = process.runs.get_mut(node).expect("it has written");
-                    (run.synced, run.hasty_turns) = (write.number, 0);
+                    if let Some(run) = process.runs.get_mut(node) {
+                        (run.synced, run.hasty_turns) = (write.number, 0);
+                    }
                 }
                 if batch.iter().any(|(node, _)| *node != batch[0].0) {
                     self.oracle.paths.hit(Path::SyncWasShared);
