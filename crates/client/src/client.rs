@@ -114,6 +114,11 @@ impl Client {
         self.dialer.cluster()
     }
 
+    /// Takes what is new in another copy of the cluster file, unless it is of another cluster.
+    pub fn learn_cluster(&self, cluster: &Cluster) {
+        self.dialer.learn(cluster);
+    }
+
     /// Asks `node` for its cluster file, and takes what is new. A client does this by itself
     /// only when it loses a connection, which a move elsewhere need not cause.
     pub async fn refresh_cluster(&self, node: Node) {

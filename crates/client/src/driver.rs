@@ -12,6 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use rand::seq::IteratorRandom;
 use tokio::{runtime, sync::watch, task::unconstrained, time::Sleep};
 use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node};
@@ -24,6 +25,9 @@ use crate::{
     router::{Loss, Order},
     shard::{Shard, Standing, Waiter},
 };
+
+/// The least time between two questions to other shards about one that cannot be found.
+const SEARCH_GAP: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 struct Inbox {
@@ -64,6 +68,7 @@ impl Driver {
             pool: Pool::new(dialer, options.write_gap),
             dialer: dialer.clone(),
             cluster,
+            next_search: now,
             timer: Box::pin(tokio::time::sleep(Duration::ZERO)),
         }));
         Self { inbox, standings, orders_max: options.outstanding_max }
@@ -129,6 +134,7 @@ struct Task {
     dialer: Arc<Dialer>,
     /// The cluster file as it was on the last turn.
     cluster: Arc<Cluster>,
+    next_search: Instant,
     timer: Pin<Box<Sleep>>,
 }
 
@@ -149,6 +155,9 @@ impl Future for Task {
         task.to_poll.advance(now);
         while let Some(shard) = task.to_poll.pop_ready() {
             task.to_poll.schedule(shard, task.shards[shard].poll(now, &mut task.pool));
+            if now >= task.next_search && task.shards[shard].is_lost(now, &task.pool) {
+                task.search_for(now, shard);
+            }
         }
         task.pool.write(cx, now);
         if closed && task.shards.iter().all(Shard::is_idle) {
@@ -191,6 +200,17 @@ impl Task {
             if self.cluster.has_moved(node, &before) {
                 self.lose(now, node, Loss::Broken("its seat has moved".into()));
             }
+        }
+    }
+
+    /// Asks a replica of another shard for the cluster file. It is drawn at random, since any of
+    /// them may have moved too.
+    fn search_for(&mut self, now: Instant, lost: usize) {
+        self.next_search = now + SEARCH_GAP;
+        let others = self.cluster.nodes().filter(|node| usize::from(node.shard) != lost);
+        if let Some(Node { shard, seat }) = others.choose(&mut rand::rng()) {
+            self.shards[usize::from(shard)].describe(now, seat);
+            self.to_poll.mark_ready(shard.into());
         }
     }
 

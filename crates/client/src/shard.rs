@@ -180,6 +180,12 @@ impl Shard {
         }
     }
 
+    /// Whether none of its seats has answered for a while. They may all have moved.
+    pub fn is_lost(&self, now: Instant, pool: &Pool) -> bool {
+        self.router.doubted_for(now) >= DESCRIBE_GAP
+            && !(0..self.seats).any(|seat| pool.is_welcomed(self.node(seat)))
+    }
+
     /// Asks the seats for the cluster file in turn, since any one of them may be behind.
     fn ask_around(&mut self, now: Instant, pool: &Pool) {
         let next = self.described_by + 1;
@@ -191,7 +197,8 @@ impl Shard {
         }
     }
 
-    fn describe(&mut self, now: Instant, seat: Seat) {
+    /// Asks one seat for the cluster file.
+    pub fn describe(&mut self, now: Instant, seat: Seat) {
         (self.next_describe, self.described_by) = (now + DESCRIBE_GAP, seat);
         let (request, route) = (Request::Describe, Route::Seat(seat));
         let order = Order { request, route, token: None, deadline: DESCRIBE_GAP };

@@ -90,10 +90,7 @@ fn cluster(shards: &[&[u16]]) -> Cluster {
         machine_versions: Default::default(),
         settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
         machines: vec![Machine { name, host, zone, gateway_port: 0 }],
-        shards: shards
-            .iter()
-            .map(|ports| Shard { seats: ports.iter().map(seat).collect() })
-            .collect(),
+        shards: shards.iter().map(|ports| Shard::new(ports.iter().map(seat).collect())).collect(),
     }
 }
 

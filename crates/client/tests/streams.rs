@@ -52,7 +52,7 @@ impl Servers {
         for shard in 0..SHARDS {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let port = listener.local_addr().unwrap().port();
-            shards.push(Shard { seats: vec![Placement::first("here", port)] });
+            shards.push(Shard::new(vec![Placement::first("here", port)]));
             tokio::spawn(accept(listener, shard, state.clone()));
         }
         let (name, host, zone) = ("here".into(), "127.0.0.1".into(), "a".into());

@@ -209,6 +209,11 @@ impl Consensus {
         self.node.log().last().index
     }
 
+    /// Whether a replica whose snapshot is at `position` could go on from our log.
+    pub fn can_continue(&self, position: Position) -> bool {
+        self.node.log().position(position.index) == Some(position)
+    }
+
     /// The highest index known to be committed. It is handed out once it is synced here too.
     pub fn commit_index(&self) -> u64 {
         self.node.commit()

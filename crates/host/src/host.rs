@@ -80,6 +80,7 @@ impl<A: Archive> Host<A> {
 
     /// Takes a message from a replica on another server.
     pub fn handle_peer(&mut self, from: Node, to: Node, message: Box<PeerMessage>) {
+        let to = self.find(to).unwrap_or(to);
         if self.members.get(&to).is_some_and(|member| !member.is_cut_from(from)) {
             self.deliver(to, Input::Peer(from, message));
         }
@@ -217,9 +218,10 @@ impl<A: Archive> Host<A> {
     }
 
     fn route(&mut self, from: Node, work: &mut replica::Output, out: &mut Output) {
+        let known_as = self.members[&from].name();
         for (to, message) in work.peers.drain(..) {
-            if self.members.contains_key(&to) {
-                self.handle_peer(from, to, Box::new(message));
+            if self.find(to).is_some() {
+                self.handle_peer(known_as, to, Box::new(message));
             } else {
                 out.peers.push(Envelope { from, to, message });
             }
@@ -231,6 +233,12 @@ impl<A: Archive> Host<A> {
             let is_awaited = mem::take(&mut work.snapshot_is_awaited);
             out.snapshots.push(SnapshotOrder { node: from, snapshot, is_awaited });
         }
+    }
+
+    /// The member that other replicas know by this name. A joiner is not yet known by its seat's.
+    fn find(&self, name: Node) -> Option<Node> {
+        let first = if name.is_joiner() { Node { seat: 0, ..name } } else { name };
+        self.members.range(first..=name).find(|(_, it)| it.name() == name).map(|(node, _)| *node)
     }
 
     fn begin_sync(&mut self, now: Instant, out: &mut Output) {
@@ -248,11 +256,11 @@ impl<A: Archive> Host<A> {
     /// Drops a replica, and only then tells its neighbours, since that may end its leader lease.
     fn stop(&mut self, node: Node, stop: Stop, out: &mut Output) {
         let member = self.members.remove(&node).expect("it has just had a turn");
-        let generation = member.generation;
+        let (name, generation) = (member.name(), member.generation);
         contained(|| drop(member)).ok();
         self.ready.retain(|ready| *ready != node);
         self.log.forget(node);
-        self.handle_peer_gone(node, generation);
+        self.handle_peer_gone(name, generation);
         out.stopped.push((node, stop));
     }
 
@@ -265,6 +273,9 @@ impl<A: Archive> Host<A> {
 
     /// A replica knows the others of its shard, and a leader those of every shard.
     fn tell_those_who_know(&mut self, peer: Node, news: impl Fn() -> Input) {
+        if peer.is_joiner() {
+            return;
+        }
         let knows = |(node, member): &(&Node, &Member<A>)| {
             (node.shard == peer.shard || member.replica.is_leader()) && !member.is_cut_from(peer)
         };

@@ -54,7 +54,7 @@ pub struct Output {
 /// A message on its way between two replicas.
 #[derive(Debug)]
 pub struct Envelope {
-    /// The sender.
+    /// The sender. A joiner gives the name of its seat, and the receiver's network knows it for a joiner.
     pub from: Node,
     /// The receiver.
     pub to: Node,

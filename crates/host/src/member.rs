@@ -32,7 +32,7 @@ pub(crate) enum Input {
 
 pub(crate) struct Member<A> {
     pub replica: Box<Replica<A>>,
-    /// The generation in which it holds its seat.
+    /// The generation in which it holds its seat, or will hold it.
     pub generation: u32,
     pub inbox: Vec<Input>,
     /// How many of those are calls.
@@ -51,7 +51,7 @@ pub(crate) struct Member<A> {
 impl<A: Archive> Member<A> {
     pub fn new(replica: Replica<A>) -> Self {
         Self {
-            generation: replica.cluster().generation(replica.node()).expect("it has a seat"),
+            generation: place(&replica, replica.cluster()).expect("it has a place").0,
             inbox: Vec::new(),
             calls: 0,
             is_ready: false,
@@ -62,6 +62,12 @@ impl<A: Archive> Member<A> {
             span: tracing::error_span!("replica", node = %replica.node()),
             replica: Box::new(replica),
         }
+    }
+
+    /// What other replicas call it.
+    pub fn name(&self) -> Node {
+        let node = self.replica.node();
+        if self.replica.is_joiner() { Node::joiner(node.shard) } else { node }
     }
 
     /// Gives the replica the host's cluster file and all its input, and polls it. After an error
@@ -121,12 +127,12 @@ impl<A: Archive> Member<A> {
 
     /// Whether the cluster file has taken the replica's seat or address away since its last turn.
     pub fn check_moved(&mut self) -> bool {
-        let (node, latest) = (self.replica.node(), self.replica.cluster());
+        let latest = self.replica.cluster();
         if Arc::ptr_eq(latest, &self.cluster) {
             return false;
         }
         let before = std::mem::replace(&mut self.cluster, latest.clone());
-        latest.has_moved(node, &before)
+        place(&self.replica, latest) != place(&self.replica, &before)
     }
 
     /// Makes a fault that the replica has granted. Gives the disk's new slowness, if that changes.
@@ -155,6 +161,16 @@ impl Input {
     fn call(&self) -> Option<&Call> {
         if let Self::Call(_, call) = self { Some(call) } else { None }
     }
+}
+
+/// The generation, host and port that `cluster` has for a replica. A joiner keeps all three when it
+/// takes its seat.
+fn place<'a, A: Archive>(
+    replica: &Replica<A>,
+    cluster: &'a Cluster,
+) -> Option<(u32, &'a str, u16)> {
+    let placement = cluster.placement_on(replica.node(), replica.machine())?;
+    Some((placement.generation, &cluster.machine(replica.machine())?.host, placement.port))
 }
 
 /// Runs a replica's code, so that a panic ends that replica and not its neighbours.

@@ -158,7 +158,7 @@ fn cluster(shards: u16, seats: u8) -> Cluster {
         gateway_port: 0,
     };
     let seat = |shard: u16, seat: u8| Placement::first("ours", 1 + 10 * shard + u16::from(seat));
-    let shard = |shard| Shard { seats: (0..seats).map(|it| seat(shard, it)).collect() };
+    let shard = |shard| Shard::new((0..seats).map(|it| seat(shard, it)).collect());
     Cluster {
         id: "hosted".into(),
         revision: 1,

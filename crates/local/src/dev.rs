@@ -317,7 +317,7 @@ fn lay_out(config: &Config, folder: &Folder, saved: Option<Cluster>) -> Result<(
         None => {
             let seat = |machine: &Machine| Placement::first(&machine.name, 0);
             let plan = placement::plan(&machines, config.shards, config.replicas).into_iter();
-            plan.map(|holders| Shard { seats: holders.into_iter().map(seat).collect() }).collect()
+            plan.map(|holders| Shard::new(holders.into_iter().map(seat).collect())).collect()
         }
     };
     let seats = shards.iter_mut().flat_map(|shard| &mut shard.seats);

@@ -9,10 +9,14 @@
 //! is in one. Otherwise the groups overlap, and a machine works with its neighbours on both sides.
 //! Safety comes first: a machine is passed over if the shard is better protected by another.
 
+mod rebalance;
+
 use std::collections::{BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_wire::{Cluster, Machine, Move, Node, Placement, Shard};
+
+pub use self::rebalance::{Step, rebalance};
 
 /// Places `shards` shards of `replicas` seats. Each host's replicas listen from `base_port` up.
 pub fn place(
@@ -22,7 +26,7 @@ pub fn place(
     base_port: u16,
 ) -> Result<Vec<Shard>> {
     ensure!(!machines.is_empty(), "a cluster needs at least one machine");
-    let mut placed = vec![Shard { seats: Vec::new() }; shards.into()];
+    let mut placed = vec![Shard::new(Vec::new()); shards.into()];
     for (shard, holders) in plan(machines, shards, replicas).into_iter().enumerate() {
         for machine in holders {
             let port = free_port(machines, &placed, &machine.host, base_port)?;
@@ -125,7 +129,12 @@ pub fn plan_move(plan: &mut Cluster, node: Node, to: &str) -> Result<Move> {
     let old = plan.placement(node).with_context(|| format!("there is no replica {node}"))?;
     let ports = plan.shards.iter().flat_map(|shard| &shard.seats).map(|seat| seat.port);
     let base_port = ports.min().expect("a cluster has replicas");
-    let port = free_port(&plan.machines, &plan.shards, &machine.host, base_port)?;
+    let begun = plan.joiner_of(node).filter(|joiner| joiner.machine == to);
+    let begun = begun.filter(|_| plan.check_addresses([Node::joiner(node.shard)]).is_ok());
+    let port = match begun {
+        Some(joiner) => joiner.port,
+        None => free_port(&plan.machines, &plan.shards, &machine.host, base_port)?,
+    };
     let order = Move { seat: node.seat, generation: old.generation, machine: to.into(), port };
     plan.shards[usize::from(node.shard)].seats[usize::from(node.seat)] = Placement::first(to, port);
     Ok(order)
@@ -184,7 +193,8 @@ fn holders<'a>(cluster: &'a Cluster, seats: &'a [Placement]) -> impl Iterator<It
 /// The lowest port from `base_port` up that nothing in the cluster uses on `host`.
 fn free_port(machines: &[Machine], shards: &[Shard], host: &str, base_port: u16) -> Result<u16> {
     let there: Vec<_> = machines.iter().filter(|machine| machine.host == host).collect();
-    let seats = shards.iter().flat_map(|shard| &shard.seats);
+    let joiners = shards.iter().filter_map(|shard| Some(&shard.joining.as_ref()?.placement));
+    let seats = shards.iter().flat_map(|shard| &shard.seats).chain(joiners);
     let replicas = seats.filter(|seat| there.iter().any(|machine| machine.name == seat.machine));
     let gateways = there.iter().map(|machine| machine.gateway_port);
     let taken: BTreeSet<_> = replicas.map(|seat| seat.port).chain(gateways).collect();

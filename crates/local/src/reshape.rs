@@ -1,51 +1,68 @@
 //! Moving seats between machines, in a running cluster.
 //!
-//! A moved seat is a replica that has lost its disk: the move fences out its old holder, and the
-//! new one starts empty and catches up before it votes. Each shard decides and commits its own
-//! moves, so nothing here bears on safety. This only chooses where seats go, waits until their new
-//! machine is up, and asks for one seat of a shard at a time.
+//! A move fences out the seat's old holder, and the new one catches up before it votes. If the old
+//! one is alive, the new one copies the shard first, so that this takes only a moment. Each shard
+//! decides and commits its own moves, so nothing here bears on safety. This only chooses where seats
+//! go, waits until their new machine is up, and asks for a few moves at a time.
 //!
 //! The cluster holds all the progress, so the work can be interrupted anywhere and begun again.
 
-use std::{
-    collections::BTreeMap,
-    path::PathBuf,
-    time::{Duration, Instant},
-};
+mod one_move;
+mod schedule;
+
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use tokio::{
     net::TcpStream,
     time::{sleep, timeout},
 };
 use tollgate_client::{Client, Error, Options};
-use tollgate_ledger::ShardId;
-use tollgate_wire::{Cluster, Machine, Move, Node, ReplicaStatus, Reply, Request, Role};
+use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role};
 
-use crate::{Remote, folder::replica_name, placement, survey, write_cluster};
+use self::{one_move::OneMove, schedule::Pending};
+use crate::{
+    Remote,
+    folder::replica_name,
+    placement::{self, Step},
+    survey, write_cluster,
+};
 
 const ASK_MAX: Duration = Duration::from_secs(2);
-const HANDOVER_MAX: Duration = Duration::from_secs(10);
-/// How long a refused move is asked for again. A leader that is new has yet to hear its followers.
-const REFUSAL_MAX: Duration = Duration::from_secs(5);
 const POLL: Duration = Duration::from_millis(100);
+
+/// How seats are moved. Flatten it into a command's arguments.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Pace {
+    /// The most copies that one machine takes part in at a time. Receiving one counts twice
+    #[arg(long, default_value_t = 4, value_name = "N")]
+    pub parallel: usize,
+    /// Do not copy first, and do not wait for replicas that are down. Each shard is then one replica
+    /// short until its new one has caught up
+    #[arg(long)]
+    pub at_once: bool,
+}
 
 /// One operator's changes to a cluster's shape.
 pub struct Reshaper {
     cluster: Cluster,
     client: Client,
-    options: Options,
     /// The operator's copy of the cluster file, which is kept up to date.
     file: Option<PathBuf>,
+    pace: Pace,
     say: fn(String),
 }
 
 impl Reshaper {
     /// Gathers all that any replica knows of the cluster file. Progress is told to `say`.
-    pub async fn connect(remote: &Remote, say: fn(String)) -> Result<Self> {
+    pub async fn connect(remote: &Remote, pace: Pace, say: fn(String)) -> Result<Self> {
         let options = Options { deadline: ASK_MAX, ..remote.options()? };
-        let client = remote.connect_with(options.clone()).await?;
+        let client = remote.connect_with(options).await?;
         let cluster = Cluster::clone(&client.cluster());
         ensure!(!cluster.dev, "a dev cluster has one machine; try `tollgate fault wipe-follower`");
         // A token that is refused would otherwise look like replicas that are down.
@@ -54,7 +71,7 @@ impl Reshaper {
             let errors = statuses.into_iter().filter_map(|(_, status)| status.err());
             return Err(most_telling(errors)).context("no replica answers");
         }
-        let mut this = Self { cluster, client, options, file: remote.cluster.clone(), say };
+        let mut this = Self { cluster, client, file: remote.cluster.clone(), pace, say };
         this.refresh().await?;
         Ok(this)
     }
@@ -72,10 +89,10 @@ impl Reshaper {
         })
     }
 
-    /// Adds a machine, with no seats yet.
-    pub async fn add_machine(&mut self, machine: Machine) -> Result<()> {
+    /// Adds machines, with no seats yet.
+    pub async fn add_machines(&mut self, machines: &[Machine]) -> Result<()> {
         let mut next = self.cluster.clone();
-        next.add_machine(machine);
+        machines.iter().for_each(|machine| next.add_machine(machine.clone()));
         self.publish(next).await
     }
 
@@ -91,29 +108,43 @@ impl Reshaper {
         self.publish(next).await
     }
 
+    /// Spreads the seats and leaders over all machines but those that are `leaving`, and waits until
+    /// every replica that has moved has caught up.
+    pub async fn rebalance(&mut self, leaving: &[String]) -> Result<()> {
+        let mut machines = self.cluster.machines.clone();
+        machines.retain(|machine| !leaving.contains(&machine.name));
+        ensure!(!machines.is_empty(), "a cluster needs at least one machine");
+        self.take_steps(placement::rebalance(&self.cluster, &machines)).await?;
+        self.finish_moves().await
+    }
+
     /// Moves `nodes` to machine `to`, or each to where it fits best, and waits until they have
     /// caught up.
     pub async fn move_seats(&mut self, mut nodes: Vec<Node>, to: Option<&str>) -> Result<()> {
         if let Some(node) = nodes.iter().find(|&&node| self.cluster.placement(node).is_none()) {
             bail!("there is no replica {node}");
         }
-        while !nodes.is_empty() {
-            let round: BTreeMap<ShardId, Node> = nodes.iter().map(|&n| (n.shard, n)).collect();
-            nodes.retain(|node| round[&node.shard] != *node);
-            let round: Vec<_> = round.into_values().collect();
-            let before = self.cluster.clone();
-            self.move_round(&round, to).await?;
-            (self.say)("Waiting for them to catch up ...".into());
-            try_join_all(round.iter().map(|&node| self.caught_up(node))).await?;
-            round.into_iter().for_each(|node| self.release_folder(node, &before));
+        nodes.sort_unstable();
+        nodes.dedup();
+        let up = if to.is_none() { self.machines_up().await } else { Vec::new() };
+        let (mut plan, mut steps) = (self.cluster.clone(), Vec::new());
+        for node in nodes {
+            let begun = up.iter().find(|machine| {
+                self.cluster.joiner_of(node).is_some_and(|joiner| joiner.machine == machine.name)
+            });
+            let best = || begun.or_else(|| placement::best_other_machine(&plan, node, &up));
+            let to =
+                to.or_else(|| Some(&best()?.name)).context("no other machine is up")?.to_owned();
+            placement::plan_move(&mut plan, node, &to)?;
+            steps.push(Step { node, to });
         }
-        Ok(())
+        self.take_steps(steps).await
     }
 
     /// Waits for the replicas that an interrupted command may have left to catch up: those that
     /// have been moved, are on a machine that is up, and do not serve.
     pub async fn finish_moves(&mut self) -> Result<()> {
-        for machine in self.destinations(None).await? {
+        for machine in self.machines_up().await {
             let mut nodes = placement::nodes_on(&self.cluster, &machine.name);
             nodes.retain(|&node| self.cluster.generation(node) > Some(0));
             let statuses = survey::statuses(&self.client, nodes.clone()).await;
@@ -131,129 +162,103 @@ impl Reshaper {
         Ok(())
     }
 
-    /// Says that the folder which `node` had `before` is no longer needed. Its replacement must have
-    /// been seen to catch up.
-    fn release_folder(&self, node: Node, before: &Cluster) {
-        if self.cluster.generation(node) > before.generation(node) {
-            let folder = replica_name(before, node);
-            let machine = &before.machine_of(node).expect("it was checked").name;
-            (self.say)(format!(
-                "Replica {node} serves, so its folder {folder} on {machine} can be deleted."
-            ));
+    /// Takes each shard's steps in order, and those of several shards at a time.
+    async fn take_steps(&mut self, steps: Vec<Step>) -> Result<()> {
+        let mut waiting = try_join_all(steps.into_iter().map(|step| self.prepare(step))).await?;
+        // A shard's other moves would wait for a replica that is down, so that one goes first.
+        waiting.sort_by_key(|pending| !pending.is_urgent);
+        let (total, mut done) = (waiting.len(), 0);
+        if total > 0 {
+            (self.say)(format!("Seats to move: {total}."));
         }
-    }
-
-    async fn move_round(&mut self, round: &[Node], to: Option<&str>) -> Result<()> {
-        let has_arrived = |node| {
-            to.is_some_and(|to| self.cluster.is_on(node, to))
-                && self.cluster.check_addresses([node]).is_ok()
-        };
-        let movers: Vec<_> = round.iter().copied().filter(|&node| !has_arrived(node)).collect();
-        if movers.is_empty() {
-            return Ok(());
-        }
-        let destinations = self.destinations(to).await?;
-        try_join_all(movers.iter().map(|&node| self.check_spare(node))).await?;
-
-        let (mut plan, mut orders) = (self.cluster.clone(), Vec::new());
-        for &node in &movers {
-            let best = || Some(&*placement::best_other_machine(&plan, node, &destinations)?.name);
-            let to = to.or_else(best).context("no other machine is up")?;
-            orders.push((node, placement::plan_move(&mut plan, node, to)?));
-        }
-        let results = join_all(orders.into_iter().map(|(node, it)| self.order(node, it))).await;
-        let before = self.cluster.clone();
-        self.refresh().await?;
-        results.into_iter().collect::<Result<()>>()?;
-        // A leader may have stopped just after it answered, and its successor not yet know.
-        let is_unheard = |now: &Cluster, node| now.generation(node) == before.generation(node);
-        while movers.iter().any(|&node| is_unheard(&self.cluster, node)) {
-            sleep(POLL).await;
-            self.refresh().await?;
-        }
-        Ok(())
-    }
-
-    /// Has the shard of `node` commit a move.
-    async fn order(&self, node: Node, order: Move) -> Result<()> {
-        self.relieve(node).await;
-        let start = Instant::now();
-        while let Err(error) = self.client.ask(node.shard, Request::Move(order.clone())).await {
-            if start.elapsed() > REFUSAL_MAX {
-                return Err(error).with_context(|| format!("cannot move replica {node}"));
+        let (mut running, mut orders) = (Vec::new(), Vec::new());
+        let mut moves = FuturesUnordered::new();
+        while done < total {
+            while let Some(next) =
+                schedule::next(&self.cluster, &waiting, &running, self.pace.parallel)
+            {
+                let step = waiting.remove(next).step;
+                let order = self.order(&step, &orders)?;
+                orders.extend(order.clone().map(|order| (step.node, order)));
+                moves.push(self.take_step(step.clone(), order));
+                running.push(step);
             }
-            sleep(POLL).await;
-        }
-        let from = &self.cluster.placement(node).expect("the caller has checked").machine;
-        (self.say)(format!("Replica {node} moves from {from} to {}.", order.machine));
-        Ok(())
-    }
-
-    /// Machine `to`, once it is up; or else all that are up now.
-    async fn destinations(&self, to: Option<&str>) -> Result<Vec<Machine>> {
-        let Some(to) = to else {
-            let if_up = async |machine: &Machine| is_up(machine).await.then(|| machine.clone());
-            let machines = join_all(self.cluster.machines.iter().map(if_up)).await;
-            return Ok(machines.into_iter().flatten().collect());
-        };
-        let machine @ Machine { host, gateway_port, .. } = self.machine(to)?;
-        let mut news = Some(format!("Waiting for {to} to answer on {host}:{gateway_port} ..."));
-        while !is_up(machine).await {
-            news.take().into_iter().for_each(self.say);
-            sleep(POLL).await;
-        }
-        Ok(vec![machine.clone()])
-    }
-
-    /// If `node` leads, has it hand over, so that being fenced out reverts nothing. Leadership
-    /// takes some seconds to come back to a seat, which is ample time to move it.
-    async fn relieve(&self, node: Node) {
-        let leads = async || {
-            let reply = self.client.ask(node.shard, Request::Ping).await;
-            matches!(reply, Ok(Reply::Leadership(now)) if now.leader == Some(node.seat))
-        };
-        let start = Instant::now();
-        while leads().await && start.elapsed() < HANDOVER_MAX {
-            // It is asked again if this fails, and moved all the same if that keeps failing.
-            let _ = self.client.ask_node(node, Request::HandOver(None)).await;
-            sleep(POLL).await;
-        }
-    }
-
-    /// Fails unless the rest of `node`'s shard is a majority that is up and has its data. Its
-    /// leader checks that too, but by then other shards may have moved their seats.
-    async fn check_spare(&self, node: Node) -> Result<()> {
-        let seats = usize::from(self.cluster.seat_count());
-        ensure!(seats > 1, "a shard's only replica cannot move; use `backup` and `restore`");
-        let serves = |other: &&ReplicaStatus| other.node != node && other.role != Role::Rejoining;
-        let others = self.statuses(node.shard).await.iter().filter(serves).count();
-        ensure!(
-            others > seats / 2,
-            "without {node} its shard has only {others} of {seats} replicas serving; bring more back first"
-        );
-        Ok(())
-    }
-
-    /// Waits until `node` has rejoined, and has applied all that its leader had a moment before.
-    async fn caught_up(&self, node: Node) -> Result<()> {
-        let mut goal = None;
-        loop {
-            let clash = "somebody else has moved a replica to the same port; run this again";
-            self.client.cluster().check_addresses([node]).ok().context(clash)?;
-            let statuses = self.statuses(node.shard).await;
-            let own =
-                statuses.iter().find(|each| each.node == node && each.role != Role::Rejoining);
-            if own.zip(goal).is_some_and(|(own, goal)| own.applied_index >= goal) {
-                return Ok(());
+            let ended = timeout(POLL, moves.next()).await;
+            let latest = self.cluster.merged(&self.client.cluster());
+            if latest != self.cluster {
+                self.adopt(latest)?;
             }
-            goal = survey::leader_among(statuses).map(|leader| leader.applied_index);
-            sleep(POLL).await;
+            if let Ok(Some(result)) = ended {
+                let (node, news) = result?;
+                running.retain(|step| step.node != node);
+                orders.retain(|(moving, _)| *moving != node);
+                done += 1;
+                (self.say)(format!("[{done}/{total}] {news}"));
+            }
         }
+        Ok(())
+    }
+
+    /// Fails if the step is sure to be refused, so that a command fails before it has moved anything.
+    async fn prepare(&self, step: Step) -> Result<Pending> {
+        let one = self.one_move(step.node);
+        if self.has_arrived(&step) {
+            return Ok(Pending { step, is_urgent: true });
+        }
+        one.check_spare().await?;
+        Ok(Pending { is_urgent: self.pace.at_once || !one.is_sound().await, step })
+    }
+
+    fn has_arrived(&self, Step { node, to }: &Step) -> bool {
+        self.cluster.is_on(*node, to) && self.cluster.check_addresses([*node]).is_ok()
+    }
+
+    /// The order for a step, with a port that none of the `others` has. None if the seat is there.
+    fn order(&self, step: &Step, others: &[(Node, Move)]) -> Result<Option<Move>> {
+        if self.has_arrived(step) {
+            return Ok(None);
+        }
+        let mut plan = self.cluster.clone();
+        for (node, order) in others {
+            plan.begin_joining(*node, &order.machine, order.port);
+        }
+        placement::plan_move(&mut plan, step.node, &step.to).map(Some)
+    }
+
+    /// Gives the seat, and what to tell the operator.
+    fn take_step(
+        &self,
+        Step { node, to }: Step,
+        order: Option<Move>,
+    ) -> impl Future<Output = Result<(Node, String)>> + use<> {
+        let (one, at_once) = (self.one_move(node), self.pace.at_once);
+        let from = self.cluster.machine_of(node).expect("it was checked").name.clone();
+        let folder = replica_name(&self.cluster, node);
+        async move {
+            let Some(order) = order else {
+                one.call_off().await?;
+                one.catch_up().await?;
+                return Ok((node, format!("Replica {node} serves on {to}.")));
+            };
+            one.carry_out(order, at_once).await?;
+            let news =
+                format!("Replica {node} serves on {to}, so {folder} on {from} can be deleted.");
+            Ok((node, news))
+        }
+    }
+
+    fn one_move(&self, node: Node) -> OneMove {
+        OneMove { client: self.client.clone(), node, say: self.say }
+    }
+
+    async fn machines_up(&self) -> Vec<Machine> {
+        let if_up = async |machine: &Machine| is_up(machine).await.then(|| machine.clone());
+        join_all(self.cluster.machines.iter().map(if_up)).await.into_iter().flatten().collect()
     }
 
     /// Takes all that any replica knows, and passes it on to those that are behind.
     async fn refresh(&mut self) -> Result<()> {
-        let copies = self.described().await;
+        let copies = survey::cluster_files(&self.client).await;
         let merged =
             copies.iter().chain([&self.cluster]).cloned().reduce(|all, it| all.merged(&it));
         let merged = merged.expect("ours is one");
@@ -277,24 +282,22 @@ impl Reshaper {
 
     fn adopt(&mut self, cluster: Cluster) -> Result<()> {
         self.file.iter().try_for_each(|file| write_cluster(file, &cluster))?;
-        if cluster != self.cluster {
-            self.client = Client::new(cluster.clone(), self.options.clone())?;
-            self.cluster = cluster;
-        }
+        self.client.learn_cluster(&cluster);
+        self.cluster = cluster;
         Ok(())
-    }
-
-    async fn described(&self) -> Vec<Cluster> {
-        survey::cluster_files(&self.client).await
     }
 
     async fn ask_all(&self, request: Request) -> Vec<Result<Reply, Error>> {
         join_all(self.cluster.nodes().map(|node| self.client.ask_node(node, request.clone()))).await
     }
+}
 
-    async fn statuses(&self, shard: ShardId) -> Vec<ReplicaStatus> {
-        let nodes = self.cluster.nodes().filter(|node| node.shard == shard);
-        survey::statuses(&self.client, nodes).await
+async fn wait_until_up(machine: &Machine, say: fn(String)) {
+    let mut news =
+        Some(format!("Waiting for {} to answer on {} ...", machine.name, machine.gateway()));
+    while !is_up(machine).await {
+        news.take().into_iter().for_each(say);
+        sleep(POLL).await;
     }
 }
 

@@ -23,6 +23,7 @@ use tollgate_wire::{BadCluster, Cluster, Node, Reply, Request, ServerId, tls::Se
 use crate::{
     Folder, Layout, Process,
     folder::once_released,
+    leftovers,
     ports::{listen_ip, try_bind},
     process::Recipe,
     spawner::Spawner,
@@ -139,13 +140,18 @@ impl Supervisor {
         &self.servers
     }
 
-    /// The replicas that belong here.
+    /// The replicas that belong here, joiners included.
     pub fn nodes(&self) -> Vec<Node> {
-        self.due_servers().iter().flat_map(|server| server.nodes(&self.cluster)).collect()
+        let view = self.view();
+        self.due_servers().iter().flat_map(|server| server.nodes(&view)).collect()
+    }
+
+    fn view(&self) -> Cluster {
+        self.cluster.seen_from(&self.launch.machine)
     }
 
     fn due_servers(&self) -> Vec<ServerId> {
-        self.layout().servers(&self.cluster, &self.launch.machine)
+        self.layout().servers(&self.view(), &self.launch.machine)
     }
 
     /// Its gateway, once that has been started.
@@ -156,8 +162,8 @@ impl Supervisor {
     /// Fails if another program has one of this machine's ports.
     pub fn check_ports(&self) -> Result<()> {
         let machine = self.cluster.machine(&self.launch.machine).expect("it was checked");
-        let nodes = self.nodes();
-        let ports = nodes.iter().filter_map(|&node| Some(self.cluster.placement(node)?.port));
+        let (nodes, view) = (self.nodes(), self.view());
+        let ports = nodes.iter().filter_map(|&node| Some(view.placement(node)?.port));
         for port in ports.chain([machine.gateway_port]) {
             once_released(|| try_bind((listen_ip(machine), port).into())).with_context(|| {
                 format!("cannot listen on port {port}; stop whatever has it, or choose another")
@@ -218,6 +224,7 @@ impl Supervisor {
     }
 
     fn adopt_server(&self, server: &ServerId) -> Process {
+        let view = self.view();
         let (name, mut arguments) = match server {
             ServerId::Machine(machine) => (
                 if self.cluster.dev { format!("server-{machine}") } else { "server".into() },
@@ -225,11 +232,13 @@ impl Supervisor {
             ),
             ServerId::Replica(node) => {
                 let (shard, seat) = (node.shard.to_string(), node.seat.to_string());
-                let arguments = ["replica", "--shard", &shard, "--seat", &seat];
+                let machine = &view.placement(*node).expect("it has a seat").machine;
+                let arguments =
+                    ["replica", "--shard", &shard, "--seat", &seat, "--machine", machine];
                 (format!("replica-{node}"), arguments.map(OsString::from).to_vec())
             }
         };
-        arguments.extend(["--dir".into(), self.folder().server(&self.cluster, server).into()]);
+        arguments.extend(["--dir".into(), self.folder().server(&view, server).into()]);
         self.adopt(name, arguments)
     }
 
@@ -258,9 +267,19 @@ impl Supervisor {
     /// Follows the cluster's changes. It returns once this machine has been taken out of it, and
     /// fails if the machine has been started at another address.
     pub async fn follow(&mut self) -> Result<()> {
+        let (data, client) =
+            (self.folder().data(self.layout()), self.launch.client(&self.cluster)?);
+        tokio::select! {
+            followed = self.follow_revisions(&client) => followed,
+            () = leftovers::sweep(data, client.clone()) => unreachable!("it sweeps for ever"),
+        }
+    }
+
+    async fn follow_revisions(&mut self, client: &Client) -> Result<()> {
         let name = self.launch.machine.clone();
         while let Some(machine) = self.cluster.machine(&name) {
-            let revised = self.next_revision(&self.launch.client(&self.cluster)?).await;
+            let revised = self.next_revision(client).await;
+            client.learn_cluster(&revised);
             if let Some(elsewhere) = revised.machine(&name).filter(|it| it.host != machine.host) {
                 bail!(
                     "machine {name} has since been started at {}, so this is an old copy of it; \
@@ -308,17 +327,24 @@ impl Supervisor {
     async fn revise(&mut self, revised: Cluster) -> Result<()> {
         write_cluster(&self.folder().cluster_file(), &revised)?;
         tracing::info!("the cluster file is now at revision {}", revised.revision);
-        let mut moved = self.nodes();
-        moved.retain(|&node| revised.has_moved(node, &self.cluster));
+        let (mut moved, before, after) =
+            (self.nodes(), self.view(), revised.seen_from(&self.launch.machine));
+        moved.retain(|&node| after.has_moved(node, &before));
         let own_servers = moved.iter().map(|&node| ServerId::Replica(node));
         let ended: Vec<_> = own_servers.filter_map(|it| self.servers.remove(&it)).collect();
         join_all(ended.iter().map(Process::terminate)).await;
         for node in moved {
-            if revised.generation(node) == self.cluster.generation(node) {
+            let data = self.folder().replica(&before, self.layout(), node);
+            if !self.cluster.is_on(node, &self.launch.machine) {
+                tracing::info!(
+                    "replica {node} will not move here after all, and needs no {}",
+                    data.display()
+                );
+                continue;
+            } else if after.generation(node) == before.generation(node) {
                 tracing::info!("replica {node} restarts on another port, with the same folder");
                 continue;
             }
-            let data = self.folder().replica(&self.cluster, self.layout(), node);
             tracing::info!(
                 "replica {node} has moved; keep {} until `tollgate status` shows that it serves",
                 data.display(),

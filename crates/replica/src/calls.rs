@@ -59,6 +59,7 @@ impl<A: Archive> Replica<A> {
             Request::Ping
                 | Request::Status
                 | Request::Describe
+                | Request::Serves(_)
                 | Request::Reconfigure(_)
                 | Request::TrustDisk
                 | Request::Fault(_)
@@ -90,14 +91,23 @@ impl<A: Archive> Replica<A> {
             }
             Request::Move(order) => {
                 let secret = self.books().secret().expect("a leader has one");
-                match moves::plan(&order, (self.cluster(), self.node), &self.consensus, secret)? {
-                    None => Reply::Done,
-                    Some(next) => {
-                        let leader = self.leader.as_mut().expect("followers were turned away");
-                        return leader.propose_move(caller, &next).map(|()| None);
-                    }
-                }
+                let next =
+                    moves::plan(&order, (self.cluster(), self.node), &self.consensus, secret)?;
+                return self.propose_move(caller, next);
             }
+            Request::CopyAndMove(order) => {
+                let next = moves::plan_copy(&order, (self.cluster(), self.node), &self.consensus)?;
+                return self.propose_move(caller, next);
+            }
+            Request::Serves(generation)
+                if self.is_rejoining()
+                    || self.cluster().generation(self.node) != Some(generation) =>
+            {
+                return Err(Refusal::Invalid(format!(
+                    "generation {generation} does not serve here"
+                )));
+            }
+            Request::Serves(_) => Reply::Done,
             Request::TrustDisk => {
                 tracing::warn!("an operator vouches for this disk");
                 self.consensus.trust_disk();
@@ -124,6 +134,17 @@ impl<A: Archive> Replica<A> {
                 return leader.serve(&mut self.state.at(now), caller, request).map(|()| None);
             }
         }))
+    }
+
+    /// Proposes the cluster file `next`, or answers at once if there is nothing to change.
+    fn propose_move(
+        &mut self,
+        caller: Caller,
+        next: Option<Cluster>,
+    ) -> Result<Option<Reply>, Refusal> {
+        let Some(next) = next else { return Ok(Some(Reply::Done)) };
+        let leader = self.leader.as_mut().expect("followers were turned away");
+        leader.propose_move(Some(caller), &next).map(|()| None)
     }
 
     fn inject(&mut self, now: Instant, fault: Fault) {

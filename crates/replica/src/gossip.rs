@@ -3,6 +3,7 @@
 //! Replicas tell each other a digest of their copies, and exchange and merge those that differ.
 
 use std::{
+    collections::BTreeMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -54,6 +55,15 @@ impl Gossip {
         is_another
     }
 
+    /// Answers a peer's digest. A file is large, so only the one with the later epoch sends its own.
+    pub fn compare(&self, with: Node, (digest, epoch): (u64, u64), out: &mut Output) {
+        if epoch > self.cluster.epoch() {
+            self.tell(with, out);
+        } else {
+            self.offer(with, digest, out);
+        }
+    }
+
     /// Sends our copy to a peer whose own has this digest, unless they are the same.
     pub fn offer(&self, to: Node, theirs: u64, out: &mut Output) {
         if theirs != self.digest {
@@ -61,8 +71,8 @@ impl Gossip {
         }
     }
 
-    /// Tells our digest to the seats of this shard and to the `neighbours` on others: to all of
-    /// them when it is new, and otherwise now and then to one of each.
+    /// Tells our digest to the seats of this shard and to the `neighbours` on others: when it is
+    /// new to all those seats and to one neighbour on each machine, and otherwise now and then to one of each.
     ///
     /// A replica that consensus knows to be `replaced` keeps asking all, because it holds on to its
     /// clients until it has the file. There is no timer: one that anyone talks to is polled enough.
@@ -79,10 +89,20 @@ impl Gossip {
         }
         let everyone = self.told_at.replace(now).is_none() || replaced;
         self.turns += 1;
-        for group in [self.own_shard().collect(), neighbours()] {
+        let neighbours =
+            if everyone { self.one_on_each_machine(neighbours()) } else { neighbours() };
+        for group in [self.own_shard().collect(), neighbours] {
             let chosen = |place: &usize| everyone || *place == self.turns % group.len();
             (0..group.len()).filter(chosen).for_each(|place| self.tell(group[place], out));
         }
+    }
+
+    /// The replicas of a shared server have one file between them. Where they do not, each shard
+    /// chooses another of them, and those that it tells pass the news on.
+    fn one_on_each_machine(&self, mut nodes: Vec<Node>) -> Vec<Node> {
+        nodes.sort_by_key(|node| node.shard.wrapping_sub(self.node.shard));
+        let on_machine = |node| Some((&self.cluster.placement(node)?.machine, node));
+        BTreeMap::from_iter(nodes.into_iter().filter_map(on_machine)).into_values().collect()
     }
 
     /// Asks one seat of every other shard in turn, for a replica that knows it has missed a move.
@@ -109,6 +129,7 @@ impl Gossip {
     }
 
     pub fn tell(&self, to: Node, out: &mut Output) {
-        out.peers.push((to, Body::ClusterDigest(self.digest).into()));
+        let (digest, epoch) = (self.digest, self.cluster.epoch());
+        out.peers.push((to, Body::ClusterDigest { digest, epoch }.into()));
     }
 }

@@ -13,6 +13,7 @@ mod checkpoints;
 mod fair_queue;
 mod fetch;
 mod gossip;
+mod joiner;
 mod leader;
 mod loans;
 mod message;

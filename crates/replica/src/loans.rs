@@ -2,6 +2,9 @@
 //!
 //! Pieces are large and several are in flight, so that a long path is used well. Each is made a
 //! slice in each step, so that the donor's part in its shard's rounds never waits for it.
+//!
+//! A joiner's shard is whole, so its loan is not urgent. It is paced, and its pieces are small enough
+//! not to delay the other traffic on their connection.
 
 use std::{
     collections::BTreeMap,
@@ -23,6 +26,7 @@ pub(crate) const PIECE_BYTES: usize = 256 << 10;
 const PIECE_BYTES_MIN: usize = 256;
 const EVENT_BYTES: usize = 32;
 const SLICES_PER_PIECE: usize = 16;
+const PACED_PIECE_BYTES: usize = 32 << 10;
 /// The most pieces that are sent and not yet taken. About 3 MB, which a connection's queue holds.
 const WINDOW_PIECES: u32 = 8;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
@@ -41,6 +45,9 @@ struct Loan {
     sent: u32,
     taken: u32,
     heard_at: Instant,
+    /// If it is paced, the time that a slice takes up. And when the next may be made.
+    slice_time: Option<Duration>,
+    slice_at: Instant,
     draft: Option<Draft>,
 }
 
@@ -50,12 +57,21 @@ struct Draft {
     /// The number of the event or the page that comes next.
     next: u64,
     slices: usize,
+    slices_max: usize,
 }
 
 impl Loans {
     pub fn new(piece_bytes: usize) -> Self {
         let slice_bytes = piece_bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES) / SLICES_PER_PIECE;
         Self { slice_bytes, by_asker: BTreeMap::new() }
+    }
+
+    /// Holds the stream of `asker` to so many MiB a second.
+    pub fn pace(&mut self, asker: Seat, mib_per_s: u32) {
+        let bytes_per_s = f64::from(mib_per_s.max(1)) * f64::from(1 << 20);
+        if let Some(loan) = self.by_asker.get_mut(&asker) {
+            loan.slice_time = Some(Duration::from_secs_f64(self.slice_bytes as f64 / bytes_per_s));
+        }
     }
 
     /// Opens a stream from `books`, or gives a refusal if they are not to be lent.
@@ -77,9 +93,22 @@ impl Loans {
         };
         let lent =
             earlier.filter(is_begun).unwrap_or_else(|| Snapshot { position, books: books.clone() });
-        let loan = Loan { lent, rest: Some(ask), sent: 0, taken: 0, heard_at: now, draft: None };
+        let loan = Loan {
+            lent,
+            rest: Some(ask),
+            sent: 0,
+            taken: 0,
+            heard_at: now,
+            slice_time: None,
+            slice_at: now,
+            draft: None,
+        };
         self.by_asker.insert(asker, loan);
         None
+    }
+
+    pub fn end(&mut self, asker: Seat) {
+        self.by_asker.remove(&asker);
     }
 
     pub fn handle_taken(&mut self, now: Instant, asker: Seat, stream: u32, count: u32) {
@@ -100,7 +129,11 @@ impl Loans {
     ) {
         let Some(books) = books else { return self.by_asker.clear() };
         self.by_asker.retain(|_, loan| now < loan.heard_at + LOAN_LIFE);
-        for (&asker, loan) in self.by_asker.iter_mut().filter(|(_, loan)| loan.has_room()) {
+        let is_due = |loan: &Loan| loan.has_room() && loan.slice_at <= now;
+        for (&asker, loan) in self.by_asker.iter_mut().filter(|(_, loan)| is_due(loan)) {
+            // Timers are late by up to a millisecond, which the next slice may make up for.
+            let slice_time = loan.slice_time.unwrap_or_default();
+            loan.slice_at = (loan.slice_at + slice_time).max(now);
             if let Some(piece) = loan.advance(books, archive, self.slice_bytes) {
                 send(asker, CatchUp::Piece(piece));
             }
@@ -108,7 +141,7 @@ impl Loans {
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        self.by_asker.values().find(|loan| loan.has_room()).map(|loan| loan.heard_at)
+        self.by_asker.values().filter(|loan| loan.has_room()).map(|loan| loan.slice_at).min()
     }
 }
 
@@ -132,7 +165,9 @@ impl Loan {
             if far || rest.last_event < books.horizon().forgotten() {
                 self.lent = Snapshot { position, books: books.clone() };
             }
-            Draft::new(&self.lent, archive, rest, self.sent)
+            let bytes_max = self.slice_time.map_or(PIECE_BYTES, |_| PACED_PIECE_BYTES);
+            let slices_max = SLICES_PER_PIECE.min(bytes_max / slice_bytes);
+            Draft { slices_max, ..Draft::new(&self.lent, archive, rest, self.sent) }
         });
         if draft.grow(&self.lent.books, archive, slice_bytes) {
             return None;
@@ -166,7 +201,7 @@ impl Draft {
             (Content::Pages { position: lent.position, first, pages: Vec::new() }, first.into())
         };
         let piece = Piece { stream: rest.stream, number, seam, last_event, content };
-        Self { piece, next, slices: 0 }
+        Self { piece, next, slices: 0, slices_max: SLICES_PER_PIECE }
     }
 
     /// Adds a slice. Says whether there is room for another, and anything to put in it.
@@ -196,7 +231,7 @@ impl Draft {
             }
             Content::Nothing => false,
         };
-        has_more && self.slices < SLICES_PER_PIECE
+        has_more && self.slices < self.slices_max
     }
 }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_wire::Cluster;
 
-use crate::{fetch::CatchUp, leader::LinkMessage, routing::RoutingMessage};
+use crate::{fetch::CatchUp, joiner::CopyReport, leader::LinkMessage, routing::RoutingMessage};
 
 /// A message from one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,8 +28,12 @@ pub(crate) enum Body {
     Summons,
     /// The answer: it had committed this.
     Testimony(Position),
-    /// The digest of the sender's cluster file.
-    ClusterDigest(u64),
+    /// From a joiner to the seats of its shard.
+    Copy(CopyReport),
+    /// The leader's answer, if the copy from this position is too old.
+    CopyAgain(Position),
+    /// The digest and the epoch of the sender's cluster file.
+    ClusterDigest { digest: u64, epoch: u64 },
     /// The sender's cluster file, which differs from the receiver's.
     Cluster(Box<Cluster>),
 }

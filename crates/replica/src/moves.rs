@@ -3,9 +3,75 @@
 //! A move is an entry in the log of the seat's own shard, and nothing else raises a generation. So
 //! however many operators ask at once, each generation is given once, and each move is judged with
 //! all earlier ones known. The leader has only one uncommitted at a time.
+//!
+//! A move can be prepared by a joiner, which copies the shard first. Naming the joiner is an entry
+//! too, but it changes no seat. The move that follows is the same as any other.
 
-use tollgate_consensus::Consensus;
+use tollgate_consensus::{Consensus, Position};
 use tollgate_wire::{Cluster, Move, Node, Refusal};
+
+use crate::joiner::CopyReport;
+
+/// A copy that is not recent will do if it lacks no more entries than this.
+const BEHIND_ENTRIES_MAX: u64 = 500;
+
+/// What a leader makes of a joiner's report.
+pub(crate) enum Verdict {
+    Wait,
+    /// The copy from this position would take too long to catch up.
+    TooOld(Position),
+    /// The cluster file after the move.
+    Move(Box<Cluster>),
+}
+
+/// Decides whether the joiner may take its seat now, so that the shard is only briefly one replica
+/// short, and never two.
+pub(crate) fn judge_copy(
+    report: &CopyReport,
+    (cluster, own): (&Cluster, Node),
+    consensus: &Consensus,
+    secret: &[u8; 32],
+) -> Verdict {
+    let joining = cluster.joining(own.shard).filter(|(_, it)| **it == report.placement);
+    let (Some((node, placement)), Some(copy)) = (joining, report.saved) else {
+        return Verdict::Wait;
+    };
+    let mut others = (0..cluster.seat_count()).filter(|&it| it != node.seat && it != own.seat);
+    if node == own || !others.all(|seat| consensus.is_caught_up(seat)) {
+        return Verdict::Wait;
+    }
+    let is_near = consensus.commit_index().saturating_sub(copy.index) <= BEHIND_ENTRIES_MAX;
+    if !(consensus.can_continue(copy) && (report.is_recent || is_near)) {
+        return Verdict::TooOld(copy);
+    }
+    let (machine, port) = (placement.machine.clone(), placement.port);
+    let order = Move { seat: node.seat, generation: placement.generation - 1, machine, port };
+    match plan(&order, (cluster, own), consensus, secret) {
+        Ok(Some(next)) => Verdict::Move(Box::new(next)),
+        Ok(None) | Err(_) => Verdict::Wait,
+    }
+}
+
+/// The cluster file with the joiner that the leader `own` has been asked for, or none if there is
+/// nothing to change.
+pub(crate) fn plan_copy(
+    order: &Move,
+    (cluster, own): (&Cluster, Node),
+    consensus: &Consensus,
+) -> Result<Option<Cluster>, Refusal> {
+    let Some(node) = seat_to_move(order, (cluster, own), consensus)? else { return Ok(None) };
+    if cluster.seat_count() == 1 {
+        return Err(Refusal::Invalid("a shard's only replica cannot move".into()));
+    }
+    let mut next = cluster.clone();
+    if !cluster.is_on(node, &order.machine) {
+        next.begin_joining(node, &order.machine, order.port);
+        next.check_addresses([Node::joiner(own.shard)]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
+    } else if cluster.joiner_of(node).is_some() {
+        next.end_joining(own.shard);
+    }
+    Ok(Some(next).filter(|next| next != cluster))
+}
 
 /// The cluster file after the move that the leader `own` has been asked for, or none if that move
 /// has been made already.
@@ -15,6 +81,29 @@ pub(crate) fn plan(
     consensus: &Consensus,
     secret: &[u8; 32],
 ) -> Result<Option<Cluster>, Refusal> {
+    let Some(node) = seat_to_move(order, (cluster, own), consensus)? else { return Ok(None) };
+    let refuse = |why: String| Err(Refusal::Invalid(why));
+    // The newcomer starts without a log, so the others must be able to commit, and to fill it, by themselves.
+    let seats = cluster.seat_count();
+    let is_serving = |&seat: &_| seat == own.seat || consensus.is_caught_up(seat);
+    let others = (0..seats).filter(|&seat| seat != node.seat).filter(is_serving).count();
+    if others <= usize::from(seats / 2) {
+        return refuse(format!(
+            "without {node} its shard has only {others} of {seats} replicas serving; bring more back first"
+        ));
+    }
+    let mut next = cluster.clone();
+    next.move_seat(node, &order.machine, order.port, secret);
+    next.check_addresses([node]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
+    Ok(Some(next))
+}
+
+/// The seat that `order` is about, or none if the order has been carried out.
+fn seat_to_move(
+    order: &Move,
+    (cluster, own): (&Cluster, Node),
+    consensus: &Consensus,
+) -> Result<Option<Node>, Refusal> {
     let refuse = |why: String| Err(Refusal::Invalid(why));
     let node = Node { seat: order.seat, ..own };
     let Some(present) = cluster.placement(node) else {
@@ -32,17 +121,5 @@ pub(crate) fn plan(
     if cluster.machine(&order.machine).is_none() {
         return refuse(format!("there is no machine {}", order.machine));
     }
-    // The newcomer starts empty, so the others must be able to commit, and to fill it, by themselves.
-    let seats = cluster.seat_count();
-    let is_serving = |&seat: &_| seat == own.seat || consensus.is_caught_up(seat);
-    let others = (0..seats).filter(|&seat| seat != node.seat).filter(is_serving).count();
-    if others <= usize::from(seats / 2) {
-        return refuse(format!(
-            "without {node} its shard has only {others} of {seats} replicas serving; bring more back first"
-        ));
-    }
-    let mut next = cluster.clone();
-    next.move_seat(node, &order.machine, order.port, secret);
-    next.check_addresses([node]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
-    Ok(Some(next))
+    Ok(Some(node))
 }

@@ -2,6 +2,7 @@
 
 #[cfg(test)]
 mod full_archive;
+mod joining;
 mod receive;
 mod term;
 #[cfg(test)]
@@ -25,6 +26,7 @@ use crate::{
     checkpoints::Checkpoints,
     fetch::CatchUp,
     gossip::Gossip,
+    joiner::Joiner,
     leader::Leader,
     loans::{Loans, PIECE_BYTES},
     message::Body,
@@ -40,6 +42,12 @@ use crate::{
 /// its archive is no longer [full](Archive::is_full).
 pub struct Replica<A> {
     pub(crate) node: Node,
+    /// The name of the machine that it runs on.
+    machine: String,
+    /// Set while it copies its shard, and has yet to be given the seat.
+    joiner: Option<Joiner>,
+    /// That of its shard, in the last cluster file that it has taken up.
+    joining_version: u32,
     /// The cluster file's settings as they were at boot, without the books' overrides.
     file_settings: Settings,
     /// Becomes the shard's secret if this replica is its first leader.
@@ -89,11 +97,22 @@ impl<A: Archive> State<A> {
 impl<A: Archive> Replica<A> {
     /// Starts a replica, mute. The archive must hold at least the events of the snapshot.
     pub fn new(boot: Boot, archive: A, now: Instant) -> Self {
+        let machine = boot.cluster.placement(boot.node).expect("it has a seat").machine.clone();
+        Self::on_machine(&machine, boot, archive, now)
+    }
+
+    /// The same, for a machine that has either the seat or its joiner.
+    pub fn on_machine(machine: &str, boot: Boot, archive: A, now: Instant) -> Self {
         let Boot { cluster, node, books, snapshot, recovered, entropy } = boot;
+        let placement = cluster.placement_on(node, machine).expect("the machine has that replica");
+        let joiner =
+            (!cluster.is_on(node, machine)).then(|| Joiner::new(now, placement.clone(), snapshot));
+        let mut generations = generations(&cluster, node);
+        generations[usize::from(node.seat)] = placement.generation;
         assert!(archive.last() >= books.last_event(), "the archive is behind the snapshot");
         let (settings, seats) = (cluster.settings.clone(), cluster.seat_count());
         let config = consensus::Config {
-            generations: generations(&cluster, node),
+            generations,
             heartbeat: Duration::from_millis(settings.heartbeat_ms),
             election_timeout: Duration::from_millis(settings.election_timeout_ms),
             eager_followers: settings.eager_followers,
@@ -105,8 +124,15 @@ impl<A: Archive> Replica<A> {
         };
         let incarnation = blake3::derive_key("tollgate incarnation", &entropy);
         let incarnation = u64::from_le_bytes(*incarnation.first_chunk().expect("32 bytes"));
+        let mut snapshots = Snapshots::new(now, node, seats, settings.snapshot_bytes);
+        if joiner.is_some() {
+            snapshots.spread_fetches();
+        }
         Self {
             node,
+            machine: machine.into(),
+            joiner,
+            joining_version: cluster.shards[usize::from(node.shard)].joining_version,
             newcomers: Newcomers::new(&books, &recovered),
             secret: blake3::derive_key("tollgate shard secret", &entropy),
             consensus: Consensus::new(config, recovered, incarnation, now),
@@ -120,7 +146,7 @@ impl<A: Archive> Replica<A> {
             seating: Seating::new(now, node, seats),
             access: Access::new(cluster.root_token()),
             checkpoints: Checkpoints::new(node, seats, now),
-            snapshots: Snapshots::new(now, node, seats, settings.snapshot_bytes),
+            snapshots,
             loans: Loans::new(PIECE_BYTES),
             witnesses: Witnesses::default(),
             trouble_log: TroubleLog::new(now),
@@ -159,6 +185,7 @@ impl<A: Archive> Replica<A> {
                 (self.state.books, self.applied) = (fetched.books, position);
                 self.state.counters.snapshots_fetched += 1;
                 self.consensus.install(now, position);
+                self.joiner.iter_mut().for_each(|joiner| joiner.note_saved(now));
                 tracing::info!(index = position.index, "installed a peer's snapshot");
             }
             _ => self.consensus.compact(position),
@@ -175,7 +202,7 @@ impl<A: Archive> Replica<A> {
     /// share one copy, and only the first to hear of a change has to merge it.
     pub fn adopt_cluster(&mut self, now: Instant, cluster: &Arc<Cluster>, digest: u64) {
         if self.gossip.adopt(cluster, digest) {
-            self.consensus.set_generations(now, &generations(cluster, self.node));
+            self.follow_cluster(now);
             // The neighbour that heard it first may have followers on other machines than ours.
             if self.leader.is_some() {
                 self.gossip.tell_own_shard(&mut self.state.out);
@@ -198,9 +225,18 @@ impl<A: Archive> Replica<A> {
         cluster: &Cluster,
     ) -> Result<(), tollgate_wire::Refusal> {
         if self.gossip.merge(cluster)? {
-            self.consensus.set_generations(now, &generations(self.cluster(), self.node));
+            self.follow_cluster(now);
         }
         Ok(())
+    }
+
+    fn follow_cluster(&mut self, now: Instant) {
+        self.consensus.set_generations(now, &generations(self.cluster(), self.node));
+        // Every joiner goes by one name, so the next would get the rest of the last one's loan.
+        let version = self.cluster().shards[usize::from(self.node.shard)].joining_version;
+        if std::mem::replace(&mut self.joining_version, version) != version {
+            self.loans.end(Node::joiner(self.node.shard).seat);
+        }
     }
 
     /// Prepares to stop: hands leadership over without reverting anything, and never leads again.
@@ -223,6 +259,10 @@ impl<A: Archive> Replica<A> {
     /// Runs the timers, applies what has committed, and adds all the work there is to `out`.
     pub fn poll(&mut self, now: Instant, wall_ms: u64, out: &mut Output) {
         self.now = now;
+        self.take_seat_if_given();
+        if self.is_joiner() {
+            return self.poll_joiner(now, out);
+        }
         // Before consensus sends anything, so that the term's first round trip carries it.
         self.propose_beginning(wall_ms);
         self.advance(wall_ms);
@@ -254,13 +294,15 @@ impl<A: Archive> Replica<A> {
     /// When to poll again if nothing else happens first.
     pub fn next_wake(&self) -> Instant {
         let leader = self.leader.as_ref().map(Leader::next_wake);
+        let own =
+            self.joiner.as_ref().map_or_else(|| self.consensus.next_wake(), Joiner::next_wake);
         let others = [
             leader,
             self.checkpoints.next_wake(),
             self.snapshots.next_wake(),
             self.loans.next_wake(),
         ];
-        others.into_iter().flatten().fold(self.consensus.next_wake(), Instant::min)
+        others.into_iter().flatten().fold(own, Instant::min)
     }
 
     /// Polls consensus, and does what it says.
@@ -431,6 +473,11 @@ impl<A: Archive> Replica<A> {
     /// Which replica it is.
     pub fn node(&self) -> Node {
         self.node
+    }
+
+    /// The name of the machine that it runs on.
+    pub fn machine(&self) -> &str {
+        &self.machine
     }
 
     /// The latest cluster file that it knows.

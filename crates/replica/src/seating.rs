@@ -5,6 +5,8 @@
 //! crowded, or it has two hot shards. A slow follower is passed over, and a slow leader makes every
 //! one of its clients late. So a leader under far more strain than is typical *flees* to a follower.
 //!
+//! A seat that is about to move does not lead, since moving a leader would revert payments.
+//!
 //! Strain is only ever compared, so a cluster that is overloaded everywhere stays as it is. Each
 //! flight makes the shard wait longer before the next, and before going back, so a shard that takes
 //! its trouble along soon settles. None of this bears on safety: every move is a planned handover.
@@ -50,6 +52,8 @@ pub(crate) struct View<'a> {
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Move {
     Return(Seat),
+    /// Our own seat is about to move.
+    Leave(Seat),
     /// With the shard's count of flights, which the other seats must be told.
     Flee(Seat, u32),
 }
@@ -63,7 +67,7 @@ pub(crate) struct Seating {
     jitters: Vec<Option<Duration>>,
     strained_from: Instant,
     probation_from: Instant,
-    /// How often this leader has tried to hand over to the preferred seat in its present term.
+    /// How often this leader has tried to return or to leave in its present term.
     returns: u32,
 }
 
@@ -104,14 +108,31 @@ impl Seating {
         let (count, fled_at) = self.flights;
         let flights =
             count.saturating_sub((now - fled_at).div_duration_f32(FORGOTTEN_AFTER) as u32);
-        let chosen =
-            self.flight(now, view, flights).or_else(|| self.homecoming(now, view, flights))?;
+        let chosen = (self.departure(now, view))
+            .or_else(|| self.flight(now, view, flights))
+            .or_else(|| self.homecoming(now, view, flights))?;
         (self.strained_from, self.probation_from) = (now, now);
         match chosen {
             Move::Flee(_, count) => self.note_flight(now, count),
-            Move::Return(_) => self.returns = (self.returns + 1).min(FAILED_RETURNS_MAX),
+            Move::Return(_) | Move::Leave(_) => {
+                self.returns = (self.returns + 1).min(FAILED_RETURNS_MAX)
+            }
         }
         Some(chosen)
+    }
+
+    /// The preferred seat succeeds if it can. Otherwise each shard takes another, since a machine
+    /// may be losing many of its leaders at once. As with a return, each failure doubles the wait.
+    fn departure(&self, now: Instant, view: &View) -> Option<Move> {
+        view.cluster.joiner_of(self.node)?;
+        if self.returns > 0 && now < self.probation_from + REVIEW_GAP * 2u32.pow(self.returns + 1) {
+            return None;
+        }
+        let turn = usize::from(self.node.shard) + self.returns as usize;
+        let in_turn = view.followers.get(turn.checked_rem(view.followers.len())?);
+        let preferred =
+            view.followers.iter().find(|it| it.0 == PREFERRED_SEAT && self.returns == 0);
+        preferred.or(in_turn).map(|&(seat, _)| Move::Leave(seat))
     }
 
     fn flight(&mut self, now: Instant, view: &View, flights: u32) -> Option<Move> {
@@ -148,11 +169,11 @@ impl Seating {
                 PROBATION_AFTER_FLIGHT * 2u32.pow(flights - 1),
             ),
         };
-        if !is_fit {
+        if !is_fit && view.cluster.joiner_of(self.node).is_none() {
             self.probation_from = now;
         }
         let probation = probation.max(PROBATION * 2u32.pow(self.returns));
-        (now >= self.probation_from + probation).then_some(Move::Return(PREFERRED_SEAT))
+        (is_fit && now >= self.probation_from + probation).then_some(Move::Return(PREFERRED_SEAT))
     }
 
     /// The followers that are nearly as steady as the steadiest.
@@ -221,9 +242,7 @@ mod tests {
                 machine_versions: Default::default(),
                 settings: Default::default(),
                 machines: (0..6).map(machine).collect(),
-                shards: (0..6)
-                    .map(|n| Shard { seats: (n..n + 3).map(placement).collect() })
-                    .collect(),
+                shards: (0..6).map(|n| Shard::new((n..n + 3).map(placement).collect())).collect(),
             };
             let now = Instant::now();
             let seating = Seating::new(now, Node { shard: 0, seat }, 3);

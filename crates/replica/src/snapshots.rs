@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Consensus, Position};
 use tollgate_ledger::{Archive, Books, Op, PAGES};
-use tollgate_wire::{Node, Seat, Trouble};
+use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 
 use self::schedule::Schedule;
 use crate::{
@@ -73,6 +73,17 @@ impl Snapshots {
         self.fetch = Some(Fetch::new(donors[self.fetches % donors.len()], start));
         self.fetches += 1;
         self.fetch_begun_at = Some(start);
+    }
+
+    /// Makes the first fetch go to one of the followers by the number of the shard, so that the
+    /// copies of a group of machines do not all come from the same one.
+    pub fn spread_fetches(&mut self) {
+        let followers = usize::from(self.seats).saturating_sub(2).max(1);
+        self.fetches = usize::from(self.node.shard) % followers;
+    }
+
+    pub fn end_fetch(&mut self) {
+        self.fetch = None;
     }
 
     /// Takes a donor's answer. Either side may be the wrong one, so a fork only ends this fetch.
@@ -155,15 +166,22 @@ impl Snapshots {
         self.fetch.as_ref().map(Fetch::next_wake)
     }
 
+    /// How far the fetch has got, once its donor has answered.
+    pub fn progress(&self, archive: &dyn Archive) -> Option<CopyProgress> {
+        let fetched = self.fetched.as_ref().map(|it| (it.books.last_event(), PAGES));
+        let (last_event, pages) = fetched.or_else(|| self.fetch.as_ref()?.progress())?;
+        let events_left = last_event.saturating_sub(archive.last());
+        Some(CopyProgress { events_left, books_percent: (pages * 100 / PAGES) as u8 })
+    }
+
     /// What to tell an operator, if this replica is waiting for a snapshot.
     pub fn trouble(&self, consensus: &Consensus, archive: &dyn Archive) -> Option<Trouble> {
-        let fetched = self.fetched.as_ref().map(|it| (it.books.last_event(), PAGES));
-        let Some((last_event, pages)) = fetched.or_else(|| self.fetch.as_ref()?.progress()) else {
+        let Some(CopyProgress { events_left, books_percent }) = self.progress(archive) else {
             return consensus.is_log_only().then_some(Trouble::SeekingHistory);
         };
         Some(Trouble::CopyingHistory {
-            events_left: last_event.saturating_sub(archive.last()),
-            books_percent: (pages * 100 / PAGES) as u8,
+            events_left,
+            books_percent,
             takes_entries: consensus.is_log_only() && !consensus.is_log_full(),
         })
     }

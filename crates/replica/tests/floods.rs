@@ -94,7 +94,7 @@ impl Leader {
             machine_versions: Default::default(),
             settings: Settings { round_gap_us: 0, ..Settings::default() },
             machines: Vec::new(),
-            shards: vec![Shard { seats: vec![seat] }; 2],
+            shards: vec![Shard::new(vec![seat]); 2],
         };
         let (node, snapshot, now) =
             (Node { shard: 0, seat: 0 }, Position::default(), Instant::now());

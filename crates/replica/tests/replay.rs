@@ -35,7 +35,7 @@ impl Machine {
             machine_versions: Default::default(),
             settings: Settings { snapshot_bytes: SNAPSHOT_BYTES, ..Settings::default() },
             machines: Vec::new(),
-            shards: vec![Shard { seats: vec![Placement::first("m", 1)] }],
+            shards: vec![Shard::new(vec![Placement::first("m", 1)])],
         };
         let Snapshot { position, books } = snapshot.clone();
         let mut recovered = Recovered::new(Disk::Founding, position);

@@ -30,13 +30,15 @@ const ARCHIVE_MEMORY_BYTES: u64 = 1 << 30;
 pub fn boot(options: &Options) -> Result<Option<Server>> {
     let Options { cluster: given, server: id, dir, .. } = options;
     given.check()?;
-    let machine = machine_of(id, given)?;
+    let holders_machine = machine_of(id, given)?;
+    let machine = options.machine.as_deref().unwrap_or(holders_machine);
     let mut saved_cluster = SavedCluster::read(dir);
     let cluster = Arc::new(saved_cluster.combine(given, machine)?);
+    let (view, given_view) = (cluster.seen_from(machine), given.seen_from(machine));
     if let &ServerId::Replica(node) = id
-        && cluster.generation(node) != given.generation(node)
+        && (view.generation(node) != given_view.generation(node) || !view.is_on(node, machine))
     {
-        log_departure(given, &cluster, node);
+        log_departure(&given_view, &view, node);
         return Ok(None);
     }
     if cluster.machine(machine).is_none() {
@@ -46,7 +48,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let tls = tls(options, &cluster, machine)?;
     let stop = stop_flag()?;
 
-    let (store, log) = tollgate_storage::open(dir, &cluster, id, ARCHIVE_MEMORY_BYTES)
+    let (store, log) = tollgate_storage::open(dir, &view, id, ARCHIVE_MEMORY_BYTES)
         .with_context(|| format!("cannot run {id} in {}", dir.display()))?;
     saved_cluster.save(&cluster)?;
     info!(tls = tls.is_some(), revision = cluster.revision, "starting {id}");
@@ -62,7 +64,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
         is_shared: id.is_shared(),
         lifecycle: Lifecycle::new(
             now,
-            (id.clone(), dir.clone()),
+            (id.clone(), machine.into(), dir.clone()),
             &cluster,
             store,
             notifier.clone(),

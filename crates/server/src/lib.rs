@@ -37,6 +37,9 @@ pub struct Options {
     pub watch: Option<PathBuf>,
     /// Which of the cluster's replicas it runs.
     pub server: ServerId,
+    /// The machine that a server of one replica runs on. Without it, that is the seat's present
+    /// holder's. It is another for a joiner.
+    pub machine: Option<String>,
     /// The data folder. Replicas that it lacks are filled from their peers.
     pub dir: PathBuf,
     /// The folder with `ca.pem` and this machine's certificate, if the cluster has TLS.

@@ -50,6 +50,9 @@ pub struct Loaded {
 
 pub struct Lifecycle {
     server: ServerId,
+    machine: String,
+    /// The cluster file as [seen from](Cluster::seen_from) this machine, which names the folders.
+    view: Arc<Cluster>,
     dir: PathBuf,
     store: Store,
     seats: BTreeMap<Node, Seat>,
@@ -60,8 +63,10 @@ pub struct Lifecycle {
 
 struct Seat {
     state: State,
-    /// The cluster file with which it was last loaded.
+    /// The view with which it was last loaded.
     cluster: Option<Arc<Cluster>>,
+    /// Whether a joiner on another machine was last known to be copying the shard for this seat.
+    has_joiner: bool,
     failures: u32,
 }
 
@@ -80,7 +85,7 @@ enum State {
 impl Lifecycle {
     pub fn new(
         now: Instant,
-        (server, dir): (ServerId, PathBuf),
+        (server, machine, dir): (ServerId, String, PathBuf),
         cluster: &Cluster,
         store: Store,
         notifier: Notifier,
@@ -88,6 +93,8 @@ impl Lifecycle {
         let threads = if server.is_shared() { THREADS } else { 1 };
         let mut lifecycle = Self {
             server,
+            view: Arc::new(cluster.seen_from(&machine)),
+            machine,
             dir,
             store,
             seats: BTreeMap::new(),
@@ -99,11 +106,16 @@ impl Lifecycle {
         Ok(lifecycle)
     }
 
-    /// Takes on the seats that the cluster file has newly given to this server.
+    /// Takes on the seats and joiners that the cluster file has newly given to this server.
     pub fn reconfigure(&mut self, now: Instant, cluster: &Cluster) {
-        for node in self.server.nodes(cluster) {
-            let new = Seat { state: State::Down(now), cluster: None, failures: 0 };
-            self.seats.entry(node).or_insert(new);
+        self.view = Arc::new(cluster.seen_from(&self.machine));
+        for node in self.server.nodes(&self.view) {
+            let new =
+                Seat { state: State::Down(now), cluster: None, has_joiner: false, failures: 0 };
+            let seat = self.seats.entry(node).or_insert(new);
+            if self.view.is_on(node, &self.machine) {
+                seat.has_joiner = self.view.joiner_of(node).is_some();
+            }
         }
     }
 
@@ -114,16 +126,18 @@ impl Lifecycle {
                 return true;
             }
             if let Some(old) =
-                seat.cluster.take_if(|it| it.generation(node) != cluster.generation(node))
+                seat.cluster.take_if(|it| it.generation(node) != self.view.generation(node))
             {
                 self.store.retire(&old, node);
             }
-            let is_ours = self.server.runs(cluster, node);
+            let is_ours =
+                self.server.runs(&self.view, node) && self.view.is_on(node, &self.machine);
             if is_ours {
-                (seat.state, seat.cluster) = (State::Loading, Some(cluster.clone()));
+                (seat.state, seat.cluster) = (State::Loading, Some(self.view.clone()));
+                let (view, machine) = (self.view.clone(), self.machine.clone());
                 let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
                 self.loaders.run(move || {
-                    let loaded = load(&store, cluster, node);
+                    let loaded = load(&store, cluster, (&view, &machine), node);
                     let context = || format!("cannot run replica {node} in {}", dir.display());
                     Event::Loaded(node, loaded.with_context(context))
                 });
@@ -143,13 +157,8 @@ impl Lifecycle {
     }
 
     /// Takes note that the host has dropped a replica. Fails if that is the end of the server.
-    pub fn note_stopped(
-        &mut self,
-        now: Instant,
-        node: Node,
-        stop: Stop,
-        cluster: &Cluster,
-    ) -> Result<()> {
+    pub fn note_stopped(&mut self, now: Instant, node: Node, stop: Stop) -> Result<()> {
+        let view = self.view.clone();
         let seat = self.seat(node);
         let State::Running { since, archive, folder, .. } =
             std::mem::replace(&mut seat.state, State::Down(now))
@@ -161,7 +170,12 @@ impl Lifecycle {
         }
         let error = match stop {
             Stop::Moved => {
-                log_departure(seat.cluster.as_ref().expect("it was loaded"), cluster, node);
+                let before = seat.cluster.as_ref().expect("it was loaded");
+                log_departure(before, &view, node);
+                if seat.has_joiner && view.generation(node) > before.generation(node) {
+                    // Without the mark the folder is merely kept.
+                    folder.mark_replaced().ok();
+                }
                 return Ok(());
             }
             Stop::Diverged => {
@@ -212,17 +226,23 @@ impl Lifecycle {
     }
 }
 
-fn load(store: &Store, cluster: Arc<Cluster>, node: Node) -> Result<Box<Loaded>> {
+fn load(
+    store: &Store,
+    cluster: Arc<Cluster>,
+    (view, machine): (&Cluster, &str),
+    node: Node,
+) -> Result<Box<Loaded>> {
     let _span = tracing::error_span!("replica", %node).entered();
     let Opened { books, snapshot, recovered, disk, snapshots, archive, folder, .. } =
-        store.open_replica(&cluster, node)?;
-    let port = cluster.address(node).map(|(_, port)| port);
+        store.open_replica(view, node)?;
+    let port = view.address(node).map(|(_, port)| port);
     info!(port, ?disk, snapshot = snapshot.index, "loaded");
     let mut entropy = [0; 32];
     getrandom::fill(&mut entropy).map_err(|error| anyhow!("no random numbers: {error}"))?;
     let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
-    let replica =
-        panic::catch_unwind(AssertUnwindSafe(|| Replica::new(boot, archive, Instant::now())));
+    let replica = panic::catch_unwind(AssertUnwindSafe(|| {
+        Replica::on_machine(machine, boot, archive, Instant::now())
+    }));
     let replica = replica.map_err(|_| anyhow!("what is on its disk breaks an invariant"))?;
     Ok(Box::new(Loaded { replica, snapshots, folder }))
 }
@@ -255,7 +275,9 @@ fn save(
 /// Says why a replica that was started by the file `old` no longer serves as `node`.
 pub fn log_departure(old: &Cluster, new: &Cluster, node: Node) {
     let (host, port) = new.address(node).expect("the cluster has that seat");
-    if new.generation(node) == old.generation(node) {
+    if new.generation(node) < old.generation(node) {
+        info!(%node, "the move of this seat to this machine has been called off");
+    } else if new.generation(node) == old.generation(node) {
         // It may be restarted there, with this very folder.
         info!(%node, "this replica now belongs at {host}:{port}");
     } else {

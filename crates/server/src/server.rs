@@ -173,11 +173,12 @@ impl Server {
         }
     }
 
-    /// Saves a change to the cluster file before anything that relies on it is sent.
+    /// Takes up a change to the cluster file, before anything that relies on it is sent.
     fn follow_cluster(&mut self) -> Result<()> {
         if mem::take(&mut self.output.cluster_changed) {
             let cluster = self.host.cluster();
-            self.saved_cluster.save(cluster)?;
+            let is_ours = |node: Node| self.network.has_shard(node.shard);
+            self.saved_cluster.update(cluster, is_ours)?;
             info!(revision = cluster.revision, "the cluster file has been revised");
             self.network.reconfigure(Instant::now(), cluster.clone());
             self.lifecycle.reconfigure(Instant::now(), cluster);
@@ -232,7 +233,7 @@ impl Server {
         for (node, stop) in self.output.stopped.drain(..) {
             has_moved |= stop == Stop::Moved && !self.is_shared;
             self.network.remove_seat(Instant::now(), node);
-            self.lifecycle.note_stopped(Instant::now(), node, stop, cluster)?;
+            self.lifecycle.note_stopped(Instant::now(), node, stop)?;
         }
         let machine = cluster.machine(&self.machine.name);
         Ok(has_moved || machine.is_none_or(|machine| machine.host != self.machine.host))

@@ -28,6 +28,12 @@ impl Folder {
         self.mark(DAMAGED, why)
     }
 
+    /// Says that a joiner has taken this replica's seat, so that the folder may be removed once that
+    /// one serves. The mark is not synced, since losing it only keeps the folder.
+    pub fn mark_replaced(&self) -> io::Result<()> {
+        self.0.open(tollgate_wire::REPLACED_MARK).map(drop)
+    }
+
     /// Creates a marker durably. One that exists keeps its reason.
     pub(crate) fn mark(&self, name: &str, why: &str) -> io::Result<()> {
         if self.0.read(name)?.is_none() {

@@ -1,5 +1,6 @@
 //! The cluster file: which replica runs where. It holds no secret, and every machine has a copy.
 
+mod joining;
 mod merge;
 mod seats;
 mod server_id;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::{ShardId, TokenHash};
 
 pub use self::{
+    joining::{Joining, REPLACED_MARK},
     seats::{Introduction, Recognition},
     server_id::{ProcessId, ServerId, ServerInfo},
 };
@@ -105,12 +107,24 @@ impl Machine {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Shard {
+    /// How often `joining` has changed.
+    #[serde(default)]
+    pub joining_version: u32,
     /// By seat.
     pub seats: Vec<Placement>,
+    /// A replacement that is copying the shard. Read it with [`Cluster::joining`].
+    pub joining: Option<Joining>,
+}
+
+impl Shard {
+    /// A shard of a new cluster.
+    pub fn new(seats: Vec<Placement>) -> Self {
+        Self { joining_version: 0, seats, joining: None }
+    }
 }
 
 /// Where one replica runs.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Placement {
     /// The machine's name.
@@ -193,9 +207,13 @@ impl Cluster {
         Some((&self.machine_of(node)?.host, self.placement(node)?.port))
     }
 
-    /// Whether a replica has another holder or another address here than it had `before`.
+    /// Whether one of the [peers](Self::peers) has another holder or address here than it had `before`.
     pub fn has_moved(&self, node: Node, before: &Self) -> bool {
-        (self.placement(node), self.address(node)) != (before.placement(node), before.address(node))
+        let [now, then] = [self, before].map(|file| {
+            let (node, machine, placement) = file.locate(node)?;
+            Some((node, placement.generation, &machine.name, &machine.host, placement.port))
+        });
+        now != then
     }
 
     /// The hash of the root token, if the cluster has tokens and TLS.
@@ -232,6 +250,9 @@ impl Cluster {
                 return wrong(format!("a dev cluster runs on loopback only, not on {host}"));
             }
         }
+        if let Some(shard) = (0..self.shard_count()).find(|&it| !self.is_joining_genuine(it)) {
+            return wrong(format!("`joining` of shard {shard} has been edited; undo that"));
+        }
         // Two shards may later commit moves to one port. That must stop one replica, and not all.
         if self.epoch() == 1 {
             self.check_addresses(self.nodes())?;
@@ -245,14 +266,15 @@ impl Cluster {
         self.settings.flaw().map_or(Ok(()), |flaw| wrong(flaw.into()))
     }
 
-    /// Fails if one of `nodes` shares its host and port with another replica, or with a gateway.
+    /// Fails if one of `nodes` shares its host and port with another peer, or with a gateway.
     pub fn check_addresses(&self, nodes: impl IntoIterator<Item = Node>) -> Result<(), BadCluster> {
         let gateways = self.machines.iter().map(|each| (each.host.as_str(), each.gateway_port));
         let mut users = BTreeMap::<_, u32>::new();
-        for address in self.nodes().filter_map(|node| self.address(node)).chain(gateways) {
+        let address = |peer| self.locate(peer).map(|(_, on, at)| (on.host.as_str(), at.port));
+        for address in self.peers().filter_map(address).chain(gateways) {
             *users.entry(address).or_default() += 1;
         }
-        match nodes.into_iter().filter_map(|node| self.address(node)).find(|it| users[it] > 1) {
+        match nodes.into_iter().filter_map(address).find(|it| users[it] > 1) {
             Some((host, port)) => Err(BadCluster(format!("{host}:{port} is used twice"))),
             None => Ok(()),
         }

@@ -19,8 +19,8 @@ mod trouble;
 
 pub use buffer::Buffer;
 pub use cluster::{
-    BadCluster, Cluster, Introduction, Machine, Node, Placement, ProcessId, Recognition, Seat,
-    ServerId, ServerInfo, Shard,
+    BadCluster, Cluster, Introduction, Joining, Machine, Node, Placement, ProcessId, REPLACED_MARK,
+    Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use hint::Hint;
 pub use reply::{
@@ -29,7 +29,9 @@ pub use reply::{
 };
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
 pub use settings::Settings;
-pub use status::{Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role};
+pub use status::{
+    CopyProgress, Counters, LATENCY_BOUNDS_US, Latency, LeaderStatus, ReplicaStatus, Role,
+};
 pub use ticket::{BadTicket, Seal, Ticket};
 pub use token::Token;
 pub use tollgate_speculation::{Cap, Caps, Notice};

@@ -114,6 +114,12 @@ pub enum Request {
     Authorize(Scope),
     /// Gives one of the shard's seats to a new replica. Gives `Done` once that has committed.
     Move(Move),
+    /// The same, but the new replica first copies the shard as its joiner. Gives `Done` once the
+    /// joiner is in the cluster file, and the leader commits the move later by itself. An order for
+    /// the machine that has the seat now calls its joiner off.
+    CopyAndMove(Move),
+    /// Any replica, no token: gives `Done` if it holds its seat in this generation, and has caught up.
+    Serves(u32),
 }
 
 /// An order to move a seat. It is carried out at most once, however often it is sent.
@@ -133,7 +139,7 @@ impl Request {
     /// What a token needs in order to ask this.
     pub fn scope(&self) -> Option<Scope> {
         Some(match self {
-            Self::Ping | Self::Describe => return None,
+            Self::Ping | Self::Describe | Self::Serves(_) => return None,
             Self::Authorize(scope) => *scope,
             Self::Submit { transfer, .. } => match transfer.kind {
                 Kind::Payment(_) => Scope::Transfer,
@@ -157,6 +163,7 @@ impl Request {
             | Self::HandOver(_)
             | Self::Reconfigure(_)
             | Self::Move(_)
+            | Self::CopyAndMove(_)
             | Self::TrustDisk
             | Self::Fault(_) => Scope::Admin,
         })

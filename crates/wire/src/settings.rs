@@ -32,6 +32,8 @@ pub struct Settings {
     pub checkpoint_interval_ms: u64,
     /// How much log is written between two snapshots.
     pub snapshot_bytes: u64,
+    /// How many MiB a second a replica sends to a replacement that is copying its shard.
+    pub copy_mib_per_s: u32,
     /// How long IDs and history are kept. Unset, nothing is forgotten.
     pub retention_hours: Option<f64>,
     /// How many log entries may be uncommitted at once.
@@ -73,6 +75,7 @@ impl Default for Settings {
             wallets_max: 5_000_000,
             checkpoint_interval_ms: 60_000,
             snapshot_bytes: 32 << 20,
+            copy_mib_per_s: 8,
             retention_hours: None,
             rounds_in_flight: 8,
             round_gap_us: 1_600,

@@ -82,6 +82,17 @@ pub struct LeaderStatus {
     pub links_relayed: Vec<ShardId>,
     /// The peers whose channel has halted because its ends disagree.
     pub halted: Vec<ShardId>,
+    /// What the shard's joiner has last reported, if it has one.
+    pub joiner: Option<CopyProgress>,
+}
+
+/// How far a replica has got with copying its shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyProgress {
+    /// How many events it lacks. They are copied first.
+    pub events_left: u64,
+    /// How much it has of the books.
+    pub books_percent: u8,
 }
 
 /// What a replica has done since it started. Only leaders count transfers.

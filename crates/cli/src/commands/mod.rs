@@ -67,6 +67,10 @@ pub enum Command {
     Restore(restore::Args),
     /// Write balances, history and escrow at one checkpoint as CSV
     Export(export::Args),
+    /// Add machines, and spread the replicas and leaders over all of them
+    Expand(relocate::ExpandArgs),
+    /// Spread the replicas of some machines over the rest, and take those machines out
+    Shrink(relocate::ShrinkArgs),
     /// Move replicas to another machine
     Move(relocate::MoveArgs),
     /// Move every replica off a machine, and take it out of the cluster
@@ -120,6 +124,8 @@ impl Command {
             Self::Backup(args) => light(backup::run(args)),
             Self::Restore(args) => restore::run(args),
             Self::Export(args) => light(export::run(args)),
+            Self::Expand(args) => light(relocate::expand(args)),
+            Self::Shrink(args) => light(relocate::shrink(args)),
             Self::Move(args) => light(relocate::run_move(args)),
             Self::Replace(args) => light(relocate::replace(args)),
             Self::Certify(args) => certify::run(args),

@@ -1,15 +1,33 @@
-//! `tollgate move` and `tollgate replace`: seats go to another machine while the cluster serves.
+//! `tollgate expand`, `shrink`, `move` and `replace`: seats go to other machines while the cluster serves.
 
 use std::{path::PathBuf, time::Duration};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
 use tokio::time::timeout;
-use tollgate_local::{Remote, Reshaper, placement::nodes_on};
+use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on};
 use tollgate_wire::{Machine, Node, tls::SecretsDir};
 
 use super::init::{MachineSpec, warn_of_single_points};
 use crate::exit::Exit;
+
+#[derive(clap::Args)]
+pub struct ExpandArgs {
+    /// Each as [NAME=]HOST[:GATEWAY_PORT][@ZONE]. With none, the present machines are evened out
+    #[arg(value_name = "MACHINE")]
+    machines: Vec<MachineSpec>,
+    #[command(flatten)]
+    common: Common,
+}
+
+#[derive(clap::Args)]
+pub struct ShrinkArgs {
+    /// The names of the machines to give up, dead or alive
+    #[arg(required = true, value_name = "MACHINE")]
+    machines: Vec<String>,
+    #[command(flatten)]
+    common: Common,
+}
 
 #[derive(clap::Args)]
 pub struct MoveArgs {
@@ -43,7 +61,34 @@ struct Common {
     #[arg(long, default_value = "1h", value_parser = humantime::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
+    pace: Pace,
+    #[command(flatten)]
     remote: Remote,
+}
+
+pub async fn expand(ExpandArgs { machines, common }: ExpandArgs) -> Result<Exit> {
+    common
+        .reshape(async |reshaper| {
+            common.add(reshaper, machines.into_iter().map(|spec| spec.0).collect()).await?;
+            reshaper.rebalance(&[]).await
+        })
+        .await
+}
+
+pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<Exit> {
+    common
+        .reshape(async |reshaper| {
+            machines.sort_unstable();
+            machines.dedup();
+            machines.retain(|name| !reshaper.cluster().has_removed(name));
+            machines.iter().try_for_each(|name| reshaper.machine(name).map(drop))?;
+            reshaper.rebalance(&machines).await?;
+            for name in &machines {
+                reshaper.remove_machine(name).await?;
+            }
+            Ok(())
+        })
+        .await
 }
 
 pub async fn run_move(MoveArgs { replicas, to, common }: MoveArgs) -> Result<Exit> {
@@ -81,7 +126,8 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
 
 impl Common {
     async fn reshape(&self, work: impl AsyncFnOnce(&mut Reshaper) -> Result<()>) -> Result<Exit> {
-        let mut reshaper = Reshaper::connect(&self.remote, |news| println!("{news}")).await?;
+        let mut reshaper =
+            Reshaper::connect(&self.remote, self.pace, |news| println!("{news}")).await?;
         let late = "that took too long; see `tollgate status`, and run this again to carry on";
         timeout(self.timeout, work(&mut reshaper)).await.ok().context(late)??;
         println!("Done: the cluster is at revision {}.", reshaper.cluster().revision);
@@ -95,26 +141,43 @@ impl Common {
             return Ok(reshaper.machine(text)?.name.clone());
         }
         let MachineSpec(machine) = text.parse()?;
-        match reshaper.cluster().machine(&machine.name) {
-            Some(known) => ensure!(*known == machine, "{} is another machine's name", known.name),
-            None => self.add(reshaper, &machine).await?,
-        }
+        self.add(reshaper, vec![machine.clone()]).await?;
         Ok(machine.name)
     }
 
-    async fn add(&self, reshaper: &mut Reshaper, machine: &Machine) -> Result<()> {
+    /// Adds those of `machines` that the cluster does not have yet.
+    async fn add(&self, reshaper: &mut Reshaper, machines: Vec<Machine>) -> Result<()> {
+        let mut new = Vec::<Machine>::new();
+        for machine in machines {
+            match reshaper.cluster().machines.iter().chain(&new).find(|it| it.name == machine.name)
+            {
+                Some(known) => {
+                    ensure!(*known == machine, "{} is another machine's name", known.name)
+                }
+                None => new.push(machine),
+            }
+        }
+        if new.is_empty() {
+            return Ok(());
+        }
         let file = self.remote.cluster.as_ref();
         let file = file.context("a new machine needs the new cluster file; pass --cluster FILE")?;
-        let (name, mut files, mut flags) =
-            (&machine.name, file.display().to_string(), " --insecure");
-        if reshaper.cluster().root_token_hash.is_some() {
-            let dir = self.secrets.clone().unwrap_or_else(|| file.with_file_name("secrets"));
-            SecretsDir::new(&dir).certify(reshaper.cluster(), machine)?;
-            let dir = dir.display();
-            (files, flags) = (format!("{files}, {dir}/ca.pem and {dir}/machines/{name}/"), "");
+        let mut advice = Vec::new();
+        for machine in &new {
+            let (name, mut files, mut flags) =
+                (&machine.name, file.display().to_string(), " --insecure");
+            if reshaper.cluster().root_token_hash.is_some() {
+                let dir = self.secrets.clone().unwrap_or_else(|| file.with_file_name("secrets"));
+                SecretsDir::new(&dir).certify(reshaper.cluster(), machine)?;
+                let dir = dir.display();
+                (files, flags) = (format!("{files}, {dir}/ca.pem and {dir}/machines/{name}/"), "");
+            }
+            advice.push(format!(
+                "Give {name} {files}, and run there:\n  tollgate up --machine {name}{flags}"
+            ));
         }
-        reshaper.add_machine(machine.clone()).await?;
-        println!("Give {name} {files}, and run there:\n  tollgate up --machine {name}{flags}");
+        reshaper.add_machines(&new).await?;
+        println!("{}", advice.join("\n"));
         Ok(())
     }
 }

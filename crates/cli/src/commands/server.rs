@@ -27,6 +27,9 @@ pub struct ReplicaArgs {
     /// Its seat there
     #[arg(long)]
     seat: Seat,
+    /// This machine's name [default: that of the machine which has the seat]
+    #[arg(long, value_name = "NAME")]
+    machine: Option<String>,
     #[command(flatten)]
     common: Common,
 }
@@ -50,19 +53,20 @@ struct Common {
 }
 
 pub fn run_server(ServerArgs { machine, common }: ServerArgs) -> Result<Exit> {
-    run(ServerId::Machine(machine), common)
+    run(ServerId::Machine(machine), None, common)
 }
 
-pub fn run_replica(ReplicaArgs { shard, seat, common }: ReplicaArgs) -> Result<Exit> {
-    run(ServerId::Replica(Node { shard, seat }), common)
+pub fn run_replica(ReplicaArgs { shard, seat, machine, common }: ReplicaArgs) -> Result<Exit> {
+    run(ServerId::Replica(Node { shard, seat }), machine, common)
 }
 
 fn run(
     server: ServerId,
+    machine: Option<String>,
     Common { cluster, dir, secrets, insecure, logging }: Common,
 ) -> Result<Exit> {
     logging.start();
-    let (watch, cluster) = (server.is_shared().then(|| cluster.clone()), read_cluster(&cluster)?);
-    tollgate_server::run(Options { cluster, watch, server, dir, secrets, insecure })?;
+    let (watch, cluster) = (Some(cluster.clone()), read_cluster(&cluster)?);
+    tollgate_server::run(Options { cluster, watch, server, machine, dir, secrets, insecure })?;
     Ok(Exit::Done)
 }

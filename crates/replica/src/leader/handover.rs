@@ -42,6 +42,11 @@ impl Leader {
         }
     }
 
+    /// Whether a handover has begun.
+    pub fn is_leaving(&self) -> bool {
+        self.handover.stage != Stage::Staying
+    }
+
     /// Whether nothing that a client has asked for is uncommitted.
     pub fn is_at_rest(&self) -> bool {
         self.speculation.exposure().count == 0

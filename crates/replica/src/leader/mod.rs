@@ -51,7 +51,8 @@ use tollgate_consensus::Consensus;
 use tollgate_ledger::{Amount, Batch, Books, Op, ShardId, Term, WalletId};
 use tollgate_speculation::{Inlets, Limits, Speculation};
 use tollgate_wire::{
-    BATCH_MAX, Cluster, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat, Settings,
+    BATCH_MAX, Cluster, CopyProgress, LeaderStatus, Leadership, Lot, Refusal, Reply, Request, Seat,
+    Settings,
 };
 
 pub(crate) use self::link::LinkMessage;
@@ -113,8 +114,11 @@ pub(crate) struct Leader {
     /// One for each uncommitted `Open`, `Close`, `Grant` and `Set`, in log order, with the wallets asked
     /// for if it is an `Open`.
     errands: VecDeque<(Permit, Vec<WalletId>)>,
-    /// Who asked for the move that is uncommitted, if one is.
+    /// Whether a move is uncommitted, and who asked for it. Nobody asks for that of a joiner.
+    is_moving: bool,
     mover: Option<Caller>,
+    /// What the shard's joiner has last reported.
+    pub copy_progress: Option<CopyProgress>,
     /// The last checkpoint proposed, when that was, and who waits for which.
     checkpoint: u64,
     checkpoint_at: Instant,
@@ -158,7 +162,9 @@ impl Leader {
             handover: Handover::new(seat, seats),
             retention,
             errands: VecDeque::new(),
+            is_moving: false,
             mover: None,
+            copy_progress: None,
             checkpoint: books.checkpoint(),
             checkpoint_at: now,
             auditors: Vec::new(),
@@ -313,6 +319,8 @@ impl Leader {
             | Request::Describe
             | Request::Reconfigure(_)
             | Request::Move(_)
+            | Request::CopyAndMove(_)
+            | Request::Serves(_)
             | Request::TrustDisk
             | Request::Fault(_) => unreachable!("the replica answers {request:?} itself"),
         }
@@ -332,14 +340,14 @@ impl Leader {
         Ok(())
     }
 
-    /// Proposes the cluster file `next`, in which one of this shard's seats has moved.
-    pub fn propose_move(&mut self, caller: Caller, next: &Cluster) -> Result<(), Refusal> {
-        if self.mover.is_some() {
+    /// Proposes the cluster file `next`, in which one of this shard's seats has moved, or has a joiner.
+    pub fn propose_move(&mut self, caller: Option<Caller>, next: &Cluster) -> Result<(), Refusal> {
+        if self.is_moving {
             return Err(Refusal::Invalid("another move on this shard is being committed".into()));
         }
         let mut file = Vec::new();
         tollgate_ledger::encode(next, &mut file);
-        self.mover = Some(caller);
+        (self.is_moving, self.mover) = (true, caller);
         self.propose(Op::Move(file.into()));
         self.rounds.hurry();
         Ok(())
@@ -411,7 +419,10 @@ impl Leader {
                 }
             }
             Op::Move(_) => {
-                cx.out.answer(self.mover.take().expect("it was asked for"), Ok(Reply::Done));
+                (self.is_moving, self.copy_progress) = (false, None);
+                if let Some(caller) = self.mover.take() {
+                    cx.out.answer(caller, Ok(Reply::Done));
+                }
             }
             Op::Cut(_) => self.pending_cuts.applied(cx.books, &self.speculation),
             Op::Settle(..) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) => {}
@@ -499,6 +510,7 @@ impl Leader {
         let exposure = self.speculation.exposure();
         let pending = self.speculation.lots().map(|(.., unspent)| unspent.face_value());
         let mut status = LeaderStatus {
+            joiner: self.copy_progress,
             exposure: exposure.total,
             exposure_count: exposure.count,
             held: self.speculation.held_count() as u32,

@@ -236,7 +236,7 @@ fn a_link_can_open_with_the_longest_keys_under_the_widest_settings() {
 
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
 fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
-    let shard = Shard { seats: vec![Placement::first("m", 1)] };
+    let shard = Shard::new(vec![Placement::first("m", 1)]);
     let cluster = Cluster {
         id: "ours".into(),
         revision: 1,

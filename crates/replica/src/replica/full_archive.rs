@@ -64,7 +64,7 @@ fn it_applies_nothing_and_does_not_spin_until_there_is_room() {
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),
-        shards: vec![Shard { seats: vec![Placement::first("m", 1)] }],
+        shards: vec![Shard::new(vec![Placement::first("m", 1)])],
     };
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let mut recovered = Recovered::new(Disk::Founding, snapshot);

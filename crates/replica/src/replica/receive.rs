@@ -18,7 +18,7 @@ use crate::{
 impl<A: Archive> Replica<A> {
     /// Takes a message from another replica.
     pub fn handle_peer(&mut self, now: Instant, from: Node, message: PeerMessage) {
-        if from == self.node || self.cluster().placement(from).is_none() {
+        if !self.is_allowed(from, &message.0) {
             return;
         }
         match (message.0, from.shard == self.node.shard) {
@@ -37,8 +37,12 @@ impl<A: Archive> Replica<A> {
                 self.state.out.peers.push((from, Body::Testimony(testimony).into()));
             }
             (Body::Testimony(committed), false) => self.consensus.handle_testimony(committed),
-            (Body::ClusterDigest(theirs), _) => {
-                self.gossip.offer(from, theirs, &mut self.state.out)
+            (Body::Copy(report), true) => self.handle_copy_report(from, &report),
+            (Body::CopyAgain(copy), true) if copy == self.applied => {
+                self.joiner.iter_mut().for_each(|joiner| joiner.is_copying = true);
+            }
+            (Body::ClusterDigest { digest, epoch }, _) => {
+                self.gossip.compare(from, (digest, epoch), &mut self.state.out)
             }
             (Body::Cluster(theirs), _) => {
                 let is_acceptable = self.handle_cluster(now, &theirs);
@@ -69,6 +73,9 @@ impl<A: Archive> Replica<A> {
             CatchUp::Ask(ask) => {
                 let books = (!is_rejoining).then_some((self.applied, &*books));
                 self.loans.lend(now, (from.seat, ask), books).into_iter().for_each(reply);
+                if from.is_joiner() {
+                    self.loans.pace(from.seat, self.gossip.cluster.settings.copy_mib_per_s);
+                }
             }
             CatchUp::Taken { stream, count } => {
                 self.loans.handle_taken(now, from.seat, stream, count);

@@ -70,17 +70,19 @@ impl<A: Archive> Replica<A> {
 
     /// Hands over if another seat should lead.
     fn review_seating(&mut self) {
-        let now = self.now;
+        let (now, leaving) = (self.now, self.leaving_seat());
         let Some(leader) = self.leader.as_mut().filter(|_| self.seating.is_due(now)) else {
             return;
         };
         let (cluster, strain) = (&self.gossip.cluster, leader.strain());
         let others = leader.neighbours().into_iter().map(|it| (it, leader.strain_of(it))).collect();
         let seats = 0..cluster.seat_count();
-        let followers = seats.clone().filter_map(|it| Some((it, self.consensus.jitter(it)?)));
+        let staying = seats.clone().filter(|&seat| Some(seat) != leaving);
+        let followers = staying.filter_map(|it| Some((it, self.consensus.jitter(it)?)));
         let view = View { cluster, strain, others, followers: followers.collect() };
         match self.seating.review(now, &view) {
             None => {}
+            Some(Move::Leave(to)) => leader.hand_over(now, Some(to)),
             Some(Move::Return(to)) => leader.hand_over(now, Some(to)),
             Some(Move::Flee(to, count)) => {
                 tracing::warn!(?strain, to, "this machine is slower than the others; handing over");

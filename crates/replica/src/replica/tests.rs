@@ -17,7 +17,7 @@ fn cluster(seats: usize) -> Cluster {
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),
-        shards: vec![Shard { seats: vec![seat; seats] }],
+        shards: vec![Shard::new(vec![seat; seats])],
     }
 }
 

@@ -23,7 +23,7 @@ fn cluster(shards: usize) -> Cluster {
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),
-        shards: vec![Shard { seats: vec![seat; 5] }; shards],
+        shards: vec![Shard::new(vec![seat; 5]); shards],
     }
 }
 
@@ -228,6 +228,6 @@ fn a_discovery_with_another_digest_starts_an_exchange_of_cluster_files() {
         replica.handle_peer(now, leader, request);
         replica.poll(now, 0, &mut out);
         let mut answers = out.peers.iter().filter(|(to, _)| *to == leader);
-        assert_eq!(answers.any(|(_, it)| matches!(it.0, Body::ClusterDigest(_))), is_exchanged);
+        assert_eq!(answers.any(|(_, it)| matches!(it.0, Body::ClusterDigest { .. })), is_exchanged);
     }
 }

@@ -160,8 +160,9 @@ impl<M: Message> Network<M> {
 
     /// Tells a caller why it is not heard, as far as the socket takes that at once.
     fn refuse(&mut self, id: Id, (finding, remedy): (&str, &str)) -> Hangup {
-        let node = self.seat_of(id);
-        let (host, port) = self.cluster.address(node).expect("the cluster has that seat");
+        let peer = self.seat_of(id);
+        let (node, machine, placement) = self.cluster.locate(peer).expect("it was admitted");
+        let (host, port) = (&machine.host, placement.port);
         let why = format!("replica {node} belongs at {host}:{port}, where {finding}; {remedy}");
         let connection = self.connection(id);
         connection.output.push_frame(&PeerFrame::<M>::Verdict(Err(why.clone())));

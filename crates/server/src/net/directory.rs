@@ -32,8 +32,9 @@ impl Directory {
     }
 
     pub fn reconfigure(&mut self, cluster: &Cluster) {
-        for node in cluster.nodes() {
-            let number = self.number(&cluster.placement(node).expect("it has a seat").machine);
+        self.machines.clear();
+        for node in cluster.peers() {
+            let number = self.number(&cluster.locate(node).expect("it is listed").1.name);
             self.machines.insert(node, number);
         }
     }
@@ -44,7 +45,7 @@ impl Directory {
         Some(if self.is_shared[machine] { PeerId::Machine(machine) } else { PeerId::Replica(node) })
     }
 
-    /// The replicas that a server runs by the cluster file, in order.
+    /// The replicas and joiners that a server runs by the cluster file, in order.
     pub fn nodes(&self, peer: PeerId) -> Vec<Node> {
         let mut nodes: Vec<_> = match peer {
             PeerId::Replica(node) => return vec![node],

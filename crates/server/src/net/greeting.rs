@@ -88,7 +88,7 @@ impl<M: Message> Network<M> {
         match (hello.from, hello.purpose) {
             (Some(caller), _) => {
                 let remote = self.admit_seats(id, *caller)?;
-                let peer = self.directory.peer_id(&remote.info.id);
+                let peer = self.directory.peer_id(&remote.id());
                 self.connection(id).remote = Some(remote);
                 Ok(Party::Unconfirmed(peer))
             }
@@ -107,7 +107,11 @@ impl<M: Message> Network<M> {
         }
         // A shared server may have dropped that replica since it accepted, and still has the others.
         let is_ours = |to: &Node| me.runs(&self.cluster, *to) || self.listeners.contains_key(to);
-        if let Some(to) = hello.to.filter(|to| !is_ours(to)) {
+        // A client with an old file may have dialled a port that has since gone to another seat.
+        // Its stream is closed, as if that replica had stopped, and it then looks for a newer file.
+        let is_old_client =
+            hello.from.is_none() && (1..self.cluster.epoch()).contains(&hello.epoch);
+        if let Some(to) = hello.to.filter(|to| !is_ours(to) && !is_old_client) {
             return Err(format!("this is {me}, not {to}; check the cluster file"));
         }
         if hello.from.is_some() && (hello.cluster.is_none() || hello.to.is_none()) {

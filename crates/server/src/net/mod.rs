@@ -133,7 +133,7 @@ pub struct Network<M> {
     /// What we tell other servers of ourselves.
     own: ServerInfo,
     own_peer: PeerId,
-    /// The shards in which the cluster file gives us a seat.
+    /// The shards in which the cluster file gives us a seat, or a joiner.
     own_shards: HashSet<ShardId>,
     tls: Option<ReplicaTls>,
     simulated_rtt: Duration,
@@ -175,7 +175,7 @@ impl<M: Message> Network<M> {
             simulated_rtt: Duration::from_micros(cluster.settings.simulated_rtt_us),
             clients_max: limits::clients_max(id.nodes(&cluster).len(), cluster.nodes().count()),
             own_peer: directory.peer_id(&id),
-            own_shards: shards_of(&id, &cluster),
+            own_shards: shards_of(&id, machine, &cluster),
             own: ServerInfo {
                 id,
                 process: getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?,
@@ -415,6 +415,6 @@ impl<M: Message> Network<M> {
     }
 }
 
-fn shards_of(server: &ServerId, cluster: &Cluster) -> HashSet<ShardId> {
-    server.nodes(cluster).iter().map(|node| node.shard).collect()
+fn shards_of(server: &ServerId, machine: &str, cluster: &Cluster) -> HashSet<ShardId> {
+    server.nodes(&cluster.seen_from(machine)).iter().map(|node| node.shard).collect()
 }

@@ -125,9 +125,12 @@ impl<M: Message> Network<M> {
     pub fn reconfigure(&mut self, now: Instant, cluster: Arc<Cluster>) {
         let old = std::mem::replace(&mut self.cluster, cluster);
         self.directory.reconfigure(&self.cluster);
-        self.own_shards = super::shards_of(&self.own.id, &self.cluster);
+        self.own_shards = super::shards_of(&self.own.id, &self.own.machine.name, &self.cluster);
+        if self.seal_own_seats() {
+            self.announce();
+        }
         self.update_own_machine();
-        let moved = old.nodes().filter(|&node| self.cluster.has_moved(node, &old));
+        let moved = old.peers().filter(|&node| self.cluster.has_moved(node, &old));
         let mut stale: Vec<_> = moved.map(PeerId::Replica).collect();
         for machine in old.machines.iter().filter(|it| self.cluster.machine(&it.name) != Some(it)) {
             let server = tollgate_wire::ServerId::Machine(machine.name.clone());
@@ -201,9 +204,10 @@ impl<M: Message> Network<M> {
     }
 
     pub(super) fn dial_seat(&mut self, now: Instant, peer: PeerId, node: Node) -> Option<Id> {
-        let (host, port) = self.cluster.address(node)?;
+        let (_, machine, placement) = self.cluster.locate(node)?;
+        let (host, port) = (&machine.host, placement.port);
         let route = self.routes.entry(peer).or_default();
-        route.target = self.cluster.generation(node).map(|generation| (node, generation));
+        route.target = Some((node, placement.generation));
         let address = SocketAddr::new(self.resolver.resolve(now, host, route.failures)?, port);
         let timeout_ms = DIAL_TIMEOUTS_MS[route.failures as usize % DIAL_TIMEOUTS_MS.len()];
         let dialled = self.connect(peer, node, address, now + Duration::from_millis(timeout_ms));
@@ -222,6 +226,7 @@ impl<M: Message> Network<M> {
         address: SocketAddr,
         deadline: Instant,
     ) -> Result<Id, Hangup> {
+        let (to, _, placement) = self.cluster.locate(to).expect("it has an address");
         let hello = Hello {
             version: VERSION,
             cluster: Some(self.cluster.id.clone()),
@@ -230,7 +235,7 @@ impl<M: Message> Network<M> {
             epoch: self.cluster.epoch(),
             purpose: None,
         };
-        let machine = &self.cluster.placement(to).expect("the cluster has that seat").machine;
+        let machine = &placement.machine;
         let tls = self.tls.as_ref();
         let tls =
             tls.map(|it| ClientConnection::new(it.dial.clone(), tls::replica_name(Some(machine))));
@@ -335,9 +340,9 @@ impl<M: Message> Network<M> {
         let is_checking = connection.party == Party::Checking(peer);
         match (frame, &connection.remote) {
             (PeerFrame::Message { from, to, message }, Some(remote)) if !is_checking => {
-                if !remote.admitted.contains(&from) {
-                    // Its seat has moved, or we have yet to hear that it holds it.
-                } else if remote.is_confirmed || from.shard != to.shard {
+                // Its seat may have moved, or we may have yet to hear that it holds it.
+                let Some(from) = remote.sender(from) else { return Ok(()) };
+                if remote.is_confirmed || from.shard != to.shard {
                     self.incoming.push(Incoming::Peer { from, to, message });
                 } else if self.routes.entry(peer).or_default().dialled.is_none() {
                     // When it called we shared no shard, so it was not dialled back.
@@ -367,7 +372,7 @@ impl<M: Message> Network<M> {
         let remote = self.admit_seats(id, info).map_err(Hangup::TurnedAway)?;
         let ServerInfo { id: server, machine, process, .. } = &remote.info;
         self.directory.learn(&machine.name, server.is_shared());
-        if self.directory.peer_id(server) != peer {
+        if self.directory.peer_id(&remote.id()) != peer {
             return Err(Hangup::Superseded);
         }
         let process = *process;

@@ -13,7 +13,8 @@ use std::{
 
 use foldhash::HashSet;
 use mio::{Interest, net::TcpStream};
-use tollgate_wire::{Cluster, Node, Recognition, ServerInfo, tcp};
+use tollgate_ledger::ShardId;
+use tollgate_wire::{Cluster, Node, Recognition, ServerId, ServerInfo, tcp};
 
 use super::{
     Hangup, Id, Incoming, Message, Network, Source, connection::Party, directory::PeerId, listener,
@@ -23,12 +24,30 @@ use super::{
 /// The server at the other end of a connection.
 pub struct Remote {
     pub info: ServerInfo,
-    /// Those of its seats that our cluster file gives it. No other is heard.
+    /// Those of its seats that our cluster file gives it, and its [joiners](Node::joiner). No other is heard.
     pub admitted: HashSet<Node>,
+    /// The seats that those joiners are for.
+    pub joiners: Vec<Node>,
     /// Whether it says that its address is newer than our cluster file's.
     pub is_readdressed: bool,
     /// Whether this process has answered at its own address.
     pub is_confirmed: bool,
+}
+
+impl Remote {
+    /// The name by which we know a sender on this server, if it is to be heard.
+    pub fn sender(&self, from: Node) -> Option<Node> {
+        let is_joiner = || self.joiners.contains(&from);
+        self.admitted.get(&from).copied().or_else(|| is_joiner().then(|| Node::joiner(from.shard)))
+    }
+
+    /// Its ID, as we know it. A joiner's own process is named after the seat, like that of the holder.
+    pub fn id(&self) -> ServerId {
+        match self.info.id {
+            ServerId::Replica(node) => ServerId::Replica(self.sender(node).unwrap_or(node)),
+            ServerId::Machine(_) => self.info.id.clone(),
+        }
+    }
 }
 
 /// A dial that only asks whether a replica is running.
@@ -40,14 +59,30 @@ pub struct Probe {
 impl<M: Message> Network<M> {
     /// Listens on the port that `cluster` gives to `node`, and tells the other servers.
     pub fn add_seat(&mut self, cluster: &Cluster, node: Node) -> anyhow::Result<()> {
-        let (host, port) = cluster.address(node).expect("the cluster has that seat");
-        let mut listener = listener::bind(host, port)?;
+        let name = &self.own.machine.name;
+        let placement = cluster.placement_on(node, name).expect("the cluster puts it here");
+        let host = &cluster.machine(name).expect("it has a replica").host;
+        let mut listener = listener::bind(host, placement.port)?;
         let token = Source::Listener(node).into();
         self.poll.registry().register(&mut listener, token, Interest::READABLE)?;
         self.listeners.insert(node, listener);
-        self.own.seats.push((node, cluster.placement(node).expect("it has an address").clone()));
+        self.own.seats.push((node, placement.clone()));
+        self.seal_own_seats();
         self.announce();
         Ok(())
+    }
+
+    /// Gives their seals to our joiners that have got their seats. Says whether there were any.
+    pub(super) fn seal_own_seats(&mut self) -> bool {
+        let mut has_changed = false;
+        for (node, ours) in self.own.seats.iter_mut().filter(|(_, ours)| ours.seal.is_none()) {
+            let holder = self.cluster.placement(*node).expect("the cluster has that seat");
+            if (holder.generation, &holder.machine) == (ours.generation, &ours.machine) {
+                ours.seal.clone_from(&holder.seal);
+                has_changed |= ours.seal.is_some();
+            }
+        }
+        has_changed
     }
 
     /// Closes the port and the streams of a replica that has been dropped.
@@ -76,6 +111,7 @@ impl<M: Message> Network<M> {
         }
         let is_certified = self.connections[&id].socket.is_replica_on(machine);
         let (mut admitted, mut is_readdressed) = (HashSet::default(), false);
+        let mut joiners = Vec::new();
         let mut refusal = format!("{} is running no replica", info.id);
         for claim in info.introductions() {
             let node = claim.node;
@@ -92,6 +128,10 @@ impl<M: Message> Network<M> {
                         "this replica has not yet heard that {node} has moved to {machine}"
                     );
                 }
+                Recognition::Joiner => {
+                    admitted.insert(Node::joiner(node.shard));
+                    joiners.push(node);
+                }
                 recognition @ (Recognition::Holder | Recognition::Readdressed) => {
                     is_readdressed |= recognition == Recognition::Readdressed;
                     admitted.insert(node);
@@ -101,7 +141,7 @@ impl<M: Message> Network<M> {
         if admitted.is_empty() {
             return Err(refusal);
         }
-        Ok(Remote { info, admitted, is_readdressed, is_confirmed: false })
+        Ok(Remote { info, admitted, joiners, is_readdressed, is_confirmed: false })
     }
 
     /// Judges a connected server's seats again, because its list or our cluster file has changed.
@@ -115,15 +155,24 @@ impl<M: Message> Network<M> {
         if (&info.id, info.process) != (&before.info.id, before.info.process) {
             return Err(Hangup::TurnedAway("it now claims to be another server".into()));
         }
-        let is_listed = |node: &Node| info.seats.iter().any(|(seat, _)| seat == node);
+        let is_listed =
+            |node: &Node| node.is_joiner() || info.seats.iter().any(|(seat, _)| seat == node);
         for node in before.admitted.iter().copied().filter(|it| !is_listed(it)).collect::<Vec<_>>()
         {
             self.incoming.push(Incoming::PeerLost(node));
             self.probe(now, node);
         }
         let remote = self.admit_seats(id, info).map_err(|_| Hangup::Superseded)?;
+        if remote.id() != before.id() {
+            return Err(Hangup::Superseded);
+        }
         self.connection(id).remote = Some(Remote { is_confirmed: before.is_confirmed, ..remote });
         Ok(())
+    }
+
+    /// Whether the cluster file gives us a seat in `shard`, or its joiner.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        self.own_shards.contains(&shard)
     }
 
     /// Whether one of our replicas is in a shard with one of that server's.

@@ -180,7 +180,7 @@ fn cluster() -> Cluster {
         machine_versions: Default::default(),
         settings: Default::default(),
         machines,
-        shards: vec![Shard { seats: (0..3).map(seat).collect() }],
+        shards: vec![Shard::new((0..3).map(seat).collect())],
     }
 }
 

@@ -6,6 +6,7 @@
 //! | fact | counter | raised by |
 //! |---|---|---|
 //! | which machine has a seat | the seat's generation | its shard, by committing a move |
+//! | which replacement is copying a shard | the shard's `joining_version` | that shard, by committing it |
 //! | a machine's address and ports | the machine's version | that machine, when started with new ones |
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
 //!
@@ -17,9 +18,11 @@ use std::collections::BTreeSet;
 use super::{BadCluster, Cluster, Machine};
 
 impl Cluster {
-    /// Rises with every change to the seats or the machines. It is 1 in a new cluster.
+    /// Rises with every change to the seats, the joiners or the machines. It is 1 in a new cluster.
     pub fn epoch(&self) -> u64 {
-        1 + self.moves() + self.machine_versions.values().copied().map(u64::from).sum::<u64>()
+        let joinings = self.shards.iter().map(|shard| &shard.joining_version);
+        let versions = self.machine_versions.values().chain(joinings).copied().map(u64::from);
+        1 + self.moves() + versions.sum::<u64>()
     }
 
     /// A hash of all the counters. Copies with the same digest have nothing to learn from each other.
@@ -28,7 +31,8 @@ impl Cluster {
         let versions = self.known_machines().map(|name| (name, self.machine_version(name)));
         let mut bytes = Vec::new();
         let counters = (self.revision, Vec::from_iter(generations), Vec::from_iter(versions));
-        tollgate_ledger::encode(&counters, &mut bytes);
+        let joinings = self.shards.iter().map(|shard| (shard.joining_version, &shard.joining));
+        tollgate_ledger::encode(&(counters, Vec::from_iter(joinings)), &mut bytes);
         u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes"))
     }
 
@@ -80,6 +84,13 @@ impl Cluster {
                 *ours = theirs.clone();
             }
         }
+        for (ours, theirs) in merged.shards.iter_mut().zip(&other.shards) {
+            // A leader that has missed a version may give it again, so ties are broken by content.
+            if (theirs.joining_version, &theirs.joining) > (ours.joining_version, &ours.joining) {
+                ours.joining_version = theirs.joining_version;
+                ours.joining.clone_from(&theirs.joining);
+            }
+        }
 
         for (name, version) in other.machine_versions.iter().filter(|(name, _)| is_newer(name)) {
             merged.machine_versions.insert(name.clone(), *version);
@@ -104,6 +115,9 @@ impl Cluster {
 
     /// This copy with all that is newer in one that came from outside, or none if nothing is.
     pub fn updated_by(&self, other: &Self) -> Result<Option<Self>, BadCluster> {
+        if other == self {
+            return Ok(None);
+        }
         other.check()?;
         if !self.is_same_cluster(other) || other.root_token() != self.root_token() {
             return Err(BadCluster("it describes another cluster, or another shape".into()));

@@ -35,6 +35,8 @@ pub enum Recognition {
     Readdressed,
     /// The caller has a generation that is newer than the file, if its seal is genuine.
     Newcomer,
+    /// The caller is the seat's joiner, and is known as [`Node::joiner`].
+    Joiner,
     /// The caller does not hold the seat, for this reason.
     Refused(String),
 }
@@ -49,6 +51,7 @@ impl Cluster {
         let mut placement = Placement { machine: machine.into(), port, generation, seal: None };
         placement.seal = Some(self.seal(node, &placement, &self.mac(node, &placement, secret)));
         self.shards[usize::from(node.shard)].seats[usize::from(node.seat)] = placement;
+        self.end_joining(node.shard);
         self.revision = self.revision.saturating_add(1);
     }
 
@@ -70,6 +73,10 @@ impl Cluster {
             format!("seat {node} is in generation {generation}, not {theirs}")
         } else if self.has_removed(name) {
             format!("machine {name} has been taken out of the cluster")
+        } else if self.joiner_of(node) == Some(&caller.placement) {
+            return Recognition::Joiner;
+        } else if theirs > generation && caller.placement.seal.is_none() {
+            format!("this replica knows of no joiner for {node} on machine {name}")
         } else if theirs > generation {
             return Recognition::Newcomer;
         } else if *name != ours.machine.name {
@@ -118,9 +125,12 @@ impl Cluster {
     }
 
     fn seal(&self, node: Node, placement: &Placement, mac: &str) -> String {
-        let checksum =
-            blake3::hash(&[&self.sealed_bytes(node, placement), mac.as_bytes()].concat());
-        format!("{mac}{}", &checksum.to_hex()[..CHECKSUM_DIGITS])
+        format!("{mac}{}", self.checksum(node, placement, mac))
+    }
+
+    pub(super) fn checksum(&self, node: Node, placement: &Placement, more: &str) -> String {
+        let hash = blake3::hash(&[&self.sealed_bytes(node, placement), more.as_bytes()].concat());
+        hash.to_hex()[..CHECKSUM_DIGITS].into()
     }
 
     /// The port is left out, because a machine may change its own.

@@ -15,7 +15,7 @@ fn machine(name: &str) -> Machine {
 /// Two shards, each with its seats on a, b and c.
 fn first() -> Cluster {
     let names = ["a", "b", "c"];
-    let shard = |port| Shard { seats: names.map(|name| Placement::first(name, port)).into() };
+    let shard = |port| Shard::new(names.map(|name| Placement::first(name, port)).into());
     Cluster {
         id: "ours".into(),
         revision: 1,
@@ -166,4 +166,46 @@ proptest! {
         prop_assert_eq!(&copies[0], &copies[1]);
         prop_assert_eq!(&copies[0], &copies[2]);
     }
+}
+
+/// Machine f is copying shard 0, for seat 1.
+fn joined() -> Cluster {
+    let mut file = first();
+    file.add_machine(machine("f"));
+    file.begin_joining(node(0, 1), "f", 2);
+    file
+}
+
+#[test]
+fn a_joiner_is_admitted_as_that_and_never_as_the_holder_of_its_seat() {
+    let claim = joined().seen_from("f").introduction(node(0, 1)).unwrap();
+    assert_eq!(joined().recognise(&claim), Recognition::Joiner);
+    assert!(matches!(first().recognise(&claim), Recognition::Refused(_)));
+    assert_eq!(first().with_newcomer(&claim, &SECRET), None);
+    assert!(first().updated_by(&joined().seen_from("f")).is_err());
+
+    let mut moved = joined();
+    moved.move_seat(node(0, 1), "f", 2, &SECRET);
+    assert_eq!(moved.recognise(&claim), Recognition::Holder);
+    assert_eq!(joined().merged(&moved).joining(0), None);
+}
+
+#[test]
+fn neither_an_old_file_nor_an_editor_brings_a_joiner() {
+    assert_eq!(joined().to_string().parse(), Ok(joined()));
+    let mut called_off = joined();
+    called_off.end_joining(0);
+    assert_eq!(called_off.merged(&edited(&joined(), |_| {})).joining(0), None);
+
+    let forged = edited(&joined(), |file| file.shards[0].joining.as_mut().unwrap().seat = 2);
+    assert!(forged.check().is_err());
+}
+
+#[test]
+fn copies_that_name_two_joiners_in_one_version_come_to_agree() {
+    let mut rival = joined();
+    rival.shards = first().shards;
+    rival.begin_joining(node(0, 2), "f", 2);
+    assert_ne!(rival.digest(), joined().digest());
+    assert_eq!(rival.merged(&joined()), joined().merged(&rival));
 }

@@ -1,0 +1,194 @@
+//! Seeing one seat's move through, until its new replica has caught up.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tokio::time::sleep;
+use tollgate_client::Client;
+use tollgate_wire::{CopyProgress, Move, Node, ReplicaStatus, Reply, Request, Role};
+
+use super::{POLL, wait_until_up};
+use crate::survey;
+
+const HANDOVER_MAX: Duration = Duration::from_secs(10);
+/// How long a refused move is asked for again. A leader that is new has yet to hear its followers.
+const REFUSAL_MAX: Duration = Duration::from_secs(5);
+/// How often a move that takes long says what it is waiting for.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+pub(super) struct OneMove {
+    pub client: Client,
+    pub node: Node,
+    pub say: fn(String),
+}
+
+impl OneMove {
+    /// The new replica copies the shard first, unless `at_once` is set, or its present
+    /// holder is of no use to the shard anyway.
+    pub async fn carry_out(&self, order: Move, at_once: bool) -> Result<()> {
+        let cluster = self.client.cluster();
+        wait_until_up(cluster.machine(&order.machine).expect("it was planned"), self.say).await;
+        // A seat that only changes its port cannot run twice on its machine.
+        let copies_first = !at_once
+            && !cluster.is_on(self.node, &order.machine)
+            && (self.is_sound().await || self.is_sound().await);
+        if copies_first {
+            self.copy_and_move(&order).await?;
+        } else {
+            self.relieve().await;
+            self.insist(Request::Move(order.clone())).await?;
+            // A leader may have stopped just after it answered, and its successor not yet know.
+            while !self.has_moved(&order).await? {
+                sleep(POLL).await;
+            }
+        }
+        self.catch_up().await
+    }
+
+    /// Whether the present holder answers, and has its shard's books.
+    pub async fn is_sound(&self) -> bool {
+        survey::statuses(&self.client, [self.node]).await.iter().any(|status| !status.diverged)
+    }
+
+    /// Calls off the seat's joiner, if it has one.
+    pub async fn call_off(&self) -> Result<()> {
+        let (cluster, seat) = (self.client.cluster(), self.node.seat);
+        if cluster.joiner_of(self.node).is_some() {
+            let it = cluster.placement(self.node).expect("it has a seat").clone();
+            let stay = Move { seat, generation: it.generation, machine: it.machine, port: it.port };
+            self.insist(Request::CopyAndMove(stay)).await?;
+            self.learn_cluster().await;
+            (self.say)(format!("The move of replica {} is called off.", self.node));
+        }
+        Ok(())
+    }
+
+    async fn copy_and_move(&self, order: &Move) -> Result<()> {
+        let (node, mut has_begun) = (self.node, false);
+        let mut report_at = Instant::now() + REPORT_INTERVAL;
+        loop {
+            if !has_begun {
+                self.insist(Request::CopyAndMove(order.clone())).await?;
+            }
+            if self.has_moved(order).await? {
+                return Ok(());
+            }
+            let cluster = self.client.cluster();
+            let is_joining = cluster.joiner_of(node).is_some_and(|it| it.machine == order.machine);
+            ensure!(is_joining || !has_begun, "somebody else has called off the move of {node}");
+            has_begun = is_joining;
+            if Instant::now() >= report_at {
+                report_at += REPORT_INTERVAL;
+                let why = self.why_waiting(&order.machine).await;
+                (self.say)(format!("Replica {node} is still moving: {why}."));
+            }
+            sleep(2 * POLL).await;
+        }
+    }
+
+    async fn why_waiting(&self, to: &str) -> String {
+        let statuses = self.statuses().await;
+        let serves = |node| statuses.iter().any(|it| it.node == node && it.role != Role::Rejoining);
+        let missing = self.seats().filter(|&node| node != self.node && !serves(node));
+        let missing = Vec::from_iter(missing.map(|node| node.to_string())).join(", ");
+        if !missing.is_empty() {
+            return format!(
+                "it waits for {missing} to serve, so that its shard is never two replicas short. \
+                 Bring that back or move it first, or else run this again with --at-once"
+            );
+        }
+        match survey::leader_among(statuses).and_then(|status| status.leader?.joiner) {
+            Some(CopyProgress { events_left, books_percent }) => format!(
+                "{to} has {events_left} events left to copy, and {books_percent}% of the books"
+            ),
+            None => format!("its leader has not heard from {to}; read the logs there"),
+        }
+    }
+
+    async fn insist(&self, request: Request) -> Result<()> {
+        let start = Instant::now();
+        while let Err(error) = self.client.ask(self.node.shard, request.clone()).await {
+            if start.elapsed() > REFUSAL_MAX {
+                return Err(error).with_context(|| format!("cannot move replica {}", self.node));
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
+    }
+
+    async fn learn_cluster(&self) {
+        self.client.refresh_cluster(self.client.leader(self.node.shard).unwrap_or(self.node)).await;
+    }
+
+    async fn has_moved(&self, order: &Move) -> Result<bool> {
+        // This also keeps the client sure of who leads.
+        self.client.ask(self.node.shard, Request::Ping).await.ok();
+        self.learn_cluster().await;
+        let cluster = self.client.cluster();
+        let has_moved = cluster.generation(self.node) > Some(order.generation);
+        let is_there = cluster.is_on(self.node, &order.machine);
+        ensure!(!has_moved || is_there, "somebody else has just moved replica {}", self.node);
+        Ok(has_moved)
+    }
+
+    /// If the seat leads, has it hand over, so that being fenced out reverts nothing. Leadership
+    /// takes some seconds to come back to a seat, which is ample time to move it.
+    async fn relieve(&self) {
+        let leads = async || {
+            let reply = self.client.ask(self.node.shard, Request::Ping).await;
+            matches!(reply, Ok(Reply::Leadership(now)) if now.leader == Some(self.node.seat))
+        };
+        let start = Instant::now();
+        while leads().await && start.elapsed() < HANDOVER_MAX {
+            // It is asked again if this fails, and moved all the same if that keeps failing.
+            let _ = self.client.ask_node(self.node, Request::HandOver(None)).await;
+            sleep(POLL).await;
+        }
+    }
+
+    /// Fails unless the rest of the shard is a majority that is up and has its data. Its leader
+    /// checks that too, but by then other shards may have moved their seats.
+    pub async fn check_spare(&self) -> Result<()> {
+        let (node, seats) = (self.node, self.seats().count());
+        ensure!(seats > 1, "a shard's only replica cannot move; use `backup` and `restore`");
+        let serves = |other: &&ReplicaStatus| other.node != node && other.role != Role::Rejoining;
+        // A move that an interrupted command has begun may be just ending.
+        let start = Instant::now();
+        loop {
+            let others = self.statuses().await.iter().filter(serves).count();
+            if others > seats / 2 {
+                return Ok(());
+            }
+            ensure!(
+                start.elapsed() < REFUSAL_MAX,
+                "without {node} its shard has only {others} of {seats} replicas serving; bring more back first"
+            );
+            sleep(POLL).await;
+            self.learn_cluster().await;
+        }
+    }
+
+    /// Waits until the replica has rejoined, and has applied all that its leader had a moment before.
+    pub async fn catch_up(&self) -> Result<()> {
+        let (node, mut goal) = (self.node, None);
+        loop {
+            let clash = "somebody else has moved a replica to the same port; run this again";
+            self.client.cluster().check_addresses([node]).ok().context(clash)?;
+            let statuses = self.statuses().await;
+            let own = statuses.iter().find(|it| it.node == node && it.role != Role::Rejoining);
+            if own.zip(goal).is_some_and(|(own, goal)| own.applied_index >= goal) {
+                return Ok(());
+            }
+            goal = survey::leader_among(statuses).map(|leader| leader.applied_index);
+            sleep(POLL).await;
+        }
+    }
+
+    fn seats(&self) -> impl Iterator<Item = Node> {
+        (0..self.client.cluster().seat_count()).map(|seat| Node { seat, ..self.node })
+    }
+
+    async fn statuses(&self) -> Vec<ReplicaStatus> {
+        survey::statuses(&self.client, self.seats()).await
+    }
+}

@@ -1,0 +1,110 @@
+//! Both sides of a replacement that copies first: the joiner's, and that of the shard's replicas.
+
+use std::time::Instant;
+
+use tollgate_consensus::Evidence;
+use tollgate_ledger::Archive;
+use tollgate_wire::{CopyProgress, Node, Seat};
+
+use super::{Replica, State};
+use crate::{
+    Output,
+    fetch::CatchUp,
+    joiner::CopyReport,
+    message::Body,
+    moves::{self, Verdict},
+};
+
+impl<A: Archive> Replica<A> {
+    /// Whether it is still copying its shard, or waiting for its seat.
+    pub fn is_joiner(&self) -> bool {
+        self.joiner.is_some()
+    }
+
+    /// Ends its time as a joiner if the cluster file has given it the seat.
+    pub(super) fn take_seat_if_given(&mut self) {
+        let holder = self.gossip.cluster.placement(self.node).expect("it has a seat");
+        let is_given = |joiner: &mut crate::joiner::Joiner| {
+            let ours = &joiner.placement;
+            (holder.generation, &holder.machine) == (ours.generation, &ours.machine)
+        };
+        if self.joiner.take_if(is_given).is_some() {
+            tracing::info!(snapshot = self.applied.index, "the seat has moved here");
+            self.snapshots.end_fetch();
+        }
+    }
+
+    /// A joiner's whole turn. Consensus is not polled, so it neither sends nor writes anything.
+    pub(super) fn poll_joiner(&mut self, now: Instant, out: &mut Output) {
+        let Some(joiner) = &mut self.joiner else { return };
+        let State { books, archive, out: work, .. } = &mut self.state;
+        // A folder with a log has had the seat already, and only this cluster file is old. Its log
+        // may be evidence against it, which a snapshot must not replace.
+        if joiner.is_copying && self.consensus.peer_summary().evidence == Some(Evidence::Lost) {
+            self.snapshots.need(now, Some(0));
+        }
+        self.snapshots.poll(now, (self.applied, books), archive, &mut self.consensus, work);
+        // Nobody waits for this snapshot, so it is saved as gently as any other.
+        work.snapshot_is_awaited = false;
+        let saved = CopyProgress { events_left: 0, books_percent: 100 };
+        let otherwise = if joiner.is_copying { CopyProgress::default() } else { saved };
+        let progress = self.snapshots.progress(archive).unwrap_or(otherwise);
+        if let Some(report) = joiner.poll(now, self.applied, progress) {
+            let others = (0..self.gossip.cluster.seat_count()).filter(|&it| it != self.node.seat);
+            let tell = |seat| (Node { seat, ..self.node }, Body::Copy(report.clone()).into());
+            work.peers.extend(others.map(tell));
+        }
+        self.gossip.poll(now, false, Vec::new, work);
+        out.append(work);
+    }
+
+    /// Whether a message may pass, given that a joiner only copies and hears of the cluster file.
+    pub(super) fn is_allowed(&self, from: Node, message: &Body) -> bool {
+        let is_gossip = matches!(message, Body::ClusterDigest { .. } | Body::Cluster(_));
+        if from.is_joiner() {
+            let joining = self.cluster().joining(self.node.shard);
+            let is_asking = matches!(
+                message,
+                Body::Copy(_) | Body::CatchUp(CatchUp::Ask(_) | CatchUp::Taken { .. })
+            );
+            // A copy from the replica that is replaced would later be counted as a second one.
+            from.shard == self.node.shard
+                && joining.is_some_and(|(node, _)| node != self.node)
+                && (is_gossip || is_asking)
+        } else {
+            let is_answer =
+                matches!(message, Body::CopyAgain(_) | Body::CatchUp(CatchUp::Piece(_)));
+            from != self.node
+                && self.cluster().placement(from).is_some()
+                && (!self.is_joiner() || is_gossip || is_answer)
+        }
+    }
+
+    /// Commits the move that a joiner has prepared, if this replica leads and the time has come.
+    pub(super) fn handle_copy_report(&mut self, from: Node, report: &CopyReport) {
+        if !from.is_joiner() {
+            // It has the seat already, and has not heard.
+            return self.gossip.tell(from, &mut self.state.out);
+        }
+        let Some(leader) = &mut self.leader else { return };
+        leader.copy_progress = Some(report.progress);
+        if leader.is_leaving() {
+            return;
+        }
+        let secret = self.state.books.secret().expect("a leader has one");
+        match moves::judge_copy(report, (&self.gossip.cluster, self.node), &self.consensus, secret)
+        {
+            Verdict::Wait => {}
+            Verdict::TooOld(copy) => {
+                self.state.out.peers.push((from, Body::CopyAgain(copy).into()))
+            }
+            // If another move is being committed, the joiner's next report is judged after that.
+            Verdict::Move(next) => _ = leader.propose_move(None, &next),
+        }
+    }
+
+    /// The seat of this shard that has a joiner, and so should not lead.
+    pub(super) fn leaving_seat(&self) -> Option<Seat> {
+        self.cluster().joining(self.node.shard).map(|(node, _)| node.seat)
+    }
+}
