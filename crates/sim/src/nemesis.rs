@@ -7,7 +7,7 @@
 
 use strum::EnumIter;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Request, Settings};
+use tollgate_wire::{Node, Request, Settings};
 
 use crate::{
     agenda::{Agenda, FOREVER, MS, Micros, SECOND},
@@ -57,6 +57,10 @@ pub enum Fault {
     /// A minority misses much and is slow to copy it. Once it is back, others are struck.
     FallBehind,
     MoveSeat,
+    /// A seat moves after a copy, which may be slow, or be called off.
+    CopySeat,
+    /// Every seat of a shard moves after a copy, each as soon as the last has its new holder.
+    CopyShard,
     /// Two operators move seats of one shard at about the same time, perhaps the very same seat.
     RivalMoves,
     /// A server is down until all is healed, while other seats of its shard move.
@@ -87,6 +91,9 @@ enum Step {
     Spring(HolderId, Vec<HolderId>),
     /// An operator moves this holder's seat, without looking at what others are moving.
     Move(HolderId),
+    /// An operator has these seats copied and moved in turn, without waiting for any to catch up.
+    Copy(Vec<Node>),
+    CallOff(ShardId),
     /// Those who reach one twin lose touch with those who reach the other.
     Divide(Ends),
 }
@@ -123,8 +130,11 @@ impl Nemesis {
 
     /// Does what is due, and looks out for delicate moments.
     pub fn act(&mut self, world: &mut World, workload: &mut Workload) {
-        for (moment, holder) in world.moments.drain(..) {
+        for (moment, holder) in std::mem::take(&mut world.moments) {
             // These come in such numbers that they would crowd out the others.
+            if moment == Moment::Copy && self.dice.chance(0.3) {
+                world.stall_copy(holder, self.dice.scale(MS..LASTING_MAX));
+            }
             let common = matches!(moment, Moment::Snapshot | Moment::Checkpoint | Moment::Rejoin);
             if self.dice.chance(self.pouncing / if common { 8.0 } else { 1.0 }) {
                 let wait = self.dice.scale(1..8 * (world.shape.latency + world.shape.sync_time));
@@ -140,6 +150,8 @@ impl Nemesis {
                 Step::Pounce(moment, holder) => self.pounce(world, workload, moment, holder),
                 Step::Spring(forgetful, others) => self.spring(world, forgetful, others),
                 Step::Divide(side) => world.cut(side, !(side | Ends::CLIENTS), LASTING_MAX / 2),
+                Step::Copy(nodes) => self.copy_next(world, nodes),
+                Step::CallOff(shard) => world.call_off(shard),
                 Step::Move(id) => _ = move_carelessly(world, id),
             }
         }
@@ -227,6 +239,11 @@ impl Nemesis {
             Fault::Trap => made = self.lay_trap(world, node.shard),
             Fault::FallBehind => self.fall_behind(world, node.shard, lasting),
             Fault::MoveSeat => made = move_seat(world, id),
+            Fault::CopySeat => made = self.copy_seat(world, node, lasting),
+            Fault::CopyShard => {
+                let seats = (0..world.shape.seats).map(|seat| Node { seat, ..node });
+                self.copy_next(world, seats.collect());
+            }
             Fault::RivalMoves => made = self.move_twice(world, id),
             Fault::MissMoves => made = self.miss_moves(world, id),
             Fault::OldFile => made = self.restart_with_old_file(world, id),
@@ -353,6 +370,25 @@ impl Nemesis {
         world.break_down(id, self.dice.pick(&ways), pause);
     }
 
+    fn copy_seat(&mut self, world: &mut World, node: Node, lasting: Micros) -> bool {
+        if self.dice.chance(0.2) {
+            self.agenda.add(world.now + lasting / 8, Step::CallOff(node.shard));
+        }
+        may_spoil_seat(world, node) && world.has_room() && world.copy_seat(node)
+    }
+
+    fn copy_next(&mut self, world: &mut World, mut nodes: Vec<Node>) {
+        let Some(&node) = nodes.last().filter(|_| world.shape.seats > 1) else { return };
+        let may = !nodes.iter().any(|&it| world.is_being_copied(it))
+            && world.joiner(node.shard).is_none()
+            && world.lacks_only_moved_disks(node)
+            && world.has_room();
+        if may && world.copy_seat(node) {
+            nodes.pop();
+        }
+        self.agenda.add(world.now + self.dice.scale(MS..100 * MS), Step::Copy(nodes));
+    }
+
     fn move_twice(&mut self, world: &mut World, id: HolderId) -> bool {
         let other = self.dice.pick(&world.seated(world.holders[id].node.shard));
         self.agenda.add(world.now + self.dice.scale(1..200 * MS) - 1, Step::Move(other));
@@ -443,8 +479,11 @@ impl Nemesis {
         }
     }
 
-    /// The shard's leader as often as not.
+    /// The shard's leader as often as not, or else its joiner.
     fn victim(&mut self, world: &World, shard: ShardId) -> HolderId {
+        if let Some(joiner) = world.joiner(shard).filter(|_| self.dice.chance(0.3)) {
+            return joiner;
+        }
         let leader = world.leader(shard).filter(|_| self.dice.chance(0.5));
         leader.unwrap_or_else(|| self.dice.pick(&world.seated(shard)))
     }
@@ -459,7 +498,17 @@ impl Nemesis {
 }
 
 fn move_seat(world: &mut World, id: HolderId) -> bool {
-    may_spoil(world, &[id]) && world.has_room() && world.move_seat(world.holders[id].node)
+    let node = world.holders[id].node;
+    let may = if world.holders[id].is_joiner {
+        may_spoil_seat(world, node)
+    } else {
+        may_spoil(world, &[id])
+    };
+    may && world.has_room() && world.move_seat(node)
+}
+
+fn may_spoil_seat(world: &World, node: Node) -> bool {
+    may_spoil(world, &[world.seated(node.shard)[usize::from(node.seat)]])
 }
 
 /// It is for the shard's leader to refuse a move that would leave too few disks.
@@ -477,7 +526,12 @@ fn may_spoil_disk(world: &World, id: HolderId) -> bool {
 fn may_spoil(world: &World, spoilt: &[HolderId]) -> bool {
     spoilt.iter().all(|id| {
         let seated = world.seated(world.holders[*id].node.shard);
-        let is_bad = |other: &&HolderId| spoilt.contains(other) || world.holders[**other].doubtful;
-        seated.contains(id) && seated.iter().filter(is_bad).count() <= seated.len() / 2
+        let is_bad = |other: &&HolderId| {
+            let holder = &world.holders[**other];
+            spoilt.contains(other) || holder.doubtful || world.is_being_copied(holder.node)
+        };
+        // A joiner's disk counts for nothing yet.
+        world.holders[*id].is_joiner
+            || (seated.contains(id) && seated.iter().filter(is_bad).count() <= seated.len() / 2)
     })
 }

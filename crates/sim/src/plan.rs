@@ -37,7 +37,7 @@ pub struct Plan {
     pub fault_gap: Micros,
     /// How likely a fault is at each delicate moment.
     pub pouncing: f64,
-    /// Whether its only faults are planned handovers and restarts, which must revert nothing.
+    /// Whether its only faults are planned handovers, restarts and moves, which must revert nothing.
     pub gentle: bool,
     /// Whether the liveness check follows the trouble.
     pub checks_liveness: bool,
@@ -56,7 +56,7 @@ impl Plan {
         let mut faults: Vec<_> = Fault::iter().filter(|_| dice.chance(share)).collect();
         faults.push(dice.pick(&[Fault::IsolateLeader, Fault::PowerCut, Fault::Partition]));
         if gentle {
-            faults = vec![Fault::HandOver, Fault::Terminate];
+            faults = vec![Fault::HandOver, Fault::Terminate, Fault::CopySeat];
         }
         let shape = shape(dice, gentle);
         let may_lack_minority = !gentle && !shape.settings.strict && shape.seats > 1;

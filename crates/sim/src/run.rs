@@ -181,10 +181,12 @@ impl Run {
     }
 
     fn recover(&mut self, plan: &Plan, dice: &mut Dice) {
-        let down = if plan.heals_bare_majority { plan.shape.seats / 2 } else { 0 };
+        // A joiner could take the seat of one that returns, and the majority would not be one.
+        let heals_bare_majority = plan.heals_bare_majority && !self.world.has_joiners();
+        let down = if heals_bare_majority { plan.shape.seats / 2 } else { 0 };
         self.world.reintroduce_shards(down.into());
         self.world.heal();
-        if plan.heals_bare_majority {
+        if heals_bare_majority {
             self.keep_minorities_down(dice);
             self.world.oracle.paths.hit(Path::HealedWithBareMajority);
             self.settle("a bare majority's return", Self::restless);

@@ -115,7 +115,7 @@ impl Oracle {
                 ensure!(!decided, "linearizable", "{id} was decided, and then not found");
             }
             // The world checks that a move which is not refused was safe to make.
-            (Refusal::Invalid(_), Request::Move(_)) => {}
+            (Refusal::Invalid(_), Request::Move(_) | Request::CopyAndMove(_)) => {}
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),

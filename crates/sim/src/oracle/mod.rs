@@ -154,6 +154,7 @@ impl Oracle {
         if let Request::Submit { transfer, after, .. } = request {
             self.note_submission(transfer, after);
         }
+        self.seats.joiner_orders += usize::from(matches!(request, Request::CopyAndMove(_)));
         if !matches!(request, Request::Ping) {
             self.questions.insert(caller, Question::new(self.tick, request));
         }
@@ -162,6 +163,7 @@ impl Oracle {
     /// A replica has taken a turn, at `now` by its own clock.
     pub fn turned(&mut self, holder: Running, now: Instant, out: &Output) {
         self.check(|oracle| {
+            oracle.check_joiner(holder, out)?;
             oracle.check_replica(holder, &out.writes)?;
             oracle.check_channels(holder, now)?;
             for (session, response, _) in &out.clients {

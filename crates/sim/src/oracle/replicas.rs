@@ -80,7 +80,17 @@ impl Oracle {
         let replica = holder.replica;
         let (shard, applied) = (usize::from(holder.node.shard), replica.applied());
         self.note_writes(holder, writes)?;
-        self.check_log_only(holder)?;
+        if replica.is_joiner() {
+            // Its copy counts for nothing yet, and it inherits all that its seat promises meanwhile.
+            let promised = self.logs[shard].promised_by(holder.node.seat);
+            let observed = self.observed(holder);
+            observed.promised = promised;
+            if (1..applied.index).contains(&observed.applied) {
+                self.paths.hit(Path::JoinerCopiedAgain);
+            }
+        } else {
+            self.check_log_only(holder)?;
+        }
         if replica.is_leader() {
             self.logs[shard].led_by(applied.term, holder.id)?;
         }

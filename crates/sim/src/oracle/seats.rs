@@ -5,9 +5,11 @@
 use std::collections::BTreeMap;
 
 use tollgate_ledger::ShardId;
+use tollgate_replica::Output;
 use tollgate_wire::{Cluster, Node};
 
 use super::{Check, Oracle, ensure};
+use crate::world::Running;
 
 #[derive(Default)]
 pub struct Seats {
@@ -15,6 +17,8 @@ pub struct Seats {
     moves: BTreeMap<Node, Vec<String>>,
     /// The cluster files of the moves that have committed, until the world has acted on them.
     pub fresh: Vec<Cluster>,
+    /// How many orders about joiners have yet to be committed. Only such an entry moves no seat.
+    pub joiner_orders: usize,
 }
 
 impl Oracle {
@@ -30,9 +34,28 @@ impl Oracle {
                 moved += 1;
             }
         }
-        ensure!(moved == 1, "seats", "a move on shard {shard} gave out {moved} new generations");
+        let is_about_joiner = moved == 0 && self.seats.joiner_orders > 0;
+        self.seats.joiner_orders -= usize::from(is_about_joiner);
+        ensure!(
+            moved == 1 || is_about_joiner,
+            "seats",
+            "a move on shard {shard} gave out {moved} new generations"
+        );
         self.check_generations("a move", &file)?;
         self.seats.fresh.push(file);
+        Ok(())
+    }
+
+    /// Until its shard has committed its move, a holder may neither write a record nor speak in consensus.
+    pub(super) fn check_joiner(&self, holder: Running, out: &Output) -> Check {
+        let moves = self.seats.moves.get(&holder.node).map_or(0, Vec::len);
+        let is_silent =
+            || out.writes.is_empty() && out.peers.iter().all(|it| it.1.consensus().is_none());
+        ensure!(
+            holder.generation as usize <= moves || is_silent(),
+            "seats",
+            "{holder} takes part in consensus before it has its seat"
+        );
         Ok(())
     }
 

@@ -35,6 +35,10 @@ pub struct Holder {
     pub doubtful: bool,
     /// Whether a move has brought it, and it has never joined.
     pub(super) is_newcomer: bool,
+    /// Whether it was started as a joiner, and its shard has not given it the seat.
+    pub is_joiner: bool,
+    /// The version of the entry that named it a joiner, until its server knows that it has the seat.
+    pub(super) joining_version: Option<u32>,
     /// Its own part of the cluster file, as it was first started.
     pub(super) introduction: Introduction,
     /// Whether its server's file says that its seat is elsewhere, or an operator has stopped it for good.
@@ -60,6 +64,7 @@ pub struct Holder {
 pub struct Running<'a> {
     pub id: HolderId,
     pub node: Node,
+    pub generation: u32,
     pub replica: &'a Replica<FallibleArchive>,
     holder: &'a Holder,
 }
@@ -71,7 +76,7 @@ impl Holder {
     }
 
     pub(super) fn with<'a>(&'a self, replica: &'a Replica<FallibleArchive>) -> Running<'a> {
-        Running { id: self.id, node: self.node, replica, holder: self }
+        Running { id: self.id, node: self.node, generation: self.generation, replica, holder: self }
     }
 }
 
@@ -116,6 +121,8 @@ impl World {
         introduction: Introduction,
     ) -> HolderId {
         let (id, node) = (self.holders.len(), introduction.node);
+        let placement = &introduction.placement;
+        let is_joiner = placement.generation > 0 && placement.seal.is_none();
         self.holders.push(Holder {
             id,
             node,
@@ -123,6 +130,8 @@ impl World {
             server,
             doubtful: false,
             is_newcomer: false,
+            is_joiner,
+            joining_version: None,
             introduction,
             has_left: false,
             copy_stalled_until: 0,
@@ -135,7 +144,9 @@ impl World {
             open_at: FOREVER,
         });
         self.servers[server].holders.push(id);
-        self.seats[usize::from(node.shard)][usize::from(node.seat)].push(id);
+        if !is_joiner {
+            self.seats[usize::from(node.shard)][usize::from(node.seat)].push(id);
+        }
         let wait = self.dice.scale(1..20 * self.shape.latency);
         self.open_after(id, wait);
         id
@@ -151,16 +162,17 @@ impl World {
 
     /// Starts a replica inside a living server, or retires one that has left, if nothing is in the way.
     pub(super) fn open(&mut self, id: HolderId) {
-        let Holder { node, server: index, generation, open_at, .. } = self.holders[id];
+        let Holder { node, server: index, open_at, .. } = self.holders[id];
         let process = self.servers[index].process.as_ref().expect("it is running");
         if open_at != self.now || self.holders[id].is_running || process.terminating.is_some() {
             return;
         } else if self.now < process.paused_until {
             return self.open_after(id, process.paused_until - self.now);
         }
+        let ours = &self.holders[id].introduction.placement;
         if self.holders[id].has_left {
             return self.retire(id);
-        } else if process.host.cluster().generation(node) < Some(generation) {
+        } else if process.host.cluster().placement_on(node, &ours.machine) != Some(ours) {
             // Gossip has not told it of the move yet, so the operator does.
             self.open_after(id, RETRY_AFTER);
             return self.deliver(index, Input::Cluster(Box::new(self.cluster.clone())));
@@ -181,7 +193,8 @@ impl World {
         let (holder, server) = (&mut self.holders[id], &mut self.servers[index]);
         let process = server.process.as_mut().expect("it is running");
         let cluster = process.host.cluster().clone();
-        let opened = match process.store.open_replica(&cluster, node) {
+        let view = cluster.seen_from(&server.machine.name);
+        let opened = match process.store.open_replica(&view, node) {
             Ok(opened) => opened,
             Err(Error::Io(_)) if server.id.is_shared() && self.dice.chance(0.5) => {
                 return self.open_after(id, RESTART_AFTER);
@@ -194,14 +207,17 @@ impl World {
         let (disk, snapshot) = (opened.disk, opened.snapshot);
         trace!(self, "{holder} starts: {disk:?} {snapshot:?} {:?}", opened.damage);
         self.oracle.started(holder, &opened);
+        if holder.is_joiner && snapshot.index > 0 {
+            self.oracle.paths.hit(Path::JoinerRestartedWithCopy);
+        }
         if disk != Disk::Founding {
             self.moments.push((Moment::Rejoin, id));
         }
         let (books, recovered, entropy) = (opened.books, opened.recovered, self.dice.bytes());
         let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
-        let run = Run::new(id, &boot, opened.snapshots, opened.folder);
+        let run = Run::new(id, &boot, view, opened.snapshots, opened.folder);
         let (archive, now) = (FallibleArchive::new(opened.archive), server.clock.read(self.now));
-        match guarded(|| Replica::new(boot, archive, now)) {
+        match guarded(|| Replica::on_machine(&server.machine.name, boot, archive, now)) {
             Ok(replica) => {
                 process.host.start(replica.with_limits(self.shape.limits));
                 process.runs.insert(node, run);

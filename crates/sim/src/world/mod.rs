@@ -11,6 +11,7 @@ mod archive;
 mod clients;
 mod guard;
 mod holder;
+mod joiners;
 mod layout;
 mod network;
 mod operator;
@@ -78,6 +79,7 @@ pub enum Moment {
     Cascade,
     Handover,
     Rejoin,
+    Copy,
     Move,
 }
 
@@ -265,7 +267,9 @@ impl World {
             !self.is_well(holder.id)
                 || events(holder.id) != self.leader(holder.node.shard).and_then(events)
         });
-        laggard.map(|holder| format!("{holder} has not caught up"))
+        let joiner = (0..self.shape.shards).find_map(|shard| self.joiner(shard));
+        let joiner = joiner.map(|id| format!("{} has not got its seat", self.holders[id]));
+        laggard.map(|holder| format!("{holder} has not caught up")).or(joiner)
     }
 
     fn holder(&self, node: Node) -> HolderId {
@@ -315,7 +319,7 @@ fn cluster_file(shape: &Shape) -> Cluster {
         Placement::first(&operator::machine(number).name, port)
     };
     let shard =
-        |shard| Shard { seats: (0..shape.seats).map(|seat| place(Node { shard, seat })).collect() };
+        |shard| Shard::new((0..shape.seats).map(|seat| place(Node { shard, seat })).collect());
     let shards = (0..shape.shards).map(shard).collect();
     let cluster = Cluster {
         id: "simulated".into(),

@@ -8,7 +8,8 @@ use tollgate_ledger::Term;
 use tollgate_replica::Session;
 use tollgate_storage::MemoryDisk;
 use tollgate_wire::{
-    Call, Cluster, Machine, Move, Node, Recognition, Request, Response, ServerId, Trouble,
+    Call, Cluster, Introduction, Machine, Move, Node, Recognition, Request, Response, ServerId,
+    Trouble,
 };
 
 use super::{
@@ -32,6 +33,8 @@ pub(super) struct Operator {
     asking: Option<Session>,
     /// The moves that a leader has proposed and that may yet commit, with that leader's term.
     proposed: Vec<(Node, Term)>,
+    /// The same for the seats that are to get a joiner.
+    pub proposed_joiners: Vec<(Node, Term)>,
     /// The seats that have two disks. Either may take the seat from the other when it starts, so
     /// they count as bad disks until all is healed.
     contested: BTreeSet<Node>,
@@ -59,6 +62,7 @@ impl Operator {
             port: FIRST_FREE_PORT,
             asking: None,
             proposed: Vec::new(),
+            proposed_joiners: Vec::new(),
             contested: BTreeSet::new(),
             shadowed: Vec::new(),
             misinformed: Vec::new(),
@@ -103,20 +107,37 @@ impl World {
 
     /// Whether a move may yet commit, so that nobody can say who will hold the seats.
     pub fn has_uncommitted_move(&self) -> bool {
-        !self.operator.proposed.is_empty()
+        !self.operator.proposed.is_empty() || self.has_joiners()
     }
 
     /// Whether another server would fit, beside those that proposed moves may bring.
     pub fn has_room(&self) -> bool {
-        self.servers.len() + self.operator.proposed.len() < Ends::SERVERS_MAX
+        self.servers.len() + self.operator.proposed.len() + self.operator.proposed_joiners.len()
+            < Ends::SERVERS_MAX
     }
 
     /// Asks a shard to give a seat to another machine, and says whether its leader has proposed that.
     /// The new holder starts when the move commits. The old one is neither told nor stopped.
     pub fn move_seat(&mut self, node: Node) -> bool {
-        let Some(leader) = self.leader(node.shard).filter(|&id| self.is_awake(id)) else {
-            return false;
-        };
+        let Some(term) = self.order_move(node, Request::Move) else { return false };
+        self.operator.proposed.push((node, term));
+        let holder = self.holder(node);
+        self.holders[holder].doubtful = true;
+        self.check_bad_disks(node);
+        true
+    }
+
+    fn check_bad_disks(&mut self, moved: Node) {
+        let seated = self.seated(moved.shard);
+        let bad = seated.iter().filter(|&&id| self.holders[id].doubtful).count();
+        if bad > seated.len() / 2 {
+            self.oracle.fail("seats", format!("moving {moved} leaves its shard {bad} disks short"));
+        }
+    }
+
+    /// Gives the term of the leader that has taken the order, if one has.
+    pub(super) fn order_move(&mut self, node: Node, request: fn(Move) -> Request) -> Option<Term> {
+        let leader = self.leader(node.shard).filter(|&id| self.is_awake(id))?;
         let term = self.replica(leader).expect("it leads").applied().term;
         let mut file = self.cluster.clone();
         let machine = self.choose_machine(node).unwrap_or_else(|| {
@@ -128,27 +149,19 @@ impl World {
         let order = Move { seat: node.seat, generation, machine, port: self.operator.port };
         self.operator.port += 1;
         self.operator.asking = Some(operator_session(leader));
-        for request in [Request::Reconfigure(Box::new(file)), Request::Move(order)] {
+        for request in [Request::Reconfigure(Box::new(file)), request(order)] {
             // It may have applied the move of its own seat meanwhile, and stopped.
             if !self.is_awake(leader) {
-                return false;
+                return None;
             }
             self.operate(leader, request);
             self.finish_calls(self.holders[leader].server);
         }
         if self.operator.asking.take().is_none() {
             self.oracle.paths.hit(Path::MoveRefused);
-            return false;
+            return None;
         }
-        self.operator.proposed.push((node, term));
-        let holder = self.holder(node);
-        self.holders[holder].doubtful = true;
-        let seated = self.seated(node.shard);
-        let bad = seated.iter().filter(|&&id| self.holders[id].doubtful).count();
-        if bad > seated.len() / 2 {
-            self.oracle.fail("seats", format!("moving {node} leaves its shard {bad} disks short"));
-        }
-        true
+        Some(term)
     }
 
     /// More often than not, a machine with a shared server that holds no seat of this shard.
@@ -194,17 +207,23 @@ impl World {
                 if self.cluster.placement(node) != before.placement(node) {
                     self.operator.proposed.retain(|&(moving, _)| moving != node);
                     self.operator.contested.remove(&node);
-                    self.add_heir(node);
+                    if !self.seat_joiner(node) {
+                        let heir =
+                            self.add_heir(self.cluster.introduction(node).expect("it has a seat"));
+                        self.moments.push((Moment::Move, heir));
+                    }
                 }
             }
+            (0..self.shape.shards).for_each(|shard| self.follow_joining(shard, &before));
         }
         let oracle = &self.oracle;
-        self.operator.proposed.retain(|&(node, term)| oracle.committed_term(node.shard) <= term);
+        for proposed in [&mut self.operator.proposed, &mut self.operator.proposed_joiners] {
+            proposed.retain(|&(node, term)| oracle.committed_term(node.shard) <= term);
+        }
     }
 
-    fn add_heir(&mut self, node: Node) {
-        let introduction = self.cluster.introduction(node).expect("it has a seat");
-        let name = &introduction.machine.name;
+    pub(super) fn add_heir(&mut self, introduction: Introduction) -> HolderId {
+        let (node, name) = (introduction.node, &introduction.machine.name);
         let running = self.servers.iter().rposition(|server| server.machine.name == *name);
         let index = running.unwrap_or_else(|| {
             let is_shared = match self.shape.layout {
@@ -222,7 +241,7 @@ impl World {
         let heir = self.add_holder(index, introduction);
         (self.holders[heir].doubtful, self.holders[heir].is_newcomer) = (true, true);
         self.find_addresses();
-        self.moments.push((Moment::Move, heir));
+        heir
     }
 
     /// Restarts a server with the cluster's first file, under a revision above every other.

@@ -40,6 +40,10 @@ impl World {
         let from = server.process.as_ref().expect("it is running").runs[&envelope.from].holder;
         let Some(&to) = server.routes.get(&envelope.to) else { return };
         let Holder { server: peer, copy_stalled_until, .. } = self.holders[to];
+        if envelope.message.is_snapshot_piece() && envelope.from == self.holders[to].node {
+            let (from, to) = (&self.holders[from], &self.holders[to]);
+            self.oracle.fail("seats", format!("{to} is seeded from {from}, which it replaces"));
+        }
         // The host delivers to its own replicas, so one on this server is not running.
         if peer == index || (envelope.message.is_snapshot_piece() && self.now < copy_stalled_until)
         {
@@ -67,7 +71,12 @@ impl World {
     }
 
     fn receive_frame(&mut self, from: HolderId, to: HolderId, frame: &[u8]) {
-        let (index, sender) = (self.holders[to].server, self.holders[from].node);
+        let (index, mut sender) = (self.holders[to].server, self.holders[from].node);
+        let routes = &self.servers[index].routes;
+        let calls_as_joiner = self.holders[from].joining_version.is_some();
+        if calls_as_joiner && routes.get(&Node::joiner(sender.shard)) == Some(&from) {
+            sender = Node::joiner(sender.shard);
+        }
         if !self.holders[to].is_running {
             return self.receive_dial(self.holders[from].server, to);
         }
@@ -97,6 +106,8 @@ impl World {
                 }
                 is_former
             }
+            // It is not at the address that this server has for it.
+            Recognition::Joiner => false,
             Recognition::Newcomer => {
                 self.deliver(index, Input::Newcomer(Box::new(caller.introduction.clone())));
                 if self.servers[index].routes.get(&node) == Some(&from) {
@@ -115,7 +126,9 @@ impl World {
 
     /// A server finds that it has lost `peer`, and dials it if they have a shard in common.
     fn lose(&mut self, index: ServerIndex, peer: HolderId) {
-        let Holder { node, server: theirs, .. } = self.holders[peer];
+        let Holder { node, server: theirs, is_joiner: false, .. } = self.holders[peer] else {
+            return;
+        };
         self.deliver(index, Input::PeerLost(node));
         if self.has_shard_of(index, node) {
             self.signal(index, theirs, PeerEvent::Dial(index, peer));
@@ -124,8 +137,8 @@ impl World {
 
     /// A machine that has power refuses whoever dials a replica that is not running.
     fn receive_dial(&mut self, from: ServerIndex, to: HolderId) {
-        let Holder { node, generation, server, is_running, .. } = self.holders[to];
-        if self.servers[server].powered && !is_running {
+        let Holder { node, generation, server, is_running, is_joiner, .. } = self.holders[to];
+        if self.servers[server].powered && !is_running && !is_joiner {
             self.signal(server, from, PeerEvent::Refused(node, generation));
         }
     }

@@ -1,6 +1,6 @@
 //! One run of a server around its [`Host`]: its turns, its syncs and its snapshots.
 
-use std::{collections::BTreeMap, io, mem, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, io, mem, time::Instant};
 
 use tollgate_consensus::{Position, Record, Write};
 use tollgate_host::{Host, Output, SnapshotOrder};
@@ -69,8 +69,8 @@ pub(super) struct Process {
 /// One start of one replica.
 pub(super) struct Run {
     pub holder: HolderId,
-    /// The cluster file that it was started with.
-    pub cluster: Arc<Cluster>,
+    /// The cluster file that it was started with, as seen from its machine.
+    pub cluster: Cluster,
     snapshots: Snapshots,
     pub folder: Folder,
     saving: Option<Snapshot>,
@@ -155,10 +155,16 @@ impl Process {
 }
 
 impl Run {
-    pub fn new(holder: HolderId, boot: &Boot, snapshots: Snapshots, folder: Folder) -> Self {
+    pub fn new(
+        holder: HolderId,
+        boot: &Boot,
+        cluster: Cluster,
+        snapshots: Snapshots,
+        folder: Folder,
+    ) -> Self {
         Self {
             holder,
-            cluster: boot.cluster.clone(),
+            cluster,
             snapshots,
             folder,
             saving: None,

@@ -113,6 +113,11 @@ impl tollgate_host::Clock for PollClock {
 }
 
 impl Server {
+    /// Its cluster file as it names its folders.
+    pub fn view(&self) -> Cluster {
+        self.cluster.seen_from(&self.machine.name)
+    }
+
     /// Whether it is running, and in no trouble of its own.
     pub fn is_well(&self, now: Micros) -> bool {
         self.is_awake(now)
@@ -179,6 +184,7 @@ impl World {
 
     /// Saves a server's copy of the cluster file.
     pub(super) fn set_cluster_file(&mut self, index: ServerIndex, file: Cluster) {
+        self.update_joiners(index, &file);
         for &id in &self.servers[index].holders {
             let holder = &mut self.holders[id];
             let own = file.introduction(holder.node).expect("it has a seat");
@@ -203,7 +209,11 @@ impl World {
 
     fn find_addresses_for(&mut self, index: ServerIndex) {
         let route = |node| Some((node, self.find_address(index, node)?));
-        self.servers[index].routes = self.cluster.nodes().filter_map(route).collect();
+        let file = &self.servers[index].cluster;
+        let joiner = |shard| Some((Node::joiner(shard), self.find_joiner(file, shard)?));
+        let joiners = (0..self.shape.shards).filter_map(joiner);
+        self.servers[index].routes =
+            self.cluster.nodes().filter_map(route).chain(joiners).collect();
     }
 
     /// Replaces any earlier plan to start the server.
@@ -220,7 +230,7 @@ impl World {
         }
         server.powered = true;
         server.disk.set_full(self.now < server.full_until);
-        let (store, log) = match server.disk.open(&server.cluster, &server.id) {
+        let (store, log) = match server.disk.open(&server.view(), &server.id) {
             Ok(opened) => opened,
             Err(Error::Io(_)) => return self.stop_server(index, Stop::Kill, RESTART_AFTER),
             Err(error) => {

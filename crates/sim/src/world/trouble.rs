@@ -251,7 +251,7 @@ impl World {
         let Holder { node, server: index, .. } = self.holders[id];
         let server = &mut self.servers[index];
         let backup = self.dice.try_pick(server.backups.make_contiguous());
-        let folder_on = |disk: &MemoryDisk| disk.replica_folder(&server.cluster, &server.id, node);
+        let folder_on = |disk: &MemoryDisk| disk.replica_folder(&server.view(), &server.id, node);
         let folder = folder_on(&server.disk);
         match (damage, backup) {
             (FolderDamage::FlipBit, _) => _ = folder.flip_bit(self.dice.any()),
@@ -282,6 +282,7 @@ impl World {
     pub fn is_calm(&self) -> bool {
         self.network.is_calm(self.now)
             && self.operator.misinformed.is_empty()
+            && !self.has_joiners()
             && self.all_seated().all(|holder| self.is_well(holder.id))
     }
 

@@ -14,6 +14,7 @@ mod closing;
 mod far_behind;
 mod funding;
 mod handover;
+mod joiners;
 mod loss;
 mod moves;
 mod order;
