@@ -3,6 +3,8 @@
 //! Each machine has an address of its own on loopback, which also keeps tests off each other's ports.
 //! A test is given the machines that run a shared server. The others have a process for each replica.
 
+mod growth;
+
 use std::{collections::BTreeMap, fs};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -33,11 +35,16 @@ struct Site {
 impl Site {
     /// A new cluster's file and secrets. Nothing runs yet.
     async fn init(shared: Shared) -> Self {
+        Self::init_with(shared, 3).await
+    }
+
+    async fn init_with(shared: Shared, shards: u16) -> Self {
         let network = [rand::random_range(1..255), rand::random()];
         let site =
             Self { machines: BTreeMap::new(), shared, network, scratch: Scratch::new().await };
         let machines = MACHINES.map(|name| site.spec(name)).join(" ");
-        let init = format!("init {machines} --shards 3 --replicas 3 --base-port 12401 {SETTINGS}");
+        let init =
+            format!("init {machines} --shards {shards} --replicas 3 --base-port 12401 {SETTINGS}");
         site.run(&init).await.says(0, "--found");
         fs::copy(site.scratch.path().join("cluster.toml"), site.scratch.path().join("first.toml"))
             .unwrap();
@@ -45,13 +52,16 @@ impl Site {
     }
 
     async fn found(shared: Shared) -> (Self, Load) {
-        let mut site = Self::init(shared).await;
+        Self::init(shared).await.start().await
+    }
+
+    async fn start(mut self) -> (Self, Load) {
         for name in MACHINES {
-            site.up(name, "--found");
+            self.up(name, "--found");
         }
-        site.healthy().await;
-        let load = Load::start(&site.client()).await;
-        (site, load)
+        self.healthy().await;
+        let load = Load::start(&self.client()).await;
+        (self, load)
     }
 
     fn spec(&self, name: &str) -> String {

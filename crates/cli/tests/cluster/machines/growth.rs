@@ -1,0 +1,147 @@
+//! `expand` and `shrink`, and replacements that copy their shard before they take a seat.
+
+use std::{fs, path::PathBuf};
+
+use rustix::process::Signal;
+use tollgate_client::Client;
+use tollgate_local::{placement::nodes_on, read_cluster};
+use tollgate_wire::{Cluster, Node, Request, Role};
+
+use super::{MACHINES, NONE, Shared, Site};
+use crate::harness::{Daemon, Load, PATIENCE, in_both_layouts, until};
+
+const NEW: [&str; 3] = ["d", "e", "f"];
+const ALL: Shared = &["a", "b", "c", "d", "e", "f"];
+
+impl Site {
+    /// Six shards on three machines, which six machines share evenly.
+    async fn found_six(shared: Shared) -> (Self, Load) {
+        Self::init_with(shared, 6).await.start().await
+    }
+
+    /// Adds the new machines, starts them, and gives the command, which is still running.
+    async fn begin_expanding(&mut self, flags: &str) -> Daemon {
+        let mut expanding = Daemon::start(self.command(&format!("{} {flags}", self.expand())));
+        expanding.prints("tollgate up --machine f").await;
+        NEW.into_iter().for_each(|name| self.up(name, ""));
+        expanding
+    }
+
+    fn expand(&self) -> String {
+        format!("expand {}", NEW.map(|name| self.spec(name)).join(" "))
+    }
+
+    fn first_file(&self) -> Cluster {
+        read_cluster(&self.scratch.path().join("first.toml")).unwrap()
+    }
+
+    /// The folders of a machine's replicas, past and present.
+    fn folders(&self, name: &str) -> Vec<PathBuf> {
+        let data = if self.shared.contains(&name) { "server" } else { "replicas" };
+        let entries = fs::read_dir(self.scratch.path().join(name).join(data)).unwrap();
+        entries.map(|it| it.unwrap().path()).filter(|it| it.join("identity").exists()).collect()
+    }
+
+    async fn leading_machines(&self) -> Vec<String> {
+        let (statuses, cluster) = (self.client().status().await, self.cluster());
+        let statuses = statuses.into_iter().filter_map(|(_, status)| status.ok());
+        let leaders = statuses.filter(|status| status.role == Role::Leader);
+        let mut names: Vec<_> =
+            leaders.map(|it| cluster.placement(it.node).unwrap().machine.clone()).collect();
+        names.sort_unstable();
+        names
+    }
+}
+
+in_both_layouts!(a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted, NONE, ALL);
+async fn a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted(shared: Shared) {
+    let (mut site, load) = Site::found_six(shared).await;
+    let bench = "bench --rate 300 --wallets 600 --warmup 0 --duration 15s --deadline 80s";
+    let mut bench = Daemon::start(site.command(&format!("{bench} --history history")));
+    let mut expanding = site.begin_expanding("").await;
+    expanding.prints("[2/9]").await;
+    expanding.stop(Signal::KILL).await;
+    site.run(&site.expand()).await.says(0, "Done");
+
+    let cluster = site.cluster();
+    let moves: u32 = cluster.nodes().filter_map(|node| cluster.generation(node)).sum();
+    assert_eq!(moves, 9);
+    assert!(ALL.iter().all(|name| nodes_on(&cluster, name).len() == 3));
+    until(async || site.leading_machines().await, |names| names == ALL).await;
+    for name in MACHINES {
+        until(async || site.folders(name), |folders| folders.len() == 3).await;
+    }
+    site.run(&site.expand()).await.says(0, "Done");
+    assert_eq!(site.cluster(), cluster);
+
+    site.run("shrink a b c").await.says(0, "[9/9]").says(0, "Done");
+    for name in MACHINES {
+        assert_eq!(site.machines.get_mut(name).unwrap().ended().await, Some(0));
+    }
+    site.run("status --check").await.says(0, "18 of 18 replicas up");
+    assert_eq!(bench.ended().await, Some(0));
+    site.run("check history").await.says(0, "No violation");
+    let told = load.finish().await;
+    assert_eq!((told.reverted(), told.errors), (0, vec![]));
+}
+
+in_both_layouts!(a_machine_and_a_client_that_missed_every_move_of_a_shard_find_it, NONE, ALL);
+async fn a_machine_and_a_client_that_missed_every_move_of_a_shard_find_it(shared: Shared) {
+    let (mut site, load) = Site::found_six(shared).await;
+    assert_eq!(site.begin_expanding("").await.ended().await, Some(0));
+    let before = site.cluster();
+    let shard = |name| nodes_on(&before, name)[0].shard;
+    let (leaving, arriving) = (shard("a"), shard("d"));
+    let seat = |shard, name| nodes_on(&before, name).into_iter().find(|it| it.shard == shard);
+
+    // One shard leaves the first group, and another takes its ports. Machine a sees none of it.
+    site.stop("a", Signal::TERM).await;
+    for (from, to) in MACHINES.into_iter().zip(NEW) {
+        let node = seat(leaving, from).unwrap();
+        site.run(&format!("move {node} --to {to}")).await.says(0, "Done");
+    }
+    for (from, to) in [("e", "b"), ("f", "c")] {
+        let node = seat(arriving, from).unwrap();
+        site.run(&format!("move {node} --to {to}")).await.says(0, "Done");
+    }
+    site.up("a", "--cluster first.toml");
+    site.healthy().await;
+    let its_file = || read_cluster(&site.scratch.path().join("a/cluster.toml")).unwrap().shards;
+    until(async || its_file(), |shards| *shards == site.cluster().shards).await;
+    // It was down when its seat moved, so it might hold what nobody else does.
+    let kept = seat(leaving, "a").unwrap().to_string();
+    assert!(site.folders("a").iter().any(|folder| folder.ends_with(&kept)));
+
+    for old_file in [site.first_file(), before] {
+        let client = Client::new(old_file, site.options()).unwrap().with_deadline(PATIENCE);
+        client.ask(leaving, Request::Grants).await.unwrap();
+    }
+    load.advance(200).await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_seat_stays_until_its_replacement_has_copied_and_that_can_be_called_off() {
+    let (site, load) = Site::found(NONE).await;
+    let node = nodes_on(&site.cluster(), "c")[0];
+    let has_joiner = async |node: Node| site.cluster().joiner_of(node).is_some();
+    // Its replicas and its gateway run on, but it starts no joiner.
+    site.machines["a"].signal(Signal::STOP);
+    site.run(&format!("move {node} --to a --timeout 3s")).await.says(1, "took too long");
+    assert!(has_joiner(node).await && site.cluster().is_on(node, "c"));
+    site.run("status --check").await.says(0, "9 of 9 replicas up");
+
+    site.run(&format!("move {node} --to c")).await.says(0, "called off");
+    site.machines["a"].signal(Signal::CONT);
+    assert!(!has_joiner(node).await);
+
+    site.machines["b"].signal(Signal::STOP);
+    let first = Daemon::start(site.command(&format!("move {node} --to b")));
+    until(async || has_joiner(node).await, |&has| has).await;
+    first.stop(Signal::KILL).await;
+    site.machines["b"].signal(Signal::CONT);
+    site.run(&format!("move {node} --to b")).await.says(0, "Done");
+    assert!(site.cluster().is_on(node, "b") && site.cluster().generation(node) == Some(1));
+    let told = load.finish().await;
+    assert_eq!((told.reverted(), told.errors), (0, vec![]));
+}
