@@ -412,7 +412,7 @@ async fn an_interrupted_replace_that_is_run_again_waits_for_the_replicas_that_it
         // Their replicas and gateways run on, but they start no new replica.
         let signal_hosts = |signal| ["a", "b"].map(|name| site.machines[name].signal(signal));
         signal_hosts(Signal::STOP);
-        let replace = format!("replace c {with}");
+        let replace = format!("replace c {with} --at-once");
         let first = Daemon::start(site.command(&replace));
         until(async || nodes_on(&site.cluster(), "c"), Vec::is_empty).await;
         first.stop(Signal::KILL).await;
