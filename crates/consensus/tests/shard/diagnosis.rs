@@ -38,9 +38,10 @@ fn one_that_cannot_get_a_longer_log_names_its_holder() {
     (0..5).for_each(|id| shard.crash(id));
     shard.cuts.clear();
     (0..4).for_each(|id| shard.start(id));
-    shard.run(ms(100));
+    // That is time enough for its reports, but not for its log to be copied.
+    shard.run(ms(20));
     shard.cuts.extend([(1, 0), (2, 0), (3, 0)]);
-    shard.run(ms(2500));
+    shard.run(ms(2580));
     assert_eq!(waiting_for(&shard, 1), Some(WaitingFor::Log(vec![0])));
 }
 
