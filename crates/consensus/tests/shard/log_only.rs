@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tollgate_consensus::{Config, Disk, Limits, Mute, Role};
+use tollgate_consensus::{Config, Disk, Entry, Limits, Mute, Role};
 
 use crate::disk::Drive;
 use crate::ms;
@@ -250,7 +250,8 @@ fn a_full_log_is_copied_in_time_over_a_long_path() {
     let mut shard =
         with_last_seat_log_only(3, Limits { append_bytes, log_only_bytes, ..Limits::default() });
     shard.crash(B);
-    for _ in 0..log_only_bytes / 64 {
+    // Entries of eight bytes fill seven eighths of the log, which leaves room for the next term's.
+    for _ in 0..log_only_bytes * 7 / 8 / (size_of::<Entry>() + 8) {
         shard.commit();
     }
     shard.crash(A);
