@@ -40,9 +40,10 @@ stories! {
         stop shard of alice
         reconnect
         roll back seat 2 of alice
-        start seat 1 of alice
-        start seat 3 of alice
         start seat 0 of alice
+        start seat 1 of alice
+        cut 1,2,3 of alice towards 0 of alice          # so that its log cannot be copied
+        start seat 3 of alice
         wait 1500ms
         stop seat 0 of alice
         wait 5000ms
