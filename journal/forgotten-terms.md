@@ -34,12 +34,53 @@ in 36 of 50 seeds. (This entry first said 10.) Its test accepted that, although 
 | **Reports carry it too. A peer whose commits contradict ours gives no floor and no evidence, and a majority of such peers stops us** | Chosen. The returning replica stopped in all of 5,000 seeds |
 
 Often only one side can see the contradiction, so it tells the other. Otherwise the healthy replicas would store the stale one's commit, and wait for it at their next start.
-The two defects that remain are in [docs/disks.md](../docs/disks.md#what-the-default-cannot-detect). Both need something that names a history better than a term and an index do, such as a hash of the log.
+
+### Telling histories apart without a clock
+
+Two defects were left, and both were reproduced by stopping the clocks (`tests/shard/forks.rs` in `consensus`). If the term came again, the stale replica applied the new entries on top of its own.
+If its snapshot was beyond the others' last commit, it could not check that commit, and was elected. 52 of 100 random forks ended wrongly.
+
+| option | verdict |
+|---|---|
+| Random low bits in the term | Too few bits are free, since terms must stay exact in JSON |
+| A running hash of the log | It costs a pass over every entry, and cannot check a commit from before a snapshot |
+| Refuse a vote whenever the voter's commit is before the candidate's snapshot | A majority with one replica that is far behind could then elect nobody |
+| **A random nonce of the leader in every position** | Chosen. It is the process's incarnation, so it needs no new randomness. It is part of every comparison, and of a snapshot's position |
+| **A lineage: the first position of each leader, kept with the vote and passed on by leaders** | Chosen too, as the nonce says nothing about what a snapshot covers. It is cut back to what every seat has reached, so it usually has one element |
+| Put the lineage in snapshots | It would close the last gap in [docs/disks.md](../docs/disks.md#two-histories). Not done: it changes how snapshots are lent and stored |
+
+Only the two that were chosen were built. A follower also used to stop at the first append that contradicted it, so one late heartbeat of the stale leader could stop a healthy replica.
+It now ignores the append and asks its peers, and only a majority stops it.
+
+The cost, in encoded bytes on a shard of five, with entries of 8 bytes. An entry is a batch of payments, so a payment pays a share of this.
+
+| what | before | after |
+|---|---|---|
+| An append with one entry | 64 | 94 |
+| An entry on disk, or each further one in an append | 13 | 22 |
+| A heartbeat | 52 | 72 |
+| The append that passes on every seat's progress, five times a second | 92 | 175 |
+| An acknowledgment | 44 | 44 |
+
+**Why the jump to the clock stays.** We had hoped to delete it. Consensus no longer needs it to keep histories apart, but links, the books' fences and clients all take the highest term for the newest.
+Without the jump, every rollback past two elections would leave the shard ignored by whoever had heard the second. Nothing but a clock can put the new term above the forgotten one:
+the replicas choose it in the same state as they chose that one, so any other rule gives the higher term at most half the time.
+
+Wrong guesses. To keep old tests' counts, an entry's weight was first left at its old size, and the simulator's bound on memory objected. And the first version of the copy below compared a peer's word with the log as it was at the start,
+and so took a good disk for old after it had installed a snapshot. Seed 119 of `random_faults_break_no_promise_when_replicas_skip_ahead` found that.
 
 ## A commit that a peer had told of was forgotten
 
 A floor by trust used only recent reports, so a peer that announced a commit and then died no longer counted. Every replica already keeps, on disk, the latest
 commit that each seat is known to have. That now counts like the word of another shard, and only the override waives it.
+
+### If the peer did not know that it was a commit
+
+Then it announces only a longer log, and that was copied only after the grace. A holder that was heard for 1.9 s of the 2 s still lost the commit. A replica that is about to be trusted now
+copies during the grace, and evidence against its disk is still held against the log that it started with. It waits one heartbeat first, and copies nothing while it hears a leader, so an ordinary start is as before.
+
+Waiting for the log instead cannot work. Take two runs in which A reports a longer log and dies before it answers a request. In one, A's entry was also on E, which is away, and on C, which was rolled back. In the other it was on A alone,
+and every disk is good. B, C and D have the same disks and get the same messages in both. They must commit in the second, so they do in the first. Only `strict` gives up the second for the first.
 
 ## A twin reported in place of the leader
 

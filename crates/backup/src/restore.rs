@@ -44,6 +44,6 @@ impl Backup {
     /// sent the books, and not the log alone.
     pub(crate) fn start(&self) -> Position {
         let epochs = self.manifest.shards.iter().map(|shard| shard.term >> EPOCH_SHIFT);
-        Position { term: (epochs.max().unwrap_or(0) + 1) << EPOCH_SHIFT, index: 1 }
+        Position { term: (epochs.max().unwrap_or(0) + 1) << EPOCH_SHIFT, index: 1, nonce: 0 }
     }
 }

@@ -99,7 +99,7 @@ impl Backfill {
 mod tests {
     use super::*;
 
-    const BASE: Position = Position { term: 3, index: 4 };
+    const BASE: Position = Position { term: 3, index: 4, nonce: 0 };
 
     /// Answers each request with the next chunk: an index, the term there, and the terms that follow.
     fn copied_terms(chunks: &[(u64, u64, &[u64])]) -> Option<Vec<u64>> {
@@ -108,13 +108,15 @@ mod tests {
         let copy = chunks.iter().find_map(|&(index, term, terms)| {
             now += config.election_timeout;
             let (peer, after) = backfill.poll(now, 1, BASE).unwrap();
-            let entry =
-                |(index, &term)| Entry { position: Position { term, index }, data: [][..].into() };
+            let entry = |(index, &term)| Entry {
+                position: Position { term, index, ..BASE },
+                data: [][..].into(),
+            };
             let chunk = LogChunk {
                 after,
-                previous: Position { term, index },
+                previous: Position { term, index, ..BASE },
                 entries: (index + 1..).zip(terms).map(entry).collect(),
-                last: Position { term: 9, index: 9 },
+                last: Position { term: 9, index: 9, ..BASE },
                 complete: 0,
             };
             backfill.accept(now, peer, chunk, BASE)

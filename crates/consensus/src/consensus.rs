@@ -74,6 +74,10 @@ pub struct Consensus {
     /// The peers whose commits contradict ours, which only a wrongly trusted disk can bring about.
     other_history: BySeat<bool>,
     log_fetch: LogFetch,
+    /// When entries or a heartbeat last came while we had no floor, and so could not take them.
+    ignored_leader_at: Option<Instant>,
+    /// Where the log ended at the start. That is held against the disk, whatever it has copied since.
+    found_last: Position,
     /// The write that counts this start, until it is on disk.
     boot_write: Option<u64>,
     /// The generation of the process that we last followed. Its seat may have moved on since.
@@ -108,7 +112,8 @@ enum Ask {
 }
 
 impl Consensus {
-    /// Starts mute. `incarnation` must be random, never read from the disk; it is also the seed.
+    /// Starts mute. `incarnation` must be random, never read from the disk; it is also the seed,
+    /// and the nonce of the entries that this process proposes.
     ///
     /// # Panics
     /// If the shard does not have 1, 3 or 5 seats, or `config.seat` is not one of them.
@@ -117,18 +122,23 @@ impl Consensus {
         // A leader that we cannot reach may hold a lease that rests on our word from before the restart.
         config.grace = config.grace.max(config.election_timeout);
         let complete = recovered.standing.as_ref().map_or(0, |standing| standing.complete);
+        let (roster, doubt) = (Roster::new(&config, &recovered, incarnation), recovered.doubt());
+        let snapshot = recovered.snapshot.index;
+        let node = Node::new(&config, recovered, incarnation);
         let mut consensus = Self {
             limits: Limits::default(),
             now,
             unix_time_s: 0,
-            roster: Roster::new(&config, &recovered, incarnation),
-            rejoin: Rejoin::new(recovered.doubt()),
+            roster,
+            rejoin: Rejoin::new(doubt),
             election: Election::new(&config, incarnation, now),
             votes: None,
             pre_votes: None,
             forgotten_terms: 0,
             other_history: BySeat::default(),
             log_fetch: LogFetch::new(&config),
+            ignored_leader_at: None,
+            found_last: node.log().last(),
             boot_write: None,
             followed: 0,
             loss: LossWindow::default(),
@@ -140,14 +150,14 @@ impl Consensus {
             hail_at: [now; _],
             acked_at: now,
             recalled: (0, 0),
-            applied: recovered.snapshot.index,
+            applied: snapshot,
             polled_mark: 0,
             is_apply_paused: false,
-            snapshot: recovered.snapshot.index,
+            snapshot,
             need_snapshot: None,
             skipping: Skipping::default(),
             retired: false,
-            node: Node::new(&config, recovered),
+            node,
             config,
         };
         consensus.raise_complete_index(complete);
@@ -251,6 +261,7 @@ impl Consensus {
         (self.applied, self.snapshot) = (snapshot.index, snapshot.index);
         self.need_snapshot = None;
         self.node.install(snapshot);
+        self.node.extend_lineage();
         self.note_snapshot();
         self.track_leadership();
     }

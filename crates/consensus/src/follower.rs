@@ -238,6 +238,7 @@ impl Follower {
             recalls: 0,
             stall: None,
             known: None,
+            lineage: None,
         }
     }
 

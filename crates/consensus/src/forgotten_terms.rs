@@ -1,11 +1,11 @@
 //! How a shard avoids giving a term twice after it has trusted a disk that forgot one.
 //!
-//! Raft takes two entries with the same term and index to be the same entry. If a forgotten term
-//! were given again, a replica that remembers it would pass for a copy of the new leader. And if
-//! the new term were lower, that replica would win the next election. So a replica that is trusted
-//! while a peer is silent works out a bound on the terms that it may have forgotten, and sends it
-//! with its pre-votes. A candidate stands above every bound that it has heard of. The majority that
-//! grants its pre-votes includes a voter of the forgotten term, who remembers that or has a bound.
+//! Other shards and clients take the highest term for the newest, so they would ignore a leader
+//! whose term is below a forgotten one. (Entries do not depend on this, since they bear a nonce.)
+//! So a replica that is trusted while a peer is silent works out a bound on the terms that it may
+//! have forgotten, and sends it with its pre-votes. A candidate stands above every bound that it
+//! has heard of. The majority that grants its pre-votes includes a voter of the forgotten term, who
+//! remembers that or has a bound.
 //!
 //! Only the wall clock survives a rollback, so the bound is the Unix time in seconds. It goes in the
 //! lower half of the term, because the upper half counts restores from a backup.

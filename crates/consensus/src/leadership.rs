@@ -314,6 +314,7 @@ impl Leadership {
         let heartbeat = self.config.heartbeat;
         // When one heartbeat is due, those nearly due go with it, so that they share a wake-up.
         let beating = self.followers.iter().any(|follower| now >= follower.sent_at + heartbeat);
+        let lineage = node.lineage.clone();
         for follower in &mut self.followers {
             let beat = (beating && now >= follower.sent_at + heartbeat / 2)
                 || (follower.eager && follower.sent_round < wanted_round)
@@ -331,6 +332,7 @@ impl Leadership {
                     follower.gossiped_at = Some(now);
                     append.known = Some(Box::new(*roster.known()));
                 }
+                append.lineage = (append.known.is_some() || append.oldest).then(|| lineage.clone());
                 outbox.send(After::Nothing, follower.seat, Body::Append(append));
             };
             let mut ration = follower.ration(node);

@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `rejoin` | every start is mute until it has shown that it forgot nothing that matters |
 //! | `roster` | which disk and process hold each seat, and how far each seat is known to have got |
+//! | `lineage` | who led each stretch of the log, so that two histories never pass for one |
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
 //! | `backfill` | a leader whose log begins at a fetched snapshot gets the part before from a peer |
@@ -29,6 +30,7 @@ mod election;
 mod follower;
 mod forgotten_terms;
 mod leadership;
+mod lineage;
 mod log;
 mod log_fetch;
 mod loss;

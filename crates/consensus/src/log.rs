@@ -60,9 +60,15 @@ impl Log {
 
     /// The last of our positions that a log which ends at `theirs` could also hold.
     pub fn last_match(&self, theirs: Position) -> Option<Position> {
-        let could_match = |ours: &Position| ours.index <= theirs.index && ours.term <= theirs.term;
+        let could_match = |ours: &Position| ours.index <= theirs.index && ours.may_precede(theirs);
         let count = self.entries.partition_point(|entry| could_match(&entry.position));
         self.position(self.base.index + count as u64).filter(could_match)
+    }
+
+    /// The position of the first entry whose term is above `term`.
+    pub fn first_after_term(&self, term: u64) -> Option<Position> {
+        let count = self.entries.partition_point(|entry| entry.position.term <= term);
+        self.entries.get(count).map(|entry| entry.position)
     }
 
     /// The entries after `after` and up to `through`: the first, and more while `bytes` last.
@@ -77,14 +83,19 @@ impl Log {
 
     /// Adds an entry, in place of any with the same or a higher index.
     pub fn put(&mut self, entry: Entry) {
-        let replaced = self.entries.drain(self.count_to(entry.position.index - 1)..);
-        self.bytes -= replaced.map(|entry| entry.weight()).sum::<usize>();
+        self.truncate(entry.position.index - 1);
         self.bytes += entry.weight();
         self.bytes_put = self.bytes_put.wrapping_add(entry.weight());
         if self.entries.len() == SHORT_ENTRIES {
             self.entries.reserve(ROOM_ENTRIES - SHORT_ENTRIES);
         }
         self.entries.push_back(entry);
+    }
+
+    /// Drops the entries after `index`.
+    pub fn truncate(&mut self, index: u64) {
+        let dropped = self.entries.drain(self.count_to(index)..);
+        self.bytes -= dropped.map(|entry| entry.weight()).sum::<usize>();
     }
 
     /// Makes the log begin earlier. The prefix must end at its base.
@@ -131,7 +142,7 @@ fn as_base(position: Position) -> Position {
 }
 
 pub(crate) fn to_raft(entry: Entry) -> eraftpb::Entry {
-    let Position { term, index } = entry.position;
+    let Position { term, index, .. } = entry.position;
     eraftpb::Entry { term, index, data: entry.data, ..Default::default() }
 }
 

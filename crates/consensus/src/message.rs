@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Lineage;
 use crate::record::{BySeat, Doubt, Holder, Known};
 use crate::{Entry, Position};
 
@@ -107,6 +108,8 @@ pub(crate) struct Append {
     pub stall: Option<Duration>,
     /// Now and then, how far each seat has got: followers do not hear from each other.
     pub known: Option<Box<BySeat<Known>>>,
+    /// Sent with that, and to a follower that may need a snapshot.
+    pub lineage: Option<Lineage>,
 }
 
 /// The answer to an [`Append`].
@@ -241,7 +244,7 @@ impl Body {
 /// Whether `entries` could follow `previous` in the log of the leader of `term`.
 fn is_consecutive(previous: Position, entries: &[Entry], term: u64) -> bool {
     let follows = |before: Position, entry: &Entry| {
-        let Position { term, index } = entry.position;
+        let Position { term, index, .. } = entry.position;
         (index == before.index + 1 && term >= before.term.max(1)).then_some(entry.position)
     };
     previous.index < MAX_COUNTER

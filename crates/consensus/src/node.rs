@@ -3,12 +3,16 @@
 //! It is never ticked, because its timers count calls and draw on a global generator. New entries
 //! move out of its unstable buffer at once, into the [`Log`] and the [`Writer`], so the log in
 //! memory is always whole and `raft` learns of durability only through [`Node::handle_synced`].
+//!
+//! `raft` knows an entry by its term and index alone. So before it is shown a peer's entries, any of
+//! ours that differ from them only in the nonce are dropped.
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{Progress, Raft, StateRole};
 
 use crate::backfill::Prefix;
+use crate::lineage::Lineage;
 use crate::log::{Log, to_raft};
 use crate::message::{Append, Canvass, LogChunk, Outcome, Vote};
 use crate::writer::Writer;
@@ -17,6 +21,9 @@ use crate::{Config, Entry, Limits, Position, Recovered, Seat};
 pub(crate) struct Node {
     raft: Raft<Log>,
     pub writer: Writer,
+    pub lineage: Lineage,
+    /// For the entries that we propose. One process never leads twice in a term.
+    nonce: u64,
     /// The write that holds our latest vote.
     vote_write: u64,
     unsynced_skip: Option<UnsyncedSkip>,
@@ -43,10 +50,15 @@ fn message(kind: MessageType, from: Seat, term: u64) -> eraftpb::Message {
     eraftpb::Message { msg_type: kind, from: id(from), term, ..Default::default() }
 }
 
+fn positions(previous: Position, entries: &[Entry]) -> impl Iterator<Item = Position> {
+    std::iter::once(previous).chain(entries.iter().map(|entry| entry.position))
+}
+
 impl Node {
-    pub fn new(config: &Config, recovered: Recovered) -> Self {
+    pub fn new(config: &Config, recovered: Recovered, nonce: u64) -> Self {
         let base = recovered.start();
         let (term, vote) = recovered.standing.as_ref().map_or((0, None), |s| (s.term, s.vote));
+        let lineage = recovered.standing.as_ref().map(|it| it.lineage.clone()).unwrap_or_default();
         let mut writer = Writer::new(recovered.standing.as_ref());
         let (entries, commit) = recovered.into_log().unwrap_or_else(|| {
             writer.reset(base);
@@ -61,7 +73,8 @@ impl Node {
         raft.term = term;
         raft.vote = vote.map_or(raft::INVALID_ID, id);
         raft.raft_log.commit_to(commit);
-        let mut node = Self { raft, writer, vote_write: 0, unsynced_skip: None };
+        let mut node = Self { raft, writer, lineage, nonce, vote_write: 0, unsynced_skip: None };
+        node.extend_lineage();
         node.observe(base.term.max(node.log().last().term));
         node
     }
@@ -172,7 +185,7 @@ impl Node {
     /// A majority has voted for us. The log must be synced: `raft` panics otherwise.
     pub fn win(&mut self) {
         self.raft.become_leader();
-        self.take_entries();
+        self.take_entries(&[]);
     }
 
     /// Gives no answer to a request from an earlier term.
@@ -190,18 +203,18 @@ impl Node {
         Some(Vote { term: answer.term, granted: !answer.reject })
     }
 
-    /// Whether the log holds `position`, or a snapshot may have covered it. Terms never fall along
-    /// a log, so one that ends in an earlier term has not.
+    /// Whether the log holds `position`, or a snapshot has covered it for all that the lineage shows.
     pub fn holds(&self, position: Position) -> bool {
         let base = self.log().base();
-        (position.index < base.index && position.term <= base.term)
+        (position.index < base.index
+            && position.may_precede(base)
+            && !self.lineage.excludes(position))
             || self.log().position(position.index) == Some(position)
     }
 
     /// Whether the sender's log differs from ours in an entry that we know to be committed.
     pub fn contradicts(&self, previous: Position, entries: &[Entry]) -> bool {
-        std::iter::once(previous)
-            .chain(entries.iter().map(|entry| entry.position))
+        positions(previous, entries)
             .take_while(|position| position.index <= self.commit())
             .any(|position| !self.holds(position))
     }
@@ -212,7 +225,7 @@ impl Node {
         if committed.index <= ours.index {
             !self.holds(committed)
         } else {
-            committed.term < ours.term
+            !ours.may_precede(committed)
         }
     }
 
@@ -226,19 +239,37 @@ impl Node {
         // `raft` may answer with our commit index, on trust that the leader has all that. If it has
         // not, that would count us towards a majority for entries that we have never seen.
         let vouched = append.commit.max(previous.index + append.entries.len() as u64);
+        self.drop_namesakes(previous, &append.entries);
         self.step(eraftpb::Message {
             log_term: previous.term,
             index: previous.index,
-            entries: append.entries.into_iter().map(to_raft).collect(),
+            entries: append.entries.iter().cloned().map(to_raft).collect(),
             commit: append.commit,
             ..message(MessageType::MsgAppend, from, append.term)
         });
+        self.take_entries(&append.entries);
         let answer = self.raft.msgs.pop().expect("a follower answers every append");
-        let hint = Position { term: answer.log_term, index: answer.reject_hint };
+        let hint = Position { term: answer.log_term, index: answer.reject_hint, nonce: 0 };
         match answer.reject {
             true => Outcome::Refused { index: answer.index, hint },
             false => Outcome::Synced(answer.index.min(vouched)),
         }
+    }
+
+    /// If we hold entries of another leader with the same term as one of these, drops them and all
+    /// that follows, as Raft does with any uncommitted entries that conflict.
+    fn drop_namesakes(&mut self, previous: Position, entries: &[Entry]) {
+        let is_namesake = |theirs: &Position| {
+            let ours = self.log().position(theirs.index);
+            ours.is_some_and(|ours| ours.term == theirs.term && ours != *theirs)
+        };
+        let Some(namesake) = positions(previous, entries).find(is_namesake) else { return };
+        let kept = self.log().last_match(namesake).map_or(0, |it| it.index).max(self.commit());
+        self.writer.limit_unsynced(kept);
+        let log = &mut self.raft.raft_log;
+        log.store.truncate(kept);
+        log.unstable.offset = kept + 1;
+        log.persisted = log.persisted.min(kept);
     }
 
     /// Whether putting `entries` in the log would replace any that it holds.
@@ -250,9 +281,10 @@ impl Node {
     /// Takes entries from a peer's better log. They must not contradict what is committed.
     pub fn copy_entries(&mut self, chunk: LogChunk) {
         self.observe(chunk.last.term);
-        let entries = Vec::from_iter(chunk.entries.into_iter().map(to_raft));
+        self.drop_namesakes(chunk.previous, &chunk.entries);
+        let entries = Vec::from_iter(chunk.entries.iter().cloned().map(to_raft));
         self.raft.raft_log.maybe_append(chunk.previous.index, chunk.previous.term, 0, &entries);
-        self.take_entries();
+        self.take_entries(&chunk.entries);
     }
 
     /// Takes a follower's answer in the term that we lead.
@@ -281,11 +313,16 @@ impl Node {
     pub fn propose(&mut self, data: Bytes) -> Position {
         let accepted = self.raft.append_entry(&mut [eraftpb::Entry { data, ..Default::default() }]);
         assert!(accepted, "no limit is set on uncommitted entries");
-        self.take_entries();
+        self.take_entries(&[]);
         self.log().last()
     }
 
+    pub fn extend_lineage(&mut self) {
+        self.lineage.extend(self.raft.store(), self.raft.raft_log.committed);
+    }
+
     pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
+        self.extend_lineage();
         let applied = applied.min(self.reached().index);
         self.raft.mut_store().trim(applied, snapshot, limits);
     }
@@ -308,6 +345,7 @@ impl Node {
         self.unsynced_skip =
             Some(UnsyncedSkip { write: self.writer.next(), reached: self.reached() });
         self.install(to);
+        self.extend_lineage();
         let log = &mut self.raft.raft_log;
         log.store.cut(to);
         log.persisted = log.persisted.max(to.index);
@@ -330,15 +368,17 @@ impl Node {
 
     fn step(&mut self, message: eraftpb::Message) {
         self.raft.step(message).expect("only proposals are ever refused");
-        self.take_entries();
     }
 
-    fn take_entries(&mut self) {
+    /// Takes the entries that `raft` has added, which are either among those `received` or our own.
+    fn take_entries(&mut self, received: &[Entry]) {
         let log = &mut self.raft.raft_log;
         let Some(last) = log.unstable.entries.last() else { return };
         let (index, term) = (last.index, last.term);
         for entry in &log.unstable.entries {
-            let position = Position { term: entry.term, index: entry.index };
+            let place = received.first().map(|first| (entry.index - first.position.index) as usize);
+            let nonce = place.map_or(self.nonce, |place| received[place].position.nonce);
+            let position = Position { term: entry.term, index: entry.index, nonce };
             let entry = Entry { position, data: entry.data.clone() };
             log.store.put(entry.clone());
             self.writer.put(entry);
@@ -356,7 +396,7 @@ mod tests {
     #[test]
     fn a_spent_vote_is_refused_in_its_term_and_no_other() {
         let last = Position::default();
-        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Lost, last));
+        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Lost, last), 0);
         node.spend_vote(7);
         let granted = [7, 8].map(|term| {
             node.handle_vote_request(1, Canvass { term, kind: Ballot::Real, last }).unwrap().granted
@@ -365,14 +405,33 @@ mod tests {
     }
 
     #[test]
+    fn a_copy_replaces_the_entries_that_another_leader_made_in_the_same_term() {
+        let start = Position::default();
+        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Founding, start), 0);
+        for (nonce, count) in [(7, 2), (8, 3)] {
+            let at = |index| Position { term: 1, index, nonce };
+            let entry = |index| Entry { position: at(index), data: Bytes::new() };
+            let (entries, last) = ((1..=count).map(entry).collect(), at(count));
+            node.copy_entries(LogChunk {
+                after: start,
+                previous: start,
+                entries,
+                last,
+                complete: 0,
+            });
+            assert!((1..=count).all(|index| node.holds(at(index))));
+        }
+    }
+
+    #[test]
     fn a_prefix_that_gives_index_zero_a_term_does_not_derail_the_search_for_a_match() {
-        let at = |index| Position { term: 3, index };
-        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Founding, at(1)));
+        let at = |index| Position { term: 3, index, nonce: 0 };
+        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Founding, at(1)), 0);
         node.become_candidate();
         node.win();
         let entries = vec![Entry { position: at(1), data: Bytes::new() }];
         node.prepend(Prefix { base: at(0), entries });
-        node.handle_outcome(1, Outcome::Refused { index: 1, hint: Position { term: 1, index: 1 } });
+        node.handle_outcome(1, Outcome::Refused { index: 1, hint: Position { term: 1, ..at(1) } });
         assert_eq!(node.log().base(), Position::default());
     }
 }

@@ -8,6 +8,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::lineage::Lineage;
+
 /// One of a shard's 1, 3 or 5 places, counted from 0. Seat 0 is the preferred leader.
 pub type Seat = u8;
 
@@ -26,6 +28,20 @@ pub struct Position {
     pub term: u64,
     /// The entry's number, from 1.
     pub index: u64,
+    /// A random number that names that leader's process. Disks that have gone back in time can give
+    /// a term to a second leader, and this keeps its entries from passing for those of the first.
+    pub nonce: u64,
+}
+
+impl Position {
+    pub(crate) fn has_leader_of(self, other: Self) -> bool {
+        (self.term, self.nonce) == (other.term, other.nonce)
+    }
+
+    /// Whether one log could have this before `later`, as far as their leaders show.
+    pub(crate) fn may_precede(self, later: Self) -> bool {
+        self.term < later.term || self.has_leader_of(later)
+    }
 }
 
 /// One entry of the log.
@@ -50,7 +66,7 @@ pub enum Record {
     /// An entry. It replaces any earlier one with the same or a higher index.
     Entry(Entry),
     /// Everything but the entries. It replaces the one before.
-    Standing(Standing),
+    Standing(Box<Standing>),
     /// The log was discarded for a snapshot at this position, or for a skip to it.
     Reset(Position),
     /// Entries up to this index are committed. A hint that shortens a restart; it only ever
@@ -84,6 +100,7 @@ pub struct Standing {
     pub(crate) seats: BySeat<Known>,
     /// The complete index, as far as it was known.
     pub(crate) complete: u64,
+    pub(crate) lineage: Lineage,
 }
 
 impl Standing {

@@ -60,7 +60,7 @@ impl Recovered {
     /// Takes the next record, in the order of writing.
     pub fn replay(&mut self, record: Record) {
         match record {
-            Record::Standing(standing) => self.standing = Some(standing),
+            Record::Standing(standing) => self.standing = Some(*standing),
             Record::Commit(index) => self.commit = self.commit.max(index),
             Record::Reset(position) => self.restart_at(position),
             Record::Skip(position) => self.skip(position),

@@ -33,7 +33,8 @@
 //!
 //! A floor from reports may be one replica's uncommitted tail, out of reach for ever if that replica
 //! dies. So it is worked out again and again, and the lowest stands: each is enough by itself.
-//! If that replica lives but cannot lead, the others copy its tail (see `log_fetch`).
+//! If that replica lives but cannot lead, the others copy its tail (see `log_fetch`). A disk that is
+//! about to be trusted copies it during the grace already, since the tail may be a forgotten commit.
 
 use std::time::Instant;
 
@@ -60,7 +61,7 @@ pub enum Mute {
     Replaced,
     /// Another disk has claimed its seat in the same generation, while it ran. Final.
     Superseded,
-    /// The leader's log contradicts an entry committed here: a disk was wrongly trusted. Final.
+    /// The shard's history contradicts an entry committed here: a disk was wrongly trusted. Final.
     Diverged,
     /// The caller cannot apply what is committed. Final.
     Stopped,
@@ -212,6 +213,16 @@ impl Rejoin {
 
     pub fn wants_witnesses(&self) -> bool {
         self.needs_floor() && self.majority_since.is_some()
+    }
+
+    /// Whether the grace has run for a heartbeat, in which every peer of an ordinary start reports.
+    pub fn awaits_trust(&self, now: Instant, config: &Config) -> bool {
+        self.is_trustworthy(config)
+            && self.majority_since.is_some_and(|since| now >= since + config.heartbeat)
+    }
+
+    fn is_trustworthy(&self, config: &Config) -> bool {
+        self.overridden || (!config.strict && self.doubt == Doubt::None)
     }
 
     pub fn note_testimony(&mut self, committed: Position) {
@@ -374,8 +385,7 @@ impl Rejoin {
             return None;
         }
         let since = *self.majority_since.get_or_insert(now);
-        let trusted = self.overridden || (!config.strict && self.doubt == Doubt::None);
-        highest.filter(|_| trusted && now >= since + config.grace)
+        highest.filter(|_| self.is_trustworthy(config) && now >= since + config.grace)
     }
 }
 

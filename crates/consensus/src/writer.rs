@@ -81,7 +81,8 @@ impl Writer {
         self.synced_complete
     }
 
-    fn limit_unsynced(&mut self, index: u64) {
+    /// The entries after `index` have left the log, so no sync vouches for them.
+    pub fn limit_unsynced(&mut self, index: u64) {
         for write in &mut self.unsynced {
             write.index = write.index.min(index);
         }
@@ -102,11 +103,12 @@ impl Writer {
                 let has_changed = promises_more(&standing, written);
                 let is_binding =
                     (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
+                let has_new_leader = standing.lineage != written.lineage;
                 let is_wanted =
                     (written.complete + 1..=standing.complete).contains(&self.wanted_complete);
                 (
                     is_binding || is_wanted || (has_changed && has_leader && self.is_at_rest(now)),
-                    has_changed || is_wanted || now >= *at + STANDING_EVERY,
+                    has_changed || has_new_leader || is_wanted || now >= *at + STANDING_EVERY,
                 )
             });
         if !is_urgent && self.records.is_empty() {
@@ -121,7 +123,7 @@ impl Writer {
         let mut records = std::mem::take(&mut self.records);
         if rides_along {
             // First, so that no crash keeps an entry without the term and holders it came with.
-            records.insert(0, Record::Standing(standing.clone()));
+            records.insert(0, Record::Standing(Box::new(standing.clone())));
             self.standing = Some((standing, now));
         }
         if commit > self.commit {
@@ -223,7 +225,10 @@ mod tests {
         let mut writer = Writer::default();
         for (term, indexes) in [(1, 1..=3), (2, 2..=3)] {
             for index in indexes {
-                writer.put(Entry { position: Position { term, index }, data: Default::default() });
+                writer.put(Entry {
+                    position: Position { term, index, nonce: 0 },
+                    data: Default::default(),
+                });
             }
             writer.flush(Instant::now(), Standing::default(), 3, 0, true);
         }

@@ -260,7 +260,7 @@ mod tests {
         books.apply(&Op::Open(wallets), 0, &mut archive).unwrap();
         assert!(books.page(1).len() > PIECE_BYTES_MIN);
 
-        let (now, position) = (Instant::now(), Position { term: 1, index: 1 });
+        let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
         let (mut loans, mut sent) = (Loans::new(PIECE_BYTES_MIN), Vec::new());
         let (last_event, bound) = (books.last_event(), Some((position, 1)));
         let lent = Some((position, &books));

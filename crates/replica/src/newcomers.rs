@@ -73,7 +73,8 @@ mod tests {
         let cluster: Cluster = FILE.parse().unwrap();
         for (logged, sealed, is_believed) in [(7, 7, true), (7, 8, false), (0, 0, false)] {
             let begin = Batch { at_ms: 0, ops: vec![Op::Begin(1, [logged; 32])] };
-            let (position, data) = (Position { term: 1, index: 1 }, begin.encode().into());
+            let (position, data) =
+                (Position { term: 1, index: 1, nonce: 0 }, begin.encode().into());
             let mut recovered = Recovered::new(Disk::Intact, Position::default());
             recovered.replay(Record::Entry(Entry { position, data }));
             let mut moved = cluster.clone();

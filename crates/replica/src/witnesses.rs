@@ -50,5 +50,5 @@ impl Witnesses {
 /// A position that `shard` has committed, by these books of another.
 pub(crate) fn testimony(books: &Books, shard: ShardId) -> Position {
     let channel = books.channel(shard);
-    Position { term: channel.peer_term, index: channel.peer_index }
+    Position { term: channel.peer_term, index: channel.peer_index, nonce: 0 }
 }

@@ -133,7 +133,8 @@ fn log(dir: &Path, entries: u64, bytes: usize, wallets: u64) -> Result {
     });
     let (mut times, mut due) = (Times::new(), Instant::now());
     for index in 1..=entries {
-        let entry = Entry { position: Position { term: 1, index }, data: vec![7; bytes].into() };
+        let entry =
+            Entry { position: Position { term: 1, index, nonce: 0 }, data: vec![7; bytes].into() };
         let write = Write { number: index, records: vec![Record::Entry(entry)] };
         due += Duration::from_millis(1);
         thread::sleep(due.saturating_duration_since(Instant::now()));

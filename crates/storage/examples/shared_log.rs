@@ -97,7 +97,7 @@ fn append(args: &Args, dir: &Path, mut log: Log, mut replicas: Vec<Opened<DiskAr
     let (mut times, mut entries, mut most) = (Histogram::<u64>::new(2)?, 0, 0);
     let (began, written_before) = (Instant::now(), figure("io", "wchar:")?);
     for index in 1..=args.appends {
-        let position = Position { term: 1, index };
+        let position = Position { term: 1, index, nonce: 0 };
         let records = vec![Record::Entry(Entry { position, data: data.clone().into() })];
         let shards = if index < period { 0 } else { args.idle }..args.groups;
         let write =

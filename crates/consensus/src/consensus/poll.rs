@@ -29,6 +29,7 @@ impl Consensus {
             self.log_fetch.pause();
         }
         self.note_progress();
+        self.trim_lineage();
         self.lead();
         self.send_reports();
         self.flush(out);
@@ -66,14 +67,20 @@ impl Consensus {
         self.applied < self.node.reached().index && !self.is_log_only()
     }
 
-    /// A replica without a floor must leave its log as it is, for that is the evidence against it.
+    /// A replica without a floor copies only during a grace that is to end in trusting its disk. A
+    /// peer's tail may be a commit which that disk has forgotten, and the peer may not stay.
     pub(super) fn may_fetch_log(&self) -> bool {
         let is_idle = match self.node.state() {
+            _ if self.rejoin.needs_floor() => {
+                let is_recent = |at| self.now < at + self.config.election_timeout;
+                self.rejoin.awaits_trust(self.now, &self.config)
+                    && !self.ignored_leader_at.is_some_and(is_recent)
+            }
             StateRole::Follower => self.election.is_leaderless(self.now),
             StateRole::Candidate => self.election.has_lost(self.now),
             StateRole::PreCandidate | StateRole::Leader => false,
         };
-        is_idle && !self.rejoin.needs_floor() && !self.rejoin.is_halted() && !self.is_log_full()
+        is_idle && !self.rejoin.is_halted() && !self.is_log_full()
     }
 
     fn advance_rejoin(&mut self) {
@@ -87,6 +94,8 @@ impl Consensus {
                 (self.outbox, self.greet_at) = (Outbox::default(), self.now);
             } else if let Some(term) = self.rejoin.take_floor(floor) {
                 self.node.spend_vote(term);
+                // A peer that does not answer is given a whole grace from here.
+                self.log_fetch.pause();
                 if self.rejoin.may_have_forgotten_terms(&self.config, floor) {
                     let random = self.roster.met()[usize::from(self.config.seat)];
                     self.forgotten_terms =
@@ -134,6 +143,12 @@ impl Consensus {
         }
     }
 
+    fn trim_lineage(&mut self) {
+        let seats = self.roster.known().iter().take(self.config.seats.into());
+        let shared = seats.map(|it| if self.node.holds(it.reached) { it.reached.index } else { 0 });
+        self.node.lineage.trim(shared.min().unwrap_or(0));
+    }
+
     pub(super) fn owe_report(&mut self, seat: Seat, ask: Ask) {
         let due = &mut self.reports_due[usize::from(seat)];
         *due = Some(ask).max(*due);
@@ -173,6 +188,7 @@ impl Consensus {
             doubt: self.rejoin.doubt(),
             seats: *self.roster.known(),
             complete: self.skipping.complete(),
+            lineage: self.node.lineage.clone(),
         };
         let (last, commit) = (self.last_index(), self.commit_index());
         let has_leader = self.leader().is_some();

@@ -50,8 +50,9 @@ impl Consensus {
         match message.body {
             Body::Report(report) => self.handle_report(from, report),
             Body::FetchLog { after } => self.handle_fetch_log(from, after),
-            _ if self.rejoin.needs_floor() => {}
             Body::LogChunk(chunk) => self.handle_log_chunk(from, chunk),
+            Body::Append(_) if self.rejoin.needs_floor() => self.ignored_leader_at = Some(now),
+            _ if self.rejoin.needs_floor() => {}
             Body::Append(append) => self.handle_append(from, append),
             Body::Ack(ack) => self.handle_ack(from, ack),
             Body::Canvass(canvass) => self.handle_canvass(from, canvass),
@@ -65,7 +66,7 @@ impl Consensus {
         self.track_leadership();
     }
 
-    /// One of us mistakes who the other is. A whole stream of such messages needs only one answer.
+    /// Exchanges reports, to clear up a misunderstanding. A whole stream of messages needs only one.
     fn hail(&mut self, seat: Seat) {
         let hail_at = &mut self.hail_at[usize::from(seat)];
         if self.now >= *hail_at {
@@ -117,7 +118,12 @@ impl Consensus {
     }
 
     fn learn(&mut self, known: &BySeat<Known>) {
-        if self.roster.learn(known, self.node.log().last()) {
+        let last = match self.rejoin.needs_floor() {
+            // A snapshot may have been installed since the start, and we have told the peers so.
+            true => self.found_last.max(self.node.reached()),
+            false => self.node.log().last(),
+        };
+        if self.roster.learn(known, last) {
             self.rejoin.note_old_disk();
         }
     }
@@ -127,8 +133,10 @@ impl Consensus {
             // Our term tells it that it has been deposed.
             return self.acknowledge(After::Nothing, from, 0, Outcome::Synced(0));
         }
-        if self.node.contradicts(append.previous, &append.entries) {
-            return self.halt(Mute::Diverged);
+        let is_foreign = append.lineage.as_ref().is_some_and(|it| it.excludes(self.node.reached()));
+        if is_foreign || self.node.contradicts(append.previous, &append.entries) {
+            // The stale history may be the sender's, so the peers' reports decide who stops.
+            return self.config.peers().for_each(|seat| self.hail(seat));
         }
         self.node.follow(append.term, from);
         self.track_leadership();
@@ -145,6 +153,9 @@ impl Consensus {
         }
         if let Some(known) = &append.known {
             self.learn(known);
+        }
+        if let Some(lineage) = &append.lineage {
+            self.node.lineage.adopt(lineage);
         }
         let (round, complete) = (append.round, append.complete);
         if !self.connect_log(&append) {

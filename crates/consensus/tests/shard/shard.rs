@@ -71,6 +71,8 @@ pub struct Shard {
     /// Whether a replica that needs a snapshot skips ahead meanwhile.
     pub allows_skips: bool,
     pub withholds_snapshots: bool,
+    /// Every wall clock shows the same second for ever, so a term that was taken from one comes again.
+    pub clocks_are_stopped: bool,
     packets: BTreeMap<(Instant, u64), (Id, Id, Message)>,
     serial: u64,
     began: Instant,
@@ -100,6 +102,7 @@ impl Shard {
             installs: 0,
             allows_skips: false,
             withholds_snapshots: false,
+            clocks_are_stopped: false,
             packets: BTreeMap::new(),
             serial: 0,
         }
@@ -356,7 +359,8 @@ impl Shard {
             }
         }
         let unix_time_s = (START_UNIX_TIME_S + machine.clock_error_s) as u64;
-        process.consensus.set_unix_time(Duration::from_secs(unix_time_s) + (now - self.began));
+        let elapsed = if self.clocks_are_stopped { Duration::ZERO } else { now - self.began };
+        process.consensus.set_unix_time(Duration::from_secs(unix_time_s) + elapsed);
         let out = process.poll(now, &mut self.oracle);
         if timers_first {
             process.wake = now + Duration::from_micros(1);

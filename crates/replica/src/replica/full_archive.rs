@@ -70,7 +70,7 @@ fn it_applies_nothing_and_does_not_spin_until_there_is_room() {
     let mut recovered = Recovered::new(Disk::Founding, snapshot);
     for index in 1..=10 {
         let data = Batch { at_ms: 0, ops: funding(index) }.encode().into();
-        let position = Position { term: 1, index };
+        let position = Position { term: 1, index, nonce: 0 };
         recovered.replay(consensus::Record::Entry(Entry { position, data }));
         recovered.replay(consensus::Record::Commit(index));
     }

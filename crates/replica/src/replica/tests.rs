@@ -27,7 +27,7 @@ fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let mut recovered = Recovered::new(Disk::Founding, snapshot);
     for (index, data) in (1..).zip(entries) {
-        let position = Position { term: 1, index };
+        let position = Position { term: 1, index, nonce: 0 };
         recovered.replay(Record::Entry(Entry { position, data: data.into() }));
         recovered.replay(Record::Commit(index));
     }
@@ -69,7 +69,7 @@ fn start_from_snapshot(now: Instant, seat: u8, index: u64, key: &str) -> Replica
     let id = TransferId { wallet: "1".parse().unwrap(), key: key.parse().unwrap() };
     let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
     books.apply(&Op::Reject(transfer, Reason::InsufficientFunds), 0, &mut archive).unwrap();
-    let (node, snapshot) = (Node { shard: 0, seat }, Position { term: 1, index });
+    let (node, snapshot) = (Node { shard: 0, seat }, Position { term: 1, index, nonce: 0 });
     let recovered = Recovered::new(Disk::Founding, snapshot);
     let boot =
         Boot { cluster: cluster(3).into(), node, books, snapshot, recovered, entropy: [seat; 32] };

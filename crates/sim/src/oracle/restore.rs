@@ -18,7 +18,8 @@ impl Oracle {
     /// A cut is consistent, so the ops before it still make sense in the order of their commits.
     pub fn restore(self, cluster: &Cluster, checkpoint: u64) -> Self {
         // The heir's logs start in the next epoch of terms.
-        let start = Position { term: ((self.logs[0].last().term >> 32) + 1) << 32, index: 1 };
+        let start =
+            Position { term: ((self.logs[0].last().term >> 32) + 1) << 32, index: 1, nonce: 0 };
         let mut paths = self.paths;
         let mut heir = Self { attempts: self.attempts, ..Self::new(cluster) };
         for (shard, term, at_ms, op) in &self.truth.journal {

@@ -51,6 +51,23 @@ stories! {
         heal
         balances                       => alice 20
     "
+    a_commit_that_its_holder_does_not_know_of_is_copied_while_that_holder_is_heard: "
+        five seats
+        fund alice 100
+        save seat 2 of alice
+        cut 0,2,4 of alice from 1,3 of alice
+        redeem alice 70                => completed    # no later write records this commit
+        stop shard of alice
+        reconnect
+        roll back seat 2 of alice
+        start seat 1 of alice
+        start seat 3 of alice
+        start seat 0 of alice
+        wait 200ms
+        stop seat 0 of alice
+        wait 5000ms
+        balance alice                  => final 30
+    "
     a_disk_that_has_all_that_they_know_of_is_trusted: "
         fund alice 100
         cut off seat 2 of alice

@@ -55,7 +55,7 @@ pub(super) struct State {
     pub evidence: Evidence,
     /// The identity file in the replica's folder, as it was at the group's last write.
     pub identity: Stamp,
-    pub standing: Option<Standing>,
+    pub standing: Option<Box<Standing>>,
     pub next_batch: u64,
     /// The least index of a snapshot or a skip that can stand in for all batches so far.
     pub covered_by: u64,

@@ -33,7 +33,7 @@ fn cluster(seats: u16) -> Cluster {
 }
 
 fn position(index: u64) -> Position {
-    Position { term: 1, index }
+    Position { term: 1, index, nonce: 0 }
 }
 
 /// Its data has long stretches of zeros, which must not be taken for unwritten sectors.

@@ -1,0 +1,291 @@
+//! A rollback that leaves no trace gives a shard two histories, and here no clock tells them apart.
+//!
+//! A and C go on without B. C is then rolled back, and B and C go on without A. What A and C
+//! committed is lost, as documented. What B and C commit must stay, and A must not pass for them.
+
+use rand::Rng;
+use tollgate_consensus::{Config, Disk, Limits, Mute, Record, Role};
+
+use crate::disk::Drive;
+use crate::ms;
+use crate::random::for_each_seed;
+use crate::shard::{Id, Shard};
+
+const A: Id = 0;
+const B: Id = 1;
+const C: Id = 2;
+const D: Id = 3;
+const E: Id = 4;
+
+fn mute(shard: &Shard, id: Id) -> Option<Mute> {
+    shard.process(id).consensus.mute()
+}
+
+fn term(shard: &Shard, id: Id) -> u64 {
+    shard.process(id).consensus.term()
+}
+
+fn commit(shard: &mut Shard, count: usize) {
+    (0..count).for_each(|_| _ = shard.commit());
+    shard.run(ms(100));
+}
+
+/// A shard of three that is down, and the disk to which C will go back.
+fn before_the_fork(seed: u64) -> (Shard, Drive) {
+    let mut shard = Shard::format(seed, Config::new(0, 3));
+    shard.limits = Limits { tail_bytes: 0, ..Limits::default() };
+    shard.clocks_are_stopped = true;
+    shard.start_all();
+    commit(&mut shard, 1);
+    (A..=C).for_each(|id| shard.crash(id));
+    let before = shard.machines[C].drive.clone();
+    (shard, before)
+}
+
+/// A and C start again, and so hold an election, before they commit.
+fn commit_without_b(shard: &mut Shard, count: usize) {
+    [A, C].into_iter().for_each(|id| shard.restart_with(id, shard.machines[id].drive.clone()));
+    commit(shard, count);
+}
+
+fn roll_back_and_commit_without_a(shard: &mut Shard, before: Drive, count: usize) {
+    shard.crash(A);
+    shard.oracle = Default::default();
+    shard.restart_with(C, before);
+    shard.start(B);
+    commit(shard, count);
+}
+
+/// Starts A, and hides from the oracle what it replays before it hears from anybody.
+fn bring_back_a(shard: &mut Shard) {
+    let (oracle, cuts) = (std::mem::take(&mut shard.oracle), shard.cuts.clone());
+    shard.cut(&[A], &[B, C]);
+    shard.start(A);
+    shard.run(ms(1));
+    (shard.oracle, shard.cuts) = (oracle, cuts);
+}
+
+fn assert_that_only_a_stops(shard: &mut Shard) {
+    shard.run(ms(5000));
+    let fates = [A, B, C].map(|id| mute(shard, id));
+    assert_eq!(fates, [Some(Mute::Diverged), None, None], "\n{}", shard.describe());
+    shard.commit();
+}
+
+/// A and B would be a majority, but neither may lead the other.
+fn bring_back_a_while_c_is_away(shard: &mut Shard) {
+    shard.cut(&[C], &[A, B]);
+    shard.run(ms(1000));
+    bring_back_a(shard);
+    let leaders = shard.oracle.leaders.clone();
+    assert_eq!(shard.try_commit(ms(6000)), None, "\n{}", shard.describe());
+    assert_eq!(shard.oracle.leaders, leaders);
+    shard.cuts.clear();
+}
+
+#[test]
+fn commits_of_a_term_that_is_given_again_do_not_pass_for_the_new_ones() {
+    let (mut shard, before) = before_the_fork(1);
+    commit_without_b(&mut shard, 3);
+    let forgotten = term(&shard, A);
+    roll_back_and_commit_without_a(&mut shard, before, 20);
+    assert_eq!(term(&shard, B), forgotten);
+    bring_back_a(&mut shard);
+    assert_that_only_a_stops(&mut shard);
+}
+
+/// A wins with C's vote, which C forgets, and is cut off before any of its entries arrive.
+#[test]
+fn uncommitted_entries_of_a_term_that_is_given_again_are_replaced() {
+    for (proposed, committed) in [(3, 20), (20, 3)] {
+        let (mut shard, before) = before_the_fork(1);
+        [A, C].into_iter().for_each(|id| shard.start(id));
+        shard.until("A leads", |shard| shard.role(A) == Some(Role::Leader));
+        shard.cut(&[A], &[C]);
+        (0..proposed).for_each(|_| _ = shard.propose(A));
+        shard.run(ms(10));
+        let forgotten = term(&shard, A);
+        roll_back_and_commit_without_a(&mut shard, before, committed);
+        assert_eq!(term(&shard, B), forgotten);
+
+        shard.cuts.clear();
+        for _ in 0..2 {
+            shard.restart_with(A, shard.machines[A].drive.clone());
+            let index = shard.commit();
+            shard.until("A follows", |it| it.applied(A) >= index && mute(it, A).is_none());
+        }
+    }
+}
+
+#[test]
+fn a_stale_replica_whose_snapshot_is_beyond_the_others_last_commit_is_not_elected() {
+    let (mut shard, before) = before_the_fork(1);
+    (0..3).for_each(|_| commit_without_b(&mut shard, 10));
+    shard.snapshot(A);
+    roll_back_and_commit_without_a(&mut shard, before, 3);
+    assert!(shard.machines[A].drive.snapshot.position.index > shard.applied(B));
+    bring_back_a_while_c_is_away(&mut shard);
+    assert_that_only_a_stops(&mut shard);
+}
+
+/// A never held the entries that differ from the others', so it needs its leader's word about them.
+#[test]
+fn nor_is_one_that_fetched_that_snapshot_from_a_peer() {
+    for allows_skips in [false, true] {
+        let (mut shard, before) = before_the_fork(1);
+        (0..3).for_each(|_| commit_without_b(&mut shard, 10));
+        shard.snapshot(C);
+        shard.allows_skips = allows_skips;
+        shard.restart_with(A, Drive::empty(Disk::Lost));
+        shard.act(A, |process, _| process.consensus.trust_disk());
+        shard.until("A has caught up", |shard| mute(shard, A).is_none());
+        commit(&mut shard, 1);
+        assert_eq!(shard.installs, 1);
+        roll_back_and_commit_without_a(&mut shard, before, 3);
+        bring_back_a_while_c_is_away(&mut shard);
+        assert_that_only_a_stops(&mut shard);
+    }
+}
+
+/// A is only cut off, and a heartbeat from its forgotten term arrives when the network heals.
+#[test]
+fn a_late_message_from_the_stale_leader_stops_nobody_else() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    shard.clocks_are_stopped = true;
+    shard.cut(&[B], &[A, C]);
+    let before = shard.machines[C].drive.clone();
+    shard.restart_with(C, before.clone());
+    shard.until("C is trusted", |shard| mute(shard, C).is_none());
+    shard.commit();
+    shard.cuts.clear();
+    shard.cuts.extend([(A, B), (C, B), (B, C)]);
+    let is_on_its_way = |shard: &Shard| shard.bound_for(B).any(|(from, _)| from == 0);
+    shard.until("A sends B a heartbeat", is_on_its_way);
+    let late = Vec::from_iter(shard.bound_for(B).map(|(from, message)| (from, message.clone())));
+    assert_eq!(shard.leader(), Some(A));
+
+    shard.cuts.clear();
+    shard.cut(&[A], &[B, C]);
+    shard.restart_with(C, before);
+    shard.run(ms(1000));
+    shard.oracle = Default::default();
+    commit(&mut shard, 20);
+    shard.act(B, |process, _| process.inbox.extend(late));
+    shard.run(ms(100));
+    shard.cuts.clear();
+    assert_that_only_a_stops(&mut shard);
+}
+
+#[test]
+fn only_the_stale_replica_stops_whatever_the_two_histories_are() {
+    for_each_seed("0..100", |seed| {
+        let (mut shard, before) = before_the_fork(seed);
+        let mut rng = shard.rng.clone();
+        shard.allows_skips = rng.random();
+        for _ in 0..rng.random_range(1..5) {
+            commit_without_b(&mut shard, rng.random_range(2..10));
+            if rng.random() {
+                shard.snapshot(A);
+                shard.run(ms(100));
+            }
+        }
+        roll_back_and_commit_without_a(&mut shard, before, rng.random_range(2..30));
+        for id in [B, C] {
+            if rng.random() {
+                shard.snapshot(id);
+                shard.run(ms(100));
+            }
+            if rng.random() {
+                shard.restart_with(id, shard.machines[id].drive.clone());
+                commit(&mut shard, 1);
+            }
+        }
+        if rng.random() {
+            bring_back_a_while_c_is_away(&mut shard);
+        } else {
+            bring_back_a(&mut shard);
+        }
+        assert_that_only_a_stops(&mut shard);
+    });
+}
+
+/// An entry commits on A, C and E, and none of their disks says so. C is rolled back, and E is away.
+#[test]
+fn a_commit_survives_if_a_holder_that_does_not_know_of_it_is_heard_for_part_of_the_grace() {
+    for heard_for in [ms(100), ms(1900), ms(2100)] {
+        let mut shard = Shard::found(1, Config::new(0, 5));
+        let before = shard.machines[C].drive.clone();
+        shard.cut(&[A, C, E], &[B, D]);
+        let index = shard.commit();
+        (A..=E).for_each(|id| shard.crash(id));
+        shard.machines[C].drive = before;
+        shard.cuts.clear();
+        (A..=D).for_each(|id| shard.start(id));
+        assert!(shard.process(A).consensus.commit_index() < index);
+        shard.run(heard_for);
+        shard.crash(A);
+        // The oracle objects to any leader that lacks the entry.
+        assert!(shard.commit() > index);
+    }
+}
+
+/// Only E knows how far C had got, and it is heard only after C has copied that entry from A.
+#[test]
+fn what_a_disk_copies_during_the_grace_does_not_hide_that_it_is_old() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    let before = shard.machines[C].drive.clone();
+    shard.cut(&[A, C, E], &[B, D]);
+    let index = shard.commit();
+    shard.run(ms(500));
+    (A..=D).for_each(|id| shard.crash(id));
+    shard.machines[C].drive = before;
+    shard.cuts.clear();
+    shard.cut(&[E], &[A, B, C, D]);
+    (A..=D).for_each(|id| shard.start(id));
+    shard.until("C copies it", |shard| shard.process(C).consensus.last_index() == index);
+    assert_eq!(mute(&shard, C), Some(Mute::Greeting));
+    shard.crash(A);
+    shard.cuts.clear();
+    shard.run(ms(200));
+    assert_eq!(mute(&shard, C), Some(Mute::Suspect));
+}
+
+/// A is paused and does not restart, and the leader's log begins after the end of A's.
+#[test]
+fn a_stale_replica_that_is_far_behind_stops_instead_of_taking_a_snapshot() {
+    let (mut shard, before) = before_the_fork(1);
+    commit_without_b(&mut shard, 3);
+    shard.cut(&[A], &[B, C]);
+    shard.until("A steps down", |shard| shard.role(A) != Some(Role::Leader));
+    let a = shard.machines[A].process.take();
+    roll_back_and_commit_without_a(&mut shard, before, 20);
+    [B, C].into_iter().for_each(|id| shard.snapshot(id));
+    shard.run(ms(1000));
+    shard.machines[A].process = a;
+    // One peer is no majority, so A cannot stop yet.
+    let leader = shard.leader().unwrap();
+    shard.cuts.retain(|&(from, to)| from != leader && to != leader);
+    shard.run(ms(2000));
+    assert_eq!(shard.installs, 0);
+    shard.cuts.clear();
+    assert_that_only_a_stops(&mut shard);
+}
+
+#[test]
+fn past_leaders_are_forgotten_once_every_seat_has_got_beyond_them() {
+    let mut shard = Shard::found(1, Config::new(0, 3));
+    let standing_bytes = |shard: &Shard| {
+        let records = &shard.machines[A].drive.records;
+        let standing = records.iter().rfind(|record| matches!(record, Record::Standing(_)));
+        postcard::to_stdvec(&standing).unwrap().len()
+    };
+    let at_first = standing_bytes(&shard);
+    for _ in 0..30 {
+        let leader = shard.leader().unwrap();
+        shard.act(leader, |process, now| process.consensus.hand_over(now, None));
+        shard.run(ms(500));
+        shard.commit();
+    }
+    assert!(term(&shard, A) > 30);
+    assert!(standing_bytes(&shard) < at_first + 60);
+}
