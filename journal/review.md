@@ -90,6 +90,18 @@ A test that is changed after it has failed may have been bent to fit a defect. S
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
 
+### `1d4a08e`, and a closer reading of six commits before it
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `1d4a08e` | The test of wrong clocks demands that the returning replica stops, with the oracle on. Three tests were added | Stricter. But no test of that commit lets a term come again or drops the stale replica's log, so both [remaining defects](forgotten-terms.md#telling-histories-apart-without-a-clock) passed | With `a4d237b` undone all four fail, the first in 36 of 50 seeds |
+| `e357d49` | The harm to the log is synced, and a sync of the names replaces the power cut after it | Justified: the harm now lasts, and the later power cut and all assertions are unchanged | Reading alone |
+| `d5fb6e2` | A read that meets damage unwinds, where it ended the process | Justified, and as strict for storage: the same byte is flipped, and the mark is still demanded. That the process ends is now checked only for a vanished archive | Reading alone |
+| `ee6bc2b` | The test waits for the word `leading` | Justified: the harness could not see that process. The fault and the assertions are unchanged | Reading alone |
+| `738b96a` | Exit code 1 in place of 74 | Justified, and slightly weaker, since any error gives 1. The mark of damage and the recovery are still demanded, and no document names 74 | Reading alone |
+| `012e1e4` | Storage's tests follow the shared log | As strict: seeds, counts and assertions are the same. They now read records through the opened log, and no longer from the files afresh | Reading alone |
+| `e66c6a6` | Tests follow the new frames. The log writer's test of order was replaced | As strict for the frames: mangling skips exactly the two new bytes of the header. The log writer no longer orders writes, and the host's `the_writes_that_arrive_during_a_sync_share_the_next` covers that. A failure is now tested on both threads | Reading alone |
+
 ### From `3821a66` to `d1eb01e`
 
 | commit | what it changed | verdict | evidence |
