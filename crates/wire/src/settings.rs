@@ -54,8 +54,6 @@ pub struct Settings {
     pub ride_along_ms: u64,
     /// The least time between two turns of a shared server. What happens within it shares packets and syncs.
     pub turn_gap_us: u64,
-    /// The least time between two writes of a shared server to another server.
-    pub peer_write_gap_us: u64,
     /// A leader moves to another machine if its strain is this much of the typical. With 0, never.
     pub strain_limit_percent: u16,
     /// On a dev cluster: the round trip to imitate.
@@ -88,7 +86,6 @@ impl Default for Settings {
             lazy_frames_per_s: 300,
             ride_along_ms: 25,
             turn_gap_us: 400,
-            peer_write_gap_us: 0,
             strain_limit_percent: 160,
             simulated_rtt_us: 0,
             caps: Caps::default(),

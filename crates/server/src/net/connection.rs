@@ -75,8 +75,6 @@ pub struct Connection {
     pub deadline: Option<Instant>,
     /// When `output` is written at the latest.
     write_by: Option<Instant>,
-    /// When it last had something to write.
-    pub written_at: Option<Instant>,
     /// On a dev cluster, frames that are crossing an imagined network, and when each arrives.
     in_transit: VecDeque<(Instant, Option<Node>, Buffer)>,
     in_transit_bytes: usize,
@@ -102,7 +100,6 @@ impl Connection {
             has_frames: false,
             deadline: Some(deadline),
             write_by: None,
-            written_at: None,
             in_transit: VecDeque::new(),
             in_transit_bytes: 0,
             name: None,
@@ -179,9 +176,6 @@ impl Connection {
             self.enqueue(sender, frame);
         }
         self.write_by = None;
-        if !self.output.is_empty() || self.backlog.bytes() > 0 {
-            self.written_at = Some(now);
-        }
     }
 
     /// Writes as much as the socket takes.

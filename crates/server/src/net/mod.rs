@@ -137,7 +137,6 @@ pub struct Network<M> {
     own_shards: HashSet<ShardId>,
     tls: Option<ReplicaTls>,
     simulated_rtt: Duration,
-    peer_write_gap: Duration,
 
     poll: Poll,
     events: Events,
@@ -174,11 +173,6 @@ impl<M: Message> Network<M> {
         let mut directory = Directory::new(&cluster, &id);
         let mut network = Self {
             simulated_rtt: Duration::from_micros(cluster.settings.simulated_rtt_us),
-            peer_write_gap: Duration::from_micros(if id.is_shared() {
-                cluster.settings.peer_write_gap_us
-            } else {
-                0
-            }),
             clients_max: limits::clients_max(id.nodes(&cluster).len(), cluster.nodes().count()),
             own_peer: directory.peer_id(&id),
             own_shards: shards_of(&id, machine, &cluster),

@@ -34,7 +34,7 @@ use super::{
     directory::PeerId,
     limits::{
         GREETING_BYTES_MAX, PEER_BYTES_MAX, PEER_READS_PER_TURN, PEER_SQUEEZED_BYTES_MAX,
-        PEER_WRITE_BYTES, PEERS_BYTES_MAX,
+        PEERS_BYTES_MAX,
     },
     seats::Remote,
 };
@@ -113,18 +113,11 @@ impl<M: Message> Network<M> {
         let Some(id) = self.way_to(peer).or_else(|| self.dial(now, peer, Some(to))) else { return };
         let is_squeezed = self.agenda.peer_bytes > PEERS_BYTES_MAX;
         let limit = if is_squeezed { PEER_SQUEEZED_BYTES_MAX } else { PEER_BYTES_MAX };
-        let (delay, gap) = (self.simulated_rtt / 2, self.peer_write_gap);
+        let delay = self.simulated_rtt / 2;
         let connection = self.connection(id);
-        if connection.queued_bytes_from(from) >= limit {
-            return;
-        }
-        connection.push(now, delay, Some(from), &PeerFrame::Message { from, to, message });
-        match connection.written_at.map(|at| at + gap) {
-            Some(due) if now < due && connection.unsent_bytes() < PEER_WRITE_BYTES => {
-                connection.write_by(due);
-                self.refile(id);
-            }
-            Some(_) | None => self.plan_write(id),
+        if connection.queued_bytes_from(from) < limit {
+            connection.push(now, delay, Some(from), &PeerFrame::Message { from, to, message });
+            self.plan_write(id);
         }
     }
 
