@@ -96,9 +96,14 @@ impl Server {
             self.receive(now);
             self.host.poll(&SystemClock, &mut self.output, |_, _| {});
             self.follow_cluster()?;
+            // The log's thread should start before the sockets are written, and this one only after.
+            let can_wait = !self.host.replicas().any(Replica::is_leader);
+            if !can_wait {
+                self.store(false)?;
+            }
             self.send();
             let sent_at = Instant::now();
-            let has_synced = self.store()?;
+            let has_synced = self.store(can_wait)?;
             note_if_slow(sent_at - now, sent_at.elapsed());
             if self.bury_stopped()? {
                 return Ok(Exit::Moved);
@@ -207,7 +212,7 @@ impl Server {
     }
 
     /// Returns whether the host has been told of a sync.
-    fn store(&mut self) -> Result<bool> {
+    fn store(&mut self, can_wait: bool) -> Result<bool> {
         if let Some(slowness) = self.output.disk_slowness.take() {
             self.log.set_slowness(slowness);
         }
@@ -217,7 +222,6 @@ impl Server {
         if self.output.batch.is_empty() {
             return Ok(false);
         }
-        let can_wait = !self.host.replicas().any(Replica::is_leader);
         let batch = mem::take(&mut self.output.batch);
         let has_synced = self.log.write(batch, can_wait).context(LOG_FAILED)?;
         if has_synced {
