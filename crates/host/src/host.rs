@@ -16,16 +16,12 @@ use crate::{
     Clock, Envelope, Output, SnapshotOrder, Stop,
     group_commit::GroupCommit,
     member::{Input, Member, contained},
+    tick::Tick,
 };
 
 /// A poll that has taken this long leaves the other replicas for the next. Its driver reads the
 /// sockets in between, so no replica takes a neighbour's long turn for its leader's silence.
 const POLL_MAX: Duration = Duration::from_millis(2);
-
-/// A timer that is at least `DISTANT` fires on the next `TICK`, which all replicas share. So the
-/// heartbeats of idle shards leave together, and share a wake-up and a packet.
-const TICK: Duration = Duration::from_millis(5);
-const DISTANT: Duration = Duration::from_millis(40);
 
 /// A set of replicas. Poll it after each batch of other calls, and at its next wake.
 pub struct Host<A> {
@@ -38,8 +34,7 @@ pub struct Host<A> {
     cluster: Arc<Cluster>,
     cluster_digest: u64,
     cluster_changed: bool,
-    /// When the ticks began.
-    origin: Instant,
+    tick: Tick,
     /// One replica's output. It is kept only for its buffers.
     work: replica::Output,
 }
@@ -52,10 +47,10 @@ impl<A: Archive> Host<A> {
             ready: VecDeque::new(),
             log: GroupCommit::default(),
             saving: BTreeSet::new(),
+            tick: Tick::new(now, &cluster.settings),
             cluster_digest: cluster.digest(),
             cluster,
             cluster_changed: false,
-            origin: now,
             work: replica::Output::default(),
         }
     }
@@ -183,7 +178,7 @@ impl<A: Archive> Host<A> {
     /// When to poll again if nothing else happens first. A host with no replicas has no timers.
     pub fn next_wake(&self) -> Option<Instant> {
         let timers = self.members.values().map(|member| member.wake).chain(self.log.next_wake());
-        if self.ready.is_empty() { timers.min() } else { Some(self.origin) }
+        if self.ready.is_empty() { timers.min() } else { Some(self.tick.origin) }
     }
 
     fn take_turn(
@@ -200,7 +195,7 @@ impl<A: Archive> Host<A> {
         member.take_turn(clock, cluster, &mut work, &mut out.tokens)?;
         observe(&member.replica, &work);
 
-        member.wake = on_tick(member.replica.next_wake(), clock.now(), self.origin);
+        member.set_wake(clock.now(), self.tick);
         for fault in work.faults.drain(..) {
             out.disk_slowness = member.inject(fault).or(out.disk_slowness);
         }
@@ -334,12 +329,4 @@ impl<A: Archive> Host<A> {
     pub fn unwritten_bytes(&self) -> usize {
         self.log.waiting_bytes()
     }
-}
-
-fn on_tick(wake: Instant, now: Instant, origin: Instant) -> Instant {
-    if wake < now + DISTANT {
-        return wake;
-    }
-    let past_tick = (wake - origin).as_nanos() % TICK.as_nanos();
-    wake + (TICK - Duration::from_nanos(past_tick as u64))
 }

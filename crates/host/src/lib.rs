@@ -11,6 +11,7 @@
 mod group_commit;
 mod host;
 mod member;
+mod tick;
 
 use std::time::{Duration, Instant};
 

@@ -10,10 +10,14 @@ use std::{
 use tollgate_consensus::Position;
 use tollgate_ledger::{ANTICIPATED_MAX, Archive};
 use tollgate_replica::{Output, PeerMessage, Replica, Session, TokenId};
-use tollgate_wire::{Call, Cluster, Fault, Introduction, Node};
+use tollgate_wire::{Call, Cluster, Fault, Introduction, Node, Request};
 use tracing::Span;
 
-use crate::{Clock, Stop};
+use crate::{Clock, Stop, tick::Tick};
+
+/// A replica is idle once it has written nothing, and been asked nothing but pings, for this long.
+/// That outlasts any wait of a request.
+const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 pub(crate) enum Input {
     /// Boxed, because a message is twice the size of a call, and every call would be copied at that size.
@@ -40,6 +44,7 @@ pub(crate) struct Member<A> {
     /// Whether it is in the host's queue for a turn.
     pub is_ready: bool,
     pub wake: Instant,
+    busy_until: Instant,
     /// The cluster file as of its last turn.
     cluster: Arc<Cluster>,
     /// Faults of dev clusters: whether it is cut off from its whole shard, and from one other replica.
@@ -56,6 +61,7 @@ impl<A: Archive> Member<A> {
             calls: 0,
             is_ready: false,
             wake: replica.next_wake(),
+            busy_until: replica.next_wake() + IDLE_AFTER,
             cluster: replica.cluster().clone(),
             is_isolated: false,
             cut_off: None,
@@ -83,8 +89,12 @@ impl<A: Archive> Member<A> {
         contained(|| {
             let now = clock.now();
             self.replica.adopt_cluster(now, cluster, digest);
+            let is_asked = self.inbox.iter().filter_map(Input::call).any(|call| !is_ping(call));
             self.deliver_inbox(now, tokens);
             self.replica.poll(clock.now(), clock.wall_ms(), out);
+            if is_asked || !out.writes.is_empty() {
+                self.busy_until = now + IDLE_AFTER;
+            }
         })?;
         match self.replica.archive().failure() {
             Some(why) => Err(Stop::Failed(why)),
@@ -123,6 +133,13 @@ impl<A: Archive> Member<A> {
                 Input::Drain => replica.drain(now),
             }
         }
+    }
+
+    /// Sets its timer after a turn. Nobody waits for an idle leader, so its timer waits for the tick.
+    pub fn set_wake(&mut self, now: Instant, tick: Tick) {
+        let due = self.replica.next_wake();
+        let can_wait = self.replica.is_leader() && self.busy_until <= now && now < due;
+        self.wake = if can_wait { tick.after(due) } else { due };
     }
 
     /// Whether the cluster file has taken the replica's seat or address away since its last turn.
@@ -171,6 +188,10 @@ fn place<'a, A: Archive>(
 ) -> Option<(u32, &'a str, u16)> {
     let placement = cluster.placement_on(replica.node(), replica.machine())?;
     Some((placement.generation, &cluster.machine(replica.machine())?.host, placement.port))
+}
+
+fn is_ping(call: &Call) -> bool {
+    matches!(call, Call::Request(_, Request::Ping))
 }
 
 /// Runs a replica's code, so that a panic ends that replica and not its neighbours.

@@ -13,6 +13,8 @@ use std::time::{Duration, Instant};
 const OPEN_AFTER: Duration = Duration::from_secs(2);
 /// How long a leader may be quiet before it is pinged.
 const PROBE_AFTER: Duration = Duration::from_millis(500);
+/// That ping leaves on the last tick before, so that the pings of a client's shards share packets.
+const TICK: Duration = Duration::from_millis(250);
 /// The time between two rounds of pings, while no leader answers.
 const PROBE_GAP: Duration = Duration::from_millis(100);
 
@@ -27,6 +29,8 @@ pub(super) enum Probe {
 pub(super) struct Breaker {
     state: State,
     next_probe: Instant,
+    /// When the ticks began, which is the same for all of a client's shards.
+    origin: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +42,7 @@ enum State {
 
 impl Breaker {
     pub fn new(now: Instant) -> Self {
-        Self { state: State::Closed, next_probe: now + PROBE_AFTER }
+        Self { state: State::Closed, next_probe: now + PROBE_AFTER, origin: now }
     }
 
     pub fn is_open(&self) -> bool {
@@ -55,7 +59,9 @@ impl Breaker {
 
     /// Notes that the leader has answered something.
     pub fn note_leader(&mut self, now: Instant) {
-        *self = Self::new(now);
+        let since_tick = (now - self.origin).as_micros() as u64 % TICK.as_micros() as u64;
+        self.next_probe = now + PROBE_AFTER - Duration::from_micros(since_tick);
+        self.state = State::Closed;
     }
 
     /// Whom to ping now, if anyone.
