@@ -2,6 +2,7 @@
 
 use std::{
     cell::Cell,
+    collections::BTreeSet,
     rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
@@ -266,24 +267,6 @@ fn a_long_turn_leaves_the_other_replicas_for_the_next_poll() {
 }
 
 #[test]
-fn distant_timers_fire_on_a_shared_tick() {
-    let mut server = Server::new(1, 3);
-    let origin = server.clock.now() - 500 * MS;
-    let mut wakes = Vec::new();
-    while wakes.len() < 10 {
-        // Each poll is a little late, as a real one is.
-        server.clock.advance(MS / 7);
-        if !server.poll().batch.is_empty() {
-            server.end_sync();
-        }
-        let wake = server.host.next_wake().expect("it has replicas").max(server.clock.now());
-        wakes.extend((wake > server.clock.now() + 40 * MS).then(|| (wake - origin).as_micros()));
-        server.clock.0.set(wake);
-    }
-    assert!(wakes.iter().all(|micros| micros % 5_000 == 0), "{wakes:?}");
-}
-
-#[test]
 fn a_moved_seat_stops_its_replica_and_the_others_share_the_new_file() {
     let mut server = Server::new(3, 1);
     let mut next = Cluster::clone(server.host.cluster());
@@ -294,4 +277,28 @@ fn a_moved_seat_stops_its_replica_and_the_others_share_the_new_file() {
     assert_eq!(**server.host.cluster(), next);
     let shares = |replica: &&Replica<_>| Arc::ptr_eq(replica.cluster(), server.host.cluster());
     assert_eq!(server.host.replicas().filter(shares).count(), 2);
+}
+
+#[test]
+fn idle_leaders_wake_together_and_a_busy_one_does_not_wait_for_them() {
+    let mut server = Server::new(16, 3);
+    for shard in 0..16 {
+        server.open_wallet(Node { shard, seat: 0 });
+        server.run(3 * MS);
+    }
+    let count_wakes = |server: &mut Server| {
+        let (end, mut wakes) = (server.clock.now() + 1_000 * MS, BTreeSet::new());
+        while server.clock.now() < end {
+            while !server.poll().batch.is_empty() {
+                server.end_sync();
+            }
+            let wake = server.host.next_wake().expect("it has replicas").max(server.clock.now());
+            server.clock.0.set(wake);
+            wakes.insert(wake);
+        }
+        wakes.len()
+    };
+    assert!(count_wakes(&mut server) > 200);
+    server.run(2_000 * MS);
+    assert!(count_wakes(&mut server) < 40);
 }
