@@ -153,7 +153,9 @@ impl<M: Message> Network<M> {
         connection.has_frames = true;
         self.plan_write(id);
         self.refile(id);
-        if let Some(earlier) = self.routes.entry(peer).or_default().accepted.replace(id) {
+        let route = self.routes.entry(peer).or_default();
+        route.failures = 0;
+        if let Some(earlier) = route.accepted.replace(id) {
             self.close(now, earlier, Hangup::Superseded);
         }
     }

@@ -74,8 +74,8 @@ pub struct Route {
     pub callback: Callback,
     /// The seat whose port was last dialled, and its generation then.
     target: Option<(Node, u32)>,
-    /// Dials that have failed since the last welcome.
-    failures: u32,
+    /// Dials that have failed since a connection was last made, in either direction.
+    pub failures: u32,
     pub dial_after: Option<Instant>,
     /// The dials that have skipped the pause, and when the first did.
     redials: Option<(u32, Instant)>,

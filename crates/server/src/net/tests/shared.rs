@@ -91,6 +91,25 @@ fn when_a_server_dies_each_of_its_replicas_is_called_gone() {
     all.run_until(|all| all.gone(0) == (0..SHARDS).map(|shard| seat(shard, 2)).collect());
 }
 
+/// Otherwise all its shards but one would wait for an election timeout.
+#[test]
+fn so_it_is_if_our_dials_had_failed_before_that_server_called_us() {
+    let (mut all, seats) = (Shardlet::shared(), (0..SHARDS).map(|shard| seat(shard, 2)));
+    all.reach((0, seat(0, 0)), (2, seat(0, 2)));
+    seats.clone().for_each(|node| all.networks[2].remove_seat(Instant::now(), node));
+    all.run_until(|all| {
+        all.networks[0].send(Instant::now(), seat(0, 0), seat(0, 2), &"there?".into());
+        all.networks[0].last_id >= 10 && all.networks[0].connections.is_empty()
+    });
+    let file = all.networks[2].cluster.clone();
+    seats.clone().for_each(|node| all.networks[2].add_seat(&file, node).unwrap());
+    all.reach((2, seat(0, 2)), (0, seat(0, 0)));
+
+    all.received[0].clear();
+    all.networks.pop();
+    all.run_until(|all| all.gone(0) == seats.clone().collect());
+}
+
 #[test]
 fn when_one_replica_stops_only_that_one_is_called_gone_and_it_is_heard_again_later() {
     let (mut all, stopped) = (Shardlet::shared(), seat(2, 1));
