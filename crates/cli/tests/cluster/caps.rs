@@ -45,6 +45,18 @@ async fn amount() {
     assert_capped(&dev, alice, bob, 101, Cap::Amount).await;
 }
 
+/// A client sends again by itself when a connection breaks, so this may be the only answer that its caller gets.
+#[tokio::test]
+async fn a_resend_beyond_the_amount_names_that_cap_too() {
+    let dev = Dev::start_with(1, 3, |config| config.settings.caps.amount = Amount(100)).await;
+    let transfer = payment(dev.wallet(0, 10_000).await, dev.wallet(0, 0).await, 101);
+    for _ in 0..2 {
+        let sent = dev.client.submit(transfer.clone(), Tier::Instant, true);
+        let answer = sent.acknowledged().await.unwrap();
+        assert_eq!((answer.tier, answer.downgraded), (Tier::Fast, Some(Cap::Amount)));
+    }
+}
+
 #[tokio::test]
 async fn total() {
     let (dev, alice, bob) = stranded(|caps| caps.total = Amount(150)).await;

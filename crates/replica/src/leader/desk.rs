@@ -268,8 +268,13 @@ impl Leader {
         if self.desk.files.contains_key(&transfer.id) || cx.books.knows(&transfer.id, cx.archive) {
             let id = transfer.id.clone();
             let bytes = FOLLOW_UP_BYTES + NAME_BYTES * after.len();
+            let is_too_large = transfer.amount > self.settings.caps.amount;
             let claim = Claim::Resender(Box::new(transfer), downgrade, after.into());
             let mut watcher = Watcher::new(cx.now, caller, tier, claim);
+            // The first answer may have been lost. Of the caps, only this one can be worked out again.
+            if is_too_large && downgrade && tier == Tier::Instant {
+                (watcher.wait, watcher.downgraded) = (Tier::Fast, Some(Cap::Amount));
+            }
             if !tell_if_terminal(cx, &id, &mut watcher) {
                 let permit = self.budgets.admit(caller, Class::FollowUp, bytes);
                 // Refusing a resend as overloaded would suggest that the transfer did not happen.
