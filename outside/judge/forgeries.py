@@ -356,6 +356,12 @@ def the_record_has_no_end(history, lines):
     lines.remove(next(iter(history.lines["end"])))
 
 
+@forges("cluster_recovers")
+def a_damaged_server_stops_for_another_reason(history, lines):
+    at, words = next(iter(history.lines["end"]))["at"], ["port 17401 is taken"]
+    lines.append({"line": "exit", "at": at, "process": "server-m0", "code": 1, "damaged": True, "words": words})
+
+
 @forges("hangups_stop_nothing")
 def a_hangup_ends_a_replica(history, lines):
     fault = next(line for line in history.lines["fault"] if line["name"] == "hang_up")

@@ -1,10 +1,13 @@
 """Shards that lose their majority, disks that forget, and coming back from either."""
 
+import re
+
 from ..history import TERMINAL
 from .rule import rule
 
 RESOLVE_LIMIT_S = 10
 COMMITTED = ("debited", *TERMINAL)
+ARCHIVE_FAILED = re.compile("the archive in .* has failed")
 
 
 def check_silence(history, check, why):
@@ -91,7 +94,9 @@ def cluster_recovers(history, check):
     for line in history.lines["healed"] + history.lines["stuck"]:
         check(line["line"] == "healed", "it did not recover", line, *history.lines["fault"][-1:])
     for line in history.lines["exit"]:
-        check(line["damaged"] and line["code"] == 74, "a process stopped by itself", line, telling=False)
+        # Every error exits with 1, so only its last words show that the damage was the cause.
+        is_excused = line["damaged"] and line["code"] == 1 and any(ARCHIVE_FAILED.search(it) for it in line["words"])
+        check(is_excused, "a process stopped by itself", line, telling=False)
 
 
 @rule("F24", "times that every replica and gateway was sent SIGHUP", needs_whole=False)
