@@ -79,6 +79,18 @@ longest stalls in ms, as old and new:
 
 The machine was overloaded meanwhile, so only the pairs can be compared.
 
+The long stalls after a kill are the kernel's. It closes a process's ports only when its last thread has ended and
+freed the memory, and until then the followers have no refusal to go by. A shared server has about twenty threads, and those for
+background work have a low priority, so on an overloaded machine the last of them waits long for the CPU. We killed
+servers of 16 shards at 5,000 transfers a second, with a load average of 80 to 95 on 32 cores:
+
+| the background threads were | until the port closed, in ms | until the worst shard committed, in ms |
+|---|---|---|
+| as they are | 16, 72, 100, 275, 390, 817 | 50, 118, 171, 342, 350, 360 |
+| given the normal priority just before the kill | 29, 31, 33, 34, 52, 154 | 45, 59, 69, 69, 87, 236 |
+
+In the three longest waits of the first row, the one thread left was an archive's. The election timeout ends such a stall, so we have kept the priorities.
+
 ## Sharing a socket
 
 After a failover one shard may send 131,072 requests at once, which is several megabytes. So once 64 KiB

@@ -102,6 +102,21 @@ changed, the verdict, and what the verdict rests on. Put the newest first.
 | `012e1e4` | Storage's tests follow the shared log | As strict: seeds, counts and assertions are the same. They now read records through the opened log, and no longer from the files afresh | Reading alone |
 | `e66c6a6` | Tests follow the new frames. The log writer's test of order was replaced | As strict for the frames: mangling skips exactly the two new bytes of the header. The log writer no longer orders writes, and the host's `the_writes_that_arrive_during_a_sync_share_the_next` covers that. A failure is now tested on both threads | Reading alone |
 
+### The shared server, up to `a2a3ed4`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `d1cbff9` | The test of restores uses both layouts, and looks for each one's log | Stricter | Reading alone |
+| `c37d53f` | It brings back what `8a227fc`, `0d7763e`, `3bd890f` and `be94e72` had undone | Complete | File by file, it has every line that `d9569d3` to `7faac17` added, and none that they removed. Outside the simulator's crate, all that differs from `7faac17` is in the files of the work that was meant |
+| `3bd890f` | The test shard delays its syncs as a host does | Justified, and no limit changed. **It also deleted three tests of wrong clocks and weakened a fourth**, by that mistake | `c37d53f` has the file exactly as it was |
+| `8a227fc`, the oracle | It is handed a running replica, where it had a simulated process | As strict: names and types changed, and no condition did. The liveness check now prefers majorities on the same servers, and its limits are the same | Reading alone |
+| `67084fd`, `959846e` | Six tests of `up` and the five small drills run in both layouts | They only add, and make up for most of `7e94f6e`. Four tests of `up` were left on a process for each replica: founding late, moving a leader and back, hints, and an interrupted `replace` | Reading alone |
+| `c688573` | The outside check can run on shared servers | As strict with a process for each replica. On shared servers it judges an outage only for the shard that the fault was aimed at, and not for its neighbours. `.ci/run` does not forge that record | Reading alone |
+| `977021f` | The drills look for "its books differ" in the logs | Stricter: the old word was not in that line. They still do not look for a replica that stops because its archive has failed | Reading alone |
+| `2fe32af`, the drills | Shards that share servers take their faults in turn, and the hot merchant watches only shards on other machines | Justified, or a shard could have two bad disks. With a process for each replica, the faults and the limits are the same. A shared server's memory is judged as a whole | Reading alone |
+| `7e94f6e`, `d6d1b6e` | As in the table from `3821a66` | A second reader agrees | Reading alone |
+| `e66c6a6`, `abuse.rs` | The boastful frame and the first byte that may be mangled move by two bytes | As strict: a call now begins with two more bytes, the kind of frame and the stream. No test mangles those two | Reading the encodings |
+
 ### From `3821a66` to `d1eb01e`
 
 | commit | what it changed | verdict | evidence |
