@@ -46,6 +46,8 @@ pub struct Replica<A> {
     machine: String,
     /// Set while it copies its shard, and has yet to be given the seat.
     joiner: Option<Joiner>,
+    /// When it was given the seat, until it has caught up.
+    seated_at: Option<Instant>,
     /// That of its shard, in the last cluster file that it has taken up.
     joining_version: u32,
     /// The cluster file's settings as they were at boot, without the books' overrides.
@@ -132,6 +134,7 @@ impl<A: Archive> Replica<A> {
             node,
             machine: machine.into(),
             joiner,
+            seated_at: None,
             joining_version: cluster.shards[usize::from(node.shard)].joining_version,
             newcomers: Newcomers::new(&books, &recovered),
             secret: blake3::derive_key("tollgate shard secret", &entropy),
@@ -271,6 +274,9 @@ impl<A: Archive> Replica<A> {
             self.advance(wall_ms);
         }
         let is_rejoining = self.is_rejoining();
+        if let Some(at) = self.seated_at.take_if(|_| !is_rejoining) {
+            tracing::info!(took_ms = (now - at).as_millis(), "has caught up in its new seat");
+        }
         let State { books, archive, out: work, .. } = &mut self.state;
         let applied = (self.applied, &*books);
         self.snapshots.poll(now, applied, archive, &mut self.consensus, work);

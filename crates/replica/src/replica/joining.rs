@@ -10,7 +10,7 @@ use super::{Replica, State};
 use crate::{
     Output,
     fetch::CatchUp,
-    joiner::CopyReport,
+    joiner::{CopyReport, Joiner},
     message::Body,
     moves::{self, Verdict},
 };
@@ -24,13 +24,14 @@ impl<A: Archive> Replica<A> {
     /// Ends its time as a joiner if the cluster file has given it the seat.
     pub(super) fn take_seat_if_given(&mut self) {
         let holder = self.gossip.cluster.placement(self.node).expect("it has a seat");
-        let is_given = |joiner: &mut crate::joiner::Joiner| {
+        let is_given = |joiner: &mut Joiner| {
             let ours = &joiner.placement;
             (holder.generation, &holder.machine) == (ours.generation, &ours.machine)
         };
         if self.joiner.take_if(is_given).is_some() {
             tracing::info!(snapshot = self.applied.index, "the seat has moved here");
             self.snapshots.end_fetch();
+            self.seated_at = Some(self.now);
         }
     }
 
