@@ -80,7 +80,9 @@ impl Cluster {
         let seats = merged.shards.iter_mut().flat_map(|shard| &mut shard.seats);
         for (ours, theirs) in seats.zip(other.shards.iter().flat_map(|shard| &shard.seats)) {
             let is_same = (theirs.generation, &theirs.machine) == (ours.generation, &ours.machine);
-            if theirs.generation > ours.generation || (is_same && is_newer(&ours.machine)) {
+            if theirs.generation > ours.generation
+                || (is_same && theirs != ours && is_newer(&ours.machine))
+            {
                 *ours = theirs.clone();
             }
         }
