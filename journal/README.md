@@ -25,6 +25,7 @@ in the repository.
 | [far-behind](far-behind.md) | A replica that is far behind keeps the log first and copies the history afterwards |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
 | [seat-authority](seat-authority.md) | Only a shard moves its seats, cluster files are merged, and at most one disk counts for a seat |
+| [joiners](joiners.md) | A replacement copies its shard with no place in consensus, and the leader then moves the seat |
 | [tenure](tenure.md) | A leader stops speculating before it can have a successor |
 | [failover](failover.md) | Candidates ask again, voters wait for the count, and a client leaves a leader that commits nothing |
 | [slow-elections](slow-elections.md) | No election timer counts time spent on a disk, and a term is ended only for one that could do better |

@@ -1,0 +1,63 @@
+# A replacement that copies first
+
+## The problem
+
+A [move](seats.md) gave the seat to an empty replica, so the shard was one replica short for as long as its history took to copy. That is
+tolerable for a dead machine. But growing from ten machines to twenty is 160 moves of healthy replicas, and each would have spent seconds or minutes short for no reason.
+
+## How the copy is made
+
+| option | verdict |
+|---|---|
+| Raft learners, promoted by a configuration change | The shard is never short. But membership would live in the log, and the [rejoining](rejoining.md) argument would have to hold across changing quorums. Not built |
+| The command copies a folder, as a backup does | No change to the replicas. But the data would pass through the operator's machine, the new machine would need a way to receive it, and an interrupted copy would leave no trace in the cluster. Not built |
+| The new machine fetches as a client | It would need a token that can read every wallet, and something would still have to tell it what to fetch. Not built |
+| Move at once, and rely on [log-only](far-behind.md) replicas | It counts toward commits within moments, but it has no vote and no history until the copy ends. This remains the path for a dead replica |
+| **The shard commits a *joiner* in the cluster file** | Chosen. The entry tells the machine to start it, lets the network admit it, and shows a second run of the command what has begun |
+
+A joiner is an ordinary `Replica` whose consensus is not polled. It uses the fetch and the loans that a replica which is far behind uses. Its folder has a snapshot and no log,
+which storage already calls a lost disk, so no rule about evidence changed. The move that follows is the old entry, with one more condition.
+
+**It keeps running when it gets the seat.** Stopping it and loading its folder again would have been simpler, but a start reads the snapshot and verifies the archive, and with a process for each replica
+it waits for the supervisor too. So from the beginning it has the seat's name, folder and port on its own machine. The other replicas need a second name for it, and use a seat number that no seat has.
+Its claim has no seal, because a replica that had missed the entry would otherwise take it for the holder.
+
+**The leader decides when.** The joiner reports its copy ten times a second. If the command made that decision, an interruption would strand finished copies, and its view of who has caught up
+would be a round trip old. A leader whose own seat has a joiner hands over at once, and no leader hands over to such a seat.
+
+A copy that had to wait for another replica may be within the log and still take seconds to replay. A fixed limit on how far behind it may be would never be met on a very busy shard.
+So the leader takes any copy within its log that is under three seconds old, and asks for a new one otherwise, unless hardly anything has happened since.
+
+## Where the seats go
+
+`expand` and `shrink` ask the [planner](placement.md) for the groups of a new cluster, and match shards to its rows, cheapest first. We expected to need an optimal assignment.
+The greedy one takes 160 moves for each doubling or halving, which is the least possible, and also when it is interrupted after every seventh. Going from 10 machines to 13 takes 108, where 74 would fill the new
+machines: the rest keep the groups regular. Two seats cannot trade machines without sharing one for a while, so such a shard keeps its leader, and the leaders may be uneven by one.
+
+## What it costs
+
+These runs were on one overloaded machine with TLS, from ten shared servers to twenty. They say nothing about punctuality.
+
+| | |
+|---|---|
+| 8 shards of 625,000 wallets, 6,250 transfers a second | 20 moves in 47 s. A copy took 7 to 11 s. Nothing was refused or reverted |
+| 64 shards of 20,000 wallets, 10,000 transfers a second | 160 moves in 14 s. Nothing was refused or reverted |
+| from getting the seat to having caught up, in that run | 65 ms in the median, and 331 ms at most |
+| a server's main thread, for each change to the cluster file | about 2 ms. There are two changes for each move |
+
+The cluster file had been made for rare changes. Each one was synced on the main thread of every server, and a leader told all 63 others, who each sent back their older file.
+Now a server waits for the sync only if the change is to its own shards, a leader tells one replica on each machine, and only the side with the later epoch sends its file.
+We also tried to let a host ask for each new file only once. That saved about 0.3 ms for each change, and was taken out again.
+
+## What went wrong
+
+- Every joiner of a shard has the same name. When one followed another within milliseconds, it was sent the rest of the last one's loan, even by the replica that it was to replace.
+  It ignored those pieces, but the simulator's rule saw them at seed 3,395. A loan now ends when the joiner changes.
+- An interrupted `expand` that was run again at once could refuse to start, because a move from the first run was in its short moment.
+- A client whose five addresses for a shard had all gone never asked anybody else. It now asks the replicas of other shards.
+  A port that has since gone to another seat answers such a client as a stopped replica would, and no longer as a stranger.
+
+## Left-over folders
+
+A fenced folder never serves again, but after an operator's override it may be the only place that has some commit. So the server marks a folder only if its replica was running and saw a joiner take its seat.
+`up` removes a marked folder once the seat's holder says that it has caught up. A replica that was down leaves no mark, and the command moves one that has diverged without a joiner.
