@@ -252,6 +252,29 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn a_paced_loan_keeps_to_its_rate_in_small_pieces() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        let wallets = (1..500_000).filter_map(WalletId::new).collect();
+        books.apply(&Op::Open(wallets), 0, &mut archive).unwrap();
+        let (start, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
+        let (mut loans, lent) = (Loans::new(PIECE_BYTES), Some((position, &books)));
+        let ask = Ask { stream: 1, least_index: 1, last_event: books.last_event(), bound: None };
+        loans.lend(start, (1, ask), lent);
+        loans.pace(1, 1);
+
+        let mut sizes = Vec::new();
+        while let Some(now) = loans.next_wake().filter(|&at| at < start + Duration::from_secs(1)) {
+            loans.poll(now, lent, &archive, |_, piece| {
+                sizes.push(postcard::to_stdvec(&piece).unwrap().len());
+            });
+            loans.handle_taken(now, 1, 1, sizes.len() as u32);
+        }
+        let bytes: usize = sizes.iter().sum();
+        assert!((900 << 10..1_200 << 10).contains(&bytes), "{bytes}");
+        assert!(sizes.iter().all(|&size| size < 2 * PACED_PIECE_BYTES), "{sizes:?}");
+    }
+
     /// Sixteen pages of a very large shard would not fit in a frame.
     #[test]
     fn a_page_that_is_larger_than_a_piece_travels_alone() {
