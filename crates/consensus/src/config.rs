@@ -65,6 +65,8 @@ pub struct Limits {
     pub tail_bytes: usize,
     /// Beyond this many, applied entries leave memory even if no snapshot covers them.
     pub kept_entries: usize,
+    /// The same, in bytes.
+    pub kept_bytes: usize,
     /// Held by a replica that cannot apply them until it has a snapshot. At least half of this is
     /// what a shard can commit while its majority depends on such a replica.
     pub log_only_bytes: usize,
@@ -81,6 +83,7 @@ impl Default for Limits {
         Self {
             tail_bytes: 16 << 20,
             kept_entries: 60_000,
+            kept_bytes: usize::MAX,
             log_only_bytes: 256 << 20,
             append_bytes: 512 << 10,
             flight_bytes: 4 << 20,

@@ -172,6 +172,16 @@ impl Consensus {
         Self { limits, ..self }
     }
 
+    /// Changes the limits on what it holds. Those on sending change with its next term as leader.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
+    /// The size of the log that it holds in memory.
+    pub fn log_bytes(&self) -> usize {
+        self.node.log().bytes()
+    }
+
     /// Tells it the wall-clock time, before a poll. That is used only to choose a term after a disk
     /// has been trusted, so that a forgotten term is not given again.
     pub fn set_unix_time(&mut self, since_epoch: Duration) {

@@ -11,10 +11,9 @@ use raft::{GetEntriesContext, RaftState, StorageError};
 use crate::backfill::Prefix;
 use crate::{Entry, Limits, Position};
 
-/// A log that outgrows the first is given the second at once, since doubling would come to copy
-/// megabytes. That holds [`Limits::kept_entries`], and all that is in flight.
+/// A log that outgrows this is given room at once for [`Limits::kept_entries`] and for all that is
+/// in flight, since doubling would come to copy megabytes.
 const SHORT_ENTRIES: usize = 1 << 11;
-const ROOM_ENTRIES: usize = 1 << 16;
 /// The most entries that are freed at once.
 const TRIM_STEP_ENTRIES: usize = 128;
 
@@ -86,9 +85,6 @@ impl Log {
         self.truncate(entry.position.index - 1);
         self.bytes += entry.weight();
         self.bytes_put = self.bytes_put.wrapping_add(entry.weight());
-        if self.entries.len() == SHORT_ENTRIES {
-            self.entries.reserve(ROOM_ENTRIES - SHORT_ENTRIES);
-        }
         self.entries.push_back(entry);
     }
 
@@ -122,12 +118,25 @@ impl Log {
     /// Forgets some of the entries up to `applied` that `limits` leave no room for, given the index
     /// of the last snapshot.
     pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
+        self.fit(limits.kept_entries.saturating_add(limits.kept_entries / 11).max(SHORT_ENTRIES));
         for _ in 0..TRIM_STEP_ENTRIES {
             let is_covered = self.base.index < snapshot && self.bytes > limits.tail_bytes;
-            let is_surplus = is_covered || self.entries.len() > limits.kept_entries;
+            let is_surplus = is_covered
+                || self.entries.len() > limits.kept_entries
+                || self.bytes > limits.kept_bytes;
             let needless = |entry: &mut Entry| is_surplus && entry.position.index <= applied;
             let Some(oldest) = self.entries.pop_front_if(needless) else { return };
             (self.base, self.bytes) = (oldest.position, self.bytes - oldest.weight());
+        }
+    }
+
+    /// The entries go round their buffer, so in time all of its capacity is resident.
+    fn fit(&mut self, room: usize) {
+        let (count, capacity) = (self.entries.len(), self.entries.capacity());
+        if count >= SHORT_ENTRIES && capacity < room {
+            self.entries.reserve_exact(room - count);
+        } else if count < room && capacity / 2 > room {
+            self.entries.shrink_to(room);
         }
     }
 

@@ -9,11 +9,12 @@ use std::{
 
 use tollgate_consensus::Position;
 use tollgate_ledger::Archive;
-use tollgate_replica::{self as replica, PeerMessage, Replica, Session};
+use tollgate_replica::{self as replica, PeerMessage, Replica, Session, Usage};
 use tollgate_wire::{Call, Cluster, Introduction, Node};
 
 use crate::{
-    Clock, Envelope, Output, SnapshotOrder, Stop,
+    Clock, Envelope, Output, Pools, SnapshotOrder, Stop,
+    budget::Budget,
     group_commit::GroupCommit,
     member::{Input, Member, contained},
     tick::Tick,
@@ -29,6 +30,7 @@ pub struct Host<A> {
     /// The replicas that have input or a timer that is due, in the order of their turns.
     ready: VecDeque<Node>,
     log: GroupCommit,
+    budget: Budget,
     /// The replicas whose snapshots are being saved. They may have stopped since.
     saving: BTreeSet<Node>,
     cluster: Arc<Cluster>,
@@ -46,6 +48,7 @@ impl<A: Archive> Host<A> {
             members: BTreeMap::new(),
             ready: VecDeque::new(),
             log: GroupCommit::default(),
+            budget: Budget::default(),
             saving: BTreeSet::new(),
             tick: Tick::new(now, &cluster.settings),
             cluster_digest: cluster.digest(),
@@ -53,6 +56,13 @@ impl<A: Archive> Host<A> {
             cluster_changed: false,
             work: replica::Output::default(),
         }
+    }
+
+    /// Replaces the default pools. A replica that is alone goes by its own limits, whatever they are.
+    #[must_use]
+    pub fn with_pools(mut self, pools: Pools) -> Self {
+        self.budget.pools = pools;
+        self
     }
 
     /// Whether the disk of `node` may be opened for a new start.
@@ -188,8 +198,10 @@ impl<A: Archive> Host<A> {
         out: &mut Output,
         observe: &mut impl FnMut(&Replica<A>, &replica::Output),
     ) -> Result<(), Stop> {
+        let replicas = self.members.len();
         let member = self.members.get_mut(&node).expect("only members are ready");
         member.is_ready = false;
+        member.replica.set_allowance(self.budget.allowance(node, &member.charge, replicas));
         let mut work = mem::take(&mut self.work);
         let cluster = (&self.cluster, self.cluster_digest);
         member.take_turn(clock, cluster, &mut work, &mut out.tokens)?;
@@ -201,12 +213,15 @@ impl<A: Archive> Host<A> {
         }
         work.peers.retain(|(to, _)| !member.is_cut_from(*to));
         let has_moved = member.check_moved();
+        let requeued =
+            self.budget.charge(node, &mut member.charge, member.replica.usage(), replicas);
         // The replica had our file when its turn began, so one that differs is newer.
         if !Arc::ptr_eq(member.replica.cluster(), &self.cluster) {
             let (digest, cluster) = (member.replica.cluster_digest(), member.replica.cluster());
             let cluster = cluster.clone();
             self.set_cluster(digest, cluster);
         }
+        requeued.into_iter().for_each(|node| self.wake(node));
         self.route(node, &mut work, out);
         self.work = work;
         if has_moved { Err(Stop::Moved) } else { Ok(()) }
@@ -250,7 +265,9 @@ impl<A: Archive> Host<A> {
 
     /// Drops a replica, and only then tells its neighbours, since that may end its leader lease.
     fn stop(&mut self, node: Node, stop: Stop, out: &mut Output) {
-        let member = self.members.remove(&node).expect("it has just had a turn");
+        let mut member = self.members.remove(&node).expect("it has just had a turn");
+        let requeued = self.budget.charge(node, &mut member.charge, Usage::default(), 1);
+        requeued.into_iter().filter(|it| *it != node).for_each(|node| self.wake(node));
         let (name, generation) = (member.name(), member.generation);
         contained(|| drop(member)).ok();
         self.ready.retain(|ready| *ready != node);
@@ -323,6 +340,11 @@ impl<A: Archive> Host<A> {
     /// How many calls the last poll has left for the next. While there are many, read no more.
     pub fn waiting_calls(&self) -> usize {
         self.ready.iter().map(|node| self.members[node].calls).sum()
+    }
+
+    /// Whether further snapshots have to wait for those that are being saved.
+    pub fn are_snapshots_queued(&self) -> bool {
+        self.budget.is_frozen_at_limit()
     }
 
     /// How much waits for the sync under way to end. While that is a lot, take no more input.

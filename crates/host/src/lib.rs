@@ -2,12 +2,13 @@
 //!
 //! A [`Host`] does for its replicas all that needs no socket, file or clock of its own. It routes
 //! messages among them, keeps their timers, gathers their writes into one batch, holds the one copy
-//! of the cluster file, and contains the failure of any one of them. The server and the simulator
+//! of the cluster file, divides memory among them, and contains the failure of any one. The server and the simulator
 //! both drive it, and a process that runs a single replica is a host with a set of one.
 //!
 //! A turn is any number of `handle_*` calls, which only queue their input, and then one
 //! [`Host::poll`]. The replicas do not know that they have neighbours.
 
+mod budget;
 mod group_commit;
 mod host;
 mod member;
@@ -19,7 +20,10 @@ use tollgate_consensus::Write;
 use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
 use tollgate_wire::{Node, Response};
 
-pub use self::host::Host;
+pub use self::{
+    budget::{FROZEN_MAX, Pools},
+    host::Host,
+};
 
 /// The time, which a host reads anew for each replica. With one reading for a whole turn, a leader
 /// that was paused in the middle of it could act on a lease that has expired.

@@ -13,7 +13,7 @@ use tollgate_replica::{Output, PeerMessage, Replica, Session, TokenId};
 use tollgate_wire::{Call, Cluster, Fault, Introduction, Node, Request};
 use tracing::Span;
 
-use crate::{Clock, Stop, tick::Tick};
+use crate::{Clock, Stop, budget::Charge, tick::Tick};
 
 /// A replica is idle once it has written nothing, and been asked nothing but pings, for this long.
 /// That outlasts any wait of a request.
@@ -44,6 +44,7 @@ pub(crate) struct Member<A> {
     /// Whether it is in the host's queue for a turn.
     pub is_ready: bool,
     pub wake: Instant,
+    pub charge: Charge,
     busy_until: Instant,
     /// The cluster file as of its last turn.
     cluster: Arc<Cluster>,
@@ -61,6 +62,7 @@ impl<A: Archive> Member<A> {
             calls: 0,
             is_ready: false,
             wake: replica.next_wake(),
+            charge: Charge::default(),
             busy_until: replica.next_wake() + IDLE_AFTER,
             cluster: replica.cluster().clone(),
             is_isolated: false,

@@ -45,6 +45,8 @@ pub struct Config {
     pub replicas: u8,
     /// How many shared servers run them. With none, each replica has a process of its own.
     pub machines: Option<u16>,
+    /// The memory budget of each of those, if not the default.
+    pub memory_bytes: Option<u64>,
     /// The gateway's port; 0 for any.
     pub port: u16,
     /// Its settings, which may differ from those that it last ran with.
@@ -68,6 +70,7 @@ impl Config {
             shards: 4,
             replicas: 5,
             machines: None,
+            memory_bytes: None,
             port: 0,
             settings,
             secure,
@@ -107,10 +110,18 @@ impl LocalCluster {
         let options = Options { token: root_token.clone(), ca_pem, ..Options::default() };
         let client = Client::new(cluster.clone(), options)?;
 
-        let Config { binary, json_logs, .. } = config;
+        let Config { binary, memory_bytes, json_logs, .. } = config;
         let (machine, layout) = (cluster.machines[0].name.clone(), Layout::of_dev(&cluster));
-        let launch =
-            Launch { binary, folder, machine, layout, secrets, insecure: false, json_logs };
+        let launch = Launch {
+            binary,
+            folder,
+            machine,
+            layout,
+            memory_bytes,
+            secrets,
+            insecure: false,
+            json_logs,
+        };
         let mut supervisor = Supervisor::with_lock(launch, cluster, lock)?;
         supervisor.check_ports()?;
         if is_new {

@@ -44,6 +44,8 @@ pub struct Launch {
     pub machine: String,
     /// How its replicas are divided among processes.
     pub layout: Layout,
+    /// The memory budget of a shared server, if not the default. A multiple of 1 MiB.
+    pub memory_bytes: Option<u64>,
     /// The certificates, if the cluster has TLS.
     pub secrets: Option<PathBuf>,
     /// Whether the operator has agreed to run without TLS and tokens.
@@ -238,6 +240,9 @@ impl Supervisor {
                 (format!("replica-{node}"), arguments.map(OsString::from).to_vec())
             }
         };
+        if let Some(bytes) = self.launch.memory_bytes.filter(|_| server.is_shared()) {
+            arguments.extend(["--memory".into(), format!("{}MiB", bytes >> 20).into()]);
+        }
         arguments.extend(["--dir".into(), self.folder().server(&view, server).into()]);
         self.adopt(name, arguments)
     }

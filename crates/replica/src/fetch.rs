@@ -21,7 +21,7 @@ use tollgate_consensus::Position;
 use tollgate_ledger::{Archive, Binder, Event, PAGES};
 use tollgate_wire::Seat;
 
-use crate::Snapshot;
+use crate::{Snapshot, Urgency};
 
 /// How long a stream may be silent before it is given up.
 const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -34,12 +34,20 @@ pub(crate) enum CatchUp {
     Compare(u64),
     /// The leader's answer.
     Seam(Seam),
+    /// Would the peer answer such an [`Ask`] with a stream?
+    Enquire {
+        least_index: u64,
+        urgency: Urgency,
+    },
+    /// It would.
+    CanLend,
     /// Opens a stream, in place of any earlier one.
     Ask(Ask),
     /// The asker has taken this many pieces of this stream.
     Taken {
         stream: u32,
         count: u32,
+        urgency: Urgency,
     },
     Piece(Piece),
 }
@@ -52,6 +60,7 @@ pub(crate) struct Ask {
     pub last_event: u64,
     /// The snapshot being put together, and the next page of it.
     pub bound: Option<(Position, u32)>,
+    pub urgency: Urgency,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -109,6 +118,8 @@ pub(crate) struct GiveUp;
 /// A transfer from one donor.
 pub(crate) struct Fetch {
     donor: Seat,
+    /// What the donor is told.
+    pub urgency: Urgency,
     stream: Option<Stream>,
     /// The number of the latest stream.
     streams: u32,
@@ -131,6 +142,7 @@ impl Fetch {
     pub fn new(donor: Seat, start: Instant) -> Self {
         Self {
             donor,
+            urgency: Urgency::Routine,
             stream: None,
             streams: 0,
             due: start,
@@ -176,7 +188,11 @@ impl Fetch {
         match &mut self.stream {
             Some(stream) if stream.told < stream.taken || was_paused => {
                 stream.told = stream.taken;
-                Ok(Some(CatchUp::Taken { stream: self.streams, count: stream.taken }))
+                Ok(Some(CatchUp::Taken {
+                    stream: self.streams,
+                    count: stream.taken,
+                    urgency: self.urgency,
+                }))
             }
             Some(Stream { taken: 0, .. }) => Err(GiveUp),
             Some(_) | None => Ok(Some(self.open_stream(least_index, archive))),
@@ -187,7 +203,13 @@ impl Fetch {
         self.streams += 1;
         self.stream = Some(Stream { least_index, taken: 0, told: 0 });
         let bound = self.binder.as_ref().map(|(at, binder)| (*at, binder.next_page() as u32));
-        CatchUp::Ask(Ask { stream: self.streams, least_index, last_event: archive.last(), bound })
+        CatchUp::Ask(Ask {
+            stream: self.streams,
+            least_index,
+            last_event: archive.last(),
+            bound,
+            urgency: self.urgency,
+        })
     }
 
     /// Takes a piece whose seam fits. Gives the snapshot once it is whole.

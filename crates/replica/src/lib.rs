@@ -8,6 +8,7 @@
 //! is in `leader`, whose state lasts one term and is then dropped whole.
 
 mod access;
+mod allowance;
 mod calls;
 mod checkpoints;
 mod fair_queue;
@@ -32,7 +33,13 @@ use tollgate_consensus::{Position, Recovered, Write};
 use tollgate_ledger::{Archive, Books};
 use tollgate_wire::{Cluster, Counters, Fault, Node, Refusal, Reply, Response};
 
-pub use self::{access::TokenId, fair_queue::FairQueue, message::PeerMessage, replica::Replica};
+pub use self::{
+    access::TokenId,
+    allowance::{Allowance, FetchTurn, Urgency, Usage},
+    fair_queue::FairQueue,
+    message::PeerMessage,
+    replica::Replica,
+};
 
 /// A client's connection. Numbers are never reused.
 pub type Session = u64;

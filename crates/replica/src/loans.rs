@@ -17,7 +17,7 @@ use tollgate_ledger::{Archive, Books, PAGES};
 use tollgate_wire::Seat;
 
 use crate::{
-    Snapshot,
+    Allowance, Snapshot, Urgency,
     fetch::{Ask, CatchUp, Content, Piece, Seam},
 };
 
@@ -74,6 +74,21 @@ impl Loans {
         }
     }
 
+    /// How many streams are unfinished, and at least this urgent.
+    pub fn count(&self, least: Urgency) -> usize {
+        let unfinished = self.by_asker.values().filter_map(|loan| loan.rest.as_ref());
+        unfinished.filter(|rest| rest.urgency >= least).count()
+    }
+
+    /// Whether `asker` may have a stream. One that has a loan may go on with it.
+    pub fn has_room(&self, asker: Seat, urgency: Urgency, allowance: &Allowance) -> bool {
+        let most = match urgency {
+            Urgency::Routine => allowance.loans,
+            Urgency::Needed => allowance.needed_loans,
+        };
+        self.by_asker.contains_key(&asker) || self.count(urgency) < most
+    }
+
     /// Opens a stream from `books`, or gives a refusal if they are not to be lent.
     pub fn lend(
         &mut self,
@@ -111,11 +126,18 @@ impl Loans {
         self.by_asker.remove(&asker);
     }
 
-    pub fn handle_taken(&mut self, now: Instant, asker: Seat, stream: u32, count: u32) {
+    pub fn handle_taken(
+        &mut self,
+        now: Instant,
+        asker: Seat,
+        (stream, count): (u32, u32),
+        urgency: Urgency,
+    ) {
         let is_current = |it: &&mut Loan| it.rest.as_ref().is_none_or(|it| it.stream == stream);
         if let Some(loan) = self.by_asker.get_mut(&asker).filter(is_current) {
             loan.taken = count.clamp(loan.taken, loan.sent);
             loan.heard_at = now;
+            loan.rest.iter_mut().for_each(|rest| rest.urgency = urgency);
         }
     }
 
@@ -287,7 +309,8 @@ mod tests {
         let (mut loans, mut sent) = (Loans::new(PIECE_BYTES_MIN), Vec::new());
         let (last_event, bound) = (books.last_event(), Some((position, 1)));
         let lent = Some((position, &books));
-        loans.lend(now, (1, Ask { stream: 1, least_index: 1, last_event, bound }), lent);
+        let ask = Ask { stream: 1, least_index: 1, last_event, bound, urgency: Urgency::Routine };
+        loans.lend(now, (1, ask), lent);
         while sent.is_empty() {
             loans.poll(now, lent, &archive, |_, piece| sent.push(piece));
         }

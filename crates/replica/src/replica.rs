@@ -21,7 +21,7 @@ use tollgate_wire::{
 };
 
 use crate::{
-    Boot, Context, Output,
+    Allowance, Boot, Context, FetchTurn, Output, Urgency, Usage,
     access::Access,
     checkpoints::Checkpoints,
     fetch::CatchUp,
@@ -37,6 +37,10 @@ use crate::{
     trouble::{self, TroubleLog},
     witnesses::Witnesses,
 };
+
+/// A replica keeps one log entry at most for so many bytes of its share, since each takes a place
+/// in a buffer that stays as large as it has ever been.
+const SHARE_BYTES_PER_ENTRY: usize = 256;
 
 /// One replica of one shard. Poll it after each batch of other calls, at its next wake, and when
 /// its archive is no longer [full](Archive::is_full).
@@ -55,6 +59,9 @@ pub struct Replica<A> {
     /// Becomes the shard's secret if this replica is its first leader.
     secret: [u8; 32],
     pub(crate) consensus: Consensus,
+    /// The limits of consensus, before the allowance lowers them.
+    limits: consensus::Limits,
+    allowance: Allowance,
     applied: Position,
     /// The index of a committed entry that it could not decode. It applies nothing from there on.
     unreadable: Option<u64>,
@@ -139,6 +146,8 @@ impl<A: Archive> Replica<A> {
             newcomers: Newcomers::new(&books, &recovered),
             secret: blake3::derive_key("tollgate shard secret", &entropy),
             consensus: Consensus::new(config, recovered, incarnation, now),
+            limits: consensus::Limits::default(),
+            allowance: Allowance::UNLIMITED,
             applied: snapshot,
             unreadable: None,
             begun: 0,
@@ -166,7 +175,48 @@ impl<A: Archive> Replica<A> {
     #[must_use]
     pub fn with_limits(mut self, limits: consensus::Limits) -> Self {
         self.loans = Loans::new(limits.append_bytes);
-        Self { consensus: self.consensus.with_limits(limits), ..self }
+        Self { consensus: self.consensus.with_limits(limits), limits, ..self }
+    }
+
+    /// Lowers its limits until the next call. What it already holds beyond them drains by itself.
+    pub fn set_allowance(&mut self, allowance: Allowance) {
+        (self.allowance, self.snapshots.turn) = (allowance, allowance.fetch);
+        let Allowance { log_share_bytes: share, log_bytes, .. } = allowance;
+        // While nobody needs it and it has no copy under way, it can skip again at no cost.
+        let can_skip = self.is_log_only()
+            && allowance.fetch == FetchTurn::NotNow
+            && self.urgency() == Urgency::Routine;
+        let own = self.limits;
+        // A joiner's copy is of no use unless the log still reaches back to it once it is saved.
+        let (kept_entries, kept_bytes) = match self.cluster().joining(self.node.shard) {
+            Some(_) => (usize::MAX, log_bytes),
+            None => (share / SHARE_BYTES_PER_ENTRY, share),
+        };
+        self.consensus.set_limits(consensus::Limits {
+            kept_entries: own.kept_entries.min(kept_entries),
+            kept_bytes: own.kept_bytes.min(kept_bytes),
+            log_only_bytes: own.log_only_bytes.min(if can_skip { share } else { log_bytes }),
+            ..own
+        });
+        if let Some(leader) = &mut self.leader {
+            leader.set_allowance(allowance.request_bytes);
+        }
+    }
+
+    /// What it holds of the resources that it shares with the other replicas of its server.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            log_bytes: self.consensus.log_bytes(),
+            request_bytes: self.leader.as_ref().map_or(0, Leader::held_bytes),
+            is_frozen: self.snapshots.is_frozen(),
+            fetch: self.snapshots.has_donor().then(|| self.urgency()),
+            loans: self.loans.count(Urgency::Routine),
+            needed_loans: self.loans.count(Urgency::Needed),
+        }
+    }
+
+    fn urgency(&self) -> Urgency {
+        crate::snapshots::urgency(&self.consensus)
     }
 
     /// The disk has only `at` this time begun on our writes, after another sync that took `previous`.
@@ -279,7 +329,14 @@ impl<A: Archive> Replica<A> {
         }
         let State { books, archive, out: work, .. } = &mut self.state;
         let applied = (self.applied, &*books);
-        self.snapshots.poll(now, applied, archive, &mut self.consensus, work);
+        self.snapshots.poll(
+            now,
+            applied,
+            archive,
+            &mut self.consensus,
+            self.allowance.may_freeze,
+            work,
+        );
         self.loans.poll(now, (!is_rejoining).then_some(applied), archive, |seat, piece| {
             work.peers.push((Node { seat, ..self.node }, Body::CatchUp(piece).into()));
         });

@@ -1,6 +1,7 @@
 //! Which snapshot is saved when: our own after enough log, or one that was fetched from a peer.
 
 mod schedule;
+mod search;
 
 use std::time::{Duration, Instant};
 
@@ -8,10 +9,10 @@ use tollgate_consensus::{Consensus, Position};
 use tollgate_ledger::{Archive, Books, Op, PAGES};
 use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 
-use self::schedule::Schedule;
+use self::{schedule::Schedule, search::Search};
 use crate::{
-    Output, Snapshot,
-    fetch::{Fetch, GiveUp, Piece},
+    FetchTurn, Output, Snapshot, Urgency,
+    fetch::{CatchUp, Fetch, GiveUp, Piece},
     message::Body,
 };
 
@@ -24,7 +25,11 @@ pub(crate) struct Snapshots {
     schedule: Schedule,
     /// Our own books, frozen until consensus releases them for saving.
     own: Option<Snapshot>,
+    /// Whether those were let go unsaved, so that another snapshot is due.
+    is_overdue: bool,
     saving: bool,
+    pub turn: FetchTurn,
+    search: Option<Search>,
     fetch: Option<Fetch>,
     /// How many were begun, and when the last was. Each goes to the next donor.
     fetches: usize,
@@ -35,6 +40,10 @@ pub(crate) struct Snapshots {
 /// The donor's history is not ours.
 pub(crate) struct Fork;
 
+pub(crate) fn urgency(consensus: &Consensus) -> Urgency {
+    if consensus.is_snapshot_needed() { Urgency::Needed } else { Urgency::Routine }
+}
+
 impl Snapshots {
     pub fn new(now: Instant, node: Node, seats: u8, snapshot_bytes: u64) -> Self {
         Self {
@@ -42,7 +51,10 @@ impl Snapshots {
             seats,
             schedule: Schedule::new(now, node, snapshot_bytes),
             own: None,
+            is_overdue: false,
             saving: false,
+            turn: FetchTurn::Always,
+            search: None,
             fetch: None,
             fetches: 0,
             fetch_begun_at: None,
@@ -53,7 +65,7 @@ impl Snapshots {
     /// An entry has been applied, so the log is feeding us and there is nothing to fetch.
     pub fn note_applied(&mut self, bytes: usize, ops: &[Op]) {
         self.schedule.note_applied(bytes, ops.iter().map(Op::work).sum());
-        self.fetch = None;
+        (self.search, self.fetch) = (None, None);
     }
 
     /// A snapshot is durable. If it was fetched, here it is.
@@ -62,12 +74,20 @@ impl Snapshots {
         self.fetched.take_if(|fetched| fetched.position == position)
     }
 
-    /// Begins a fetch, unless one is under way.
+    /// Begins a fetch, or the search that comes before it, unless one is under way.
     pub fn need(&mut self, now: Instant, leader: Option<Seat>) {
         let mut donors: Vec<Seat> = (0..self.seats).filter(|&it| it != self.node.seat).collect();
         if self.fetch.is_some() || self.fetched.is_some() || donors.is_empty() {
             return;
         }
+        if self.turn != FetchTurn::Always {
+            let search = self.search.get_or_insert_with(|| Search::new(now));
+            donors.retain(|seat| search.donors().contains(seat));
+            if self.turn == FetchTurn::NotNow || donors.is_empty() {
+                return;
+            }
+        }
+        self.search = None;
         donors.sort_by_key(|&seat| Some(seat) == leader);
         let start = self.fetch_begun_at.map_or(now, |last| now.max(last + FETCH_GAP));
         self.fetch = Some(Fetch::new(donors[self.fetches % donors.len()], start));
@@ -83,7 +103,22 @@ impl Snapshots {
     }
 
     pub fn end_fetch(&mut self) {
-        self.fetch = None;
+        (self.search, self.fetch) = (None, None);
+    }
+
+    pub fn handle_can_lend(&mut self, from: Seat) {
+        self.search.iter_mut().for_each(|search| search.handle_can_lend(from));
+    }
+
+    /// Whether it needs one of its server's turns at fetching. Books that have been fetched keep
+    /// the turn until they have replaced ours.
+    pub fn has_donor(&self) -> bool {
+        let has_found = self.search.as_ref().is_some_and(|it| !it.donors().is_empty());
+        has_found || self.fetch.is_some() || self.fetched.is_some()
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        self.own.is_some() || (self.saving && self.fetched.is_none())
     }
 
     /// Takes a donor's answer. Either side may be the wrong one, so a fork only ends this fetch.
@@ -121,20 +156,30 @@ impl Snapshots {
         (applied, books): (Position, &Books),
         archive: &dyn Archive,
         consensus: &mut Consensus,
+        may_freeze: bool,
         out: &mut Output,
     ) {
         let least_index = consensus.least_useful_snapshot();
-        self.poll_fetch(now, least_index, archive, out);
+        self.poll_search(now, least_index, urgency(consensus), out);
+        self.poll_fetch(now, least_index, urgency(consensus), archive, out);
         if !self.saving {
             self.fetched.take_if(|fetched| fetched.position.index < least_index);
             if let Some(fetched) = &self.fetched {
-                self.own = None;
+                (self.own, self.is_overdue) = (None, false);
                 self.schedule.restart(now);
                 out.snapshot = Some(fetched.clone());
                 out.snapshot_is_awaited = true;
             } else {
-                if self.own.is_none() && self.schedule.is_due(now, books.wallet_count()) {
+                // Books cannot be released before the complete index reaches them, and meanwhile
+                // each wallet that changes is held twice.
+                if consensus.is_complete_index_stalled() {
+                    self.is_overdue |= self.own.take().is_some();
+                } else if self.own.is_none()
+                    && may_freeze
+                    && (self.is_overdue || self.schedule.is_due(now, books.wallet_count()))
+                {
                     self.own = Some(Snapshot { position: applied, books: books.clone() });
+                    self.is_overdue = false;
                     self.schedule.restart(now);
                 }
                 out.snapshot = self.own.take_if(|own| consensus.release_snapshot(own.position));
@@ -142,8 +187,19 @@ impl Snapshots {
             self.saving = out.snapshot.is_some();
         }
         // No leader is needed for this, and there may be none until it is done.
-        if consensus.is_log_only() && !consensus.is_halted() {
+        if consensus.is_halted() {
+            self.search = None;
+        } else if consensus.is_log_only() || self.search.is_some() {
             self.need(now, consensus.leader());
+        }
+    }
+
+    fn poll_search(&mut self, now: Instant, least_index: u64, urgency: Urgency, out: &mut Output) {
+        if self.search.as_mut().is_some_and(|search| search.poll(now)) {
+            for seat in (0..self.seats).filter(|&seat| seat != self.node.seat) {
+                let enquiry = Body::CatchUp(CatchUp::Enquire { least_index, urgency });
+                out.peers.push((Node { seat, ..self.node }, enquiry.into()));
+            }
         }
     }
 
@@ -151,10 +207,13 @@ impl Snapshots {
         &mut self,
         now: Instant,
         least_index: u64,
+        urgency: Urgency,
         archive: &dyn Archive,
         out: &mut Output,
     ) {
+        self.fetch.take_if(|_| self.turn == FetchTurn::NotNow);
         let Some(fetch) = &mut self.fetch else { return };
+        fetch.urgency = urgency;
         let donor = Node { seat: fetch.donor(), ..self.node };
         match fetch.poll(now, least_index, archive) {
             Ok(message) => out.peers.extend(message.map(|it| (donor, Body::CatchUp(it).into()))),
@@ -163,7 +222,7 @@ impl Snapshots {
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        self.fetch.as_ref().map(Fetch::next_wake)
+        self.fetch.as_ref().map(Fetch::next_wake).or(self.search.as_ref().map(Search::next_wake))
     }
 
     /// How far the fetch has got, once its donor has answered.

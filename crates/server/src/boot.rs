@@ -18,13 +18,11 @@ use crate::{
     Options, events,
     lifecycle::{Lifecycle, log_departure},
     log_writer::LogWriter,
+    memory::MemoryBudget,
     net::Network,
     saved_cluster::{self, SavedCluster},
     server::Server,
 };
-
-/// What the archives of all its replicas share. A machine with 64 busy shards has 4 GiB in all.
-const ARCHIVE_MEMORY_BYTES: u64 = 1 << 30;
 
 /// Gives none if its seat has moved, or its machine has been taken out.
 pub fn boot(options: &Options) -> Result<Option<Server>> {
@@ -48,7 +46,8 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let tls = tls(options, &cluster, machine)?;
     let stop = stop_flag()?;
 
-    let (store, log) = tollgate_storage::open(dir, &view, id, ARCHIVE_MEMORY_BYTES)
+    let memory = MemoryBudget::new(Instant::now(), options.memory_bytes);
+    let (store, log) = tollgate_storage::open(dir, &view, id, memory.archive_bytes())
         .with_context(|| format!("cannot run {id} in {}", dir.display()))?;
     saved_cluster.save(&cluster)?;
     info!(tls = tls.is_some(), revision = cluster.revision, "starting {id}");
@@ -69,7 +68,8 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
             store,
             notifier.clone(),
         )?,
-        host: Host::new(cluster, now),
+        host: Host::new(cluster, now).with_pools(memory.pools()),
+        memory,
         output: Default::default(),
         network,
         log: LogWriter::new(log, slow_sync, notifier)?,

@@ -18,6 +18,7 @@ mod boot;
 mod events;
 mod lifecycle;
 mod log_writer;
+mod memory;
 mod net;
 mod pool;
 mod saved_cluster;
@@ -26,6 +27,8 @@ mod server;
 use std::path::PathBuf;
 
 use tollgate_wire::{Cluster, ServerId};
+
+pub use self::memory::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN};
 
 /// Which server to run, and with what.
 #[derive(Clone, Debug)]
@@ -46,6 +49,8 @@ pub struct Options {
     pub secrets: Option<PathBuf>,
     /// The operator's consent to run without TLS and tokens.
     pub insecure: bool,
+    /// What its replicas may use together. A server of one replica has fixed limits within that.
+    pub memory_bytes: u64,
 }
 
 /// Why a server stopped, if it was not for an error.

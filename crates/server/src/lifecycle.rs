@@ -203,11 +203,13 @@ impl Lifecycle {
         Ok(())
     }
 
-    /// Saves a snapshot on another thread, so that it never pauses a shard.
+    /// Saves a snapshot on another thread, so that it never pauses a shard. It takes no rests if
+    /// other replicas are waiting to freeze their books.
     pub fn save(
         &mut self,
         now: Instant,
         SnapshotOrder { node, snapshot, is_awaited }: SnapshotOrder,
+        are_others_waiting: bool,
     ) {
         let State::Running { snapshots, .. } = &self.seat(node).state else {
             unreachable!("only a replica that runs has snapshots");
@@ -216,7 +218,7 @@ impl Lifecycle {
         let pool = if is_awaited { &self.loaders } else { &self.savers };
         pool.run(move || {
             let _span = tracing::error_span!("replica", %node).entered();
-            let is_urgent = is_awaited || now.elapsed() > SNAPSHOT_PATIENCE;
+            let is_urgent = is_awaited || are_others_waiting || now.elapsed() > SNAPSHOT_PATIENCE;
             Event::SnapshotEnded(node, save(&snapshots, snapshot, is_urgent))
         });
     }

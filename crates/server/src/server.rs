@@ -30,6 +30,7 @@ use crate::{
     events::Event,
     lifecycle::{Lifecycle, Loaded},
     log_writer::LogWriter,
+    memory::MemoryBudget,
     net::{Incoming, Network},
     saved_cluster::SavedCluster,
 };
@@ -41,9 +42,6 @@ const SLOW_TURN: Duration = Duration::from_millis(25);
 const DRAIN_MAX: Duration = Duration::from_secs(5);
 /// How long it then waits for slow sockets to take its last answers.
 const FINISH_MAX: Duration = Duration::from_millis(500);
-/// Followers let a leader commit without its own disk, so writes can pile up behind a sync that is
-/// stuck. At this much the server waits for it, and its shards elect other leaders.
-const UNWRITTEN_BYTES_MAX: usize = 256 << 20;
 
 /// Nobody knows what a failed sync has kept, so only a fresh start can tell what is on the disk.
 const LOG_FAILED: &str = "cannot write the log; make room on the disk, or replace it";
@@ -53,6 +51,7 @@ pub struct Server {
     pub machine: Machine,
     pub is_shared: bool,
     pub host: Host<DiskArchive>,
+    pub memory: MemoryBudget,
     /// Empty between turns.
     pub output: Output,
     pub network: Network<PeerMessage>,
@@ -105,6 +104,10 @@ impl Server {
             let sent_at = Instant::now();
             let has_synced = self.store(can_wait)?;
             note_if_slow(sent_at - now, sent_at.elapsed());
+            if self.is_shared {
+                let wallets = self.host.replicas().map(|it| it.books().wallet_count());
+                self.memory.check_books(now, || wallets.sum());
+            }
             if self.bury_stopped()? {
                 return Ok(Exit::Moved);
             }
@@ -131,7 +134,8 @@ impl Server {
 
     fn take_events(&mut self, is_draining: bool) -> Result<()> {
         loop {
-            let is_stuck = self.host.unwritten_bytes() > UNWRITTEN_BYTES_MAX && self.log.is_busy();
+            let is_stuck = self.host.unwritten_bytes() > self.memory.unwritten_bytes_max()
+                && self.log.is_busy();
             let event =
                 if is_stuck { self.events.recv().ok() } else { self.events.try_recv().ok() };
             match event {
@@ -217,7 +221,7 @@ impl Server {
             self.log.set_slowness(slowness);
         }
         for order in self.output.snapshots.drain(..) {
-            self.lifecycle.save(Instant::now(), order);
+            self.lifecycle.save(Instant::now(), order, self.host.are_snapshots_queued());
         }
         if self.output.batch.is_empty() {
             return Ok(false);

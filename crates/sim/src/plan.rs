@@ -103,6 +103,7 @@ fn shape(dice: &mut Dice, gentle: bool) -> Shape {
         limits: Limits {
             tail_bytes,
             kept_entries: if tail_bytes == 4_096 { 64 } else { usual.kept_entries },
+            kept_bytes: usual.kept_bytes,
             log_only_bytes: unusual(dice, usual.log_only_bytes as u64, 512..16_384) as usize,
             append_bytes: tiny(dice, usual.append_bytes as u64) as usize,
             flight_bytes: unusual(dice, usual.flight_bytes as u64, 2_048..16_384) as usize,

@@ -102,8 +102,8 @@ impl Trouble {
             Self::NoMajority { .. } => "Start the silent replicas, or repair the network to them.",
             Self::Grace { .. } | Self::CatchingUp => "Wait. It rejoins by itself.",
             Self::SeekingHistory => {
-                "If this lasts more than a few seconds, bring back the shard's other replicas. A \
-                 majority of them have the history."
+                "Wait while other replicas of its machine are copying. If none is, bring back the \
+                 shard's other replicas. A majority of them have the history."
             }
             Self::CopyingHistory { .. } => {
                 "Wait, and keep the shard's other replicas up. It cannot lead until it has finished."
@@ -191,7 +191,7 @@ impl fmt::Display for Trouble {
             }
             Self::CatchingUp => ("It is catching up with its shard.", &[]),
             Self::SeekingHistory => {
-                ("It is far behind, and is looking for a peer that has the history it missed.", &[])
+                ("It is far behind, and is waiting for a peer to send the history it missed.", &[])
             }
             Self::CopyingHistory { events_left, books_percent, takes_entries } => {
                 let counts = if *takes_entries { "counts" } else { "does not count" };

@@ -13,6 +13,7 @@ use tollgate_wire::{Cluster, Settings};
 use crate::{
     exit::Exit,
     logging::Logging,
+    memory::Memory,
     output::{BOLD, counted},
     settings::Overrides,
     signals,
@@ -41,6 +42,8 @@ pub struct Args {
     /// machines [default: a process for each replica, or as the folder has it]
     #[arg(long)]
     machines: Option<u16>,
+    #[command(flatten)]
+    memory: Memory,
     /// Where to keep data and logs. A cluster that has run there resumes, with its settings
     #[arg(long, default_value = "tollgate-data")]
     dir: PathBuf,
@@ -101,6 +104,7 @@ fn configure(args: &Args) -> Result<Config> {
         shards,
         replicas,
         machines,
+        memory_bytes: args.memory.memory,
         port: args.port,
         settings: args.overrides.apply(settings)?,
         secure: args.secure || saved.is_some_and(|saved| saved.root_token_hash.is_some()),

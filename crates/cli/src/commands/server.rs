@@ -5,16 +5,18 @@ use std::path::PathBuf;
 use anyhow::Result;
 use tollgate_ledger::ShardId;
 use tollgate_local::read_cluster;
-use tollgate_server::Options;
+use tollgate_server::{MEMORY_BYTES_DEFAULT, Options};
 use tollgate_wire::{Node, Seat, ServerId};
 
-use crate::{exit::Exit, logging::Logging};
+use crate::{exit::Exit, logging::Logging, memory::Memory};
 
 #[derive(clap::Args)]
 pub struct ServerArgs {
     /// This machine's name in the cluster file
     #[arg(long, value_name = "NAME")]
     machine: String,
+    #[command(flatten)]
+    memory: Memory,
     #[command(flatten)]
     common: Common,
 }
@@ -52,21 +54,31 @@ struct Common {
     logging: Logging,
 }
 
-pub fn run_server(ServerArgs { machine, common }: ServerArgs) -> Result<Exit> {
-    run(ServerId::Machine(machine), None, common)
+pub fn run_server(ServerArgs { machine, memory, common }: ServerArgs) -> Result<Exit> {
+    run(ServerId::Machine(machine), None, memory.bytes(), common)
 }
 
 pub fn run_replica(ReplicaArgs { shard, seat, machine, common }: ReplicaArgs) -> Result<Exit> {
-    run(ServerId::Replica(Node { shard, seat }), machine, common)
+    run(ServerId::Replica(Node { shard, seat }), machine, MEMORY_BYTES_DEFAULT, common)
 }
 
 fn run(
     server: ServerId,
     machine: Option<String>,
+    memory_bytes: u64,
     Common { cluster, dir, secrets, insecure, logging }: Common,
 ) -> Result<Exit> {
     logging.start();
     let (watch, cluster) = (Some(cluster.clone()), read_cluster(&cluster)?);
-    tollgate_server::run(Options { cluster, watch, server, machine, dir, secrets, insecure })?;
+    tollgate_server::run(Options {
+        cluster,
+        watch,
+        server,
+        machine,
+        dir,
+        secrets,
+        insecure,
+        memory_bytes,
+    })?;
     Ok(Exit::Done)
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use tollgate_local::{Folder, Launch, Layout, Supervisor, read_cluster};
 use tollgate_wire::{Cluster, tcp};
 
-use crate::{exit::Exit, logging::Logging, output::counted, signals};
+use crate::{exit::Exit, logging::Logging, memory::Memory, output::counted, signals};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,6 +29,8 @@ pub struct Args {
     /// data keeps its layout, so this is needed only for a new one
     #[arg(long, env = "TOLLGATE_PROCESS_PER_REPLICA")]
     process_per_replica: bool,
+    #[command(flatten)]
+    memory: Memory,
     /// Agree to run a cluster that has no TLS and no tokens
     #[arg(long)]
     insecure: bool,
@@ -92,6 +94,7 @@ fn launch(args: &Args, cluster: &Cluster) -> Result<Launch> {
         machine: args.machine.clone(),
         secrets: is_secure.then(|| args.secrets.clone().unwrap_or_else(beside)),
         insecure: args.insecure,
+        memory_bytes: args.memory.memory,
         json_logs: args.logging.json_logs,
     })
 }

@@ -24,6 +24,8 @@
 //! replica, which takes only [`Limits::log_only_bytes`](crate::Limits::log_only_bytes). A leader whose log
 //! begins later, at a snapshot that it fetched, asks its peers for the part before (see `backfill`).
 
+use std::time::Instant;
+
 use super::Consensus;
 use crate::message::{Append, Holding, LogChunk};
 use crate::{Position, Seat};
@@ -34,6 +36,8 @@ pub(super) struct Skipping {
     complete: u64,
     /// The caller has compared its state with the leader's since the log last failed to connect.
     is_allowed: bool,
+    /// Since when commits have been beyond the complete index, with no rise in it.
+    stalled_since: Option<Instant>,
 }
 
 impl Skipping {
@@ -42,7 +46,13 @@ impl Skipping {
     }
 
     pub fn raise(&mut self, complete: u64) {
-        self.complete = self.complete.max(complete);
+        if complete > self.complete {
+            (self.complete, self.stalled_since) = (complete, None);
+        }
+    }
+
+    pub fn note_commit(&mut self, now: Instant, commit: u64) {
+        self.stalled_since = self.stalled_since.or((commit > self.complete).then_some(now));
     }
 }
 
@@ -55,6 +65,18 @@ impl Consensus {
     /// Whether it is log-only and has reached its limit, so that the leader sends it no more entries.
     pub fn is_log_full(&self) -> bool {
         self.is_log_only() && self.node.log().bytes() >= self.limits.log_only_bytes
+    }
+
+    /// Whether the shard has for some time been committing only with the help of a log-only replica.
+    pub fn is_complete_index_stalled(&self) -> bool {
+        let timeout = self.config.election_timeout;
+        self.skipping.stalled_since.is_some_and(|since| self.now >= since + timeout)
+    }
+
+    /// Whether the shard is waiting for this replica to get a snapshot, or soon will be.
+    pub fn is_snapshot_needed(&self) -> bool {
+        self.is_log_only()
+            && (self.is_complete_index_stalled() || self.election.is_leaderless(self.now))
     }
 
     /// The lowest index of a snapshot that would let this replica apply more.

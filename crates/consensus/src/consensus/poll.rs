@@ -31,6 +31,7 @@ impl Consensus {
         self.note_progress();
         self.trim_lineage();
         self.lead();
+        self.skipping.note_commit(now, self.node.commit());
         self.send_reports();
         self.flush(out);
         self.hand_out(out);

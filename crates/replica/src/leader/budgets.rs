@@ -6,6 +6,9 @@
 //! third of a budget at most, one token gets half, and there is always room for the next caller.
 //! Payments that wait are shared out by wallet too, so one wallet gets a quarter at most.
 //!
+//! On a shared server a leader has an allowance, and all its budgets shrink in the same proportion
+//! to fit that. So do its limits on the transfers under way and on the feed's notices.
+//!
 //! An admitted request carries a [`Permit`] wherever it waits, and dropping that frees its bytes.
 
 use std::sync::{
@@ -21,6 +24,17 @@ use crate::{Caller, Session, TokenId};
 
 /// What any request is taken to hold, besides its own data.
 const REQUEST_BYTES: usize = 256;
+/// However small the allowance, an operator must be able to revoke the token behind a flood.
+const CLASS_BYTES_MIN: usize = 4 << 10;
+/// The most transfers under way, and what each is taken to hold with its op and its speculation.
+const IN_FLIGHT_MAX: usize = 200_000;
+pub(super) const IN_FLIGHT_BYTES: usize = 512;
+/// The same for the notices that are kept for the feed's readers.
+pub(super) const NOTICES_MAX: usize = 32_768;
+pub(super) const NOTICE_BYTES: usize = 128;
+/// What those and all the classes come to.
+const TOTAL_BYTES: usize =
+    (285 << 20) + IN_FLIGHT_MAX * IN_FLIGHT_BYTES + NOTICES_MAX * NOTICE_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Class {
@@ -78,7 +92,9 @@ enum Holder {
     Wallet(TokenId, Session, WalletId),
 }
 
-/// The bytes that a holder has, which are also those of the holder above it.
+/// The bytes that a holder has, which are also those of the holder above it. At the top is the
+/// account of all classes together.
+#[derive(Default)]
 struct Account {
     bytes: AtomicUsize,
     parent: Option<Arc<Account>>,
@@ -104,12 +120,41 @@ impl Drop for Permit {
     }
 }
 
-#[derive(Default)]
 pub(super) struct Budgets {
     accounts: HashMap<(Class, Holder), Arc<Account>>,
+    all: Arc<Account>,
+    /// At most `TOTAL_BYTES`.
+    allowance_bytes: usize,
+}
+
+impl Default for Budgets {
+    fn default() -> Self {
+        Self { accounts: HashMap::default(), all: Arc::default(), allowance_bytes: TOTAL_BYTES }
+    }
 }
 
 impl Budgets {
+    pub fn set_allowance(&mut self, bytes: usize) {
+        self.allowance_bytes = bytes.min(TOTAL_BYTES);
+    }
+
+    /// What all permits hold.
+    pub fn held_bytes(&self) -> usize {
+        self.all.bytes.load(Relaxed)
+    }
+
+    pub fn in_flight_max(&self) -> usize {
+        self.scaled(IN_FLIGHT_MAX)
+    }
+
+    pub fn notices_max(&self) -> usize {
+        self.scaled(NOTICES_MAX)
+    }
+
+    fn scaled(&self, limit: usize) -> usize {
+        (limit as u64 * self.allowance_bytes as u64 / TOTAL_BYTES as u64) as usize
+    }
+
     /// Admits a request whose data, with what it gathers for its answer, takes up to `data_bytes`.
     pub fn admit(
         &mut self,
@@ -141,7 +186,8 @@ impl Budgets {
         let bytes = REQUEST_BYTES + data_bytes;
         let account = self.account(class, holder);
         let held: usize = account.and_parents().map(|held| held.load(Relaxed)).sum();
-        if held + bytes > class.budget_bytes() {
+        if held - self.held_bytes() + bytes > self.scaled(class.budget_bytes()).max(CLASS_BYTES_MIN)
+        {
             return Err(Refusal::Overloaded);
         }
         account.and_parents().for_each(|held| _ = held.fetch_add(bytes, Relaxed));
@@ -158,7 +204,7 @@ impl Budgets {
             return account.clone();
         }
         let parent = match holder {
-            Holder::Everybody => None,
+            Holder::Everybody => Some(self.all.clone()),
             Holder::Token(_) => Some(self.account(class, Holder::Everybody)),
             Holder::Connection(token, _) => Some(self.account(class, Holder::Token(token))),
             Holder::Wallet(token, session, _) => {
@@ -179,6 +225,14 @@ mod tests {
     fn exhaust(budgets: &mut Budgets, token: u8, session: Session) -> Vec<Permit> {
         let caller = Caller { session, request: 0, token: TokenId::of(&[token; 32]) };
         std::iter::from_fn(|| budgets.admit(caller, Class::Feed, 0).ok()).collect()
+    }
+
+    #[test]
+    fn a_leader_with_no_allowance_still_admits_an_operator() {
+        let mut budgets = Budgets::default();
+        budgets.set_allowance(0);
+        let caller = Caller { session: 0, request: 0, token: TokenId::default() };
+        assert!(budgets.admit(caller, Class::Admin, 0).is_ok());
     }
 
     #[test]

@@ -24,8 +24,6 @@ use super::{
 };
 use crate::{Caller, Context, Haste};
 
-/// The most transfers under way. Those who join one, by a lookup or a resend, have budgets of their own.
-const FILES_MAX: usize = 200_000;
 /// How long an acknowledged transfer is followed before its client is told to ask again.
 const FOLLOW_UP: Duration = Duration::from_secs(10);
 
@@ -134,8 +132,10 @@ impl Watcher {
 }
 
 impl Desk {
-    pub fn is_full(&self) -> bool {
-        self.files.len() >= FILES_MAX
+    /// How many transfers are under way. Those who join one, by a lookup or a resend, have budgets
+    /// of their own.
+    pub fn len(&self) -> usize {
+        self.files.len()
     }
 
     /// The IDs that have been taken, and are not in the books.

@@ -14,12 +14,11 @@ use tollgate_ledger::{Books, Fact, Term, Transfer, WalletId};
 use tollgate_wire::{Cursor, Feed, FeedItem, Notice, Refusal, Reply};
 
 use super::{
-    budgets::Permit,
+    budgets::{NOTICES_MAX, Permit},
     scheduler::{Cost, ITEM_COST},
 };
 use crate::{Caller, Context};
 
-const NOTICES_MAX: usize = 32_768;
 /// The most events looked at in one step, and the most items in an answer.
 const PAGE_EVENTS: usize = 2_048;
 /// How long a request waits for something to happen.
@@ -58,6 +57,7 @@ pub(super) struct Feeds {
     dismissals: u64,
     /// With the number of the last event before each.
     notices: VecDeque<(u64, Notice, Transfer)>,
+    pub notices_max: usize,
     /// The number of the last notice, and of the last event when notices were last gathered.
     last_notice: u64,
     last_event: u64,
@@ -74,6 +74,7 @@ impl Feeds {
             parked_until: None,
             dismissals: 0,
             notices: VecDeque::new(),
+            notices_max: NOTICES_MAX,
             last_notice: 0,
             last_event: 0,
             asked_at: now,
@@ -142,9 +143,7 @@ impl Feeds {
     ) -> Vec<(Permit, Reader)> {
         // They are placed before this step's events, which may already follow from them.
         for (notice, transfer) in notices.iter_mut().flat_map(|notices| notices.drain(..)) {
-            if self.notices.len() == NOTICES_MAX {
-                self.notices.pop_front();
-            }
+            self.notices.drain(..(self.notices.len() + 1).saturating_sub(self.notices_max.max(1)));
             self.notices.push_back((self.last_event.max(first_event), notice, transfer));
             self.last_notice += 1;
             self.fresh = true;
@@ -263,6 +262,10 @@ impl Feeds {
     }
 
     /// The number of the last notice that is no longer kept.
+    pub fn notice_count(&self) -> usize {
+        self.notices.len()
+    }
+
     fn dropped_notices(&self) -> u64 {
         self.last_notice - self.notices.len() as u64
     }

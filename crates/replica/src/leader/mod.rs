@@ -58,7 +58,7 @@ use tollgate_wire::{
 pub(crate) use self::link::LinkMessage;
 use self::{
     balances::BalancesRead,
-    budgets::{Budgets, Class, Permit},
+    budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     desk::Desk,
     exchange::Peer,
     feed::Feeds,
@@ -188,6 +188,19 @@ impl Leader {
             self.links.peers().for_each(|peer| self.answer_probe(cx.now, peer));
         }
         self.settings = settings;
+    }
+
+    /// Shrinks its limits on requests to come to so many bytes in all.
+    pub fn set_allowance(&mut self, bytes: usize) {
+        self.budgets.set_allowance(bytes);
+        self.feeds.notices_max = self.budgets.notices_max();
+    }
+
+    /// What counts against those limits.
+    pub fn held_bytes(&self) -> usize {
+        self.budgets.held_bytes()
+            + self.desk.len() * IN_FLIGHT_BYTES
+            + self.feeds.notice_count() * NOTICE_BYTES
     }
 
     /// A client says that money which it has sent to `peer` is being spent.
@@ -360,7 +373,7 @@ impl Leader {
 
     fn is_overloaded(&self, cx: &Context) -> bool {
         self.rounds.is_full(&self.speculation.effects.ops)
-            || self.desk.is_full()
+            || self.desk.len() >= self.budgets.in_flight_max()
             || cx.archive.is_behind()
     }
 

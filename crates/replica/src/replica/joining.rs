@@ -44,7 +44,7 @@ impl<A: Archive> Replica<A> {
         if joiner.is_copying && self.consensus.peer_summary().evidence == Some(Evidence::Lost) {
             self.snapshots.need(now, Some(0));
         }
-        self.snapshots.poll(now, (self.applied, books), archive, &mut self.consensus, work);
+        self.snapshots.poll(now, (self.applied, books), archive, &mut self.consensus, false, work);
         // Nobody waits for this snapshot, so it is saved as gently as any other.
         work.snapshot_is_awaited = false;
         let saved = CopyProgress { events_left: 0, books_percent: 100 };
@@ -66,15 +66,20 @@ impl<A: Archive> Replica<A> {
             let joining = self.cluster().joining(self.node.shard);
             let is_asking = matches!(
                 message,
-                Body::Copy(_) | Body::CatchUp(CatchUp::Ask(_) | CatchUp::Taken { .. })
+                Body::Copy(_)
+                    | Body::CatchUp(
+                        CatchUp::Enquire { .. } | CatchUp::Ask(_) | CatchUp::Taken { .. }
+                    )
             );
             // A copy from the replica that is replaced would later be counted as a second one.
             from.shard == self.node.shard
                 && joining.is_some_and(|(node, _)| node != self.node)
                 && (is_gossip || is_asking)
         } else {
-            let is_answer =
-                matches!(message, Body::CopyAgain(_) | Body::CatchUp(CatchUp::Piece(_)));
+            let is_answer = matches!(
+                message,
+                Body::CopyAgain(_) | Body::CatchUp(CatchUp::CanLend | CatchUp::Piece(_))
+            );
             from != self.node
                 && self.cluster().placement(from).is_some()
                 && (!self.is_joiner() || is_gossip || is_answer)

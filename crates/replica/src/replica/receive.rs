@@ -10,6 +10,7 @@ use crate::{
     PeerMessage,
     fetch::{CatchUp, Seam},
     leader::LinkMessage,
+    loans::Loans,
     message::Body,
     routing::{Arrival, Discovery, Payload, RoutingMessage},
     witnesses,
@@ -58,6 +59,10 @@ impl<A: Archive> Replica<A> {
         let is_rejoining = self.is_rejoining();
         let is_from_leader = self.consensus.leader() == Some(from.seat);
         let State { books, archive, out, .. } = &mut self.state;
+        let lendable = |loans: &Loans, urgency| {
+            let has_room = loans.has_room(from.seat, urgency, &self.allowance);
+            (has_room && !is_rejoining).then_some((self.applied, &*books))
+        };
         let mut reply = |reply| out.peers.push((from, Body::CatchUp(reply).into()));
         let mut is_forked = false;
         match message {
@@ -70,15 +75,22 @@ impl<A: Archive> Replica<A> {
                     self.consensus.allow_skip();
                 }
             }
+            CatchUp::Enquire { least_index, urgency } => {
+                let books = lendable(&self.loans, urgency);
+                if books.is_some_and(|(at, _)| at.index >= least_index) {
+                    reply(CatchUp::CanLend);
+                }
+            }
+            CatchUp::CanLend => self.snapshots.handle_can_lend(from.seat),
             CatchUp::Ask(ask) => {
-                let books = (!is_rejoining).then_some((self.applied, &*books));
+                let books = lendable(&self.loans, ask.urgency);
                 self.loans.lend(now, (from.seat, ask), books).into_iter().for_each(reply);
                 if from.is_joiner() {
                     self.loans.pace(from.seat, self.gossip.cluster.settings.copy_mib_per_s);
                 }
             }
-            CatchUp::Taken { stream, count } => {
-                self.loans.handle_taken(now, from.seat, stream, count);
+            CatchUp::Taken { stream, count, urgency } => {
+                self.loans.handle_taken(now, from.seat, (stream, count), urgency);
             }
             CatchUp::Piece(piece) => {
                 is_forked = self.snapshots.take(now, (from.seat, piece), books, archive).is_err();

@@ -39,7 +39,8 @@ impl<A: Archive> Replica<A> {
         self.state.counters.leading_since_ms = wall_ms;
         let (seats, settings) = (self.cluster().seat_count(), self.settings());
         let cx = self.state.at(self.now);
-        self.leader = Some(Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &settings));
+        let leader = Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &settings);
+        self.leader.insert(leader).set_allowance(self.allowance.request_bytes);
     }
 
     /// Does a leader's work. Says whether consensus has been given any.

@@ -1,0 +1,122 @@
+//! How the replicas of a host share its memory, and take turns at snapshots.
+//!
+//! Half of each pool is divided evenly, and a replica can always have its share. It may also take
+//! what is free of the other half, but only while it holds less than that. This is the dynamic
+//! threshold of network switches: one replica gets much, many get equal parts, and some stays free.
+//!
+//! Nothing here is shared with a replica. The accounts change only between turns, so a run repeats.
+
+use std::cmp::Reverse;
+
+use tollgate_replica::{Allowance, FetchTurn, Urgency, Usage};
+use tollgate_wire::Node;
+
+/// How many replicas may have their books frozen for a snapshot.
+pub const FROZEN_MAX: usize = 8;
+
+/// The sizes of a host's pools.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pools {
+    /// For log entries in memory.
+    pub log_bytes: usize,
+    /// For what leaders hold on behalf of clients.
+    pub request_bytes: usize,
+    /// How many snapshots are fetched at a time, and how many are sent. As many again are sent to
+    /// replicas that a majority needs.
+    pub copies: usize,
+}
+
+impl Default for Pools {
+    fn default() -> Self {
+        Self { log_bytes: 384 << 20, request_bytes: 256 << 20, copies: 4 }
+    }
+}
+
+/// What one replica is charged with.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Charge {
+    usage: Usage,
+    /// The part of its log that was beyond its share.
+    borrowed_log_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Budget {
+    pub pools: Pools,
+    /// The sums of all charges.
+    borrowed_log_bytes: usize,
+    request_bytes: usize,
+    frozen: usize,
+    loans: usize,
+    needed_loans: usize,
+    /// The replicas that want a snapshot, the needed ones first. Only the first few may fetch.
+    fetchers: Vec<(Node, Urgency)>,
+}
+
+impl Budget {
+    /// The allowance of one of so many `replicas`, which is charged with `own`.
+    pub fn allowance(&self, node: Node, own: &Charge, replicas: usize) -> Allowance {
+        if replicas == 1 {
+            return Allowance::UNLIMITED;
+        }
+        let Pools { log_bytes, request_bytes, copies } = self.pools;
+        let has_turn = self.fetching().any(|it| it == node);
+        let limit = |pool: usize, taken| share(pool, replicas) + (pool / 2).saturating_sub(taken);
+        Allowance {
+            log_share_bytes: share(log_bytes, replicas),
+            log_bytes: limit(log_bytes, self.borrowed_log_bytes),
+            request_bytes: limit(request_bytes, self.request_bytes),
+            may_freeze: !self.is_frozen_at_limit(),
+            fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
+            loans: copies.saturating_sub(self.loans - own.usage.loans),
+            needed_loans: copies.saturating_sub(self.needed_loans - own.usage.needed_loans),
+        }
+    }
+
+    pub fn is_frozen_at_limit(&self) -> bool {
+        self.frozen >= FROZEN_MAX
+    }
+
+    /// Replaces a replica's charge. Gives the replicas that may now fetch and could not before, or
+    /// the other way round.
+    pub fn charge(
+        &mut self,
+        node: Node,
+        charge: &mut Charge,
+        usage: Usage,
+        replicas: usize,
+    ) -> Vec<Node> {
+        let borrowed_log_bytes =
+            usage.log_bytes.saturating_sub(share(self.pools.log_bytes, replicas));
+        let old = std::mem::replace(charge, Charge { usage, borrowed_log_bytes });
+        let update = |sum: &mut usize, old: usize, new: usize| *sum = *sum - old + new;
+        update(&mut self.borrowed_log_bytes, old.borrowed_log_bytes, borrowed_log_bytes);
+        update(&mut self.request_bytes, old.usage.request_bytes, usage.request_bytes);
+        update(&mut self.frozen, old.usage.is_frozen.into(), usage.is_frozen.into());
+        update(&mut self.loans, old.usage.loans, usage.loans);
+        update(&mut self.needed_loans, old.usage.needed_loans, usage.needed_loans);
+        if usage.fetch == old.usage.fetch { Vec::new() } else { self.requeue(node, usage.fetch) }
+    }
+
+    fn requeue(&mut self, node: Node, urgency: Option<Urgency>) -> Vec<Node> {
+        let before: Vec<_> = self.fetching().collect();
+        match (self.fetchers.iter().position(|(it, _)| *it == node), urgency) {
+            (Some(place), Some(urgency)) => self.fetchers[place].1 = urgency,
+            (Some(place), None) => _ = self.fetchers.remove(place),
+            (None, urgency) => self.fetchers.extend(urgency.map(|urgency| (node, urgency))),
+        }
+        // The sort is stable, so equals are served in the order in which they came.
+        self.fetchers.sort_by_key(|&(_, urgency)| Reverse(urgency));
+        let after: Vec<_> = self.fetching().collect();
+        let has_changed = |node: &&Node| before.contains(node) != after.contains(node);
+        before.iter().chain(&after).filter(has_changed).copied().collect()
+    }
+
+    fn fetching(&self) -> impl Iterator<Item = Node> {
+        self.fetchers.iter().take(self.pools.copies).map(|(node, _)| *node)
+    }
+}
+
+fn share(pool_bytes: usize, replicas: usize) -> usize {
+    pool_bytes / 2 / replicas.max(1)
+}

@@ -1,0 +1,367 @@
+//! What the replicas of a server hold and copy together, in a cluster of several hosts.
+//!
+//! Machine N has seat N of every shard. Disks take no time, and a message takes one step.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::{Disk, Limits, Position, Recovered};
+use tollgate_host::{Clock, Envelope, FROZEN_MAX, Host, Output, Pools, SnapshotOrder};
+use tollgate_ledger::{Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, WalletId};
+use tollgate_replica::{Boot, Replica};
+use tollgate_wire::{
+    Call, Cluster, Machine, Node, Placement, Refusal, Request, Settings, Shard, Trouble,
+};
+
+const STEP: Duration = Duration::from_millis(2);
+const SECOND: usize = 500;
+const SHARDS: u16 = 16;
+const COPIES_MAX: usize = 4;
+const SMALL_POOLS: Pools =
+    Pools { log_bytes: 256 << 10, request_bytes: 16 << 20, copies: COPIES_MAX };
+
+struct Now(Instant);
+
+impl Clock for Now {
+    fn now(&self) -> Instant {
+        self.0
+    }
+
+    fn wall_ms(&self) -> u64 {
+        0
+    }
+}
+
+struct Servers {
+    cluster: Arc<Cluster>,
+    hosts: Vec<Host<MemoryArchive>>,
+    now: Instant,
+    /// Whether a replica's messages are lost, in both directions.
+    is_cut: Box<dyn Fn(Node) -> bool>,
+    /// How many steps a piece of a snapshot takes, and those on their way with when they arrive.
+    piece_steps: u32,
+    pieces: VecDeque<(Instant, Envelope)>,
+    /// The snapshots that are being saved, and whether saving has stalled.
+    saving: Vec<SnapshotOrder>,
+    is_saving_stalled: bool,
+    requests: u64,
+    overloaded: usize,
+}
+
+impl Servers {
+    /// Every shard has a leader on machine 0.
+    fn new(shards: u16, seats: u8, pools: Pools) -> Self {
+        let settings = Settings { snapshot_bytes: 4_096, ..Settings::default() };
+        let (cluster, now) = (Arc::new(cluster(shards, seats, settings)), Instant::now());
+        let host = |_| Host::new(cluster.clone(), now).with_pools(pools);
+        let mut hosts: Vec<_> = (0..seats).map(host).collect();
+        for (number, node) in (0_u64..).zip(cluster.nodes()) {
+            let (books, snapshot) = (Books::new(node.shard, shards), Position::default());
+            let (cluster, recovered) = (cluster.clone(), Recovered::new(Disk::Founding, snapshot));
+            let mut entropy = [0; 32];
+            entropy[..8].copy_from_slice(&number.to_le_bytes());
+            let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
+            // With small pieces, a copy takes many round trips.
+            let limits = Limits { append_bytes: 256, ..Limits::default() };
+            let replica = Replica::new(boot, MemoryArchive::default(), now).with_limits(limits);
+            hosts[usize::from(node.seat)].start(replica);
+        }
+        let mut servers = Self {
+            cluster,
+            hosts,
+            now,
+            is_cut: Box::new(|_| false),
+            piece_steps: 0,
+            pieces: VecDeque::new(),
+            saving: Vec::new(),
+            is_saving_stalled: false,
+            requests: 0,
+            overloaded: 0,
+        };
+        servers.run_until(|it| it.hosts[0].replicas().all(Replica::is_leader));
+        servers.run(SECOND);
+        servers
+    }
+
+    /// The last `behind` machines have missed more than the leaders' logs hold, and are back.
+    fn with_machines_behind(seats: u8, behind: u8) -> Self {
+        let mut servers = Self::new(SHARDS, seats, SMALL_POOLS);
+        servers.is_cut = Box::new(move |node| node.seat >= seats - behind);
+        for _ in 0..100 {
+            (0..SHARDS).for_each(|shard| servers.open_wallets(shard, 50));
+            servers.run(3);
+        }
+        servers.is_cut = Box::new(|_| false);
+        servers
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        let mut sent = Vec::new();
+        for host in &mut self.hosts {
+            let mut out = Output::default();
+            host.poll(&Now(self.now), &mut out, |_, _| {});
+            assert_eq!(out.stopped, []);
+            if !out.batch.is_empty() {
+                host.handle_synced(self.now);
+            }
+            let answers = out.clients.iter().map(|(_, response, _)| &response.result);
+            self.overloaded += answers.filter(|it| **it == Err(Refusal::Overloaded)).count();
+            self.saving.append(&mut out.snapshots);
+            sent.append(&mut out.peers);
+        }
+        for order in self.saving.extract_if(.., |_| !self.is_saving_stalled) {
+            let host = &mut self.hosts[usize::from(order.node.seat)];
+            host.handle_snapshot_ended(order.node, Some(order.snapshot.position));
+        }
+        let arrival = self.now + self.piece_steps * STEP;
+        let pieces = sent.extract_if(.., |it| it.message.is_snapshot_piece());
+        self.pieces.extend(pieces.map(|piece| (arrival, piece)));
+        while let Some((_, piece)) = self.pieces.pop_front_if(|(at, _)| *at <= self.now) {
+            sent.push(piece);
+        }
+        for Envelope { from, to, message } in sent {
+            if !(self.is_cut)(from) && !(self.is_cut)(to) {
+                self.hosts[usize::from(to.seat)].handle_peer(from, to, Box::new(message));
+            }
+        }
+    }
+
+    fn run(&mut self, steps: usize) {
+        (0..steps).for_each(|_| self.step());
+    }
+
+    /// Gives the number of steps.
+    fn run_until(&mut self, mut is_done: impl FnMut(&mut Self) -> bool) -> usize {
+        let steps = (1..200 * SECOND).find(|_| {
+            self.step();
+            is_done(self)
+        });
+        steps.expect("it never happened")
+    }
+
+    fn ask(&mut self, shard: u16, session: u64, request: Request) {
+        self.requests += 1;
+        let call = Call::Request(self.requests, request);
+        self.hosts[0].handle_call(Node { shard, seat: 0 }, session, call);
+    }
+
+    fn new_wallets(&self, shard: u16) -> impl Iterator<Item = WalletId> + use<> {
+        let shards = self.cluster.shard_count();
+        let unused = ((self.requests + 1) * 10_000..).filter_map(WalletId::new);
+        unused.filter(move |wallet| wallet.shard(shards) == shard)
+    }
+
+    fn open_wallets(&mut self, shard: u16, count: usize) {
+        self.ask(shard, 1, Request::Open(self.new_wallets(shard).take(count).collect()));
+    }
+
+    /// The shards whose replicas on this machine have installed a peer's snapshot.
+    fn copied(&self, machine: usize) -> Vec<u16> {
+        let statuses = self.hosts[machine].replicas().map(|it| it.status(self.now));
+        statuses.filter(|it| it.counters.snapshots_fetched > 0).map(|it| it.node.shard).collect()
+    }
+
+    /// How many replicas on this machine are being sent a snapshot.
+    fn copying(&self, machine: usize) -> usize {
+        let troubles = self.hosts[machine].replicas().map(Replica::trouble);
+        troubles.filter(|it| matches!(it, Some(Trouble::CopyingHistory { .. }))).count()
+    }
+
+    fn log_bytes(&self, machine: usize) -> usize {
+        self.hosts[machine].replicas().map(|it| it.usage().log_bytes).sum()
+    }
+
+    fn wallets(&self, shard: u16) -> u64 {
+        self.hosts[0].replica(Node { shard, seat: 0 }).expect("it runs").books().wallet_count()
+    }
+
+    /// Sends a leader so many requests, and gives the number that it admits.
+    fn flood(&mut self, shard: u16, count: usize, request: fn(WalletId) -> Request) -> usize {
+        let before = self.overloaded;
+        for wallet in self.new_wallets(shard).take(count) {
+            self.ask(shard, wallet.get() % 100, request(wallet));
+        }
+        self.step();
+        count - (self.overloaded - before)
+    }
+}
+
+fn cluster(shards: u16, seats: u8, settings: Settings) -> Cluster {
+    let machine = |number: u8| Machine {
+        name: format!("m{number}"),
+        host: format!("127.0.0.{}", number + 1),
+        zone: "here".into(),
+        gateway_port: 0,
+    };
+    let seat = |shard: u16, seat: u8| Placement::first(format!("m{seat}"), 1 + shard);
+    let shard = |shard| Shard::new((0..seats).map(|it| seat(shard, it)).collect());
+    Cluster {
+        id: "hosted".into(),
+        revision: 1,
+        dev: true,
+        root_token_hash: None,
+        restored_from: None,
+        machine_versions: Default::default(),
+        settings,
+        machines: (0..seats).map(machine).collect(),
+        shards: (0..shards).map(shard).collect(),
+    }
+}
+
+fn read(wallet: WalletId) -> Request {
+    Request::Balances(vec![wallet])
+}
+
+fn issue(wallet: WalletId) -> Request {
+    let id = TransferId { wallet, key: "issue".parse().unwrap() };
+    let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+    Request::Submit { transfer, tier: Tier::Safe, downgrade: false, after: Vec::new() }
+}
+
+#[test]
+fn a_machine_that_is_far_behind_fetches_a_few_snapshots_at_a_time() {
+    let (mut servers, mut most) = (Servers::with_machines_behind(3, 1), 0);
+    servers.run_until(|it| {
+        most = most.max(it.copying(2));
+        it.copied(2).len() == SHARDS.into()
+    });
+    assert_eq!(most, COPIES_MAX);
+}
+
+#[test]
+fn a_donor_sends_a_few_snapshots_at_a_time() {
+    let (mut servers, mut most) = (Servers::with_machines_behind(5, 2), 0);
+    // Only machine 1 is asked first, so the others would hardly be.
+    servers.run_until(|it| {
+        most = most.max(it.hosts[1].replicas().map(|it| it.usage().loans).sum());
+        it.copied(3).len() + it.copied(4).len() == (2 * SHARDS).into()
+    });
+    assert_eq!(most, COPIES_MAX);
+}
+
+#[test]
+fn a_copy_that_a_majority_needs_does_not_wait_for_those_under_way() {
+    let mut servers = Servers::with_machines_behind(3, 1);
+    servers.piece_steps = 50;
+    servers.run_until(|it| it.copying(2) == COPIES_MAX);
+    let is_queued = |it: &&Replica<_>| it.trouble() == Some(Trouble::SeekingHistory);
+    servers.run(SECOND / 2);
+    let shard = servers.hosts[2].replicas().filter(is_queued).last().unwrap().node().shard;
+
+    servers.is_cut = Box::new(move |node| node == Node { shard, seat: 1 });
+    servers.open_wallets(shard, 1);
+    servers.run_until(|it| {
+        assert!(it.copying(2) <= COPIES_MAX);
+        assert_eq!(it.copied(2), []);
+        let trouble = it.hosts[2].replica(Node { shard, seat: 2 }).unwrap().trouble();
+        matches!(trouble, Some(Trouble::CopyingHistory { .. }))
+    });
+    servers.piece_steps = 0;
+    servers.run_until(|it| it.copied(2).len() == SHARDS.into());
+}
+
+#[test]
+fn no_turn_at_fetching_is_spent_on_a_donor_that_is_dead() {
+    let steps = |is_dead: bool| {
+        let mut servers = Servers::with_machines_behind(5, 1);
+        servers.is_cut = Box::new(move |node| is_dead && node.seat == 1);
+        servers.run_until(|it| it.copied(4).len() == SHARDS.into())
+    };
+    // All wait for it at once, and so for one timeout in all.
+    assert!(steps(true) < steps(false) + 2 * SECOND);
+}
+
+#[test]
+fn logs_stay_within_their_pool_and_every_shard_has_room_while_all_depend_on_log_only_replicas() {
+    let mut servers = Servers::with_machines_behind(3, 1);
+    servers.piece_steps = u32::MAX;
+    servers.run_until(|it| it.hosts[2].replicas().all(Replica::is_log_only));
+    servers.is_cut = Box::new(|node| node.seat == 1);
+    let before: Vec<_> = (0..SHARDS).map(|shard| servers.wallets(shard)).collect();
+    // One shard at a time takes all that it can get, and so the last finds the least.
+    for shard in 0..SHARDS {
+        loop {
+            let wallets = servers.wallets(shard);
+            servers.open_wallets(shard, 100);
+            let has_committed = (0..SECOND).any(|_| {
+                servers.step();
+                servers.wallets(shard) > wallets
+            });
+            // Each may be over by the entry that fills it.
+            let most = SMALL_POOLS.log_bytes + usize::from(SHARDS) * 1_024;
+            assert!(servers.log_bytes(2) <= most, "{} bytes", servers.log_bytes(2));
+            if !has_committed {
+                break;
+            }
+        }
+    }
+    let share = SMALL_POOLS.log_bytes / 2 / usize::from(SHARDS);
+    let held: Vec<_> = servers.hosts[2].replicas().map(|it| it.usage().log_bytes).collect();
+    assert!(held[0] > 8 * share && held.iter().all(|&bytes| bytes >= share), "{held:?}");
+    assert!((0..SHARDS).all(|shard| servers.wallets(shard) > before[usize::from(shard)]));
+    // The leaders must keep the same entries, and what was there before.
+    assert!(servers.log_bytes(0) <= SMALL_POOLS.log_bytes * 5 / 4);
+
+    (servers.piece_steps, servers.pieces) = (0, VecDeque::new());
+    servers.run_until(|it| it.copied(2).len() == SHARDS.into());
+    servers.run(SECOND);
+    assert!(servers.log_bytes(0).max(servers.log_bytes(2)) <= SMALL_POOLS.log_bytes / 2);
+}
+
+#[test]
+fn floods_of_every_leader_stay_within_one_pool_and_leave_each_its_share() {
+    for request in [read, issue] {
+        let mut servers = Servers::new(SHARDS, 3, SMALL_POOLS);
+        servers.is_cut = Box::new(|node| node.seat > 0);
+        let admitted: Vec<_> = (0..SHARDS).map(|it| servers.flood(it, 5_000, request)).collect();
+        let held: usize = servers.hosts[0].replicas().map(|it| it.usage().request_bytes).sum();
+        // Every request holds at least this much.
+        assert!(admitted.iter().sum::<usize>() * 256 <= held);
+        assert!(held <= SMALL_POOLS.request_bytes, "{held} bytes");
+        assert!(admitted.iter().all(|count| (50..5_000).contains(count)), "{admitted:?}");
+        assert!(admitted[0] > admitted[usize::from(SHARDS) - 1], "{admitted:?}");
+    }
+}
+
+#[test]
+fn a_replica_that_is_alone_keeps_its_own_limits() {
+    let mut servers = Servers::new(1, 3, SMALL_POOLS);
+    servers.is_cut = Box::new(|node| node.seat > 0);
+    assert_eq!([read, issue].map(|it| servers.flood(0, 20_000, it)), [20_000; 2]);
+}
+
+#[test]
+fn only_a_few_books_are_frozen_for_a_disk_that_is_stalled_and_then_all_get_their_turn() {
+    let mut servers = Servers::new(SHARDS, 1, Pools::default());
+    servers.is_saving_stalled = true;
+    (0..SHARDS).for_each(|shard| servers.open_wallets(shard, 3_000));
+    servers.run(SECOND);
+    let first: Vec<_> = servers.saving.drain(..).collect();
+    assert_eq!(first.len(), FROZEN_MAX);
+
+    for SnapshotOrder { node, snapshot, .. } in &first {
+        servers.hosts[0].handle_snapshot_ended(*node, Some(snapshot.position));
+    }
+    servers.run(SECOND);
+    assert_eq!(servers.saving.len(), usize::from(SHARDS) - FROZEN_MAX);
+}
+
+#[test]
+fn books_are_not_kept_frozen_while_their_shard_depends_on_a_log_only_replica() {
+    let mut servers = Servers::with_machines_behind(3, 1);
+    servers.piece_steps = u32::MAX;
+    servers.run_until(|it| it.hosts[2].replicas().all(Replica::is_log_only));
+    servers.is_cut = Box::new(|node| node.seat == 1);
+    servers.open_wallets(0, 2_000);
+    let is_frozen = |it: &mut Servers| it.hosts[0].replicas().any(|it| it.usage().is_frozen);
+    servers.run_until(is_frozen);
+    servers.run(SECOND);
+    assert!(!is_frozen(&mut servers));
+
+    (servers.is_cut, servers.is_saving_stalled) = (Box::new(|_| false), true);
+    servers.run_until(|it| it.saving.iter().any(|it| it.node == Node { shard: 0, seat: 0 }));
+}

@@ -1,0 +1,75 @@
+//! What a replica may take of its server's resources in its next turn, and what it has taken.
+//!
+//! A replica knows nothing of its neighbours. Its host reads its [`Usage`] after each turn, and
+//! gives it an [`Allowance`] before the next. An allowance only lowers the replica's own limits.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a replica is copying a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// Its shard has a majority without it.
+    Routine,
+    /// Its shard has no leader, or has no majority with the history but for it.
+    Needed,
+}
+
+/// Whether a replica may fetch a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchTurn {
+    /// It has no neighbours to take turns with.
+    Always,
+    /// It may, from a donor that it has found.
+    Now,
+    /// It may only look for a donor, and gives up a fetch that is under way.
+    NotNow,
+}
+
+/// What a replica may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// The log that it may always hold in memory.
+    pub log_share_bytes: usize,
+    /// The log that it may hold while it cannot apply it.
+    pub log_bytes: usize,
+    /// What a leader divides among its classes of requests.
+    pub request_bytes: usize,
+    /// Whether it may freeze its books for a snapshot of its own.
+    pub may_freeze: bool,
+    /// Whether it may fetch a snapshot from a peer.
+    pub fetch: FetchTurn,
+    /// It sends no further peer a snapshot once it is sending this many.
+    pub loans: usize,
+    /// The same for those that are [needed](Urgency::Needed), which do not count the others.
+    pub needed_loans: usize,
+}
+
+impl Allowance {
+    /// That of a replica which has a server to itself.
+    pub const UNLIMITED: Self = Self {
+        log_share_bytes: usize::MAX,
+        log_bytes: usize::MAX,
+        request_bytes: usize::MAX,
+        may_freeze: true,
+        fetch: FetchTurn::Always,
+        loans: usize::MAX,
+        needed_loans: usize::MAX,
+    };
+}
+
+/// What a replica has, or is waiting for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Usage {
+    /// The log that it holds in memory.
+    pub log_bytes: usize,
+    /// What its clients' requests and transfers hold.
+    pub request_bytes: usize,
+    /// Whether its books are frozen for a snapshot.
+    pub is_frozen: bool,
+    /// Set while it is fetching a snapshot, or has found a donor and waits to be allowed to.
+    pub fetch: Option<Urgency>,
+    /// How many peers it is sending a snapshot.
+    pub loans: usize,
+    /// How many of those are needed.
+    pub needed_loans: usize,
+}
