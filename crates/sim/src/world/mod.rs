@@ -24,6 +24,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use strum::EnumIter;
 use tollgate_consensus::Limits;
+use tollgate_host::Pools;
 use tollgate_ledger::{ShardId, WalletId};
 use tollgate_wire::{Cluster, Node, Placement, ReplicaStatus, ServerId, Settings, Shard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -67,6 +68,17 @@ pub struct Shape {
     pub drift: u64,
     /// How often a server lets input gather before it takes a turn.
     pub batching: f64,
+}
+
+impl Shape {
+    /// A world has few shards. Where their logs are short, their servers' pools are tight too.
+    fn pools(&self) -> Pools {
+        let (usual, log_only_bytes) = (Pools::default(), self.limits.log_only_bytes);
+        if log_only_bytes == Limits::default().log_only_bytes {
+            return usual;
+        }
+        Pools { log_bytes: 4 * log_only_bytes, copies: 1, ..usual }
+    }
 }
 
 /// A moment at which a fault is most likely to find a bug.

@@ -239,6 +239,7 @@ impl World {
         };
         trace!(self, "{server} starts");
         let host = Host::new(server.cluster.clone().into(), server.clock.read(self.now));
+        let host = host.with_pools(self.shape.pools());
         server.process = Some(Process::new(host, store, log));
         server.starts += 1;
 
