@@ -9,6 +9,7 @@
 //! [`Host::poll`]. The replicas do not know that they have neighbours.
 
 mod budget;
+mod gossip;
 mod group_commit;
 mod host;
 mod member;
@@ -22,6 +23,7 @@ use tollgate_wire::{Node, Response};
 
 pub use self::{
     budget::{FROZEN_MAX, Pools},
+    gossip::GossipFilter,
     host::Host,
 };
 

@@ -9,7 +9,9 @@ use std::{
 };
 
 use tollgate_consensus::{Disk, Limits, Position, Recovered};
-use tollgate_host::{Clock, Envelope, FROZEN_MAX, Host, Output, Pools, SnapshotOrder};
+use tollgate_host::{
+    Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, SnapshotOrder,
+};
 use tollgate_ledger::{Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, WalletId};
 use tollgate_replica::{Boot, Replica};
 use tollgate_wire::{
@@ -47,6 +49,9 @@ struct Servers {
     /// The snapshots that are being saved, and whether saving has stalled.
     saving: Vec<SnapshotOrder>,
     is_saving_stalled: bool,
+    /// By machine, and how many cluster files they have let through.
+    gossip: Vec<GossipFilter<u8>>,
+    files_sent: usize,
     requests: u64,
     overloaded: usize,
 }
@@ -78,6 +83,8 @@ impl Servers {
             pieces: VecDeque::new(),
             saving: Vec::new(),
             is_saving_stalled: false,
+            gossip: (0..seats).map(|_| GossipFilter::default()).collect(),
+            files_sent: 0,
             requests: 0,
             overloaded: 0,
         };
@@ -124,6 +131,10 @@ impl Servers {
             sent.push(piece);
         }
         for Envelope { from, to, message } in sent {
+            if !self.gossip[usize::from(from.seat)].allows(self.now, &message, || to.seat) {
+                continue;
+            }
+            self.files_sent += usize::from(message.cluster_file().is_some());
             if !(self.is_cut)(from) && !(self.is_cut)(to) {
                 self.hosts[usize::from(to.seat)].handle_peer(from, to, Box::new(message));
             }
@@ -364,4 +375,30 @@ fn books_are_not_kept_frozen_while_their_shard_depends_on_a_log_only_replica() {
 
     (servers.is_cut, servers.is_saving_stalled) = (Box::new(|_| false), true);
     servers.run_until(|it| it.saving.iter().any(|it| it.node == Node { shard: 0, seat: 0 }));
+}
+
+#[test]
+fn a_change_to_the_cluster_file_is_sent_to_each_server_and_not_to_each_replica() {
+    let mut servers = Servers::new(64, 5, Pools::default());
+    let mut changed = Cluster::clone(&servers.cluster);
+    changed.add_machine(Machine { name: "new".into(), ..changed.machines[0].clone() });
+    servers.hosts[0].handle_cluster(&changed);
+    let steps = servers.run_until(|it| it.hosts.iter().all(|host| **host.cluster() == changed));
+    assert!(steps <= 5, "it took {steps} steps");
+    servers.run(SECOND);
+    assert!(servers.files_sent <= 2 * 5 * 4, "{} files were sent", servers.files_sent);
+}
+
+#[test]
+fn a_cluster_file_that_is_lost_is_sent_again() {
+    let mut servers = Servers::new(SHARDS, 3, Pools::default());
+    let mut changed = Cluster::clone(&servers.cluster);
+    changed.add_machine(Machine { name: "new".into(), ..changed.machines[0].clone() });
+    servers.hosts[0].handle_cluster(&changed);
+    servers.run_until(|it| it.files_sent > 0);
+    servers.is_cut = Box::new(|node| node.seat > 0);
+    servers.run(10);
+    assert!(**servers.hosts[2].cluster() != changed);
+    servers.is_cut = Box::new(|_| false);
+    servers.run_until(|it| it.hosts.iter().all(|host| **host.cluster() == changed));
 }

@@ -67,7 +67,7 @@ impl Gossip {
     /// Sends our copy to a peer whose own has this digest, unless they are the same.
     pub fn offer(&self, to: Node, theirs: u64, out: &mut Output) {
         if theirs != self.digest {
-            out.peers.push((to, Body::Cluster(Box::new(Cluster::clone(&self.cluster))).into()));
+            out.peers.push((to, Body::Cluster(self.cluster.clone()).into()));
         }
     }
 

@@ -1,5 +1,7 @@
 //! What replicas say to each other.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_wire::Cluster;
@@ -35,13 +37,18 @@ pub(crate) enum Body {
     /// The digest and the epoch of the sender's cluster file.
     ClusterDigest { digest: u64, epoch: u64 },
     /// The sender's cluster file, which differs from the receiver's.
-    Cluster(Box<Cluster>),
+    Cluster(Arc<Cluster>),
 }
 
 impl PeerMessage {
     /// Whether it is a piece of the history or of the books, for a replica that is far behind.
     pub fn is_snapshot_piece(&self) -> bool {
         matches!(self.0, Body::CatchUp(CatchUp::Piece(_)))
+    }
+
+    /// The cluster file inside, if that is all it is.
+    pub fn cluster_file(&self) -> Option<&Arc<Cluster>> {
+        if let Body::Cluster(file) = &self.0 { Some(file) } else { None }
     }
 
     /// The message inside, if it belongs to consensus.

@@ -72,6 +72,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
         memory,
         output: Default::default(),
         network,
+        gossip: Default::default(),
         log: LogWriter::new(log, slow_sync, notifier)?,
         events,
         saved_cluster,

@@ -19,7 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use tollgate_host::{Clock, Envelope, Host, Output, Stop};
+use tollgate_host::{Clock, Envelope, GossipFilter, Host, Output, Stop};
 use tollgate_replica::{Haste, PeerMessage, Replica};
 use tollgate_storage::DiskArchive;
 use tollgate_wire::{Machine, Node};
@@ -31,7 +31,7 @@ use crate::{
     lifecycle::{Lifecycle, Loaded},
     log_writer::LogWriter,
     memory::MemoryBudget,
-    net::{Incoming, Network},
+    net::{Incoming, Network, PeerId},
     saved_cluster::SavedCluster,
 };
 
@@ -55,6 +55,7 @@ pub struct Server {
     /// Empty between turns.
     pub output: Output,
     pub network: Network<PeerMessage>,
+    pub gossip: GossipFilter<Option<PeerId>>,
     pub log: LogWriter,
     pub lifecycle: Lifecycle,
     pub events: Receiver<Event>,
@@ -198,7 +199,9 @@ impl Server {
     fn send(&mut self) {
         let (now, output) = (Instant::now(), &mut self.output);
         for Envelope { from, to, message } in output.peers.drain(..) {
-            self.network.send(now, from, to, &message);
+            if self.gossip.allows(now, &message, || self.network.server_of(to)) {
+                self.network.send(now, from, to, &message);
+            }
         }
         let ride_along = Duration::from_millis(self.host.cluster().settings.ride_along_ms);
         for (session, response, haste) in output.clients.drain(..) {

@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use tollgate_wire::{Cluster, Node, ServerId};
 
 /// A [`ServerId`] that is cheap to copy and to hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum PeerId {
     Machine(usize),
     Replica(Node),

@@ -51,10 +51,11 @@ use tollgate_wire::{
 };
 use tracing::debug;
 
+pub use self::directory::PeerId;
 use self::{
     agenda::Agenda,
     connection::{Connection, Party},
-    directory::{Directory, PeerId},
+    directory::Directory,
     hangup::{Complaints, Hangup},
     limits::{CLIENTS_WORK_PER_TURN, GREETING_TIMEOUT, READ_BYTES, TURN_COUNTED_MAX},
     peers::Route,

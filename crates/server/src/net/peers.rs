@@ -121,6 +121,11 @@ impl<M: Message> Network<M> {
         }
     }
 
+    /// The server that runs `node`, as far as we know.
+    pub fn server_of(&self, node: Node) -> Option<PeerId> {
+        self.directory.find(node)
+    }
+
     /// Takes a later cluster file, and stops hearing whoever has lost a seat by it.
     pub fn reconfigure(&mut self, now: Instant, cluster: Arc<Cluster>) {
         let old = std::mem::replace(&mut self.cluster, cluster);

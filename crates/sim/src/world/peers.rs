@@ -49,6 +49,11 @@ impl World {
         {
             return;
         }
+        let now = server.clock.read(self.now);
+        let process = self.servers[index].process.as_mut().expect("it is running");
+        if !process.gossip.allows(now, &envelope.message, || peer) {
+            return;
+        }
         let mut frame = self.encode(&envelope.message);
         self.network.garble(self.now, &mut frame);
         let event =

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, mem, time::Instant};
 
 use tollgate_consensus::{Position, Record, Write};
-use tollgate_host::{Host, Output, SnapshotOrder};
+use tollgate_host::{GossipFilter, Host, Output, SnapshotOrder};
 use tollgate_ledger::{MemoryArchive, Status};
 use tollgate_replica::{self as replica, Boot, PeerMessage, Replica, Session, Snapshot};
 use tollgate_storage::{Folder, Log, Snapshots, Store};
@@ -50,6 +50,7 @@ pub(super) enum ProcessEvent {
 
 pub(super) struct Process {
     pub host: Host<FallibleArchive>,
+    pub gossip: GossipFilter<ServerIndex>,
     pub store: Store<MemoryArchive>,
     log: Log,
     /// The last start of each replica, also if it has stopped since.
@@ -90,6 +91,7 @@ impl Process {
     pub fn new(host: Host<FallibleArchive>, store: Store<MemoryArchive>, log: Log) -> Self {
         Self {
             host,
+            gossip: GossipFilter::default(),
             store,
             log,
             runs: BTreeMap::new(),
