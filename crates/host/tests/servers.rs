@@ -52,6 +52,7 @@ struct Servers {
     /// By machine, and how many cluster files they have let through.
     gossip: Vec<GossipFilter<u8>>,
     files_sent: usize,
+    are_files_lost: bool,
     requests: u64,
     overloaded: usize,
 }
@@ -85,6 +86,7 @@ impl Servers {
             is_saving_stalled: false,
             gossip: (0..seats).map(|_| GossipFilter::default()).collect(),
             files_sent: 0,
+            are_files_lost: false,
             requests: 0,
             overloaded: 0,
         };
@@ -134,8 +136,10 @@ impl Servers {
             if !self.gossip[usize::from(from.seat)].allows(self.now, &message, || to.seat) {
                 continue;
             }
-            self.files_sent += usize::from(message.cluster_file().is_some());
-            if !(self.is_cut)(from) && !(self.is_cut)(to) {
+            let is_file = message.cluster_file().is_some();
+            self.files_sent += usize::from(is_file);
+            let is_lost = is_file && self.are_files_lost;
+            if !is_lost && !(self.is_cut)(from) && !(self.is_cut)(to) {
                 self.hosts[usize::from(to.seat)].handle_peer(from, to, Box::new(message));
             }
         }
@@ -395,10 +399,25 @@ fn a_cluster_file_that_is_lost_is_sent_again() {
     let mut changed = Cluster::clone(&servers.cluster);
     changed.add_machine(Machine { name: "new".into(), ..changed.machines[0].clone() });
     servers.hosts[0].handle_cluster(&changed);
-    servers.run_until(|it| it.files_sent > 0);
-    servers.is_cut = Box::new(|node| node.seat > 0);
+    servers.are_files_lost = true;
     servers.run(10);
-    assert!(**servers.hosts[2].cluster() != changed);
-    servers.is_cut = Box::new(|_| false);
+    assert!(servers.files_sent >= 2 && **servers.hosts[2].cluster() != changed);
+    servers.are_files_lost = false;
     servers.run_until(|it| it.hosts.iter().all(|host| **host.cluster() == changed));
+}
+
+#[test]
+fn a_shard_that_has_a_joiner_borrows_to_keep_the_log_that_the_copy_will_need() {
+    let mut servers = Servers::new(SHARDS, 3, SMALL_POOLS);
+    let mut changed = Cluster::clone(&servers.cluster);
+    changed.add_machine(Machine { name: "new".into(), ..changed.machines[0].clone() });
+    changed.begin_joining(Node { shard: 0, seat: 2 }, "new", 1_000);
+    servers.hosts[0].handle_cluster(&changed);
+    for _ in 0..200 {
+        (0..2).for_each(|shard| servers.open_wallets(shard, 50));
+        servers.run(3);
+    }
+    let held: Vec<_> = servers.hosts[0].replicas().map(|it| it.usage().log_bytes).collect();
+    let share = SMALL_POOLS.log_bytes / 2 / usize::from(SHARDS);
+    assert!(held[0] > 4 * share && held[1] <= share, "{held:?}");
 }
