@@ -73,6 +73,12 @@ impl Checkpoints {
         }
     }
 
+    /// The books have been replaced by a peer's. A copy of the old ones now shares nothing with them.
+    pub fn drop_books(&mut self) {
+        self.surveys.clear();
+        self.frozen.clear();
+    }
+
     pub fn note_asked(&mut self, number: u64) {
         self.asked = self.asked.max(number);
     }

@@ -236,6 +236,7 @@ impl<A: Archive> Replica<A> {
             Some(fetched) if position.index > self.applied.index => {
                 self.end_term();
                 (self.state.books, self.applied) = (fetched.books, position);
+                self.checkpoints.drop_books();
                 self.state.counters.snapshots_fetched += 1;
                 self.consensus.install(now, position);
                 self.joiner.iter_mut().for_each(|joiner| joiner.note_saved(now));

@@ -105,3 +105,30 @@ fn a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping() {
     let consensus = far_behind("lost", "kept").consensus;
     assert_eq!((consensus.mute(), consensus.last_index()), (Some(Mute::Diverged), 5));
 }
+
+#[test]
+fn a_replica_that_installs_a_snapshot_keeps_no_copy_of_its_old_books() {
+    let start = Instant::now();
+    let mut replicas = [(0, 50), (1, 50), (2, 5)]
+        .map(|(seat, index)| start_from_snapshot(start, seat, index, "kept"));
+    for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
+        for seat in 0..replicas.len() {
+            let (replica, mut out) = (&mut replicas[seat], Output::default());
+            replica.poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+            if let Some(fetched) = out.snapshot {
+                let mut old = replica.books().clone();
+                old.apply(&Op::Cut(1), 0, &mut MemoryArchive::default()).unwrap();
+                replica.checkpoints.begin(now, 0, &old, true);
+                replica.handle_snapshot_saved(now, fetched.position);
+                assert!(!replica.checkpoints.is_summing(1));
+                return assert!(replica.checkpoints.pages(now, 1, 0).is_none());
+            }
+            let from = replica.node;
+            for (to, message) in out.peers {
+                replicas[usize::from(to.seat)].handle_peer(now, from, message);
+            }
+        }
+    }
+    panic!("no snapshot was fetched");
+}
