@@ -281,7 +281,13 @@ mod tests {
         books.apply(&Op::Open(wallets), 0, &mut archive).unwrap();
         let (start, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
         let (mut loans, lent) = (Loans::new(PIECE_BYTES), Some((position, &books)));
-        let ask = Ask { stream: 1, least_index: 1, last_event: books.last_event(), bound: None };
+        let ask = Ask {
+            stream: 1,
+            least_index: 1,
+            last_event: books.last_event(),
+            bound: None,
+            urgency: Urgency::Routine,
+        };
         loans.lend(start, (1, ask), lent);
         loans.pace(1, 1);
 
@@ -290,7 +296,7 @@ mod tests {
             loans.poll(now, lent, &archive, |_, piece| {
                 sizes.push(postcard::to_stdvec(&piece).unwrap().len());
             });
-            loans.handle_taken(now, 1, 1, sizes.len() as u32);
+            loans.handle_taken(now, 1, (1, sizes.len() as u32), Urgency::Routine);
         }
         let bytes: usize = sizes.iter().sum();
         assert!((900 << 10..1_200 << 10).contains(&bytes), "{bytes}");
