@@ -252,6 +252,27 @@ mod tests {
         near(0.05, &|order| order.tier == Tier::Safe);
     }
 
+    /// Results of different versions can be compared only while this holds.
+    #[test]
+    fn the_brief_mix_draws_what_it_always_has_from_a_seed() {
+        let digest = |mix: Mix| {
+            let mut hash = xxhash_rust::xxh3::Xxh3::new();
+            for Order { due_us, transfer, tier, chain, .. } in draw(&mix, 0.0..1.0).1 {
+                // Keys, and the payees of onward spends, are not drawn from the seed.
+                if chain.is_none_or(|chain| chain.hop == 0) {
+                    let (from, to) = (transfer.id.wallet, transfer.payee().unwrap());
+                    let amount = transfer.amount;
+                    hash.update(format!("{due_us} {from} {to} {amount} {tier}\n").as_bytes());
+                }
+            }
+            hash.digest()
+        };
+        let usual = Mix::usual(5_000.0, 64);
+        let burst = (1_000_000..2_000_000, 3.0);
+        let varied = Mix { hot_payer: 0.1, onward: 0.2, onward_hops: 3, burst, ..usual.clone() };
+        assert_eq!([usual, varied].map(digest), [15201032771741857841, 8908652295192609740]);
+    }
+
     #[test]
     fn a_burst_multiplies_the_rate_and_a_lane_keeps_to_its_shards() {
         let mix = Mix { burst: (1_000_000..2_000_000, 3.0), onward: 0.0, ..Mix::usual(1e4, 64) };
