@@ -2,11 +2,13 @@
 //!
 //! Everything here knows a cluster only as its clients do. [`bench`](mod@bench) offers a load and
 //! times it, [`history`] is the record of what was sent and heard, and [`check`] holds such a
-//! record against the promises. [`drill`] puts them together with faults.
+//! record against the promises. [`drill`] puts them together with faults. [`echo`] times the
+//! network alone.
 
 pub mod bench;
 pub mod check;
 pub mod drill;
+pub mod echo;
 pub mod history;
 mod load;
 

@@ -25,7 +25,7 @@ mod watch;
 
 use anyhow::Result;
 use tokio::runtime;
-use tollgate_verify::{bench, check};
+use tollgate_verify::{bench, check, echo};
 
 use crate::exit::Exit;
 
@@ -84,6 +84,8 @@ pub enum Command {
 
     /// Offer a load, time every answer, and check that the money came out right
     Bench(Box<bench::Args>),
+    /// Time plain UDP round trips, to tell the network's misses from the ledger's
+    Echo(echo::Args),
     /// Hold a recorded history against the promises
     Check(check::Args),
     /// Start a cluster, make it fail under load, and check every answer
@@ -132,6 +134,7 @@ impl Command {
             Self::TrustDisk(args) => light(trust_disk::run(args)),
             Self::Fault(args) => light(fault::run(args)),
             Self::Bench(args) => light(async { bench::run(&args).await.map(Exit::unless) }),
+            Self::Echo(args) => echo::run(&args).map(|()| Exit::Done),
             Self::Check(args) => check::run(&args).map(Exit::unless),
             Self::Drill(args) => light(drill::run(args)),
             Self::Server(args) => server::run_server(args),

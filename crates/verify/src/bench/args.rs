@@ -9,18 +9,19 @@ use anyhow::{Context, Result, ensure};
 use tollgate_ledger::{ShardId, Tier};
 use tollgate_local::Remote;
 
+use super::histories::CLOCK_SKEW_MAX;
 use crate::load::{Keys, Mix, Network, Rig};
 
 /// The flags of `tollgate bench`.
 #[derive(Debug, clap::Args)]
 pub struct Args {
-    /// Replay a folder's funding.csv, transfers.csv and faults.csv, in place of a drawn workload
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["Drawn", "part"])]
+    /// Replay a folder's funding.csv, transfers.csv, reads.csv and faults.csv, in place of a drawn workload
+    #[arg(long, value_name = "DIR", conflicts_with = "Drawn")]
     pub(super) replay: Option<PathBuf>,
     /// Write down all that was sent and heard, for `tollgate check`
     #[arg(long, value_name = "FILE")]
     pub(super) history: Option<PathBuf>,
-    /// How transfers are sent
+    /// How transfers and reads are sent
     #[arg(long, value_enum, default_value = "native")]
     pub(super) via: Via,
     /// The gateways for --via http [default: --url, or all that --cluster names]
@@ -81,9 +82,20 @@ pub(super) enum Via {
     Http,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub(super) enum MixName {
+    /// Close to real use: with reads, declines, a payroll, and money that is spent at once
+    Wallet,
+    /// Funded payments alone. It never changes, so that versions can be compared
+    Brief,
+}
+
 #[derive(Debug, clap::Args)]
 #[command(next_help_heading = "Workload")]
 pub(super) struct Drawn {
+    /// The traffic, which the other flags here adjust
+    #[arg(long, value_enum, default_value = "wallet")]
+    pub mix: MixName,
     /// Transfers a second, of all parts together
     #[arg(long, default_value_t = 5_000, value_parser = clap::value_parser!(u64).range(1..))]
     pub rate: u64,
@@ -99,10 +111,10 @@ pub(super) struct Drawn {
     /// What the traffic is drawn from. Keys are always new [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
-    /// What keys look like
-    #[arg(long, value_enum, default_value = "uuid7")]
-    pub keys: Keys,
-    /// The share that crosses shards, the merchant's payments included
+    /// What keys look like [default: mixed, or uuid7 in the brief mix]
+    #[arg(long, value_enum)]
+    pub keys: Option<Keys>,
+    /// The share that crosses shards, the merchant's payments included. Salaries add to it
     #[arg(long, value_name = "SHARE", value_parser = share, default_value = "0.3")]
     pub cross_shard: f64,
     /// The share that goes to one merchant, on shard 0
@@ -114,18 +126,28 @@ pub(super) struct Drawn {
     /// How many of the transfers a second come from one payer, on the last shard
     #[arg(long, value_name = "RATE", default_value_t = 0)]
     pub hot_payer_rate: u64,
-    /// The weights of instant, fast and safe
+    /// The weights of instant, fast and safe, among all transfers but the salaries
     #[arg(long, value_name = "I,F,S", value_parser = weights, default_value = "80,15,5")]
     pub tiers: [f64; 3],
     /// The share that a wallet with no funds sends the moment that a payment to it is acknowledged
-    #[arg(long, value_name = "SHARE", value_parser = share, default_value = "0.02")]
-    pub onward: f64,
+    /// [default: 0.1, or 0.02 in the brief mix]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub onward: Option<f64>,
     /// How many times such money is passed on
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     pub onward_hops: u8,
-    /// The tier of those chains
-    #[arg(long, value_name = "TIER", default_value = "instant")]
-    pub onward_tier: Tier,
+    /// The tier of those chains [default: any, by --tiers, or instant in the brief mix]
+    #[arg(long, value_name = "TIER")]
+    pub onward_tier: Option<Tier>,
+    /// In the wallet mix, the share that empty wallets send, to be declined [default: 0.05]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub declines: Option<f64>,
+    /// In the wallet mix, the share that one employer sends as safe salaries [default: 0.1]
+    #[arg(long, value_name = "SHARE", value_parser = share)]
+    pub salaries: Option<f64>,
+    /// In the wallet mix, the balance reads for each transfer [default: 1]
+    #[arg(long, value_name = "N", value_parser = ratio)]
+    pub reads: Option<f64>,
     /// Multiply the rate for this long, in the middle of the run
     #[arg(long, value_name = "TIME", value_parser = duration)]
     pub burst: Option<Duration>,
@@ -152,6 +174,19 @@ pub(super) struct Spread {
     /// Run nothing, and report on the saved results of all of a run's parts
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["Drawn", "replay", "part"])]
     pub merge: Vec<PathBuf>,
+    /// When merging a replay, the most by which the clocks of any two parts can have differed
+    #[arg(long, value_name = "TIME", value_parser = clock_skew, default_value = "20ms")]
+    pub clock_skew: Duration,
+}
+
+impl Args {
+    pub(super) fn is_wallet_mix(&self) -> bool {
+        self.replay.is_none() && self.drawn.mix == MixName::Wallet
+    }
+
+    pub(super) fn is_part_of_replay(&self) -> bool {
+        self.replay.is_some() && self.spread.part.is_some_and(|(_, parts)| parts > 1)
+    }
 }
 
 impl Drawn {
@@ -167,6 +202,14 @@ impl Drawn {
         let burst = self.burst.unwrap_or_default().min(self.duration);
         let burst_at = warmup + (self.duration - burst) / 2;
         let us = |time: Duration| time.as_micros() as u64;
+        let base = match self.mix {
+            MixName::Wallet => Mix::wallet(rate, shards),
+            MixName::Brief => {
+                let is_plain = self.declines.or(self.salaries).or(self.reads).is_none();
+                ensure!(is_plain, "--declines, --salaries and --reads need --mix wallet");
+                Mix::usual(rate, shards)
+            }
+        };
         Ok(Mix {
             end_us: us(warmup + self.duration),
             burst: (us(burst_at)..us(burst_at + burst), self.burst_factor.into()),
@@ -174,11 +217,14 @@ impl Drawn {
             merchant,
             hot_payer,
             tiers: self.tiers,
-            onward: self.onward,
+            onward: self.onward.unwrap_or(base.onward),
             onward_hops: self.onward_hops,
-            onward_tier: self.onward_tier,
-            keys: self.keys,
-            ..Mix::usual(rate, shards)
+            onward_tier: self.onward_tier.or(base.onward_tier),
+            declines: self.declines.unwrap_or(base.declines),
+            salaries: self.salaries.unwrap_or(base.salaries),
+            reads: self.reads.unwrap_or(base.reads),
+            keys: self.keys.unwrap_or(base.keys),
+            ..base
         })
     }
 }
@@ -202,6 +248,18 @@ fn share(text: &str) -> Result<f64> {
     Ok(share)
 }
 
+fn ratio(text: &str) -> Result<f64> {
+    let ratio = text.parse()?;
+    ensure!((0.0..=1_000.0).contains(&ratio), "give a number from 0 to 1000");
+    Ok(ratio)
+}
+
+fn clock_skew(text: &str) -> Result<Duration> {
+    let skew = duration(text)?;
+    ensure!(skew <= CLOCK_SKEW_MAX, "{CLOCK_SKEW_MAX:?} is the most");
+    Ok(skew)
+}
+
 fn weights(text: &str) -> Result<[f64; 3]> {
     let weights: Vec<u32> = text.split(',').map(str::parse).collect::<Result<_, _>>()?;
     let weights: [u32; 3] = weights.try_into().ok().context("give three, as in 80,15,5")?;
@@ -217,6 +275,30 @@ fn part(text: &str) -> Result<(u16, u16)> {
     Ok((part % parts, parts))
 }
 
-fn unix_time(text: &str) -> Result<SystemTime> {
+pub(crate) fn unix_time(text: &str) -> Result<SystemTime> {
     UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(text.parse()?)?).context("that is too late")
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        drawn: Drawn,
+    }
+
+    #[test]
+    fn the_default_is_the_wallet_mix_and_the_flags_change_neither_mix_unasked() {
+        for (line, mix) in
+            [("bench", Mix::wallet(5e3, 4)), ("bench --mix brief", Mix::usual(5e3, 4))]
+        {
+            let given = Line::parse_from(line.split(' ')).drawn.mix(4, Duration::ZERO).unwrap();
+            let wanted = Mix { end_us: 10_000_000, burst: given.burst.clone(), ..mix };
+            assert_eq!(format!("{given:?}"), format!("{wanted:?}"));
+        }
+    }
 }

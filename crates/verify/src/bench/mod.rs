@@ -1,6 +1,7 @@
 //! `tollgate bench`: sets up wallets, offers a load, and checks that the money came out right.
 
 pub(crate) mod args;
+mod histories;
 mod monitor;
 mod plan;
 mod replay;
@@ -17,10 +18,11 @@ use anyhow::{Result, bail, ensure};
 pub use args::Args;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::WalletId;
-use tollgate_wire::{Reply, Request, Settings};
+use tollgate_wire::{Balance, Reply, Request, Settings};
 
 use self::{
     args::Via,
+    histories::{CLOCK_SKEW_MAX, PartHistory},
     monitor::{Progress, Watch},
     plan::Plan,
     report::Report,
@@ -28,7 +30,7 @@ use self::{
 };
 use crate::{
     check::{Rule, Verdict},
-    history::{Header, Record, Recorder, Recording},
+    history::{Header, Read, Record, Recorded, Recorder, Recording},
     load::{Accounts, Load, Rig, Scoring},
     print,
 };
@@ -41,7 +43,11 @@ pub async fn run(args: &Args) -> Result<bool> {
     let result = if args.spread.merge.is_empty() {
         let (rig, recording) = connect(args).await?;
         let plan = Plan::new(args, &rig).await?;
-        let accounts = Accounts::new(plan.population.clone());
+        let population = plan.population.clone();
+        let accounts = match args.is_wallet_mix() && !args.setup_only {
+            true => Accounts::with_bounds(population),
+            false => Accounts::new(population),
+        };
         let setup = set_up(args, &rig, &accounts).await?;
         if args.setup_only {
             print(args.json, &setup)?;
@@ -49,7 +55,7 @@ pub async fn run(args: &Args) -> Result<bool> {
         }
         measure(args, &rig, recording, plan, &accounts, setup).await?
     } else {
-        RunResult::merge(&args.spread.merge)?
+        RunResult::merge(&args.spread.merge, args.spread.clock_skew)?
     };
     print(args.json, &Report::new(&result))?;
     if let Some(path) = &args.spread.out {
@@ -68,7 +74,8 @@ async fn connect(args: &Args) -> Result<(Rig, Recording)> {
     }
     ensure!(args.gateways.is_empty() || args.via == Via::Http, "--gateways needs --via http");
     // A replay is in memory already, so its history can be too.
-    let (recorder, recording) = Recorder::start(args.history.as_deref(), args.replay.is_some())?;
+    let (path, checks) = (args.history.as_deref(), args.replay.is_some());
+    let (recorder, recording) = Recorder::start_keeping(path, checks, args.is_part_of_replay())?;
     let settings = settings_in_force(&client).await;
     recorder.record(|| Record::Header(Header::new(cluster.shard_count(), &settings, false)));
     let gateways = if args.via == Via::Http { plan::gateways(args, &cluster) } else { Vec::new() };
@@ -76,8 +83,8 @@ async fn connect(args: &Args) -> Result<(Rig, Recording)> {
     Ok((Rig { gateways, follows_hints, tick_us, ..Rig::new(client, options, recorder) }, recording))
 }
 
-/// The loosest caps and the longest timeout that any leader goes by, or the cluster file's if none
-/// will say.
+/// Of the settings that the leaders go by, those that excuse the most, or the cluster file's if
+/// none will say.
 async fn settings_in_force(client: &Client) -> Settings {
     let replies = client.ask_all(Request::Status).await.into_iter();
     let all = replies.filter_map(|reply| match reply {
@@ -87,6 +94,7 @@ async fn settings_in_force(client: &Client) -> Settings {
     let loosest = all.reduce(|one, other| Settings {
         caps: one.caps.loosest(other.caps),
         pending_timeout_ms: one.pending_timeout_ms.max(other.pending_timeout_ms),
+        funds_wait_ms: one.funds_wait_ms.min(other.funds_wait_ms),
         ..one
     });
     loosest.unwrap_or_else(|| client.cluster().settings.clone())
@@ -131,18 +139,33 @@ async fn measure(
     let faults = saboteur.strike(rig, start_us..scored_us.end);
     let all = async { tokio::join!(load.finish(), watch, faults) };
     let (tally, watch, faults) = progress.during(all, line).await;
-    let tally = tally?;
+    let mut tally = tally?;
+    if args.is_wallet_mix() && tally.rejected_spends > 0 {
+        tally.check_rejected_spends(settings_in_force(&rig.client).await.funds_wait_ms);
+    }
+    if args.is_part_of_replay() {
+        tokio::time::sleep(2 * CLOCK_SKEW_MAX).await;
+    }
 
     let mut verdict = progress.during(accounts.compare(rig), || "checking balances".into()).await?;
+    verdict.include(std::mem::take(&mut tally.verdict));
     if tally.unresolved > 0 {
         verdict.add(Rule::Told, format!("{} transfers never came to an end", tally.unresolved));
     }
     let shared = read_shared(rig, accounts, openings).await?;
     let audit = if is_first { Some(audit(rig, &mut verdict).await) } else { None };
-    if let Some(checked) = recording.finish().await? {
-        verdict.include(Verdict { reads: 0, ..checked });
+    let Recorded { verdict: checked, mut records } = recording.finish().await?;
+    if let Some(checked) = checked {
+        // The checker has gone through the last reads again, and through a replay's own.
+        verdict.reads = 0;
+        verdict.include(checked);
     }
-    Ok(RunResult { description, setup, tally, watch, faults, shared, audit, verdict })
+    let history = args.is_part_of_replay().then(|| {
+        let opening = |it: &SharedWallet| Record::Opening { wallet: it.wallet, balance: it.before };
+        records.extend(shared.iter().map(opening));
+        PartHistory { start_us, records }
+    });
+    Ok(RunResult { description, setup, tally, watch, faults, shared, audit, verdict, history })
 }
 
 async fn read_shared(
@@ -150,15 +173,18 @@ async fn read_shared(
     accounts: &Accounts,
     openings: Vec<(WalletId, u64)>,
 ) -> Result<Vec<SharedWallet>> {
-    let balances = rig.client.balances(openings.iter().map(|&(wallet, _)| wallet)).await?;
-    let shared =
-        openings.into_iter().zip(balances).map(|((wallet, before), balance)| SharedWallet {
-            wallet,
-            before,
-            after: balance.unwrap_or_default().r#final.0,
-            told: accounts.expected(wallet).wrapping_sub(before).cast_signed(),
-        });
-    Ok(shared.collect())
+    let asked_us = rig.clock.now_us();
+    let client = rig.client.with_deadline(AUDIT_DEADLINE);
+    let balances = client.balances(openings.iter().map(|&(wallet, _)| wallet)).await?;
+    let at_us = rig.clock.now_us();
+    let view = |((wallet, before), balance): (_, Option<Balance>)| {
+        let balance = balance.unwrap_or_default();
+        accounts.touch(wallet, &rig.recorder);
+        rig.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
+        let told = accounts.expected(wallet).wrapping_sub(before).cast_signed();
+        SharedWallet { wallet, before, after: balance.r#final.0, told }
+    };
+    Ok(openings.into_iter().zip(balances).map(view).collect())
 }
 
 async fn audit(rig: &Rig, verdict: &mut Verdict) -> AuditSummary {

@@ -11,11 +11,13 @@ use uuid::Builder;
 
 use super::{
     Args,
-    args::Via,
+    args::{MixName, Via},
     replay::{Replay, Saboteur},
     result::Description,
 };
-use crate::load::{Grid, Listed, Population, Rig, Scoring, Script, Traffic, Workload, cores};
+use crate::load::{
+    Dealer, Grid, Listed, Order, Population, Rig, Scoring, Traffic, Workload, cores,
+};
 
 const WARMUP: Duration = Duration::from_secs(2);
 
@@ -34,6 +36,9 @@ pub struct Plan {
 
 impl Plan {
     pub async fn new(args: &Args, rig: &Rig) -> Result<Self> {
+        let is_alone = args.spread.part.is_none_or(|(_, parts)| parts == 1);
+        let has_start = args.spread.start_at.is_some();
+        ensure!(is_alone || has_start || args.setup_only, "--part needs --start-at");
         match &args.replay {
             Some(dir) => Self::replayed(args, rig, Replay::read(dir, rig.shards())?).await,
             None => Self::drawn(args, rig),
@@ -44,15 +49,15 @@ impl Plan {
         let (drawn, warmup) = (&args.drawn, args.warmup.unwrap_or(WARMUP));
         let (part, parts) = args.spread.part.unwrap_or((0, 1));
         let mut grid = Grid::new(rig.shards(), drawn.first_wallet, drawn.wallets, (part, parts))?;
-        match args.spread.start_at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()) {
-            Some(at) => {
-                let key = Builder::from_unix_timestamp_millis(at.as_millis() as u64, &[0; 10]);
-                grid.shared_key = key.into_uuid().into();
-            }
-            None => ensure!(parts == 1 || args.setup_only, "--part needs --start-at"),
+        if let Some(at) = args.spread.start_at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()) {
+            let key = Builder::from_unix_timestamp_millis(at.as_millis() as u64, &[0; 10]);
+            grid.shared_key = key.into_uuid().into();
         }
         let mix = drawn.mix(rig.shards(), warmup)?;
-        let peak = mix.rate * if mix.burst.0.is_empty() { 1.0 } else { mix.burst.1 };
+        // A part needs two rows of relays that pass money on, and one that stays empty.
+        ensure!(mix.declines == 0.0 || parts <= 85, "with declines there may be 85 parts at most");
+        let factor = if mix.burst.0.is_empty() { 1.0 } else { mix.burst.1 };
+        let peak = mix.peak_requests_per_s() * factor;
         let threads = threads(args, rig, peak / f64::from(parts));
         let seed = drawn.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let share = 1.0 / (f64::from(parts) * threads as f64);
@@ -74,25 +79,33 @@ impl Plan {
         })
     }
 
-    async fn replayed(args: &Args, rig: &Rig, replay: Replay) -> Result<Self> {
-        let ended_before = replay.ended_before(rig).await?;
-        let Replay { funding, funding_key, orders, faults } = replay;
-        let warmup = args.warmup.unwrap_or_default();
-        let end = Duration::from_micros(orders.iter().map(|it| it.due_us + 1).max().unwrap_or(1));
+    async fn replayed(args: &Args, rig: &Rig, mut replay: Replay) -> Result<Self> {
+        let (warmup, end) = (args.warmup.unwrap_or_default(), replay.end());
         ensure!(warmup < end, "the warm-up is longer than the replay");
-        let threads = threads(args, rig, orders.len() as f64 / end.as_secs_f64().max(1.0));
+        let (part, parts) = args.spread.part.unwrap_or((0, 1));
+        let dealer = Dealer::new(&replay.orders);
+        let moved_by_others = replay.keep_part(&dealer, part, parts);
+        let ended_before = replay.ended_before(rig).await?;
+        let Replay { funding, funding_key, hash, orders, reads, mut faults } = replay;
+        let rate = (orders.len() + reads.len()) as f64 / end.as_secs_f64().max(1.0);
+        let threads = threads(args, rig, rate);
         let mut description = describe(args, rig, warmup, end - warmup, threads);
+        description.replay_hash = Some(hash);
         let apart = &mut description.scoring.apart;
         if apart.is_empty() {
             apart.extend(faults.iter().map(|(_, fault)| fault.shard));
             apart.sort_unstable();
             apart.dedup();
         }
+        // Only the first part makes the faults.
+        faults.retain(|_| part == 0);
+        let named = orders.iter().flat_map(Order::wallets).chain(reads.iter().map(|it| it.wallet));
+        let population = Listed::new(funding, funding_key, named).sharing(&moved_by_others);
         Ok(Self {
             description,
             saboteur: Saboteur::new(&gateways(args, &rig.client.cluster())[0], rig, faults)?,
-            population: Arc::new(Listed::new(funding, funding_key, &orders)),
-            traffic: Script::deal(orders, ended_before, threads, rig.shards()),
+            population: Arc::new(population),
+            traffic: dealer.deal((orders, reads), ended_before, (threads, parts), rig.shards()),
         })
     }
 }
@@ -106,12 +119,20 @@ fn describe(
 ) -> Description {
     let (cluster, (part, parts)) = (rig.client.cluster(), args.spread.part.unwrap_or((0, 1)));
     let warmup_us = warmup.as_micros() as u64;
+    let mix = match (&args.replay, args.drawn.mix) {
+        (Some(_), _) => "replay",
+        (None, MixName::Wallet) => "wallet",
+        (None, MixName::Brief) => "brief",
+    };
+    let (apart, dependents_apart) = (args.apart.clone(), mix != "brief");
     Description {
         cluster: cluster.id.clone(),
         shards: cluster.shard_count(),
         replicas: cluster.seat_count(),
         via: if args.via == Via::Http { "http" } else { "native" }.into(),
-        scoring: Scoring { network: args.network, warmup_us, apart: args.apart.clone() },
+        mix: mix.into(),
+        replay_hash: None,
+        scoring: Scoring { network: args.network, warmup_us, apart, dependents_apart },
         duration_us: duration.as_micros() as u64,
         start_at: args.spread.start_at,
         part,

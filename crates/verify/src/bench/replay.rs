@@ -1,4 +1,4 @@
-//! A user's own traffic, from three CSV files, and the faults that go with it.
+//! A user's own traffic, from CSV files, and the faults that go with it.
 //!
 //! Columns are found by their headers, and rows may be in any order. The same folder can be
 //! replayed twice on one cluster: it funds its wallets once, and its transfers are then resends.
@@ -8,9 +8,11 @@ use std::{
     fs,
     ops::Range,
     path::Path,
+    time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tollgate_client::{HttpAnswer, ask_gateway};
@@ -21,7 +23,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     history::Record,
-    load::{Order, Rig},
+    load::{Dealer, Order, ReadOrder, Rig},
 };
 
 const LOOKUPS_AT_ONCE_MAX: usize = 2_048;
@@ -43,6 +45,13 @@ struct TransferRow {
     to: WalletId,
     amount: Amount,
     tier: Option<Tier>,
+    after: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct ReadRow {
+    at_us: u64,
+    wallet: WalletId,
 }
 
 #[derive(Deserialize)]
@@ -56,7 +65,10 @@ pub struct Replay {
     pub funding: BTreeMap<WalletId, Amount>,
     /// Made from the files' contents.
     pub funding_key: Key,
+    /// Of the funding, the transfers and the reads.
+    pub hash: u64,
     pub orders: Vec<Order>,
+    pub reads: Vec<ReadOrder>,
     pub faults: Vec<(u64, FaultRequest)>,
 }
 
@@ -76,9 +88,20 @@ impl Replay {
         hash.update(&rows(&dir.join("transfers.csv"), |row: TransferRow| {
             let id = TransferId { wallet: row.from, key: row.id.parse()? };
             let transfer = Transfer { id, kind: Kind::Payment(row.to), amount: row.amount };
-            orders.push(Order::new(offset(row.at_us)?, transfer, row.tier.unwrap_or(Tier::Safe)));
+            let order = Order::new(offset(row.at_us)?, transfer, row.tier.unwrap_or(Tier::Safe));
+            let after = row.after.map(|id| id.parse().map(Box::new)).transpose()?;
+            orders.push(Order { after, ..order });
             Ok(())
         })?);
+        check_no_circle(&orders)?;
+        let funding_key = format!("funding-{:016x}", hash.digest()).parse()?;
+        let mut reads = Vec::new();
+        if dir.join("reads.csv").exists() {
+            hash.update(&rows(&dir.join("reads.csv"), |ReadRow { at_us, wallet }| {
+                reads.push(ReadOrder { due_us: offset(at_us)?, wallet });
+                Ok(())
+            })?);
+        }
         if dir.join("faults.csv").exists() {
             rows(&dir.join("faults.csv"), |FaultRow { at_us, action, shard }| {
                 ensure!(shard < shards, "the cluster's last shard is {}", shards - 1);
@@ -87,8 +110,28 @@ impl Replay {
             })?;
         }
         faults.sort_by_key(|&(at_us, _)| at_us);
-        let funding_key = format!("funding-{:016x}", hash.digest()).parse()?;
-        Ok(Self { funding, funding_key, orders, faults })
+        Ok(Self { funding, funding_key, hash: hash.digest(), orders, reads, faults })
+    }
+
+    /// Just after the last row's time.
+    pub fn end(&self) -> Duration {
+        let dues_us = self.orders.iter().map(|it| it.due_us);
+        let last_us = dues_us.chain(self.reads.iter().map(|it| it.due_us)).max();
+        Duration::from_micros(last_us.unwrap_or(0) + 1)
+    }
+
+    /// Drops what other parts send, and gives the wallets whose money they move.
+    ///
+    /// A part funds every wallet that it uses, under the key that all parts share. So it need not
+    /// wait for the others to know an opening balance.
+    pub fn keep_part(&mut self, dealer: &Dealer, part: u16, parts: u16) -> HashSet<WalletId> {
+        let is_ours = |wallet| Dealer::part_of_wallet(wallet, parts) == part;
+        let theirs = self.orders.extract_if(.., |order| dealer.part(order, parts) != part);
+        let moved_by_others = theirs.flat_map(|order| order.wallets()).collect();
+        self.reads.retain(|read| is_ours(read.wallet));
+        let used: HashSet<_> = self.orders.iter().flat_map(Order::wallets).collect();
+        self.funding.retain(|&wallet, _| is_ours(wallet) || used.contains(&wallet));
+        moved_by_others
     }
 
     /// What the cluster has already decided under the replay's IDs.
@@ -118,6 +161,26 @@ impl Replay {
             .try_filter_map(|found| std::future::ready(Ok(found)))
             .try_collect()
             .await
+    }
+}
+
+/// Fails if some row would wait for ever, because of rows that name each other in `after`.
+fn check_no_circle(orders: &[Order]) -> Result<()> {
+    let mut waiting = HashMap::<&TransferId, Vec<&TransferId>>::default();
+    let ids: HashSet<_> = orders.iter().map(|order| &order.transfer.id).collect();
+    let mut sent = Vec::new();
+    for order in orders {
+        match order.after.as_deref().filter(|funding| ids.contains(funding)) {
+            Some(funding) => waiting.entry(funding).or_default().push(&order.transfer.id),
+            None => sent.push(&order.transfer.id),
+        }
+    }
+    while let Some(id) = sent.pop() {
+        sent.extend(waiting.remove(id).into_iter().flatten());
+    }
+    match waiting.keys().min() {
+        Some(id) => bail!("{id} would never be sent: rows name each other in `after` in a circle"),
+        None => Ok(()),
     }
 }
 
@@ -222,6 +285,22 @@ mod tests {
         assert_eq!(Vec::from_iter(replay.funding.into_values()), [Amount(11), Amount(0)]);
         let seen = |it: &Order| format!("{} {} {}", it.due_us, it.transfer.id, it.tier);
         assert_eq!(Vec::from_iter(replay.orders.iter().map(seen)), ["9 1:007 fast", "0 2:b safe"]);
+    }
+
+    #[test]
+    fn a_row_goes_to_the_part_that_sends_its_funding_and_circles_are_refused() {
+        let head = "at_us,id,from,to,amount,after\n";
+        let rows =
+            format!("{head}0,c,4,5,1,2:b\n0,a,1,2,1,\n0,b,2,4,1,1:a\n0,d,2,1,1,\n0,e,6,1,1,9:x");
+        let keys = [0, 1].map(|part| {
+            let mut replay = read(&rows).unwrap();
+            replay.keep_part(&Dealer::new(&replay.orders), part, 2);
+            String::from_iter(replay.orders.iter().map(|it| it.transfer.id.key.to_string()))
+        });
+        assert_eq!(keys, ["de", "cab"]);
+        for circle in ["0,a,1,2,1,1:a", "0,a,1,2,1,2:b\n0,b,2,1,1,1:a"] {
+            assert!(read(&format!("{head}{circle}")).err().unwrap().to_string().contains("circle"));
+        }
     }
 
     #[test]

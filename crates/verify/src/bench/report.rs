@@ -1,7 +1,7 @@
 //! A run's figures. The fields here are those of `bench --json`, so they may only be added to.
 
 use serde::Serialize;
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{ShardId, Tier};
 
 use super::{
     replay::Struck,
@@ -24,10 +24,13 @@ pub struct Report<'a> {
     pub goodput: f64,
     /// Whether each tier was 99% on time, with escrow not growing and no violation.
     pub held: bool,
+    /// The same, with reads, declines and dependent spends each 99% on time too.
+    pub held_in_full: bool,
     pub on_time: f64,
     pub violations: u64,
     pub network: Network,
     pub via: &'a str,
+    pub mix: &'a str,
     pub seeds: &'a [u64],
     pub duration_s: f64,
     pub warmup_s: f64,
@@ -37,9 +40,13 @@ pub struct Report<'a> {
     /// The transfers that touched none of the shards in `apart`.
     pub unaffected: Option<Tiers>,
     pub apart: &'a [ShardId],
+    pub reads: Figures,
+    pub declines: Figures,
+    pub dependent: Dependent,
     pub onward: Onward,
     pub downgrades: &'a Counts,
     pub refusals: &'a Counts,
+    pub failed_reads: &'a Counts,
     pub rejections: &'a Counts,
     pub refunds: &'a Counts,
     pub reverts: Reverts<'a>,
@@ -108,11 +115,20 @@ impl From<&[Score; 3]> for Tiers {
     }
 }
 
+/// The spends of money that was not final yet, at the tiers that must wait until it is.
+#[derive(Serialize)]
+pub struct Dependent {
+    pub fast: Figures,
+    pub safe: Figures,
+}
+
 #[derive(Serialize)]
 pub struct Onward {
     #[serde(flatten)]
     pub figures: Figures,
     pub on_pending: u64,
+    /// Those that were declined though their funding had been acknowledged.
+    pub rejected: u64,
     /// From the first transfer of a chain being due to the last being acknowledged.
     pub chain: Spread,
 }
@@ -174,17 +190,23 @@ impl<'a> Report<'a> {
         let busy_s = tally.last_acknowledgment_us.saturating_sub(scoring.warmup_us) as f64 / 1e6;
         let crossing_per_s = Score::sum(&tally.cross_shard).count as f64 / duration_s;
         let escrow = Escrow::new(&watch.escrow, crossing_per_s);
+        let is_held = |score: &Score| score.share() >= HELD_SHARE;
+        let held = tally.tiers.iter().all(is_held)
+            && !escrow.is_some_and(|escrow| escrow.growing)
+            && verdict.count == 0;
+        let mut apart = tally.dependents.iter().chain([&tally.reads, &tally.declines]);
+        let dependent = |tier: Tier| Figures::from(&tally.dependents[tier as usize]);
         Self {
             offered: all.count,
             rate: all.count as f64 / duration_s,
             goodput: tally.completed as f64 / busy_s.max(duration_s),
-            held: tally.tiers.iter().all(|tier| tier.share() >= HELD_SHARE)
-                && !escrow.is_some_and(|escrow| escrow.growing)
-                && verdict.count == 0,
+            held,
+            held_in_full: held && apart.all(is_held),
             on_time: all.share(),
             violations: verdict.count,
             network: scoring.network,
             via: &description.via,
+            mix: &description.mix,
             seeds: &description.seeds,
             duration_s,
             warmup_s: scoring.warmup_us as f64 / 1e6,
@@ -193,13 +215,18 @@ impl<'a> Report<'a> {
             cross_shard: (&tally.cross_shard).into(),
             unaffected: (!scoring.apart.is_empty()).then(|| (&tally.unaffected).into()),
             apart: &scoring.apart,
+            reads: (&tally.reads).into(),
+            declines: (&tally.declines).into(),
+            dependent: Dependent { fast: dependent(Tier::Fast), safe: dependent(Tier::Safe) },
             onward: Onward {
                 figures: (&tally.onward).into(),
                 on_pending: tally.on_pending,
+                rejected: tally.rejected_spends,
                 chain: (&tally.chains).into(),
             },
             downgrades: &tally.downgrades,
             refusals: &tally.refusals,
+            failed_reads: &tally.failed_reads,
             rejections: &tally.rejections,
             refunds: &tally.refunds,
             reverts: Reverts {

@@ -1,11 +1,12 @@
 //! What one part of a run found, as a small file, and how the parts add up.
 //!
-//! No wallet is in it but the two that all parts use. Each part has checked its own.
+//! No wallet is in it but the two that all parts use. Each part has checked its own. A part of a
+//! replay is the exception: its file holds its whole history.
 
 use std::{
     fmt, fs,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -13,9 +14,13 @@ use serde::{Deserialize, Serialize};
 use tollgate_client::Audit;
 use tollgate_ledger::WalletId;
 
-use super::{monitor::Watch, replay::Struck};
+use super::{
+    histories::{self, PartHistory},
+    monitor::Watch,
+    replay::Struck,
+};
 use crate::{
-    check::{Rule, Verdict},
+    check::{self, Rule, Verdict},
     load::{Scoring, Tally},
 };
 
@@ -26,6 +31,10 @@ pub struct Description {
     pub shards: u16,
     pub replicas: u8,
     pub via: String,
+    /// `wallet`, `brief` or `replay`.
+    pub mix: String,
+    /// A hash of a replay's files, so that parts of different replays are not merged.
+    pub replay_hash: Option<u64>,
     pub scoring: Scoring,
     pub duration_us: u64,
     pub start_at: Option<SystemTime>,
@@ -38,8 +47,11 @@ pub struct Description {
 
 impl fmt::Display for Description {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { shards, replicas, via, parts, threads, .. } = self;
-        write!(f, "{shards} shards of {replicas}, via {via}, from {threads} thread(s)")?;
+        let Self { shards, replicas, via, mix, parts, threads, .. } = self;
+        write!(
+            f,
+            "{shards} shards of {replicas}, {mix} traffic via {via}, from {threads} thread(s)"
+        )?;
         if *parts > 1 {
             write!(f, " in a run of {parts} parts")?;
         }
@@ -103,6 +115,8 @@ pub struct RunResult {
     /// Only the first part audits.
     pub audit: Option<AuditSummary>,
     pub verdict: Verdict,
+    /// Only a part of a replay has one.
+    pub history: Option<PartHistory>,
 }
 
 impl RunResult {
@@ -118,7 +132,7 @@ impl RunResult {
     }
 
     /// The result of a whole run, from a file for each of its parts.
-    pub fn merge(paths: &[PathBuf]) -> Result<Self> {
+    pub fn merge(paths: &[PathBuf], clock_skew: Duration) -> Result<Self> {
         let mut parts = paths.iter().map(|path| Self::load(path)).collect::<Result<Vec<_>>>()?;
         parts.sort_by_key(|part| part.description.part);
         let run = |part: &Self| Description {
@@ -134,9 +148,17 @@ impl RunResult {
         let (numbers, count) = (parts.iter().map(|it| it.description.part), run(&parts[0]).parts);
         ensure!(numbers.eq(0..count), "the run had {count} parts; give each one's file once");
 
+        let histories: Vec<_> = parts.iter_mut().filter_map(|part| part.history.take()).collect();
         let mut whole = parts.into_iter().reduce(Self::merged).expect("there is a first part");
         whole.description.seeds.dedup();
-        whole.check_shared();
+        if histories.is_empty() {
+            whole.check_shared();
+        } else {
+            let checked = check::check(histories::join(histories, clock_skew));
+            // It has gone through the parts' own reads again.
+            whole.verdict.reads = 0;
+            whole.verdict.include(checked);
+        }
         Ok(whole)
     }
 

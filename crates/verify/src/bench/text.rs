@@ -33,6 +33,14 @@ impl Report<'_> {
         let heads = ["p50", "p99", "p99.9", "max ms"].map(|head| format!("{head:>9}")).concat();
         writeln!(f, "{:24}{:>10}{:>10}{heads}", "", "count", "on time")?;
         tiers(f, "", &self.tiers)?;
+        let apart = [
+            ("reads", &self.reads),
+            ("declines", &self.declines),
+            ("dependent fast", &self.dependent.fast),
+            ("dependent safe", &self.dependent.safe),
+        ];
+        let mut apart = apart.into_iter().filter(|(_, row)| row.count > 0);
+        apart.try_for_each(|(name, row)| figures(f, name, row))?;
         tiers(f, "cross-shard ", &self.cross_shard)?;
         self.unaffected.iter().try_for_each(|unaffected| tiers(f, "unaffected ", unaffected))?;
         if self.onward.figures.count > 0 {
@@ -51,6 +59,9 @@ impl Report<'_> {
             ("refunded", self.refunds),
         ];
         counts.into_iter().try_for_each(|(name, counts)| line(f, name, named_counts(counts)))?;
+        if self.reads.count > 0 {
+            line(f, "failed reads", named_counts(self.failed_reads))?;
+        }
         match &self.reverts {
             Reverts { count: 0, .. } => line(f, "reverted", "none")?,
             Reverts { value, reasons, known_after: Spread { p50_ms, max_ms, .. }, .. } => {
@@ -61,6 +72,10 @@ impl Report<'_> {
         if self.onward.figures.count > 0 {
             let (on_pending, count) = (self.onward.on_pending, self.onward.figures.count);
             line(f, "onward", format!("{on_pending} of {count} spent pending value"))?;
+        }
+        if self.onward.rejected > 0 {
+            let count = self.onward.rejected;
+            line(f, "onward", format!("{count} DECLINED after their funding was acknowledged"))?;
         }
         if let Some(Escrow { start, end, peak, growing }) = self.escrow {
             let trend = if growing { "GROWING" } else { "not growing" };
@@ -116,6 +131,9 @@ impl Report<'_> {
         let held = if self.held { "held" } else { "NOT held" };
         let network = format!("{:?}", self.network).to_lowercase();
         writeln!(f, "\nThe rate was {held}, by the {network} network's budgets.")?;
+        if self.held && !self.held_in_full {
+            writeln!(f, "But reads, declines or dependent spends were NOT 99% on time.")?;
+        }
         f.write_str(&self.verdict.findings())
     }
 }

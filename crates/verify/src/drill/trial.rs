@@ -85,7 +85,8 @@ impl<'a> Trial<'a> {
         funding: Vec<(WalletId, Amount)>,
         acts: Vec<Vec<Order>>,
     ) -> Result<Vec<Act>> {
-        let wallets = Listed::new(funding, new_key(), &acts.concat());
+        let wallets =
+            Listed::new(funding, new_key(), acts.iter().flatten().flat_map(Order::wallets));
         let accounts = self.admit(Accounts::new(Arc::new(wallets))).await?;
         Ok(acts.into_iter().map(|orders| Act { orders, accounts: accounts.clone() }).collect())
     }
@@ -112,7 +113,8 @@ impl<'a> Trial<'a> {
     }
 
     pub async fn play(&self, Act { orders, accounts }: Act) -> Result<Load> {
-        self.start(&accounts, Script::deal(orders, Vec::new(), 1, self.arena.shards())).await
+        let script = Script::new(orders, Vec::new(), Default::default());
+        self.start(&accounts, vec![Box::new(script)]).await
     }
 
     async fn start(&self, accounts: &Arc<Accounts>, lanes: Vec<Box<dyn Traffic>>) -> Result<Load> {
@@ -162,7 +164,7 @@ impl<'a> Trial<'a> {
         if let Some((shard, error)) = rig.audit().await.unreachable.first() {
             verdict.add(Rule::Conservation, format!("shard {shard} could not be audited: {error}"));
         }
-        verdict.include(recording.finish().await?.expect("a trial is checked"));
+        verdict.include(recording.finish().await?.verdict.expect("a trial is checked"));
         Ok(())
     }
 }

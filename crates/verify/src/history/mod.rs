@@ -8,7 +8,7 @@
 mod recorder;
 pub(crate) mod spelling;
 
-pub(crate) use recorder::{Recorder, Recording};
+pub(crate) use recorder::{Recorded, Recorder, Recording};
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -319,6 +319,11 @@ impl Outcome {
         reason: Some(SmolStr::new_static("superseded")),
         cause: None,
     };
+
+    /// Whether it is a rejection for lack of funds.
+    pub fn is_decline(&self) -> bool {
+        self.reason.as_deref() == Some("insufficient_funds")
+    }
 }
 
 impl From<Stage> for Outcome {

@@ -33,12 +33,30 @@ struct Queue {
 /// The other end of a [`Recorder`].
 pub(crate) struct Recording(Option<(Arc<Queue>, Keeper)>);
 
-type Keeper = JoinHandle<io::Result<Option<Verdict>>>;
+type Keeper = JoinHandle<io::Result<Recorded>>;
+
+/// What is left of a history once it has ended.
+#[derive(Default)]
+pub(crate) struct Recorded {
+    /// Present if it was to be checked.
+    pub verdict: Option<Verdict>,
+    /// Empty unless they were to be kept.
+    pub records: Vec<Record>,
+}
 
 impl Recorder {
     /// Starts a history that is written to a file, or checked, or both, or neither.
     pub fn start(path: Option<&Path>, check: bool) -> Result<(Self, Recording)> {
-        if path.is_none() && !check {
+        Self::start_keeping(path, check, false)
+    }
+
+    /// The same, and with `keeps` its records also stay in memory.
+    pub fn start_keeping(
+        path: Option<&Path>,
+        check: bool,
+        keeps: bool,
+    ) -> Result<(Self, Recording)> {
+        if path.is_none() && !check && !keeps {
             return Ok((Self(None), Recording(None)));
         }
         let create = |path: &Path| {
@@ -47,7 +65,8 @@ impl Recorder {
         let file = path.map(create).transpose()?;
         let (records, arrivals) = mpsc::sync_channel(QUEUE_MAX);
         let thread = thread::Builder::new().name("history".into());
-        let thread = thread.spawn(move || keep(&arrivals, file, check.then(Checker::default)))?;
+        let thread =
+            thread.spawn(move || keep(&arrivals, file, check.then(Checker::default), keeps))?;
         let queue = Arc::new(Queue { records, calls: AtomicU64::new(1) });
         Ok((Self(Some(queue.clone())), Recording(Some((queue, thread)))))
     }
@@ -67,9 +86,9 @@ impl Recorder {
 }
 
 impl Recording {
-    /// Ends the history, and gives the verdict if it was to be checked.
-    pub async fn finish(self) -> Result<Option<Verdict>> {
-        let Some((queue, thread)) = self.0 else { return Ok(None) };
+    /// Ends the history.
+    pub async fn finish(self) -> Result<Recorded> {
+        let Some((queue, thread)) = self.0 else { return Ok(Recorded::default()) };
         let ended = tokio::task::spawn_blocking(move || {
             let _ = queue.records.send(None);
             thread.join().map_err(|_| anyhow!("the checker panicked"))
@@ -82,17 +101,22 @@ fn keep(
     arrivals: &Receiver<Option<Record>>,
     file: Option<File>,
     mut checker: Option<Checker>,
-) -> io::Result<Option<Verdict>> {
+    keeps: bool,
+) -> io::Result<Recorded> {
+    let mut records = Vec::new();
     let mut file = file.map(|file| BufWriter::with_capacity(1 << 20, file));
     while let Ok(Some(record)) = arrivals.recv() {
         if let Some(file) = &mut file {
             serde_json::to_writer(&mut *file, &record)?;
             file.write_all(b"\n")?;
         }
+        if keeps {
+            records.push(record.clone());
+        }
         if let Some(checker) = &mut checker {
             checker.add(record);
         }
     }
     file.iter_mut().try_for_each(Write::flush)?;
-    Ok(checker.map(Checker::finish))
+    Ok(Recorded { verdict: checker.map(Checker::finish), records })
 }

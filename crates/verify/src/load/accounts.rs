@@ -16,13 +16,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use foldhash::HashSet;
 use futures::future::try_join_all;
 use tokio::{sync::mpsc, time::sleep};
 use tollgate_client::{Client, Progress};
 use tollgate_ledger::{Amount, Status, Tier, Transfer, WalletId};
 use tollgate_wire::Balance;
 
-use super::{Rig, cores};
+use super::{Rig, bounds::Bounds, cores};
 use crate::{
     check::{Rule, Verdict},
     history::{Read, Record, Recorder},
@@ -69,9 +70,11 @@ pub enum Provision {
 
 pub struct Accounts {
     population: Arc<dyn Population>,
-    shared: Vec<WalletId>,
+    shared: HashSet<WalletId>,
     /// By place.
     sums: Vec<Sums>,
+    /// By place, or empty if answers are not checked as they come.
+    bounds: Vec<Bounds>,
     /// A bit for each place.
     touched: Vec<AtomicU64>,
     /// How many wallets set-up has been through, and how many of them it opened and funded.
@@ -92,8 +95,19 @@ struct Sums {
 
 impl Accounts {
     pub fn new(population: Arc<dyn Population>) -> Arc<Self> {
+        Self::keeping(population, Vec::new())
+    }
+
+    /// Accounts that also keep each wallet's [`Bounds`], for 40 bytes a wallet.
+    pub fn with_bounds(population: Arc<dyn Population>) -> Arc<Self> {
+        let bounds = (0..population.len()).map(|_| Bounds::default()).collect();
+        Self::keeping(population, bounds)
+    }
+
+    fn keeping(population: Arc<dyn Population>, bounds: Vec<Bounds>) -> Arc<Self> {
         Arc::new(Self {
-            shared: population.shared(),
+            bounds,
+            shared: population.shared().into_iter().collect(),
             sums: (0..population.len()).map(|_| Sums::default()).collect(),
             touched: (0..population.len().div_ceil(64)).map(|_| 0.into()).collect(),
             population,
@@ -116,6 +130,12 @@ impl Accounts {
         &self.sums[self.population.place(wallet)]
     }
 
+    /// A wallet's bounds, if those are kept and no other machine moves its money.
+    pub fn bounds(&self, wallet: Option<WalletId>) -> Option<&Bounds> {
+        let wallet = wallet.filter(|it| !self.bounds.is_empty() && !self.shared.contains(it))?;
+        Some(&self.bounds[self.population.place(wallet)])
+    }
+
     /// Adds to what a wallet has been assured of: a credit acknowledged, or a debit that failed.
     pub fn assure(&self, wallet: Option<WalletId>, amount: Amount) {
         wallet.inspect(|&wallet| _ = self.sums(wallet).assured.fetch_add(amount.0, Relaxed));
@@ -131,11 +151,9 @@ impl Accounts {
         self.sums(wallet).assured.load(Relaxed).cast_signed() >= 0
     }
 
-    /// Notes that a transfer is about to be sent.
-    pub fn touch(&self, transfer: &Transfer, recorder: &Recorder) {
-        for wallet in transfer.payer().into_iter().chain(transfer.payee()) {
-            self.touch_place(self.population.place(wallet), recorder);
-        }
+    /// Notes that a wallet is about to pay, be paid or be read.
+    pub fn touch(&self, wallet: WalletId, recorder: &Recorder) {
+        self.touch_place(self.population.place(wallet), recorder);
     }
 
     /// Has every wallet checked at the end, whether or not a transfer names it.
@@ -185,6 +203,7 @@ impl Accounts {
                 let (sums, balance) = (&this.sums[place], balance.unwrap_or_default().r#final.0);
                 sums.expected.store(balance, Relaxed);
                 sums.assured.store(balance, Relaxed);
+                this.bounds.get(place).inspect(|bounds| bounds.open(Amount(balance)));
             }
             Ok(())
         });

@@ -56,10 +56,15 @@ impl Gateways {
         join_all(self.pools.iter().map(Pool::fill)).await;
     }
 
-    /// Posts a transfer whose payer is on `shard`.
-    pub async fn post(&self, shard: ShardId, json: &str) -> Result<Answered, Unanswered> {
+    /// Sends a request about a wallet on `shard`: a POST of `json`, or else a GET.
+    pub async fn request(
+        &self,
+        shard: ShardId,
+        path: &str,
+        json: Option<&str>,
+    ) -> Result<Answered, Unanswered> {
         let first = self.choice().pick(shard, Instant::now());
-        let mut first_answer = pin!(self.ask(first, json).fuse());
+        let mut first_answer = pin!(self.ask(first, path, json).fuse());
         let was_sent = tokio::select! {
             biased;
             answer = &mut first_answer => match answer {
@@ -73,7 +78,7 @@ impl Gateways {
         // The first may only have been slow, and the second be the one that hangs.
         let answer = tokio::select! {
             biased;
-            answer = self.ask(second, json) => answer,
+            answer = self.ask(second, path, json) => answer,
             Ok(answer) = first_answer => Ok(answer),
         };
         match answer {
@@ -82,8 +87,13 @@ impl Gateways {
         }
     }
 
-    async fn ask(&self, gateway: usize, json: &str) -> Result<HttpAnswer, Unanswered> {
-        let answer = self.pools[gateway].post("/v1/transfers", json.into()).await?;
+    async fn ask(
+        &self,
+        gateway: usize,
+        path: &str,
+        json: Option<&str>,
+    ) -> Result<HttpAnswer, Unanswered> {
+        let answer = self.pools[gateway].ask(path, json.map(String::from)).await?;
         let mut choice = self.choice();
         choice.answers[gateway] += 1;
         if self.follows_hints

@@ -1,6 +1,6 @@
 //! One thread's share of a load: a single loop that sends what is due and takes in what came back.
 //!
-//! A transfer costs it a slot and a callback, never a task or a timer. It ends by finding out what
+//! A transfer costs it a slot and a callback, never a timer, and a read costs a task. It ends by finding out what
 //! became of each transfer that timed out. It does so by sending it again, because a lookup that
 //! finds nothing proves nothing while the first sending may still be on its way.
 
@@ -13,17 +13,22 @@ use std::{
 use anyhow::Result;
 use slab::Slab;
 use tokio::{sync::mpsc, task::yield_now, time::timeout};
-use tollgate_ledger::Tier;
+use tollgate_ledger::{Tier, TransferId};
+use tollgate_wire::Balance;
 
 use super::{
-    Accounts, Meter, Order, Rig, Scoring, Tally, Traffic,
+    Accounts, Meter, Order, ReadOrder, Rig, Scoring, Tally, Traffic,
+    bounds::{Bounds, Known},
     pacer::Pacer,
     tally::{Acknowledgment, Ending},
     via::{News, Via},
 };
-use crate::history::{Failed, Record, Sent, Stage, Told};
+use crate::{
+    check::Rule,
+    history::{Failed, Read, Record, Sent, Stage, Told},
+};
 
-/// The most transfers whose end is not known. The generator itself refuses any more.
+/// The most transfers whose end is not known, and the most reads. The generator refuses any more.
 const FLIGHTS_MAX: usize = 1 << 20;
 
 /// The most that are sent before the sockets get a turn.
@@ -50,6 +55,17 @@ struct Flight {
     funded: bool,
     /// Whether its payee has been assured of it.
     assured: bool,
+    /// Whether its debit is known to be committed.
+    committed: bool,
+    /// What was known of its payer when it was sent.
+    known: Known,
+}
+
+/// A read that has not been answered.
+struct Reading {
+    order: ReadOrder,
+    asked_us: u64,
+    known: Known,
 }
 
 pub struct Lane {
@@ -60,9 +76,12 @@ pub struct Lane {
     traffic: Box<dyn Traffic>,
     start_us: u64,
     via: Via,
-    /// Holds at most three items for each flight.
+    /// Holds at most three items for each flight, and one for each read.
     news: mpsc::UnboundedReceiver<News>,
     flights: Slab<Flight>,
+    readings: Slab<Reading>,
+    /// The orders that were kept for a funding which has just been answered.
+    released: VecDeque<Order>,
     /// The flights that timed out and wait to be sent again, and how many have been.
     in_doubt: VecDeque<usize>,
     resending: usize,
@@ -87,6 +106,8 @@ impl Lane {
             waiting_since_us: vec![None; rig.shards().into()],
             tally: Tally::new(rig.shards()),
             flights: Slab::new(),
+            readings: Slab::new(),
+            released: VecDeque::new(),
             in_doubt: VecDeque::new(),
             resending: 0,
             unmetered: [0; 3],
@@ -109,7 +130,7 @@ impl Lane {
 
     async fn offer(&mut self) -> Result<()> {
         let (mut pacer, mut is_set) = (Pacer::new()?, false);
-        let mut next = self.traffic.next();
+        let (mut next, mut next_read) = (self.traffic.next(), self.traffic.next_read());
         while !self.meter.stop.load(Relaxed) {
             let now_us = self.rig.clock.now_us();
             let start_us = self.start_us;
@@ -118,8 +139,17 @@ impl Lane {
                 self.send(order, now_us);
                 next = self.traffic.next();
             }
+            for _ in 0..SENDS_PER_TURN_MAX {
+                let Some(read) = next_read.take_if(|it| start_us + it.due_us <= now_us) else {
+                    break;
+                };
+                self.read(read, now_us);
+                next_read = self.traffic.next_read();
+            }
             self.take_news();
-            let Some(due_us) = next.as_ref().map(|order| start_us + order.due_us) else { break };
+            let dues_us = [next.as_ref().map(|it| it.due_us), next_read.map(|it| it.due_us)];
+            let Some(due_us) = dues_us.into_iter().flatten().min() else { break };
+            let due_us = start_us + due_us;
             if due_us <= now_us {
                 yield_now().await;
                 continue;
@@ -140,7 +170,7 @@ impl Lane {
 
     async fn settle(&mut self) {
         let mut progress = (self.flights.len(), self.rig.clock.now_us());
-        while !self.flights.is_empty() && self.rig.clock.now_us() < progress.1 + PATIENCE_US {
+        while self.is_waiting() && self.rig.clock.now_us() < progress.1 + PATIENCE_US {
             while self.resending < RESENDS_MAX
                 && let Some(slot) = self.in_doubt.pop_front()
             {
@@ -148,7 +178,7 @@ impl Lane {
                 self.call(slot, self.rig.clock.now_us());
             }
             let listen = async {
-                while !self.flights.is_empty()
+                while self.is_waiting()
                     && let Some(news) = self.news.recv().await
                 {
                     self.hear(news);
@@ -168,9 +198,45 @@ impl Lane {
                 self.score(&flight.order, at_us, &Ending::Failed(&abandoned));
             }
         }
+        for Reading { order, .. } in std::mem::take(&mut self.readings).drain() {
+            let at_us = at_us.saturating_sub(self.start_us);
+            self.tally.score_read(&self.scoring, order, at_us, Some(&abandoned.code));
+        }
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.flights.is_empty() || !self.readings.is_empty()
+    }
+
+    fn read(&mut self, order: ReadOrder, asked_us: u64) {
+        if self.readings.len() >= FLIGHTS_MAX {
+            return self.tally.score_read(&self.scoring, order, 0, Some("backlog"));
+        }
+        self.accounts.touch(order.wallet, &self.rig.recorder);
+        let known = self.accounts.bounds(Some(order.wallet)).map(Bounds::known).unwrap_or_default();
+        self.via.read(self.readings.insert(Reading { order, asked_us, known }), order.wallet);
+    }
+
+    fn hear_read(&mut self, slot: usize, answer: Result<(u64, Balance), Failed>) {
+        let Reading { order, asked_us, known } = self.readings.remove(slot);
+        let (at_us, failure) = match &answer {
+            Ok((at_us, _)) => (*at_us, None),
+            Err(failed) => (failed.at_us, Some(failed.code.as_str())),
+        };
+        self.tally.score_read(&self.scoring, order, at_us.saturating_sub(self.start_us), failure);
+        let (Ok((_, balance)), wallet) = (answer, order.wallet) else { return };
+        self.rig.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
+        let Some(bounds) = self.accounts.bounds(Some(wallet)) else { return };
+        let verdict = &mut self.tally.verdict;
+        verdict.reads += 1;
+        verdict.exact_reads += u64::from(bounds.least(known) == bounds.most(known));
+        if let Some((rule, flaw)) = bounds.check_read(known, &balance) {
+            verdict.add(rule, format!("at {at_us} µs wallet {wallet} {flaw}"));
+        }
     }
 
     fn send(&mut self, order: Order, now_us: u64) {
+        let Some(order) = self.traffic.admit(order) else { return };
         self.unmetered[0] += 1;
         if order.due_us >= self.scoring.warmup_us {
             self.tally.lateness.record(now_us.saturating_sub(self.start_us + order.due_us));
@@ -178,6 +244,7 @@ impl Lane {
         if self.flights.len() >= FLIGHTS_MAX {
             let full = Failed { at_us: now_us, call: 0, code: "backlog".into(), no_effect: true };
             self.unmetered[1] += 1;
+            self.release(&order.transfer.id, now_us);
             return self.score(&order, now_us, &Ending::Failed(&full));
         }
         let shards = self.rig.shards();
@@ -186,18 +253,31 @@ impl Lane {
         if is_local || order.tier == Tier::Fast {
             self.waiting_since_us[usize::from(shard)].get_or_insert(now_us);
         }
-        self.accounts.touch(&order.transfer, &self.rig.recorder);
+        order.wallets().for_each(|wallet| self.accounts.touch(wallet, &self.rig.recorder));
         self.accounts.claim(order.transfer.payer(), order.transfer.amount);
         let funded = self.accounts.is_solvent(order.transfer.id.wallet);
-        let flight =
-            Flight { order, call: 0, first: None, written_off: false, funded, assured: false };
+        let payer = self.accounts.bounds(order.transfer.payer());
+        payer.inspect(|payer| payer.debit_sent(order.transfer.amount));
+        let payee = self.accounts.bounds(order.transfer.payee());
+        payee.inspect(|payee| payee.credit_sent(order.transfer.amount));
+        let flight = Flight {
+            order,
+            call: 0,
+            first: None,
+            written_off: false,
+            funded,
+            assured: false,
+            committed: false,
+            known: payer.map(Bounds::known).unwrap_or_default(),
+        };
         let slot = self.flights.insert(flight);
         self.call(slot, now_us);
     }
 
     fn call(&mut self, slot: usize, at_us: u64) {
         let flight = &mut self.flights[slot];
-        let Order { ref transfer, tier, downgrade, .. } = flight.order;
+        let Order { ref transfer, tier, downgrade, ref after, from_other_client, .. } =
+            flight.order;
         let tier = if flight.written_off { Tier::Safe } else { tier };
         flight.call = self.rig.recorder.next_call();
         let sent = Sent {
@@ -206,15 +286,18 @@ impl Lane {
             transfer: transfer.clone(),
             tier,
             downgrade,
-            after: Vec::new(),
+            after: after.as_deref().into_iter().cloned().collect(),
         };
         self.rig.recorder.record(|| Record::Sent(sent.clone()));
-        self.via.send(slot, sent);
+        self.via.send(slot, sent, from_other_client);
     }
 
     fn take_news(&mut self) {
         while let Ok(news) = self.news.try_recv() {
             self.hear(news);
+        }
+        while let Some(order) = self.released.pop_front() {
+            self.send(order, self.rig.clock.now_us());
         }
         let Meter { sent, answered, prompt, .. } = &*self.meter;
         for (meter, count) in [sent, answered, prompt].into_iter().zip(&mut self.unmetered) {
@@ -222,7 +305,19 @@ impl Lane {
         }
     }
 
-    fn hear(&mut self, (slot, news): News) {
+    /// A transfer has failed, so the orders that name it need wait no longer.
+    fn release(&mut self, id: &TransferId, at_us: u64) {
+        self.released.extend(self.traffic.answered(id, at_us.saturating_sub(self.start_us), false));
+    }
+
+    fn hear(&mut self, news: News) {
+        match news {
+            News::Transfer(slot, answer) => self.hear_transfer(slot, answer),
+            News::Read(slot, answer) => self.hear_read(slot, answer),
+        }
+    }
+
+    fn hear_transfer(&mut self, slot: usize, news: Result<Told, Failed>) {
         let call = self.flights[slot].call;
         match news {
             Ok(told) => {
@@ -246,11 +341,44 @@ impl Lane {
             let stall_us = &mut self.tally.stalls_us[shard];
             *stall_us = told.at_us.saturating_sub(since_us).max(*stall_us);
         }
-        if flight.first.is_none() {
+        let (id, at_us) = (&flight.order.transfer.id, told.at_us.saturating_sub(self.start_us));
+        self.released.extend(self.traffic.answered(id, at_us, !stage.is_terminal()));
+        let is_first = flight.first.is_none();
+        self.check_decision(slot, told);
+        if is_first {
             self.acknowledged(slot, told);
         }
         if stage.is_terminal() {
             self.ended(slot, told);
+        }
+    }
+
+    /// Holds an answer against the bounds of its payer and payee, and moves them.
+    fn check_decision(&mut self, slot: usize, Told { outcome, .. }: &Told) {
+        let Flight { order, first, committed, known, .. } = &mut self.flights[slot];
+        let (id, amount) = (&order.transfer.id, order.transfer.amount);
+        if outcome.status == Stage::Completed {
+            let payee = self.accounts.bounds(order.transfer.payee());
+            payee.inspect(|payee| payee.credit_completed(amount));
+        }
+        let Some(payer) = self.accounts.bounds(order.transfer.payer()) else { return };
+        if outcome.is_decline() {
+            // The least balance counts this very debit.
+            let least = payer.least(*known) + i128::from(amount.0);
+            if least >= amount.0.into() {
+                let detail = format!("{id}, of {amount}, was declined with at least {least} there");
+                self.tally.verdict.add(Rule::FalseRejection, detail);
+            }
+        } else if order.is_overdraft && first.is_none() && outcome.status != Stage::Rejected {
+            let most = payer.most_with_pending(*known);
+            if most < amount.0.into() {
+                let detail = format!("{id}, of {amount}, was accepted with at most {most} there");
+                self.tally.verdict.add(Rule::FinalFunds, detail);
+            }
+        }
+        if matches!(outcome.status, Stage::Debited | Stage::Completed) && !*committed {
+            *committed = true;
+            payer.debit_committed(amount);
         }
     }
 
@@ -268,12 +396,15 @@ impl Lane {
             return;
         }
         let order = &flight.order;
-        let in_time = at_us <= order.due_us + self.scoring.network.budget_us(order.tier);
+        let in_time = at_us <= order.due_us + self.scoring.budget_us(order);
         self.unmetered[1] += 1;
         self.unmetered[2] += u64::from(in_time && told.downgraded.is_none());
         let Some(chain) = order.chain.filter(|_| pays) else { return };
         match self.traffic.onward(order, at_us) {
-            Some(onward) => self.send(onward, self.rig.clock.now_us()),
+            Some(onward) => {
+                let is_dependent = told.outcome.status != Stage::Completed;
+                self.send(Order { is_dependent, ..onward }, self.rig.clock.now_us());
+            }
             None if chain.begun_us < self.scoring.warmup_us => {}
             None => self.tally.chains.record(at_us.saturating_sub(chain.begun_us)),
         }
@@ -316,6 +447,7 @@ impl Lane {
             self.resending -= 1;
         } else {
             self.unmetered[1] += u64::from(flight.first.is_none());
+            self.release(&order.transfer.id, failed.at_us);
             self.score(&order, failed.at_us, &Ending::Failed(failed));
         }
         // That a resend had no effect says nothing of the sending before it.
@@ -329,9 +461,13 @@ impl Lane {
     }
 
     /// A flight has moved no money.
-    fn take_back(&self, Flight { order: Order { transfer, .. }, assured, .. }: &Flight) {
-        self.accounts.assure(transfer.payer(), transfer.amount);
-        self.accounts.claim(transfer.payee().filter(|_| *assured), transfer.amount);
+    fn take_back(&self, Flight { order, assured, committed, .. }: &Flight) {
+        let (payer, payee, amount) =
+            (order.transfer.payer(), order.transfer.payee(), order.transfer.amount);
+        self.accounts.assure(payer, amount);
+        self.accounts.claim(payee.filter(|_| *assured), amount);
+        self.accounts.bounds(payer).inspect(|payer| payer.debit_failed(amount, *committed));
+        self.accounts.bounds(payee).inspect(|payee| payee.credit_failed(amount));
     }
 
     fn score(&mut self, order: &Order, at_us: u64, ending: &Ending) {

@@ -6,6 +6,7 @@
 //! share nothing but the [`Accounts`].
 
 mod accounts;
+mod bounds;
 mod gateways;
 mod grid;
 mod lane;
@@ -15,6 +16,8 @@ mod pool;
 mod rig;
 mod script;
 mod tally;
+#[cfg(test)]
+mod tests;
 mod via;
 mod workload;
 
@@ -32,10 +35,10 @@ use futures::future::try_join_all;
 pub use grid::Grid;
 pub use latencies::Latencies;
 pub use rig::{Clock, Rig, Task, cores};
-pub use script::{Listed, Script};
+pub use script::{Dealer, Listed, Script};
 pub use tally::{Counts, Network, Score, Scoring, Tally, named_counts};
 use tokio::sync::{mpsc, watch};
-use tollgate_ledger::{Tier, Transfer};
+use tollgate_ledger::{Tier, Transfer, TransferId, WalletId};
 pub use workload::{Keys, Mix, Workload};
 
 use self::{lane::Lane, via::Via};
@@ -55,12 +58,43 @@ pub struct Order {
     pub tier: Tier,
     pub downgrade: bool,
     pub chain: Option<Chain>,
+    /// The transfer that it names as its funding.
+    pub after: Option<Box<TransferId>>,
+    /// Whether its payer is meant to have no money, so that it should be declined.
+    pub is_overdraft: bool,
+    /// Whether it spends money that was not known to be final when it left.
+    pub is_dependent: bool,
+    /// Whether it comes from a client that knows nothing of its funding.
+    pub from_other_client: bool,
 }
 
 impl Order {
     pub fn new(due_us: u64, transfer: Transfer, tier: Tier) -> Self {
-        Self { due_us, transfer, tier, downgrade: true, chain: None }
+        Self {
+            due_us,
+            transfer,
+            tier,
+            downgrade: true,
+            chain: None,
+            after: None,
+            is_overdraft: false,
+            is_dependent: false,
+            from_other_client: false,
+        }
     }
+
+    /// The wallets whose money it would move.
+    pub fn wallets(&self) -> impl Iterator<Item = WalletId> + use<> {
+        self.transfer.payer().into_iter().chain(self.transfer.payee())
+    }
+}
+
+/// A read of one wallet's balance, and when it is due.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ReadOrder {
+    /// Since the start of the load.
+    pub due_us: u64,
+    pub wallet: WalletId,
 }
 
 /// A transfer's place in a chain, each of whose payees spends the money as soon as it can.
@@ -76,6 +110,24 @@ pub struct Chain {
 pub trait Traffic: Send {
     /// The next transfer, in the order in which they are due.
     fn next(&mut self) -> Option<Order>;
+
+    /// The next read, in the order in which they are due.
+    fn next_read(&mut self) -> Option<ReadOrder>;
+
+    /// Whether any order will be [from another client](Order::from_other_client).
+    fn needs_other_client(&self) -> bool {
+        false
+    }
+
+    /// Gives back an order that has come due, or keeps it until its funding has been answered.
+    fn admit(&mut self, order: Order) -> Option<Order> {
+        Some(order)
+    }
+
+    /// Takes each answer to a transfer, or its failure. Gives the orders that were kept for it.
+    fn answered(&mut self, _id: &TransferId, _at_us: u64, _is_under_way: bool) -> Vec<Order> {
+        Vec::new()
+    }
 
     /// What to send because `order` has just been acknowledged.
     fn onward(&mut self, _order: &Order, _at_us: u64) -> Option<Order> {
@@ -119,11 +171,11 @@ impl Load {
         let meter = Arc::<Meter>::default();
         let (connecting, mut connected) = mpsc::channel::<()>(1);
         let (go, start) = watch::channel(0);
-        let spawn = |traffic| {
+        let spawn = |traffic: Box<dyn Traffic>| {
             let (accounts, scoring, meter) = (accounts.clone(), scoring.clone(), meter.clone());
             let (connecting, mut start) = (connecting.clone(), start.clone());
             rig.spawn("lane", async move |rig: Rig| {
-                let (via, news) = Via::new(&rig)?;
+                let (via, news) = Via::new(&rig, traffic.needs_other_client())?;
                 let _ = tokio::time::timeout(CONNECT_MAX, via.connect()).await;
                 drop(connecting);
                 start.changed().await?;

@@ -71,17 +71,17 @@ impl Pool {
         join_all(places.take(CONNECTIONS_AT_START).map(|place| self.dial(place))).await;
     }
 
-    /// Posts JSON, and gives the answer.
-    pub async fn post(
+    /// Sends a POST of `json`, or else a GET, and gives the answer.
+    pub async fn ask(
         self: &Arc<Self>,
         path: &str,
-        json: String,
+        json: Option<String>,
     ) -> Result<HttpAnswer, Unanswered> {
         let mut why = Unanswered::Unsent;
         let exchange = async {
             let mut connection = self.connection().await?;
             why = Unanswered::Lost;
-            let answer = connection.0.ask(&self.url, path, Some(json)).await.ok()?;
+            let answer = connection.0.ask(&self.url, path, json).await.ok()?;
             self.put(Some(connection));
             Some(answer)
         };

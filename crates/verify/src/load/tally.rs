@@ -3,6 +3,9 @@
 //! A transfer is on time if it was acknowledged at the tier asked for, within that tier's budget
 //! of when it was due, and not reverted afterwards. A refusal, a downgrade, a timeout and a revert
 //! are misses. Only a real overdraft and a key conflict are left out.
+//!
+//! Three more classes are scored apart, each against its own budget: reads, declines, and fast or
+//! safe spends of money that is not final yet. The last are then left out of their tiers too.
 
 use std::{collections::BTreeMap, ops::AddAssign};
 
@@ -10,8 +13,11 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tollgate_ledger::{ShardId, Tier};
 
-use super::{Latencies, Order};
-use crate::history::{Failed, Outcome, Stage};
+use super::{Latencies, Order, ReadOrder};
+use crate::{
+    check::{Rule, Verdict},
+    history::{Failed, Outcome, Stage},
+};
 
 /// The network between the machines, which sets the budgets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
@@ -42,6 +48,27 @@ pub struct Scoring {
     pub warmup_us: u64,
     /// The shards that are going to fail. What touches none of them is also scored by itself.
     pub apart: Vec<ShardId>,
+    /// Whether fast and safe spends of money that is not final are scored apart from their tiers.
+    pub dependents_apart: bool,
+}
+
+impl Scoring {
+    /// Whether an order must wait for its funding's commit and then for its own.
+    fn needs_two_commits(&self, order: &Order) -> bool {
+        self.dependents_apart && order.is_dependent && order.tier != Tier::Instant
+    }
+
+    /// The budget of an order that is answered as expected.
+    pub fn budget_us(&self, order: &Order) -> u64 {
+        let budget_us = |tier| self.network.budget_us(tier);
+        if order.is_overdraft {
+            budget_us(Tier::Safe)
+        } else if self.needs_two_commits(order) {
+            budget_us(order.tier) + budget_us(Tier::Fast)
+        } else {
+            budget_us(order.tier)
+        }
+    }
 }
 
 /// The score of some set of transfers.
@@ -61,6 +88,18 @@ impl Score {
             0 => 1.0,
             counted => self.on_time as f64 / counted as f64,
         }
+    }
+
+    /// Counts one that waited this long, if it has a wait, and was answered well or not.
+    fn record(&mut self, waited_us: Option<u64>, is_good: bool, budget_us: u64) {
+        self.count += 1;
+        self.on_time += u64::from(is_good && waited_us.is_some_and(|us| us <= budget_us));
+        waited_us.into_iter().for_each(|us| self.waits.record(us));
+    }
+
+    fn leave_out(&mut self) {
+        self.count += 1;
+        self.left_out += 1;
     }
 
     pub fn sum<'a>(scores: impl IntoIterator<Item = &'a Self>) -> Self {
@@ -122,6 +161,19 @@ pub struct Tally {
     /// The spends of money that had only just been acknowledged, and those on pending value.
     pub onward: Score,
     pub on_pending: u64,
+    /// The onward spends that were declined though their funding had been acknowledged, in the
+    /// warm-up too.
+    pub rejected_spends: u64,
+    /// The longest from when a transfer was due until it ended or failed, in the warm-up too.
+    pub slowest_us: u64,
+    pub reads: Score,
+    pub failed_reads: Counts,
+    /// Real overdrafts, and the orders that were meant to be.
+    pub declines: Score,
+    /// By tier, the spends that need two commits in a row. No instant one does.
+    pub dependents: [Score; 3],
+    /// What was found by checking answers as they came.
+    pub verdict: Verdict,
     /// From when a chain's first transfer was due until its last was acknowledged.
     pub chains: Latencies,
     pub completed: u64,
@@ -153,36 +205,72 @@ impl Tally {
 
     /// Scores a transfer, which must not be done twice.
     pub fn score(&mut self, scoring: &Scoring, order: &Order, at_us: u64, ending: &Ending) {
+        let is_onward = order.chain.is_some_and(|chain| chain.hop > 0);
+        let wait_us = |until_us: u64| until_us.saturating_sub(order.due_us);
+        self.slowest_us = self.slowest_us.max(wait_us(at_us));
+        if let Ending::Decided(_, outcome, funded) = ending {
+            self.rejected_spends += u64::from(is_onward && *funded && outcome.is_decline());
+        }
         let Some(since_us) = order.due_us.checked_sub(scoring.warmup_us) else {
             return self.warmup += 1;
         };
-        let is_onward = order.chain.is_some_and(|chain| chain.hop > 0);
-        let wait_us = |until_us: u64| until_us.saturating_sub(order.due_us);
-        let (waited_us, good, left_out) = match ending {
+        let (waited_us, good, is_overdrawn, is_conflict) = match ending {
             Ending::Decided(first, outcome, funded) => {
                 self.count_outcome(first, outcome);
                 self.on_pending += u64::from(is_onward && first.on_pending);
                 let waited = order.tier == Tier::Instant && first.debited;
                 self.unannounced += u64::from(waited && first.downgraded.is_none());
                 // Money that the client had been told was there is no real overdraft.
-                let short = outcome.reason.as_deref() == Some("insufficient_funds");
+                let short = outcome.is_decline();
                 let good = first.downgraded.is_none() && outcome.status != Stage::Reverted;
-                (Some(wait_us(first.at_us)), good && !short, short && !is_onward && !funded)
+                let is_overdrawn = short && (order.is_overdraft || (!is_onward && !funded));
+                (Some(wait_us(first.at_us)), good && !short, is_overdrawn, false)
             }
             Ending::Failed(failed) => {
                 *self.refusals.entry(failed.code.clone()).or_default() += 1;
-                let conflict = failed.code == Failed::CONFLICT;
-                ((!failed.no_effect).then(|| wait_us(at_us)), false, conflict)
+                let is_conflict = failed.code == Failed::CONFLICT;
+                ((!failed.no_effect).then(|| wait_us(at_us)), false, false, is_conflict)
             }
         };
-        let budget_us = scoring.network.budget_us(order.tier);
-        let on_time = good && waited_us.is_some_and(|waited_us| waited_us <= budget_us);
-        for score in self.scores(scoring, order, since_us, is_onward).into_iter().flatten() {
-            score.count += 1;
-            score.left_out += u64::from(left_out);
-            score.on_time += u64::from(on_time);
-            waited_us.filter(|_| !left_out).into_iter().for_each(|us| score.waits.record(us));
+        let (budget_us, is_decline) =
+            (scoring.budget_us(order), is_overdrawn || order.is_overdraft);
+        let is_dependent = scoring.needs_two_commits(order) && !is_decline && !is_conflict;
+        if is_decline {
+            self.declines.record(waited_us, is_overdrawn, scoring.network.budget_us(Tier::Safe));
+        } else if is_dependent {
+            self.dependents[order.tier as usize].record(waited_us, good, budget_us);
         }
+        match (is_onward, is_conflict) {
+            (false, _) => {}
+            (true, true) => self.onward.leave_out(),
+            (true, false) => self.onward.record(waited_us, good, budget_us),
+        }
+        for score in self.scores(scoring, order, since_us).into_iter().flatten() {
+            if is_decline || is_dependent || is_conflict {
+                score.leave_out();
+            } else {
+                score.record(waited_us, good, budget_us);
+            }
+        }
+    }
+
+    /// Scores a read that was answered, or that failed with this code.
+    pub fn score_read(
+        &mut self,
+        scoring: &Scoring,
+        order: ReadOrder,
+        at_us: u64,
+        failure: Option<&str>,
+    ) {
+        if order.due_us < scoring.warmup_us {
+            return;
+        }
+        if let Some(code) = failure {
+            *self.failed_reads.entry(code.into()).or_default() += 1;
+        }
+        let has_wait = failure.is_none_or(|code| code == "timeout");
+        let waited_us = has_wait.then(|| at_us.saturating_sub(order.due_us));
+        self.reads.record(waited_us, failure.is_none(), scoring.network.budget_us(Tier::Fast));
     }
 
     fn count_outcome(&mut self, first: &Acknowledgment, outcome: &Outcome) {
@@ -207,14 +295,13 @@ impl Tally {
         self.last_revert_us = self.last_revert_us.max(at_us);
     }
 
-    /// Every score that a transfer counts in.
+    /// The scores of its tier, shard and second that a transfer counts in.
     fn scores(
         &mut self,
         scoring: &Scoring,
         order: &Order,
         since_us: u64,
-        is_onward: bool,
-    ) -> [Option<&mut Score>; 6] {
+    ) -> [Option<&mut Score>; 5] {
         let (tier, shards) = (order.tier as usize, self.shards.len() as u16);
         let source = order.transfer.id.wallet.shard(shards);
         let destination = order.transfer.payee().map_or(source, |payee| payee.shard(shards));
@@ -230,8 +317,22 @@ impl Tally {
             Some(&mut self.seconds[second]),
             (source != destination).then_some(&mut self.cross_shard[tier]),
             clear.then_some(&mut self.unaffected[tier]),
-            is_onward.then_some(&mut self.onward),
         ]
+    }
+
+    /// Judges the spends that were rejected before their funding was known to be final.
+    ///
+    /// That is allowed only if the funding was reverted, or its shard had been out of reach for
+    /// four times `funds_wait_ms`. A client cannot see what one shard can reach. But if nothing was
+    /// reverted and every transfer ended in half of that time, there was no such outage.
+    pub fn check_rejected_spends(&mut self, funds_wait_ms: u64) {
+        let was_calm = self.reverts.is_empty() && self.slowest_us < 2 * funds_wait_ms * 1_000;
+        if self.rejected_spends > 0 && was_calm {
+            let count = self.rejected_spends;
+            let detail =
+                format!("{count} spends of acknowledged money were declined, with no outage");
+            self.verdict.add(Rule::FalseRejection, detail);
+        }
     }
 
     /// The tally of both.
@@ -241,6 +342,7 @@ impl Tally {
             (&mut self.tiers[..], &other.tiers[..]),
             (&mut self.cross_shard, &other.cross_shard),
             (&mut self.unaffected, &other.unaffected),
+            (&mut self.dependents, &other.dependents),
             (&mut self.shards, &other.shards),
             (&mut self.seconds, &other.seconds),
         ];
@@ -250,6 +352,7 @@ impl Tally {
         let counts = [
             (&mut self.downgrades, other.downgrades),
             (&mut self.refusals, other.refusals),
+            (&mut self.failed_reads, other.failed_reads),
             (&mut self.rejections, other.rejections),
             (&mut self.refunds, other.refunds),
             (&mut self.reverts, other.reverts),
@@ -262,6 +365,11 @@ impl Tally {
         }
         self.onward += &other.onward;
         self.on_pending += other.on_pending;
+        self.rejected_spends += other.rejected_spends;
+        self.slowest_us = self.slowest_us.max(other.slowest_us);
+        self.reads += &other.reads;
+        self.declines += &other.declines;
+        self.verdict.include(other.verdict);
         self.chains += &other.chains;
         self.completed += other.completed;
         self.unannounced += other.unannounced;
@@ -323,6 +431,60 @@ mod tests {
         assert_eq!(scored(5_001, "completed", None), (1, 0));
         for miss in ["downgraded", "reverted", "overloaded", "funds_pending", "timeout"] {
             assert_eq!(scored(1, miss, None), (1, 0), "{miss}");
+        }
+    }
+
+    fn order(tier: Tier) -> Order {
+        let kind = Kind::Payment("2".parse().unwrap());
+        Order::new(0, Transfer { id: "1:a".parse().unwrap(), kind, amount: Amount(1) }, tier)
+    }
+
+    fn decided(order: &Order, at_us: u64, outcome: &Outcome, funded: bool) -> Tally {
+        let first = Acknowledgment { at_us, downgraded: None, on_pending: false, debited: false };
+        let (mut tally, scoring) =
+            (Tally::new(2), Scoring { dependents_apart: true, ..Scoring::default() });
+        tally.score(&scoring, order, at_us, &Ending::Decided(&first, outcome, funded));
+        Tally::new(2).merged(tally)
+    }
+
+    fn declined() -> Outcome {
+        Outcome { reason: Some("insufficient_funds".into()), ..Stage::Rejected.into() }
+    }
+
+    #[test]
+    fn reads_declines_and_dependent_spends_have_budgets_of_their_own() {
+        for (late_us, on_time) in [(0, 1), (1, 0)] {
+            let mut tally = Tally::new(2);
+            let read = ReadOrder { due_us: 0, wallet: "1".parse().unwrap() };
+            tally.score_read(&Scoring::default(), read, 10_000 + late_us, None);
+            tally.score_read(&Scoring::default(), read, 1, Some("overloaded"));
+            assert_eq!((tally.reads.count, tally.reads.on_time), (2, on_time));
+
+            let tally = decided(&order(Tier::Instant), 20_000 + late_us, &declined(), false);
+            assert_eq!((tally.declines.count, tally.declines.on_time), (1, on_time));
+
+            for (tier, budget_us) in [(Tier::Fast, 20_000), (Tier::Safe, 30_000)] {
+                let spend = Order { is_dependent: true, ..order(tier) };
+                let tally = decided(&spend, budget_us + late_us, &Stage::Completed.into(), true);
+                let (apart, own) = (&tally.dependents[tier as usize], &tally.tiers[tier as usize]);
+                assert_eq!((apart.count, apart.on_time, own.left_out), (1, on_time, 1));
+            }
+        }
+        let instant = Order { is_dependent: true, ..order(Tier::Instant) };
+        let tally = decided(&instant, 5_001, &Stage::Completed.into(), true);
+        assert_eq!(tally.tiers[0].share(), 0.0);
+    }
+
+    #[test]
+    fn a_rejected_spend_of_pending_money_is_a_violation_unless_there_was_an_outage() {
+        let chain = Some(Chain { begun_us: 0, hop: 1 });
+        let spend = Order { chain, is_dependent: true, ..order(Tier::Fast) };
+        for (other_wait_us, violations) in [(1_000, 1), (500_000, 0)] {
+            let other = decided(&order(Tier::Safe), other_wait_us, &Stage::Completed.into(), true);
+            let mut tally = decided(&spend, 1_000, &declined(), true).merged(other);
+            tally.check_rejected_spends(250);
+            assert_eq!((tally.rejected_spends, tally.verdict.count), (1, violations));
+            assert_eq!((tally.dependents[1].share(), tally.declines.count), (0.0, 0));
         }
     }
 

@@ -1,4 +1,4 @@
-//! The two ways to send a transfer, and one form for what comes back by either.
+//! The two ways to send a transfer or a read, and one form for what comes back by either.
 
 use std::sync::Arc;
 
@@ -7,9 +7,9 @@ use futures::future::{OptionFuture, join_all};
 use serde::Deserialize;
 use smol_str::SmolStr;
 use tokio::{sync::mpsc, time::sleep};
-use tollgate_client::{self as client, Client, Effect, ErrorKind, HttpAnswer};
-use tollgate_ledger::{ShardId, Tier, TransferId};
-use tollgate_wire::{Refusal, Ticket};
+use tollgate_client::{self as client, Client, Effect, ErrorKind, HttpAnswer, Options};
+use tollgate_ledger::{Amount, ShardId, Tier, TransferId, WalletId};
+use tollgate_wire::{Balance, Refusal, Ticket};
 
 use super::{
     Clock, Rig,
@@ -18,8 +18,12 @@ use super::{
 };
 use crate::history::{Failed, Outcome, Sent, Stage, Told, spelling};
 
-/// A flight's slot, and what was heard of it. The lane fills in the call's number.
-pub type News = (usize, Result<Told, Failed>);
+/// What was heard of the request in a slot. The lane fills in a call's number.
+pub enum News {
+    Transfer(usize, Result<Told, Failed>),
+    /// With when it was answered. A wallet that was never opened is empty.
+    Read(usize, Result<(u64, Balance), Failed>),
+}
 
 /// Lookups that nobody is timing leave together, this often for each shard. Sent one by one, they
 /// would cost the leaders more packets than the transfers do.
@@ -30,35 +34,63 @@ pub struct Via {
     clock: Clock,
     /// With none, transfers go straight to the leaders.
     gateways: Option<Arc<Gateways>>,
+    other: Option<OtherClient>,
     news: mpsc::UnboundedSender<News>,
 }
 
+/// A client with connections of its own, which behaves as if it were in another process.
+///
+/// All of a process's clients share their memory of whom they have just paid, and when such a
+/// wallet spends, they ask its funding's leader to hurry. Another process could not. So the spend is
+/// first given to a client that has room for nothing, which uses up that memory and sends nothing.
+struct OtherClient {
+    client: Client,
+    forgetful: Client,
+}
+
+impl OtherClient {
+    fn new(rig: &Rig) -> Result<Self> {
+        let client = |options| Client::new((*rig.client.cluster()).clone(), options);
+        let forgetful = client(Options { outstanding_max: 0, ..rig.options.clone() })?;
+        Ok(Self { client: client(rig.options.clone())?, forgetful })
+    }
+
+    fn for_sending(&self, sent: &Sent) -> &Client {
+        self.forgetful.submit_with(sent.transfer.clone(), sent.tier, sent.downgrade, drop);
+        &self.client
+    }
+}
+
 impl Via {
-    pub fn new(rig: &Rig) -> Result<(Self, mpsc::UnboundedReceiver<News>)> {
+    pub fn new(
+        rig: &Rig,
+        needs_other_client: bool,
+    ) -> Result<(Self, mpsc::UnboundedReceiver<News>)> {
         let gateways =
             if rig.gateways.is_empty() { None } else { Some(Gateways::new(rig)?.into()) };
+        // Over HTTP the gateways are the clients, and a request goes to whichever is best for it.
+        let has_other = needs_other_client && gateways.is_none();
+        let other = has_other.then(|| OtherClient::new(rig)).transpose()?;
         let (news, arrivals) = mpsc::unbounded_channel();
-        Ok((Self { client: rig.client.clone(), clock: rig.clock, gateways, news }, arrivals))
+        Ok((Self { client: rig.client.clone(), clock: rig.clock, gateways, other, news }, arrivals))
     }
 
     /// Opens its connections, so that no transfer has to wait for a handshake.
     pub async fn connect(&self) {
-        let pings = join_all((0..self.client.shard_count()).map(|shard| self.client.ping(shard)));
+        let clients = [&self.client].into_iter().chain(self.other.iter().map(|it| &it.client));
+        let pings = clients.flat_map(|it| (0..it.shard_count()).map(move |shard| it.ping(shard)));
+        let pings = join_all(pings);
         tokio::join!(pings, OptionFuture::from(self.gateways.as_deref().map(Gateways::connect)));
     }
 
     /// Sends a transfer. News of it follows until some is terminal, or a failure.
-    pub fn send(&self, slot: usize, sent: Sent) {
+    pub fn send(&self, slot: usize, sent: Sent, from_other_client: bool) {
         let (clock, news) = (self.clock, self.news.clone());
         let Some(gateways) = self.gateways.clone() else {
-            return self.client.submit_with(
-                sent.transfer,
-                sent.tier,
-                sent.downgrade,
-                move |step| {
-                    let _ = news.send((slot, heard(step.into_result(), clock.now_us())));
-                },
-            );
+            let other = self.other.as_ref().filter(|_| from_other_client);
+            let client = other.map_or(&self.client, |other| other.for_sending(&sent));
+            let tell = move |step| _ = news.send(News::Transfer(slot, heard(step, clock.now_us())));
+            return submit(client, sent, tell);
         };
         let client = self.client.clone();
         tokio::spawn(async move {
@@ -70,17 +102,58 @@ impl Via {
                 }
             };
             let goes_on = answer.as_ref().is_ok_and(|told| !told.outcome.status.is_terminal());
-            let _ = news.send((slot, answer));
+            let _ = news.send(News::Transfer(slot, answer));
             if goes_on {
                 let phase_us =
                     FOLLOW_UP_GAP_US * u64::from(shard) / u64::from(client.shard_count());
                 let due_us = (clock.now_us() + phase_us).next_multiple_of(FOLLOW_UP_GAP_US);
                 clock.sleep_until(due_us - phase_us).await;
                 let end = follow_up(&client, sent.transfer.id, ticket).await;
-                let _ = news.send((slot, heard(end, clock.now_us())));
+                let _ = news.send(News::Transfer(slot, heard(end, clock.now_us())));
             }
         });
     }
+
+    /// Reads a balance. One piece of news follows.
+    pub fn read(&self, slot: usize, wallet: WalletId) {
+        let (client, gateways) = (self.client.clone(), self.gateways.clone());
+        let (clock, news) = (self.clock, self.news.clone());
+        tokio::spawn(async move {
+            let balance = match gateways {
+                // Boxed, so that a native read's task stays small.
+                Some(gateways) => Box::pin(get(&gateways, client.shard_of(wallet), wallet)).await,
+                None => (client.balance(wallet).await)
+                    .map_err(|error| SmolStr::new_static(code(&error.kind))),
+            };
+            let at_us = clock.now_us();
+            let answer = match balance {
+                Ok(balance) => Ok((at_us, balance.unwrap_or_default())),
+                Err(code) => Err(Failed { at_us, call: 0, code, no_effect: true }),
+            };
+            let _ = news.send(News::Read(slot, answer));
+        });
+    }
+}
+
+/// Sends a transfer straight to its leader, and passes on each answer.
+fn submit(
+    client: &Client,
+    Sent { transfer, tier, downgrade, after, .. }: Sent,
+    tell: impl Fn(Result<client::Outcome, client::Error>) + Send + 'static,
+) {
+    if after.is_empty() {
+        return client.submit_with(transfer, tier, downgrade, move |step| tell(step.into_result()));
+    }
+    let handle = client.submit_after(transfer, tier, downgrade, after);
+    tokio::spawn(async move {
+        let first = handle.acknowledged().await;
+        let goes_on = first.as_ref().is_ok_and(|outcome| !outcome.status.satisfies(Tier::Safe));
+        tell(first);
+        if goes_on {
+            let end = handle.settled().await;
+            tell(end);
+        }
+    });
 }
 
 fn heard(result: Result<client::Outcome, client::Error>, at_us: u64) -> Result<Told, Failed> {
@@ -140,16 +213,20 @@ struct Problem {
 async fn post(
     gateways: &Gateways,
     shard: ShardId,
-    Sent { transfer, tier, downgrade, .. }: &Sent,
+    Sent { transfer, tier, downgrade, after, .. }: &Sent,
     clock: Clock,
 ) -> Posted {
     let (TransferId { wallet, key }, amount) = (&transfer.id, transfer.amount);
     let to = transfer.payee().map_or(0, |payee| payee.get());
+    let after = match &after[..] {
+        [] => String::new(),
+        ids => format!(r#","after":{:?}"#, Vec::from_iter(ids.iter().map(ToString::to_string))),
+    };
     let body = format!(
-        r#"{{"key":"{key}","from":{wallet},"to":{to},"amount":{amount},"tier":"{tier}","downgrade":{downgrade}}}"#
+        r#"{{"key":"{key}","from":{wallet},"to":{to},"amount":{amount},"tier":"{tier}","downgrade":{downgrade}{after}}}"#
     );
     let Answered { answer, is_resend } =
-        gateways.post(shard, &body).await.map_err(|why| match why {
+        gateways.request(shard, "/v1/transfers", Some(&body)).await.map_err(|why| match why {
             Unanswered::Unsent => ("unreachable".into(), true),
             Unanswered::Lost => ("timeout".into(), false),
         })?;
@@ -173,6 +250,53 @@ fn read(HttpAnswer { status, body, .. }: &HttpAnswer, at_us: u64) -> Result<Post
     let outcome = Outcome { status, reason, cause: caused_by };
     let ticket_term = ticket.as_ref().map(|ticket| ticket.seal.term);
     Ok(Ok((Told { at_us, call: 0, outcome, downgraded, ticket_term, depends_on }, ticket)))
+}
+
+/// A sum in an answer, which is a string if it is large.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Sum {
+    Small(u64),
+    Large(String),
+}
+
+#[derive(Deserialize)]
+struct Wallet {
+    r#final: Sum,
+    reserved: Sum,
+    pending: Sum,
+    #[serde(with = "spelling::ids")]
+    depends_on: Vec<TransferId>,
+    closed: bool,
+}
+
+/// One read in one request. An error is its code.
+async fn get(
+    gateways: &Gateways,
+    shard: ShardId,
+    wallet: WalletId,
+) -> Result<Option<Balance>, SmolStr> {
+    let answered = gateways.request(shard, &format!("/v1/wallets/{wallet}"), None).await;
+    let answered = answered.map_err(|why| match why {
+        Unanswered::Unsent => "unreachable",
+        Unanswered::Lost => "timeout",
+    })?;
+    read_wallet(&answered.answer).unwrap_or_else(|_| Err("bad_answer".into()))
+}
+
+fn read_wallet(answer: &HttpAnswer) -> Result<Result<Option<Balance>, SmolStr>> {
+    if answer.status != 200 {
+        let Problem { code, .. } = serde_json::from_slice(&answer.body)?;
+        return Ok(if code == "not_found" { Ok(None) } else { Err(code) });
+    }
+    let amount = |sum| match sum {
+        Sum::Small(number) => Ok(Amount(number)),
+        Sum::Large(digits) => digits.parse().map(Amount),
+    };
+    let Wallet { r#final, reserved, pending, depends_on, closed } =
+        serde_json::from_slice(&answer.body)?;
+    let (r#final, reserved, pending) = (amount(r#final)?, amount(reserved)?, amount(pending)?);
+    Ok(Ok(Some(Balance { r#final, reserved, pending, depends_on, closed })))
 }
 
 /// Learns a transfer's end from its leader, so that the gateways see one request a transfer.

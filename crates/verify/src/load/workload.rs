@@ -2,6 +2,8 @@
 //!
 //! Every share is of all transfers. The merchant's payments count towards those across shards, and
 //! chains count towards their tier, so the other traffic is adjusted to make the totals come out.
+//! Salaries are the exception. They take the place of ordinary payments, and so add to the safe
+//! tier and to the share that crosses shards.
 
 use std::{
     ops::Range,
@@ -12,7 +14,7 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tollgate_ledger::{Amount, Key, Kind, ShardId, Tier, Transfer, TransferId, WalletId};
 use uuid::Builder;
 
-use super::{Chain, Grid, Order, Traffic};
+use super::{Chain, Grid, Order, ReadOrder, Traffic};
 
 /// The amounts of each tier: small payments go instant, and large ones safe.
 const AMOUNTS: [Range<u64>; 3] = [1..100, 100..1_000, 1_000..10_000];
@@ -21,6 +23,10 @@ const AMOUNTS: [Range<u64>; 3] = [1..100, 100..1_000, 1_000..10_000];
 /// the busiest 10% take 46%.
 const SKEW: i32 = 3;
 
+/// The employer pays a whole second's salaries in the first quarter of it.
+const PAYROLL_PERIOD_US: f64 = 1e6;
+const PAYROLL_US: f64 = 250e3;
+
 /// What keys look like.
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Keys {
@@ -28,6 +34,8 @@ pub enum Keys {
     Uuid7,
     /// UUIDv4, which cost the cluster more to remember
     Random,
+    /// Half of each
+    Mixed,
 }
 
 /// What a workload is made of.
@@ -49,13 +57,22 @@ pub struct Mix {
     /// The share that spends what was only just acknowledged, as far as the other shares allow.
     pub onward: f64,
     pub onward_hops: u8,
-    pub onward_tier: Tier,
+    /// The tier of every transfer in a chain. With none, each draws its own.
+    pub onward_tier: Option<Tier>,
+    /// The share of onward spends that come from another client than their funding.
+    pub other_client: f64,
+    /// The share that empty wallets send.
+    pub declines: f64,
+    /// The share that the hot payer sends as safe salaries, to every shard and in bursts.
+    pub salaries: f64,
+    /// Balance reads for each transfer.
+    pub reads: f64,
     pub downgrade: bool,
     pub keys: Keys,
 }
 
 impl Mix {
-    /// A day's ordinary traffic at this rate, with no end.
+    /// The `brief` mix at this rate, with no end. It must never change.
     pub fn usual(rate: f64, shards: u16) -> Self {
         Self {
             rate,
@@ -68,10 +85,33 @@ impl Mix {
             tiers: [0.8, 0.15, 0.05],
             onward: 0.02,
             onward_hops: 1,
-            onward_tier: Tier::Instant,
+            onward_tier: Some(Tier::Instant),
+            other_client: 0.0,
+            declines: 0.0,
+            salaries: 0.0,
+            reads: 0.0,
             downgrade: true,
             keys: Keys::Uuid7,
         }
+    }
+
+    /// The `wallet` mix at this rate, with no end.
+    pub fn wallet(rate: f64, shards: u16) -> Self {
+        Self {
+            onward: 0.1,
+            onward_tier: None,
+            other_client: 0.5,
+            declines: 0.05,
+            salaries: 0.1,
+            reads: 1.0,
+            keys: Keys::Mixed,
+            ..Self::usual(rate, shards)
+        }
+    }
+
+    /// The transfers and reads a second while a payroll runs.
+    pub fn peak_requests_per_s(&self) -> f64 {
+        self.rate * (1.0 + self.reads + self.salaries * (PAYROLL_PERIOD_US / PAYROLL_US - 1.0))
     }
 }
 
@@ -81,15 +121,28 @@ pub struct Workload {
     grid: Grid,
     /// The stretch of `among`, as fractions of it, that payers are drawn from.
     payers: Range<f64>,
-    /// Arrivals are all transfers but the onward ones, which come of acknowledgments.
+    /// Arrivals are all transfers but the salaries and the onward ones.
     arrivals_per_us: f64,
-    /// The chances that an arrival begins a chain, pays the merchant, or is the hot payer's.
-    kinds: [f64; 3],
+    /// While a payroll runs.
+    salaries_per_us: f64,
+    reads_per_us: f64,
+    /// How many of the grid's rows of relays pass money on. The others stay empty, and are declined.
+    relays: u64,
+    /// The chances that an arrival begins a chain, pays the merchant, is the hot payer's, or is
+    /// declined.
+    kinds: [f64; 4],
     /// The chances for a transfer that is not in a chain, and not to the merchant.
     tiers: [f64; 3],
     cross_shard: f64,
+    /// When the next arrival is due.
     due_us: f64,
+    /// When the next salary is, on a clock that stands still between payrolls.
+    payroll_us: f64,
+    /// When the last read was.
+    read_us: f64,
     draws: SmallRng,
+    /// Reads have their own, because their turns among the transfers are not the seed's to decide.
+    read_draws: SmallRng,
     /// Not from the seed: a second run with it must make new transfers, not resends.
     entropy: SmallRng,
 }
@@ -98,30 +151,62 @@ impl Workload {
     /// A lane that makes this share of the traffic.
     pub fn new(mix: &Mix, grid: &Grid, share: f64, payers: Range<f64>, seed: u64) -> Self {
         let hops = f64::from(mix.onward_hops);
-        let chained = (mix.onward * (hops + 1.0) / hops)
-            .min(mix.tiers[mix.onward_tier as usize])
-            .min(1.0 - mix.merchant - mix.hot_payer);
-        let arrivals = 1.0 - chained * hops / (hops + 1.0);
+        let room = (1.0 - mix.merchant - mix.hot_payer).max(0.0);
+        let salaries = mix.salaries.min(room);
+        let declines = mix.declines.min(room - salaries);
+        let mut chained = (mix.onward * (hops + 1.0) / hops).min(room - salaries - declines);
         let mut tiers = mix.tiers;
-        tiers[mix.onward_tier as usize] -= chained;
+        if let Some(tier) = mix.onward_tier {
+            tiers = tiers.map(|share| share * (1.0 - salaries));
+            chained = chained.min(tiers[tier as usize]);
+            tiers[tier as usize] -= chained;
+            tiers = tiers.map(|share| share / (1.0 - salaries - chained));
+        }
+        let arrivals = 1.0 - salaries - chained * hops / (hops + 1.0);
+        let kinds = [chained / (hops + 1.0), mix.merchant, mix.hot_payer, declines];
         let beside_merchant = f64::from(mix.among.contains(&0)) / mix.among.len() as f64;
         let merchant_across = mix.merchant * (1.0 - beside_merchant);
-        Self {
+        let mut workload = Self {
             payers,
             arrivals_per_us: mix.rate * share * arrivals / 1e6,
-            kinds: [chained / (hops + 1.0), mix.merchant, mix.hot_payer].map(|it| it / arrivals),
-            tiers: tiers.map(|share| share / (1.0 - chained)),
+            salaries_per_us: mix.rate * share * salaries / 1e6 * PAYROLL_PERIOD_US / PAYROLL_US,
+            reads_per_us: mix.rate * share * mix.reads / 1e6,
+            relays: grid.relays - if declines > 0.0 { grid.relays.div_ceil(4) } else { 0 },
+            kinds: kinds.map(|it| it / arrivals),
+            tiers,
             cross_shard: (mix.cross_shard - merchant_across) / (1.0 - mix.merchant),
             due_us: 0.0,
+            payroll_us: 0.0,
+            read_us: 0.0,
             draws: SmallRng::seed_from_u64(seed),
+            read_draws: SmallRng::seed_from_u64(!seed),
             entropy: SmallRng::from_os_rng(),
             mix: mix.clone(),
             grid: grid.clone(),
+        };
+        workload.due_us = workload.gap_us(0.0, workload.arrivals_per_us);
+        workload.payroll_us = workload.gap_us(0.0, workload.salaries_per_us);
+        workload
+    }
+
+    /// The time from `now_us` to the next event of a Poisson process. At no rate it draws nothing.
+    fn gap_us(&mut self, now_us: f64, per_us: f64) -> f64 {
+        if per_us <= 0.0 {
+            return f64::MAX;
         }
+        let (burst, factor) = &self.mix.burst;
+        let factor = if burst.contains(&(now_us as u64)) { *factor } else { 1.0 };
+        -(1.0 - self.draws.random::<f64>()).ln() / (per_us * factor)
+    }
+
+    /// When the next salary is due.
+    fn salary_us(&self) -> f64 {
+        let payrolls = (self.payroll_us / PAYROLL_US).floor();
+        self.payroll_us + payrolls * (PAYROLL_PERIOD_US - PAYROLL_US)
     }
 
     /// The index of one of these chances, or their count if they add up to less than the draw.
-    fn pick(&mut self, chances: [f64; 3]) -> usize {
+    fn pick<const N: usize>(&mut self, chances: [f64; N]) -> usize {
         let mut draw: f64 = self.draws.random();
         let exceeds = |chance: &&f64| {
             draw -= **chance;
@@ -134,11 +219,28 @@ impl Workload {
         (self.draws.random::<f64>().powi(SKEW) * self.grid.customers as f64) as u64
     }
 
-    fn payer(&mut self) -> WalletId {
+    fn tier(&mut self) -> Tier {
+        Tier::ALL[self.pick(self.tiers).min(2)]
+    }
+
+    fn amount(&mut self, tier: Tier) -> Amount {
+        Amount(self.draws.random_range(AMOUNTS[tier as usize].clone()))
+    }
+
+    fn payers_shard(&mut self) -> ShardId {
         let among = &self.mix.among;
         let place = (self.draws.random_range(self.payers.clone()) * among.len() as f64) as usize;
-        let (shard, rank) = (among[place.min(among.len() - 1)], self.rank());
+        among[place.min(among.len() - 1)]
+    }
+
+    fn payer(&mut self) -> WalletId {
+        let (shard, rank) = (self.payers_shard(), self.rank());
         self.grid.customer(rank, shard)
+    }
+
+    fn empty_wallet(&mut self) -> WalletId {
+        let shard = self.payers_shard();
+        self.grid.relay(self.draws.random_range(self.relays..self.grid.relays), shard)
     }
 
     /// Somebody else for `payer` to pay: a relay, or else a customer. Those who are paid most are
@@ -153,7 +255,7 @@ impl Workload {
         }
         loop {
             let payee = if relay {
-                self.grid.relay(self.draws.random_range(0..self.grid.relays), shard)
+                self.grid.relay(self.draws.random_range(0..self.relays), shard)
             } else {
                 let rank = self.rank();
                 self.grid.customer(self.grid.customers - 1 - rank, shard)
@@ -165,12 +267,16 @@ impl Workload {
     }
 
     fn key(&mut self) -> Key {
-        let builder = match self.mix.keys {
-            Keys::Random => Builder::from_random_bytes(self.entropy.random()),
-            Keys::Uuid7 => {
-                let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-                Builder::from_unix_timestamp_millis(now.as_millis() as u64, &self.entropy.random())
-            }
+        let is_random = match self.mix.keys {
+            Keys::Uuid7 => false,
+            Keys::Random => true,
+            Keys::Mixed => self.entropy.random(),
+        };
+        let builder = if is_random {
+            Builder::from_random_bytes(self.entropy.random())
+        } else {
+            let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+            Builder::from_unix_timestamp_millis(now.as_millis() as u64, &self.entropy.random())
         };
         builder.into_uuid().into()
     }
@@ -180,31 +286,69 @@ impl Workload {
         let transfer = Transfer { id, kind: Kind::Payment(ends[1]), amount };
         Order { downgrade: self.mix.downgrade, ..Order::new(due_us, transfer, tier) }
     }
-}
 
-impl Traffic for Workload {
-    fn next(&mut self) -> Option<Order> {
-        let (burst, factor) = &self.mix.burst;
-        let factor = if burst.contains(&(self.due_us as u64)) { *factor } else { 1.0 };
-        self.due_us -= (1.0 - self.draws.random::<f64>()).ln() / (self.arrivals_per_us * factor);
-        let due_us = Some(self.due_us as u64).filter(|&due_us| due_us < self.mix.end_us)?;
-
+    fn arrival(&mut self, due_us: u64) -> Order {
         const CHAIN: usize = 0;
         const MERCHANT: usize = 1;
         const HOT_PAYER: usize = 2;
+        const DECLINE: usize = 3;
         let kind = self.pick(self.kinds);
-        let payer = if kind == HOT_PAYER { self.grid.hot_payer() } else { self.payer() };
+        let payer = match kind {
+            HOT_PAYER => self.grid.hot_payer(),
+            DECLINE => self.empty_wallet(),
+            _ => self.payer(),
+        };
         let payee = match kind {
             MERCHANT => self.grid.merchant(),
             _ => self.payee(payer, kind == CHAIN),
         };
-        let tier = match kind {
-            CHAIN => self.mix.onward_tier,
-            _ => Tier::ALL[self.pick(self.tiers).min(2)],
+        let (tier, amount) = match (kind, self.mix.onward_tier) {
+            (CHAIN, Some(tier)) => (tier, self.amount(tier)),
+            // It must be small enough to be passed on at any tier.
+            (CHAIN, None) => (self.tier(), self.amount(Tier::Instant)),
+            _ => {
+                let tier = self.tier();
+                (tier, self.amount(tier))
+            }
         };
-        let amount = Amount(self.draws.random_range(AMOUNTS[tier as usize].clone()));
         let chain = (kind == CHAIN).then_some(Chain { begun_us: due_us, hop: 0 });
-        Some(Order { chain, ..self.order(due_us, [payer, payee], amount, tier) })
+        let order = self.order(due_us, [payer, payee], amount, tier);
+        Order { chain, is_overdraft: kind == DECLINE, ..order }
+    }
+
+    fn salary(&mut self, due_us: u64) -> Order {
+        let shard = self.mix.among[self.draws.random_range(0..self.mix.among.len())];
+        let employee = self.grid.customer(self.draws.random_range(0..self.grid.customers), shard);
+        let amount = self.amount(Tier::Safe);
+        self.order(due_us, [self.grid.hot_payer(), employee], amount, Tier::Safe)
+    }
+}
+
+impl Traffic for Workload {
+    fn next(&mut self) -> Option<Order> {
+        let salary_us = self.salary_us();
+        let due_us = Some(self.due_us.min(salary_us) as u64).filter(|&it| it < self.mix.end_us)?;
+        let order;
+        if salary_us < self.due_us {
+            order = self.salary(due_us);
+            self.payroll_us += self.gap_us(salary_us, self.salaries_per_us);
+        } else {
+            order = self.arrival(due_us);
+            self.due_us += self.gap_us(self.due_us, self.arrivals_per_us);
+        }
+        Some(order)
+    }
+
+    fn next_read(&mut self) -> Option<ReadOrder> {
+        std::mem::swap(&mut self.draws, &mut self.read_draws);
+        self.read_us += self.gap_us(self.read_us, self.reads_per_us);
+        let read = ReadOrder { due_us: self.read_us as u64, wallet: self.payer() };
+        std::mem::swap(&mut self.draws, &mut self.read_draws);
+        (read.due_us < self.mix.end_us).then_some(read)
+    }
+
+    fn needs_other_client(&self) -> bool {
+        self.mix.other_client > 0.0 && self.mix.onward > 0.0
     }
 
     fn onward(&mut self, order: &Order, at_us: u64) -> Option<Order> {
@@ -213,14 +357,20 @@ impl Traffic for Workload {
         // The order of acknowledgments is not the seed's to decide, so it must not use its draws.
         std::mem::swap(&mut self.draws, &mut self.entropy);
         let payee = self.payee(payer, chain.hop < self.mix.onward_hops);
+        let tier = self.mix.onward_tier.unwrap_or_else(|| self.tier());
         std::mem::swap(&mut self.draws, &mut self.entropy);
-        let onward = self.order(at_us, [payer, payee], order.transfer.amount, order.tier);
-        Some(Order { chain: Some(chain), ..onward })
+        // Each spend changes clients with this chance, since its funding may have changed too.
+        let from_other_client =
+            order.from_other_client ^ self.entropy.random_bool(self.mix.other_client);
+        let onward = self.order(at_us, [payer, payee], order.transfer.amount, tier);
+        Some(Order { chain: Some(chain), from_other_client, ..onward })
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     fn draw(mix: &Mix, payers: Range<f64>) -> (Grid, Vec<Order>) {
@@ -250,6 +400,59 @@ mod tests {
         near(0.06, &|order| order.chain.is_some_and(|chain| chain.hop > 0));
         near(0.8, &|order| order.tier == Tier::Instant && order.transfer.amount.0 < 100);
         near(0.05, &|order| order.tier == Tier::Safe);
+    }
+
+    #[test]
+    fn the_wallet_mix_has_its_shares() {
+        let (grid, orders) = draw(&Mix::wallet(50_000.0, 64), 0.0..1.0);
+        let those =
+            |test: &dyn Fn(&Order) -> bool| Vec::from_iter(orders.iter().filter(|it| test(it)));
+        #[track_caller]
+        fn near(wanted: f64, among: &[&Order], test: impl Fn(&Order) -> bool) {
+            let share = among.iter().filter(|it| test(it)).count() as f64 / among.len() as f64;
+            // Six standard deviations, since keys and onward spends are not drawn from the seed.
+            let leeway = 6.0 * (wanted * (1.0 - wanted) / among.len() as f64).sqrt();
+            assert!((share - wanted).abs() <= leeway, "{share} is not {wanted}");
+        }
+        let payee = |order: &Order| order.transfer.payee().unwrap();
+        let is_salary = |order: &Order| order.transfer.id.wallet == grid.hot_payer();
+        let is_spend = |order: &Order| order.chain.is_some_and(|chain| chain.hop > 0);
+        let all = those(&|_| true);
+        assert!((198_000..202_000).contains(&all.len()), "{}", all.len());
+        near(1.0, &all, |order| order.transfer.flaw().is_none());
+        near(0.16, &all, |order| payee(order) == grid.merchant());
+        near(0.05, &all, |order| order.is_overdraft);
+        near(0.1, &all, is_spend);
+        near(0.1, &all, is_salary);
+        near(0.5, &all, |order| order.transfer.id.key.to_string().as_bytes()[14] == b'4');
+        near(0.381, &all, |order| grid.shard(order.transfer.id.wallet) != grid.shard(payee(order)));
+        near(0.0, &all, |order| order.tier == Tier::Instant && order.transfer.amount.0 >= 100);
+
+        let (spends, salaries) = (those(&is_spend), those(&is_salary));
+        for (tier, share) in Tier::ALL.into_iter().zip([0.8, 0.15, 0.05]) {
+            near(share, &those(&|order| !is_salary(order)), |order| order.tier == tier);
+            near(share, &spends, |order| order.tier == tier);
+        }
+        near(0.5, &spends, |order| order.from_other_client);
+        near(0.0, &those(&|order| !is_spend(order)), |order| order.from_other_client);
+        near(1.0, &salaries, |it| it.tier == Tier::Safe && it.due_us % 1_000_000 < 250_000);
+        (0..64).for_each(|shard| near(1.0 / 64.0, &salaries, |it| grid.shard(payee(it)) == shard));
+
+        let paid: BTreeSet<_> = orders.iter().map(payee).collect();
+        near(0.0, &those(&|it| it.is_overdraft), |it| paid.contains(&it.transfer.id.wallet));
+    }
+
+    #[test]
+    fn the_wallet_mix_reads_once_for_each_transfer_and_mostly_the_busiest_payers() {
+        let grid = Grid::new(64, 1, 64_000, (0, 1)).unwrap();
+        let mix = Mix { end_us: 4_000_000, ..Mix::wallet(50_000.0, 64) };
+        let mut workload = Workload::new(&mix, &grid, 1.0, 0.0..1.0, 7);
+        let reads = Vec::from_iter(std::iter::from_fn(|| workload.next_read()));
+        assert!((198_000..202_000).contains(&reads.len()), "{}", reads.len());
+        let busiest = grid.customer(0, 0)..grid.customer(10, 0);
+        let of_busiest = reads.iter().filter(|read| busiest.contains(&read.wallet)).count();
+        assert!((42_000..44_000).contains(&of_busiest), "{of_busiest}");
+        assert_eq!(Workload::new(&Mix::usual(1e4, 64), &grid, 1.0, 0.0..1.0, 7).next_read(), None);
     }
 
     /// Results of different versions can be compared only while this holds.
