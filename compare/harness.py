@@ -128,7 +128,7 @@ class Tollgate(Stage):
     def offer(self, rate, seconds):
         """Offers safe transfers, open loop, and checks every balance and the audit."""
         times = ["--warmup", WARMUP_S, "--duration", seconds]
-        mix = ["--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
+        mix = ["--mix", "brief", "--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
         report = self.bench("--skip-setup", "--check-all", "--rate", int(rate), *times, *mix)
         assert report["violations"] == 0 and report["balances_checked"] >= self.args.accounts
         failed = sum(report["refusals"].values()) + sum(report["rejections"].values())

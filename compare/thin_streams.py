@@ -110,7 +110,7 @@ def cluster(network, args):
     network.options["env"] = credentials(network.dir / "secrets")
     status = [*network.on(CLIENT), binary, "status", "--check", *file]
     network.until("the cluster", lambda: succeeds(*status, **network.options))
-    bench = [binary, "bench", *file, "--json", "--quiet", "--wallets", args.accounts]
+    bench = [binary, "bench", *file, "--mix=brief", "--json", "--quiet", "--wallets", args.accounts]
     network.measure(*bench, "--setup-only")
     time.sleep(2)
 

@@ -1,6 +1,6 @@
 //! The workload that the peers are given, the balances that it must leave, and its score.
 //!
-//! It is what `tollgate bench --tiers 0,0,1 --onward 0` offers one shard.
+//! It is what `tollgate bench --mix brief --tiers 0,0,1 --onward 0` offers one shard.
 
 use std::{
     ops::Range,

@@ -12,7 +12,8 @@ use tollgate_ledger::{Tier, WalletId};
 
 use crate::harness::{Dev, until};
 
-const SMALL: &str = "bench --json --rate 300 --wallets 200 --warmup 200ms --duration 1s";
+const SMALL: &str =
+    "bench --mix brief --json --rate 300 --wallets 200 --warmup 200ms --duration 1s";
 
 fn wallet(number: u64) -> WalletId {
     WalletId::new(number).unwrap()

@@ -369,7 +369,8 @@ async fn every_gateway_names_the_one_beside_the_leader_and_bench_outlives_one_th
     let (pid, _) = processes_in(site.scratch.path()).into_iter().find(|it| is_it(&it.1)).unwrap();
     let pid = Pid::from_raw(pid as i32).unwrap();
     kill_process(pid, Signal::STOP).unwrap();
-    let bench = "bench --json --via http --rate 200 --wallets 200 --warmup 0 --duration 3s";
+    let bench =
+        "bench --mix brief --json --via http --rate 200 --wallets 200 --warmup 0 --duration 3s";
     let report = site.run(&format!("{bench} --deadline 80s --history history")).await;
     kill_process(pid, Signal::CONT).unwrap();
     assert_eq!(report.says(0, "").json()["refusals"], json!({}));
