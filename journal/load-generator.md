@@ -38,3 +38,62 @@ Only the merchant and the hot payer are shared. One only gains and the other onl
 extremes of the parts' own reads are the balances before and after the whole run, and no clocks are
 compared. A minute's result on 64 shards is a file of 85 kB. The price: with `--split-by-shard` and N
 parts, only one wallet in N ever pays.
+
+## The `wallet` mix
+
+The first mix had no reads, declines or payrolls. Each of those made real traffic late, and the benchmark could not show it.
+The new mix showed one at once: on a quiet local cluster every tier was over 99.8% on time, and not one of 2,022 declines was, at a median of 25 ms.
+
+The old mix is kept as `brief`. A test holds a digest of what it draws from a seed, taken before the generator was changed.
+Reads have a random stream of their own, and a feature with no share draws nothing, so neither disturbs it.
+
+Three things were left open by the mix's definition:
+
+- **Salaries add to the traffic across shards.** Keeping the total at 30% would have left 6% of the other payments crossing, and
+  hardly a spend would have waited for another shard. That is the easier workload, so the total is 38%.
+- **A payroll takes the first quarter of each second.** At 50,000 transfers a second it then pays 20,000 a second, and even a short run has many bursts.
+- **Declines come from empty wallets.** A funded customer could be given too large an amount, but that is over the cap on instant amounts, which no everyday decline is.
+  The empty wallets are a quarter of the relays, so both mixes use the same set-up.
+
+A second `Client` was not enough to be another client. The memory of who was just paid belongs to the whole process, so the second one would
+have hurried the funding like the first, and the slow case would never have been measured. The generator now uses that memory up
+on a client that can send nothing. An option in the client would be plainer. A test counts the hurries that reach a leader.
+
+At first the longest stall of a healthy shard came out as 20 ms. A decline's wait for the roll call had been counted as a wait for a commit.
+
+## Checking every read
+
+| option | why or why not |
+|---|---|
+| record a history and run the checker | Its memory grows with the run, so no soak could be checked |
+| keep sums only for wallets with something under way | Small, but the threads would share a locked table, and one that is preempted makes the others late |
+| **five atomic sums for each wallet** | chosen. It takes 40 bytes a wallet and no lock, and `brief` does not allocate it |
+
+A read notes two sums when it leaves and loads the rest when it is answered, which gives the checker's own bounds on the final balance. It is weaker in two
+ways: it does not compare one read with the next, and a failed credit may show as pending for ever. `--history` closes both gaps.
+By the checker's count, those bounds left a single value for 99.7% of the reads among 100,000 wallets at 5,000 transfers a second.
+
+A rejected spend is not always proof of a fault, because an outage between two shards excuses it and a client cannot see one. In a run with a killed leader, an isolated leader and a lost majority,
+12 of 9,627 spends were rejected. So it is a violation only if final funds covered it, or if the whole run shows no sign of an outage.
+That run had no false alarm in 114,000 reads, and the checker agreed. The tests run the mix against a toy ledger that tells one lie at a time.
+
+## Replaying from several machines
+
+A replay's wallets cannot be divided among the machines, so each part saves its history and the merge checks them as one. The times are
+widened by the clocks' possible skew, which keeps a violation a proof. Sums alone would need no clocks, but could check no read. The files take about 400 bytes for each transfer with its read.
+
+A row with `after` is sent by the thread that sends its funding. Asking the ledger whether another machine's transfer had been acknowledged would add load, and be late.
+That lets two parts spend from one wallet, which I had overlooked: 64 of 1,508 rejections were scored as misses, though the checker found none wrong.
+A part now claims nothing about the funds of such a wallet.
+
+## What it costs
+
+The generator offered 25,000 transfers a second for 9 s, from one seed, to 8 shards of 3 on loopback. The builds took turns, on a shared machine at a load average of 20 to 45.
+
+| | runs | CPU for a transfer, median and range | late by, p50 | late by, p99 |
+|---|---|---|---|---|
+| `brief`, before | 5 | 17.6 µs (15.3 to 23.2) | 0.046 ms | 0.27 ms (0.17 to 5.3) |
+| `brief`, after | 5 | 15.9 µs (15.1 to 21.3) | 0.045 ms | 0.37 ms (0.16 to 1.4) |
+| `wallet`, with its read, on two threads | 3 | 27.8 µs (27.4 to 29.6) | 0.043 ms | 0.21 ms (0.18 to 0.24) |
+
+The difference for `brief` is well within the noise. The default number of threads counts reads and the payroll's peak as well as transfers.

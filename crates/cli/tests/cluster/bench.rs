@@ -115,3 +115,96 @@ async fn parts_merge_into_one_run() {
     fs::write(&first, saved.replacen(r#""told":"#, r#""told":1"#, 1)).unwrap();
     dev.run(&format!("bench --merge {first} {second}")).await.says(3, "moved by");
 }
+
+const WALLET: &str = "bench --json --rate 400 --wallets 200 --warmup 0 --duration 1s";
+
+fn count(figures: &Value) -> u64 {
+    figures["count"].as_u64().unwrap()
+}
+
+fn in_five_seconds() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 5
+}
+
+#[tokio::test]
+async fn the_wallet_mix_runs_natively_and_over_https_and_the_checker_agrees() {
+    let dev = Dev::start_with(2, 1, |config| (config.secure, config.gateway) = (true, true)).await;
+    let files = TempDir::new().unwrap();
+    let history = files.path().join("history").display().to_string();
+    for via in ["native", "http"] {
+        let line = format!("{WALLET} --via {via} --history {history}");
+        let report = dev.run(&line).await.says(0, "").json();
+        assert_eq!((&report["mix"], &report["failed_reads"]), (&json!("wallet"), &json!({})));
+        assert!(count(&report["reads"]) > 200 && count(&report["declines"]) > 0, "{report}");
+        assert!(report["balances_checked"].as_u64() > Some(count(&report["reads"])));
+        dev.run(&format!("check {history}")).await.says(0, "No violation");
+    }
+}
+
+#[tokio::test]
+async fn each_part_of_the_wallet_mix_checks_its_reads_and_the_merge_reports_them() {
+    let dev = Dev::start_with(2, 1, |config| config.gateway = true).await;
+    let (files, stranger) = (TempDir::new().unwrap(), dev.wallet(0, 10).await);
+    let [first, second] = ["0", "1"].map(|name| files.path().join(name).display().to_string());
+    let flags = "--json --rate 400 --wallets 8 --first-wallet 10000 --warmup 0 --duration 3s";
+    dev.run(&format!("bench {flags} --setup-only")).await.says(0, "funded");
+    // The merchant has the first row, and 258 rows later comes the first part's busiest payer.
+    let (merchant, customer, start) = (wallet(10_000), wallet(10_516), in_five_seconds());
+    let meddle = async {
+        let paid = async || dev.client.balance(merchant).await.unwrap();
+        until(paid, |seen| seen.as_ref().is_some_and(|it| !it.r#final.is_zero())).await;
+        dev.pay(stranger, customer, 7, Tier::Safe).await;
+    };
+    let part = async |part, file| {
+        dev.run(&format!("bench {flags} --start-at {start} --part {part}/2 --out {file}")).await
+    };
+    let (one, other, ()) = tokio::join!(part(0, &first), part(1, &second), meddle);
+    let wrong_read = "wallet 10516 showed";
+    let (one, other) = (one.says(3, wrong_read).json(), other.says(0, "").json());
+    let merge = dev.run(&format!("bench --json --merge {first} {second}")).await;
+    let whole = merge.says(3, wrong_read).json();
+    for class in ["reads", "declines"] {
+        assert_eq!(count(&whole[class]), count(&one[class]) + count(&other[class]));
+    }
+}
+
+#[tokio::test]
+async fn a_replay_from_two_machines_is_checked_as_a_whole() {
+    tokio::join!(replay_in_two_parts("native"), replay_in_two_parts("http"));
+}
+
+async fn replay_in_two_parts(via: &str) {
+    let dev = Dev::start_with(2, 1, |config| config.gateway = true).await;
+    let dir = TempDir::new().unwrap();
+    // Both parts pay 9004. The spends are due before their fundings, and so have to wait for them.
+    write_replay(
+        dir.path(),
+        "wallet,amount\n9001,100\n9002,100\n9003,0\n9004,0\n9006,0\n",
+        "at_us,id,from,to,amount,tier,after\n\
+         50000,a,9001,9006,30,instant,\n\
+         0,b,9006,9004,30,fast,9001:a\n\
+         50000,c,9002,9003,20,instant,\n\
+         0,d,9003,9004,20,safe,9002:c\n\
+         0,overdraft,9001,9004,500,fast,\n",
+    );
+    fs::write(dir.path().join("reads.csv"), "at_us,wallet\n0,9001\n0,9004\n200000,9004\n").unwrap();
+    let [first, second] = ["0", "1"].map(|name| dir.path().join(name).display().to_string());
+    let (replay, start) = (dir.path().display(), in_five_seconds());
+    let part = async |part, file| {
+        let flags = format!("--via {via} --start-at {start} --part {part}/2 --out {file}");
+        dev.run(&format!("bench --replay {replay} {flags}")).await.says(0, "");
+    };
+    tokio::join!(part(0, &first), part(1, &second));
+    let merge = format!("bench --json --merge {first} {second}");
+    let whole = dev.run(&merge).await.says(0, "").json();
+    let counts = [&whole["reads"], &whole["declines"]].map(count);
+    assert_eq!((&whole["offered"], counts), (&json!(5), [3, 1]));
+    assert_eq!(dev.finals([9001, 9002, 9003, 9004, 9006].map(wallet)).await, [70, 80, 0, 50, 0]);
+    for (file, funding) in [(&first, "9002:c"), (&second, "9001:a")] {
+        let saved = fs::read_to_string(file).unwrap();
+        assert!(saved.contains(&format!(r#""after":["{funding}"]"#)));
+        fs::write(file, saved.replace(r#""final":50,"reserved""#, r#""final":51,"reserved""#))
+            .unwrap();
+    }
+    dev.run(&merge).await.says(3, "wallet 9004 showed 51");
+}

@@ -127,7 +127,14 @@ impl Replay {
     pub fn keep_part(&mut self, dealer: &Dealer, part: u16, parts: u16) -> HashSet<WalletId> {
         let is_ours = |wallet| Dealer::part_of_wallet(wallet, parts) == part;
         let theirs = self.orders.extract_if(.., |order| dealer.part(order, parts) != part);
-        let moved_by_others = theirs.flat_map(|order| order.wallets()).collect();
+        let (mut their_payers, mut moved_by_others) = (HashSet::default(), HashSet::default());
+        for order in theirs {
+            their_payers.insert(order.transfer.id.wallet);
+            moved_by_others.extend(order.wallets());
+        }
+        for order in &mut self.orders {
+            order.is_payer_shared = their_payers.contains(&order.transfer.id.wallet);
+        }
         self.reads.retain(|read| is_ours(read.wallet));
         let used: HashSet<_> = self.orders.iter().flat_map(Order::wallets).collect();
         self.funding.retain(|&wallet, _| is_ours(wallet) || used.contains(&wallet));
@@ -295,9 +302,12 @@ mod tests {
         let keys = [0, 1].map(|part| {
             let mut replay = read(&rows).unwrap();
             replay.keep_part(&Dealer::new(&replay.orders), part, 2);
-            String::from_iter(replay.orders.iter().map(|it| it.transfer.id.key.to_string()))
+            let mark = |order: &Order| if order.is_payer_shared { "*" } else { "" };
+            String::from_iter(
+                replay.orders.iter().map(|it| format!("{}{}", it.transfer.id.key, mark(it))),
+            )
         });
-        assert_eq!(keys, ["de", "cab"]);
+        assert_eq!(keys, ["d*e", "cab*"]);
         for circle in ["0,a,1,2,1,1:a", "0,a,1,2,1,2:b\n0,b,2,1,1,1:a"] {
             assert!(read(&format!("{head}{circle}")).err().unwrap().to_string().contains("circle"));
         }

@@ -250,12 +250,14 @@ impl Lane {
         let shards = self.rig.shards();
         let shard = order.transfer.id.wallet.shard(shards);
         let is_local = order.transfer.payee().is_none_or(|payee| payee.shard(shards) == shard);
-        if is_local || order.tier == Tier::Fast {
+        // Declines and dependent spends wait for other shards too.
+        let waits_alone = !order.is_overdraft && !self.scoring.needs_two_commits(&order);
+        if waits_alone && (is_local || order.tier == Tier::Fast) {
             self.waiting_since_us[usize::from(shard)].get_or_insert(now_us);
         }
         order.wallets().for_each(|wallet| self.accounts.touch(wallet, &self.rig.recorder));
         self.accounts.claim(order.transfer.payer(), order.transfer.amount);
-        let funded = self.accounts.is_solvent(order.transfer.id.wallet);
+        let funded = !order.is_payer_shared && self.accounts.is_solvent(order.transfer.id.wallet);
         let payer = self.accounts.bounds(order.transfer.payer());
         payer.inspect(|payer| payer.debit_sent(order.transfer.amount));
         let payee = self.accounts.bounds(order.transfer.payee());

@@ -64,6 +64,8 @@ pub struct Order {
     pub is_overdraft: bool,
     /// Whether it spends money that was not known to be final when it left.
     pub is_dependent: bool,
+    /// Whether other machines spend its payer's money too, so that none knows how much is left.
+    pub is_payer_shared: bool,
     /// Whether it comes from a client that knows nothing of its funding.
     pub from_other_client: bool,
 }
@@ -79,6 +81,7 @@ impl Order {
             after: None,
             is_overdraft: false,
             is_dependent: false,
+            is_payer_shared: false,
             from_other_client: false,
         }
     }

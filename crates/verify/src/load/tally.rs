@@ -54,7 +54,7 @@ pub struct Scoring {
 
 impl Scoring {
     /// Whether an order must wait for its funding's commit and then for its own.
-    fn needs_two_commits(&self, order: &Order) -> bool {
+    pub fn needs_two_commits(&self, order: &Order) -> bool {
         self.dependents_apart && order.is_dependent && order.tier != Tier::Instant
     }
 
