@@ -56,7 +56,8 @@ impl Site {
 in_both_layouts!(a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted, NONE, ALL);
 async fn a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted(shared: Shared) {
     let (mut site, load) = Site::found_six(shared).await;
-    let bench = "bench --rate 300 --wallets 600 --warmup 0 --duration 15s --deadline 80s";
+    let bench =
+        "bench --mix brief --rate 300 --wallets 600 --warmup 0 --duration 15s --deadline 80s";
     let mut bench = Daemon::start(site.command(&format!("{bench} --history history")));
     let mut expanding = site.begin_expanding("").await;
     expanding.prints("[2/9]").await;
