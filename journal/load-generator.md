@@ -42,7 +42,7 @@ parts, only one wallet in N ever pays.
 ## The `wallet` mix
 
 The first mix had no reads, declines or payrolls. Each of those made real traffic late, and the benchmark could not show it.
-The new mix showed one at once: on a quiet local cluster every tier was over 99.8% on time, and not one of 2,022 declines was, at a median of 25 ms.
+The new mix showed one at once: on a local cluster every tier was over 99.8% on time, and not one of 2,022 declines was, at a median of 25 ms.
 
 The old mix is kept as `brief`. A test holds a digest of what it draws from a seed, taken before the generator was changed.
 Reads have a random stream of their own, and a feature with no share draws nothing, so neither disturbs it.
@@ -71,11 +71,11 @@ At first the longest stall of a healthy shard came out as 20 ms. A decline's wai
 
 A read notes two sums when it leaves and loads the rest when it is answered, which gives the checker's own bounds on the final balance. It is weaker in two
 ways: it does not compare one read with the next, and a failed credit may show as pending for ever. `--history` closes both gaps.
-By the checker's count, those bounds left a single value for 99.7% of the reads among 100,000 wallets at 5,000 transfers a second.
+By the checker's count, those bounds left a single value for over 99% of the reads among 100,000 wallets at 5,000 transfers a second.
 
 A rejected spend is not always proof of a fault, because an outage between two shards excuses it and a client cannot see one. In a run with a killed leader, an isolated leader and a lost majority,
 12 of 9,627 spends were rejected. So it is a violation only if final funds covered it, or if the whole run shows no sign of an outage.
-That run had no false alarm in 114,000 reads, and the checker agreed. The tests run the mix against a toy ledger that tells one lie at a time.
+That run had no false alarm in 112,000 reads, and the checker agreed. The tests run the mix against a toy ledger that tells one lie at a time.
 
 ## Replaying from several machines
 
@@ -92,8 +92,8 @@ The generator offered 25,000 transfers a second for 9 s, from one seed, to 8 sha
 
 | | runs | CPU for a transfer, median and range | late by, p50 | late by, p99 |
 |---|---|---|---|---|
-| `brief`, before | 5 | 17.6 µs (15.3 to 23.2) | 0.046 ms | 0.27 ms (0.17 to 5.3) |
-| `brief`, after | 5 | 15.9 µs (15.1 to 21.3) | 0.045 ms | 0.37 ms (0.16 to 1.4) |
+| `brief` on one thread, before | 5 | 17.6 µs (15.3 to 23.2) | 0.046 ms | 0.27 ms (0.17 to 5.3) |
+| `brief` on one thread, after | 5 | 15.9 µs (15.1 to 21.3) | 0.045 ms | 0.37 ms (0.16 to 1.4) |
 | `wallet`, with its read, on two threads | 3 | 27.8 µs (27.4 to 29.6) | 0.043 ms | 0.21 ms (0.18 to 0.24) |
 
 The difference for `brief` is well within the noise. The default number of threads counts reads and the payroll's peak as well as transfers.

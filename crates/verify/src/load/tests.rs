@@ -114,7 +114,7 @@ async fn cluster(toy: &Arc<Mutex<Toy>>) -> Cluster {
     for _ in 0..SHARDS {
         let (listener, toy) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), toy.clone());
         let port = listener.local_addr().unwrap().port();
-        shards.push(Shard { seats: vec![Placement::first("here", port)] });
+        shards.push(Shard::new(vec![Placement::first("here", port)]));
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
                 tokio::spawn(serve(socket, toy.clone()));
