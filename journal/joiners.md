@@ -46,8 +46,24 @@ These runs were on one overloaded machine with TLS, from ten shared servers to t
 | a server's main thread, for each change to the cluster file | about 2 ms. There are two changes for each move |
 
 The cluster file had been made for rare changes. Each one was synced on the main thread of every server, and a leader told all 63 others, who each sent back their older file.
-Now a server waits for the sync only if the change is to its own shards, a leader tells one replica on each machine, and only the side with the later epoch sends its file.
+Then a server waited for the sync only if the change was to its own shards. Now a leader also tells one replica on each machine, and only the side with the later epoch sends its file.
 We also tried to let a host ask for each new file only once. That saved about 0.3 ms for each change, and was taken out again.
+
+## Saving the cluster file without stopping
+
+That wait was still a defect. The check from outside gave one machine syncs of 250 ms and moved a seat. The server stopped for two of them, which outlasts the election timeout,
+so every shard that it led had an election, and transfers were reverted.
+
+| option | verdict |
+|---|---|
+| Save on another thread, and hold back all output meanwhile | To its peers the server is just as silent |
+| Hold back the output of the shard that changed | That shard still loses its leader |
+| Put the change in the log's next batch | It takes one sync, but the log is read after the file, which names its groups, and a damaged log would take the file with it |
+| **Act at once, save on another thread, and hold back only what would lose the change** | Chosen |
+
+We had assumed that fencing relied on the file. It does not: consensus logs who holds each seat before its next vote or acknowledgment, which is why a server may already start with an old or damaged file.
+What remains is that a power cut must not take a change from every disk. A move is in its shard's log until a snapshot covers it, so a snapshot waits for the file.
+A change to the machines or the settings is in no log, so the answer to the operator waits too. The simulator still saves the file at once, so only a test on real processes covers this.
 
 ## What went wrong
 

@@ -40,11 +40,11 @@ pub trait Clock {
 /// Work for whoever drives a host, who drains it in the order of these fields.
 #[derive(Debug, Default)]
 pub struct Output {
-    /// The cluster file has changed. Save it before anything below is sent.
+    /// The cluster file has changed. Go by it at once, and save it before any of the snapshots below.
     pub cluster_changed: bool,
     /// For replicas on other servers. Any may be lost, repeated or overtaken.
     pub peers: Vec<Envelope>,
-    /// For clients, in order within each session.
+    /// For clients, in order within each session unless their [`Haste`] says otherwise.
     pub clients: Vec<(Session, Response, Haste)>,
     /// The valid tokens that clients have just shown.
     pub tokens: Vec<(Session, TokenId)>,

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use tollgate_ledger::{Archive, Scope};
 use tollgate_wire::{Call, Cluster, Fault, Refusal, Reply, Request};
 
-use crate::{Caller, Replica, Session, TokenId, moves};
+use crate::{Caller, Haste, Replica, Session, TokenId, moves};
 
 const HOLD_MAX_MS: u64 = 3_600_000;
 
@@ -47,7 +47,7 @@ impl<A: Archive> Replica<A> {
         self.access.set_token(session, None);
     }
 
-    /// The answer, unless the leader will give it later.
+    /// The answer, unless it is given later.
     fn serve(
         &mut self,
         now: Instant,
@@ -87,7 +87,9 @@ impl<A: Archive> Replica<A> {
                 return Err(Refusal::Invalid("this replica is rejoining; ask another".into()));
             }
             Request::Reconfigure(cluster) => {
-                self.reconfigure(now, &cluster).map(|()| Reply::Done)?
+                self.reconfigure(now, &cluster)?;
+                self.state.out.respond(caller, Ok(Reply::Done), Haste::OnceClusterIsSaved);
+                return Ok(None);
             }
             Request::Move(order) => {
                 let secret = self.books().secret().expect("a leader has one");

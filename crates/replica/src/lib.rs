@@ -76,6 +76,8 @@ pub enum Haste {
     Now,
     /// It may wait a little for other traffic to ride with.
     Soon,
+    /// It must wait until the cluster file, as it is now, is on disk. Later responses may overtake it.
+    OnceClusterIsSaved,
 }
 
 /// Work for whoever drives a replica, who drains it.

@@ -20,7 +20,7 @@ use crate::{
     log_writer::LogWriter,
     memory::MemoryBudget,
     net::Network,
-    saved_cluster::{self, SavedCluster},
+    saved_cluster::{self, ClusterWriter, SavedCluster},
     server::Server,
 };
 
@@ -30,7 +30,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     given.check()?;
     let holders_machine = machine_of(id, given)?;
     let machine = options.machine.as_deref().unwrap_or(holders_machine);
-    let mut saved_cluster = SavedCluster::read(dir);
+    let saved_cluster = Arc::new(SavedCluster::read(dir));
     let cluster = Arc::new(saved_cluster.combine(given, machine)?);
     let (view, given_view) = (cluster.seen_from(machine), given.seen_from(machine));
     if let &ServerId::Replica(node) = id
@@ -49,7 +49,8 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
     let memory = MemoryBudget::new(Instant::now(), options.memory_bytes);
     let (store, log) = tollgate_storage::open(dir, &view, id, memory.archive_bytes())
         .with_context(|| format!("cannot run {id} in {}", dir.display()))?;
-    saved_cluster.save(&cluster)?;
+    saved_cluster.set(&cluster);
+    saved_cluster.flush()?;
     info!(tls = tls.is_some(), revision = cluster.revision, "starting {id}");
     let network = Network::new(cluster.clone(), id.clone(), machine, tls)?;
     let (notifier, events) = events::channel(network.waker()?);
@@ -73,9 +74,9 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
         output: Default::default(),
         network,
         gossip: Default::default(),
+        cluster_writer: ClusterWriter::new(saved_cluster, &notifier)?,
         log: LogWriter::new(log, slow_sync, notifier)?,
         events,
-        saved_cluster,
         stop,
     }))
 }

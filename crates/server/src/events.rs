@@ -24,6 +24,8 @@ pub enum Event {
     ArchiveChanged(Node),
     /// The cluster file that the server was started with has been revised.
     Cluster(Box<Cluster>),
+    /// The server's own copy of the cluster file has been flushed.
+    ClusterSaved(anyhow::Result<()>),
     /// A thread has panicked, and somebody may be waiting for its work.
     ThreadDied,
 }

@@ -25,6 +25,7 @@ use tracing::{debug, error, info};
 use crate::{
     events::{Event, Notifier},
     pool::Pool,
+    saved_cluster::SavedCluster,
 };
 
 /// The threads of a shared server that load replicas, and those that save snapshots.
@@ -209,6 +210,7 @@ impl Lifecycle {
         &mut self,
         now: Instant,
         SnapshotOrder { node, snapshot, is_awaited }: SnapshotOrder,
+        cluster_file: Arc<SavedCluster>,
         are_others_waiting: bool,
     ) {
         let State::Running { snapshots, .. } = &self.seat(node).state else {
@@ -219,7 +221,7 @@ impl Lifecycle {
         pool.run(move || {
             let _span = tracing::error_span!("replica", %node).entered();
             let is_urgent = is_awaited || are_others_waiting || now.elapsed() > SNAPSHOT_PATIENCE;
-            Event::SnapshotEnded(node, save(&snapshots, snapshot, is_urgent))
+            Event::SnapshotEnded(node, save(&snapshots, snapshot, &cluster_file, is_urgent))
         });
     }
 
@@ -253,6 +255,7 @@ fn load(
 fn save(
     snapshots: &Weak<Mutex<Snapshots>>,
     snapshot: Snapshot,
+    cluster_file: &SavedCluster,
     is_urgent: bool,
 ) -> Option<Position> {
     let (start, Snapshot { position, books }) = (Instant::now(), snapshot);
@@ -262,9 +265,11 @@ fn save(
         if is_urgent {
             snapshots.hurry();
         }
-        match snapshots.save(position, &books) {
+        // Until now the log would bring back any move that the file had lost in a crash.
+        match cluster_file.flush().and_then(|()| Ok(snapshots.save(position, &books)?)) {
             Ok(()) => break,
             Err(error) => {
+                let error = format!("{error:#}");
                 error!(%error, "cannot save a snapshot, so the log keeps growing; is the disk full?");
                 thread::sleep(SNAPSHOT_RETRY_AFTER);
             }

@@ -1,39 +1,42 @@
 //! All that a server has learnt of the cluster file, kept in its data folder.
 //!
 //! Replicas pass changes on among themselves, so the file that one is started with may be behind.
-//! Going back to it would let a replaced peer in again.
 //!
-//! Saving takes two syncs, and a cluster that is growing changes its file hundreds of times. So the
-//! server waits only for the changes that its own replicas rely on.
+//! Saving takes two syncs, so another thread does it, and the server acts on a change at once. That
+//! is safe, because consensus logs who holds each seat before it votes or acknowledges anything. A
+//! server that crashes in between only has to hear of the change again, so some disk must still have
+//! it. Two things therefore wait for the save:
+//!
+//! - A snapshot, since it lets a replica discard the log entry that made a move.
+//! - The answer to an operator who has changed the machines or the settings, which no log records.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, PoisonError},
+    sync::{Arc, Mutex},
     thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use tollgate_wire::{Cluster, Node};
+use tollgate_replica::Session;
+use tollgate_wire::{Cluster, Response};
 use tracing::warn;
 
-use crate::events::{Event, Notifier};
+use crate::{
+    events::{Event, Notifier},
+    pool::Pool,
+};
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The file in the data folder. Any thread may bring it up to date.
 pub struct SavedCluster {
-    /// What is on the disk, or is on its way there.
-    saved: Option<Arc<Cluster>>,
-    /// Counts the saves, so that a late one cannot replace a later one.
-    number: u64,
-    file: Arc<Mutex<SavedFile>>,
-}
-
-struct SavedFile {
     path: PathBuf,
-    number: u64,
+    latest: Mutex<Option<Arc<Cluster>>>,
+    /// Locked for the whole of a write.
+    on_disk: Mutex<Option<Arc<Cluster>>>,
 }
 
 impl SavedCluster {
@@ -44,59 +47,38 @@ impl SavedCluster {
             let saved = String::from_utf8_lossy(&bytes).parse::<Cluster>();
             saved.inspect_err(|error| warn!(%error, "ignoring {}", path.display())).ok()
         });
-        let file = Arc::new(Mutex::new(SavedFile { path, number: 0 }));
-        Self { saved: saved.map(Arc::new), number: 0, file }
+        let saved = saved.map(Arc::new);
+        Self { path, latest: Mutex::new(saved.clone()), on_disk: Mutex::new(saved) }
     }
 
     /// What a server on `machine` goes by when it is started with `given`. A folder of another
     /// cluster is for storage to refuse.
     pub fn combine(&self, given: &Cluster, machine: &str) -> Result<Cluster> {
-        match self.saved.as_ref().filter(|saved| saved.id == given.id) {
+        match self.latest().filter(|saved| saved.id == given.id) {
             Some(saved) => Ok(saved.restarted_with(given, machine)?),
             None => Ok(given.clone()),
         }
     }
 
-    /// Returns once `cluster` is on disk.
-    pub fn save(&mut self, cluster: &Arc<Cluster>) -> Result<()> {
-        if self.saved.as_ref() == Some(cluster) {
-            return Ok(());
-        }
-        self.begin_save(cluster)()
+    /// Gives the next flush something new to write. This never waits for the disk.
+    pub fn set(&self, cluster: &Arc<Cluster>) {
+        *self.latest.lock().expect("no holder panics") = Some(cluster.clone());
     }
 
-    /// The same if the machines have changed, or a seat has moved in a shard that `is_ours`. Any other
-    /// change is saved in the background, and a crash that loses it only makes us hear of it again.
-    pub fn update(&mut self, cluster: &Arc<Cluster>, is_ours: impl Fn(Node) -> bool) -> Result<()> {
-        let can_wait = self.saved.as_ref().is_some_and(|saved| {
-            let mut ours = cluster.nodes().filter(|&node| is_ours(node));
-            (&saved.machines, &saved.settings) == (&cluster.machines, &cluster.settings)
-                && ours.all(|node| saved.placement(node) == cluster.placement(node))
-        });
-        if !can_wait {
-            return self.save(cluster);
+    /// Returns once all that was set before the call is on disk.
+    pub fn flush(&self) -> Result<()> {
+        let mut on_disk = self.on_disk.lock().expect("no holder panics");
+        if let Some(latest) = self.latest().filter(|latest| on_disk.as_ref() != Some(latest)) {
+            self.write(&latest).with_context(|| format!("cannot write {}", self.path.display()))?;
+            *on_disk = Some(latest);
         }
-        let save = self.begin_save(cluster);
-        let save = move || save().unwrap_or_else(|error| warn!("{error:#}"));
-        Ok(thread::Builder::new().name("cluster-file".into()).spawn(save).map(drop)?)
+        Ok(())
     }
 
-    fn begin_save(&mut self, cluster: &Arc<Cluster>) -> impl FnOnce() -> Result<()> + use<> {
-        (self.saved, self.number) = (Some(cluster.clone()), self.number + 1);
-        let (cluster, number, file) = (cluster.clone(), self.number, self.file.clone());
-        move || {
-            let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
-            if file.number < number {
-                file.write(&cluster)
-                    .with_context(|| format!("cannot write {}", file.path.display()))?;
-                file.number = number;
-            }
-            Ok(())
-        }
+    fn latest(&self) -> Option<Arc<Cluster>> {
+        self.latest.lock().expect("no holder panics").clone()
     }
-}
 
-impl SavedFile {
     fn write(&self, cluster: &Cluster) -> io::Result<()> {
         let draft = self.path.with_extension("toml.new");
         let mut file = File::create(&draft)?;
@@ -104,6 +86,47 @@ impl SavedFile {
         file.sync_all()?;
         fs::rename(draft, &self.path)?;
         File::open(self.path.with_file_name("."))?.sync_all()
+    }
+}
+
+/// Flushes the file on a thread of its own. The changes made during one flush share the next.
+pub struct ClusterWriter {
+    pub file: Arc<SavedCluster>,
+    thread: Pool,
+    /// The answers that wait for the flush under way, if there is one.
+    current: Option<Vec<(Session, Response)>>,
+    /// Those that wait for another after it, if one is needed.
+    next: Option<Vec<(Session, Response)>>,
+}
+
+impl ClusterWriter {
+    pub fn new(file: Arc<SavedCluster>, notifier: &Notifier) -> io::Result<Self> {
+        let thread = Pool::new("cluster-file", 1, || {}, notifier)?;
+        Ok(Self { file, thread, current: None, next: None })
+    }
+
+    pub fn save(&mut self, cluster: &Arc<Cluster>) {
+        self.file.set(cluster);
+        self.next.get_or_insert_default();
+    }
+
+    /// Keeps an answer until all changes so far are on disk.
+    pub fn hold(&mut self, session: Session, response: Response) {
+        self.next.get_or_insert_default().push((session, response));
+    }
+
+    /// Begins a flush if one is needed and the last has ended. An [`Event::ClusterSaved`] follows.
+    pub fn poll(&mut self) {
+        if self.current.is_none() && self.next.is_some() {
+            self.current = self.next.take();
+            let file = self.file.clone();
+            self.thread.run(move || Event::ClusterSaved(file.flush()));
+        }
+    }
+
+    /// Ends the flush, and gives the answers that have waited for it.
+    pub fn note_saved(&mut self) -> Vec<(Session, Response)> {
+        self.current.take().expect("a flush was under way")
     }
 }
 

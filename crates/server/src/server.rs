@@ -32,7 +32,7 @@ use crate::{
     log_writer::LogWriter,
     memory::MemoryBudget,
     net::{Incoming, Network, PeerId},
-    saved_cluster::SavedCluster,
+    saved_cluster::ClusterWriter,
 };
 
 /// A signal may be taken by another thread, and is then noticed this much later at most.
@@ -59,7 +59,7 @@ pub struct Server {
     pub log: LogWriter,
     pub lifecycle: Lifecycle,
     pub events: Receiver<Event>,
-    pub saved_cluster: SavedCluster,
+    pub cluster_writer: ClusterWriter,
     pub stop: Arc<AtomicBool>,
 }
 
@@ -79,6 +79,7 @@ impl Server {
     pub fn run(mut self) -> Result<Exit> {
         let exit = self.serve()?;
         self.network.finish(Instant::now() + FINISH_MAX)?;
+        self.cluster_writer.file.flush()?;
         info!(?exit, "stopped");
         Ok(exit)
     }
@@ -95,13 +96,14 @@ impl Server {
             self.take_events(stop_by.is_some())?;
             self.receive(now);
             self.host.poll(&SystemClock, &mut self.output, |_, _| {});
-            self.follow_cluster()?;
+            self.follow_cluster();
             // The log's thread should start before the sockets are written, and this one only after.
             let can_wait = !self.host.replicas().any(Replica::is_leader);
             if !can_wait {
                 self.store(false)?;
             }
             self.send();
+            self.cluster_writer.poll();
             let sent_at = Instant::now();
             let has_synced = self.store(can_wait)?;
             note_if_slow(sent_at - now, sent_at.elapsed());
@@ -156,6 +158,12 @@ impl Server {
                 }
                 Some(Event::ArchiveChanged(node)) => self.host.handle_archive_changed(node),
                 Some(Event::Cluster(cluster)) => self.host.handle_cluster(&cluster),
+                Some(Event::ClusterSaved(result)) => {
+                    result?;
+                    for (session, response) in self.cluster_writer.note_saved() {
+                        self.output.clients.push((session, response, Haste::Now));
+                    }
+                }
                 Some(Event::ThreadDied) => bail!("one of the server's threads has died"),
             }
         }
@@ -184,16 +192,14 @@ impl Server {
     }
 
     /// Takes up a change to the cluster file, before anything that relies on it is sent.
-    fn follow_cluster(&mut self) -> Result<()> {
+    fn follow_cluster(&mut self) {
         if mem::take(&mut self.output.cluster_changed) {
             let cluster = self.host.cluster();
-            let is_ours = |node: Node| self.network.has_shard(node.shard);
-            self.saved_cluster.update(cluster, is_ours)?;
+            self.cluster_writer.save(cluster);
             info!(revision = cluster.revision, "the cluster file has been revised");
             self.network.reconfigure(Instant::now(), cluster.clone());
             self.lifecycle.reconfigure(Instant::now(), cluster);
         }
-        Ok(())
     }
 
     fn send(&mut self) {
@@ -208,6 +214,10 @@ impl Server {
             let patience = match haste {
                 Haste::Now => Duration::ZERO,
                 Haste::Soon => ride_along,
+                Haste::OnceClusterIsSaved => {
+                    self.cluster_writer.hold(session, response);
+                    continue;
+                }
             };
             self.network.respond(now, session, &response, patience);
         }
@@ -224,7 +234,13 @@ impl Server {
             self.log.set_slowness(slowness);
         }
         for order in self.output.snapshots.drain(..) {
-            self.lifecycle.save(Instant::now(), order, self.host.are_snapshots_queued());
+            let cluster_file = self.cluster_writer.file.clone();
+            self.lifecycle.save(
+                Instant::now(),
+                order,
+                cluster_file,
+                self.host.are_snapshots_queued(),
+            );
         }
         if self.output.batch.is_empty() {
             return Ok(false);

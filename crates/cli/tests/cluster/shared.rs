@@ -1,13 +1,13 @@
 //! Servers that each run many replicas: what fails together, and what must fail alone.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use futures::future::join_all;
 use rustix::process::Signal;
 use tempfile::TempDir;
 use tollgate_ledger::Tier;
 use tollgate_local::{Action, Config};
-use tollgate_wire::{Node, Role};
+use tollgate_wire::{Cluster, Node, Reply, Request, Role};
 
 use crate::harness::{
     Daemon, Dev, Load, Ran, SETTINGS, Scratch, copy_folder, files_in, processes_in, tollgate, until,
@@ -180,4 +180,39 @@ async fn a_backup_of_one_layout_is_restored_into_the_other() {
         dev = Dev::start_with(4, 3, |config| (config.machines, config.dir) = (machines, dir)).await;
         assert_eq!(dev.finals([alice, bob]).await, [100 - 10 * round, 10 * round]);
     }
+}
+
+#[tokio::test]
+async fn servers_go_on_while_a_save_of_the_cluster_file_hangs_and_hold_back_what_relies_on_it() {
+    let (dev, load) = loaded(|_| {}).await;
+    let seats = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    // Opening a pipe that nobody reads never returns, like a write to a disk that hangs.
+    for node in seats {
+        let draft = dev.server_dir_of(node).join("cluster.toml.new");
+        assert!(std::process::Command::new("mkfifo").arg(draft).status().unwrap().success());
+    }
+    let mut revised = Cluster { revision: dev.cluster().revision + 1, ..dev.cluster().clone() };
+    revised.settings.ride_along_ms += 1;
+    let revision = revised.revision;
+    let answer = dev.client.ask_node(VICTIM, Request::Reconfigure(revised.into()));
+
+    let go_on = async {
+        for node in seats {
+            let describe = async || dev.client.ask_node(node, Request::Describe).await.ok();
+            until(describe, |it| matches!(it, Some(Reply::Cluster(it)) if it.revision == revision))
+                .await;
+        }
+        let mut snapshots = BTreeSet::new();
+        for _ in 0..4 {
+            snapshots.insert(fs::read(dev.dir_of(VICTIM).join("snapshot")).ok());
+            load.advance(1_000).await;
+        }
+        // One that was being written before the change may still have ended.
+        assert!(snapshots.len() <= 2, "a snapshot has overtaken the file");
+    };
+    tokio::select! {
+        Ok(answer) = answer => panic!("the operator was told {answer:?} before the file was saved"),
+        () = go_on => {}
+    }
+    load.finish().await;
 }

@@ -13,7 +13,6 @@ use std::{
 
 use foldhash::HashSet;
 use mio::{Interest, net::TcpStream};
-use tollgate_ledger::ShardId;
 use tollgate_wire::{Cluster, Node, Recognition, ServerId, ServerInfo, tcp};
 
 use super::{
@@ -168,11 +167,6 @@ impl<M: Message> Network<M> {
         }
         self.connection(id).remote = Some(Remote { is_confirmed: before.is_confirmed, ..remote });
         Ok(())
-    }
-
-    /// Whether the cluster file gives us a seat in `shard`, or its joiner.
-    pub fn has_shard(&self, shard: ShardId) -> bool {
-        self.own_shards.contains(&shard)
     }
 
     /// Whether one of our replicas is in a shard with one of that server's.
