@@ -351,7 +351,9 @@ async fn old_files_old_copies_and_wrong_folders_harm_no_other_machine(shared: Sh
     site.run("up --machine c --dir c --cluster first.toml").await.says(1, "an old copy");
 
     site.healthy().await;
-    assert_eq!(read_cluster(&dir.join("d/cluster.toml")).unwrap().shards, seats);
+    // A supervisor asks for the file once a second, and c's new address was the last change.
+    let file_of_d = async || read_cluster(&dir.join("d/cluster.toml")).unwrap();
+    assert_eq!(until(file_of_d, |it| it.machine("c") == moved.machine("c")).await.shards, seats);
     load.advance(100).await;
     load.finish().await;
 }
