@@ -98,6 +98,9 @@ pub struct Consensus {
     /// How many bytes had been put in the log at the last poll.
     polled_mark: usize,
     is_apply_paused: bool,
+    /// As of the last poll.
+    is_replaying: bool,
+    is_replay_deferred: bool,
     /// The index of the caller's last durable snapshot.
     snapshot: u64,
     need_snapshot: Option<Seat>,
@@ -153,6 +156,8 @@ impl Consensus {
             applied: snapshot,
             polled_mark: 0,
             is_apply_paused: false,
+            is_replaying: false,
+            is_replay_deferred: false,
             snapshot,
             need_snapshot: None,
             skipping: Skipping::default(),

@@ -1,4 +1,4 @@
-//! How the replicas of a host share its memory, and take turns at snapshots.
+//! How the replicas of a host share its memory, and take turns at snapshots and at replays.
 //!
 //! Half of each pool is divided evenly, and a replica can always have its share. It may also take
 //! what is free of the other half, but only while it holds less than that. This is the dynamic
@@ -49,8 +49,10 @@ pub(crate) struct Budget {
     frozen: usize,
     loans: usize,
     needed_loans: usize,
-    /// The replicas that want a snapshot, the needed ones first. Only the first few may fetch.
-    fetchers: Vec<(Node, Urgency)>,
+    /// The replicas that want a snapshot. Only the first few may fetch.
+    fetchers: Queue,
+    /// Those that have a long log to replay. They share one thread, so only the first goes ahead.
+    replayers: Queue,
 }
 
 impl Budget {
@@ -60,12 +62,13 @@ impl Budget {
             return Allowance::UNLIMITED;
         }
         let Pools { log_bytes, request_bytes, copies } = self.pools;
-        let has_turn = self.fetching().any(|it| it == node);
+        let has_turn = self.fetchers.first(copies).any(|it| it == node);
         let limit = |pool: usize, taken| share(pool, replicas) + (pool / 2).saturating_sub(taken);
         Allowance {
             log_share_bytes: share(log_bytes, replicas),
             log_bytes: limit(log_bytes, self.borrowed_log_bytes),
             request_bytes: limit(request_bytes, self.request_bytes),
+            may_replay: self.replayers.first(1).all(|it| it == node),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             loans: copies.saturating_sub(self.loans - own.usage.loans),
@@ -77,7 +80,7 @@ impl Budget {
         self.frozen >= FROZEN_MAX
     }
 
-    /// Replaces a replica's charge. Gives the replicas that may now fetch and could not before, or
+    /// Replaces a replica's charge. Gives the replicas that may now fetch or replay and could not before, or
     /// the other way round.
     pub fn charge(
         &mut self,
@@ -95,25 +98,38 @@ impl Budget {
         update(&mut self.frozen, old.usage.is_frozen.into(), usage.is_frozen.into());
         update(&mut self.loans, old.usage.loans, usage.loans);
         update(&mut self.needed_loans, old.usage.needed_loans, usage.needed_loans);
-        if usage.fetch == old.usage.fetch { Vec::new() } else { self.requeue(node, usage.fetch) }
-    }
-
-    fn requeue(&mut self, node: Node, urgency: Option<Urgency>) -> Vec<Node> {
-        let before: Vec<_> = self.fetching().collect();
-        match (self.fetchers.iter().position(|(it, _)| *it == node), urgency) {
-            (Some(place), Some(urgency)) => self.fetchers[place].1 = urgency,
-            (Some(place), None) => _ = self.fetchers.remove(place),
-            (None, urgency) => self.fetchers.extend(urgency.map(|urgency| (node, urgency))),
+        let mut changed = Vec::new();
+        if usage.fetch != old.usage.fetch {
+            changed.extend(self.fetchers.update(node, usage.fetch, self.pools.copies));
         }
-        // The sort is stable, so equals are served in the order in which they came.
-        self.fetchers.sort_by_key(|&(_, urgency)| Reverse(urgency));
-        let after: Vec<_> = self.fetching().collect();
+        if usage.replay != old.usage.replay {
+            changed.extend(self.replayers.update(node, usage.replay, 1));
+        }
+        changed
+    }
+}
+
+/// Replicas that wait for their turn: the needed ones first, and otherwise in the order in which they came.
+#[derive(Default)]
+struct Queue(Vec<(Node, Urgency)>);
+
+impl Queue {
+    /// Gives the replicas that this brings into the first `places`, or pushes out of them.
+    fn update(&mut self, node: Node, urgency: Option<Urgency>, places: usize) -> Vec<Node> {
+        let before: Vec<_> = self.first(places).collect();
+        match (self.0.iter().position(|(it, _)| *it == node), urgency) {
+            (Some(place), Some(urgency)) => self.0[place].1 = urgency,
+            (Some(place), None) => _ = self.0.remove(place),
+            (None, urgency) => self.0.extend(urgency.map(|urgency| (node, urgency))),
+        }
+        self.0.sort_by_key(|&(_, urgency)| Reverse(urgency));
+        let after: Vec<_> = self.first(places).collect();
         let has_changed = |node: &&Node| before.contains(node) != after.contains(node);
         before.iter().chain(&after).filter(has_changed).copied().collect()
     }
 
-    fn fetching(&self) -> impl Iterator<Item = Node> {
-        self.fetchers.iter().take(self.pools.copies).map(|(node, _)| *node)
+    fn first(&self, places: usize) -> impl Iterator<Item = Node> {
+        self.0.iter().take(places).map(|(node, _)| *node)
     }
 }
 

@@ -11,8 +11,8 @@ use crate::{Seat, Standing, forgotten_terms};
 
 /// How long to sleep when no timer is running.
 const IDLE_WAKE: Duration = Duration::from_secs(1);
-/// With more than this committed and not yet applied, a replica must not fall further behind.
-const APPLY_LAG_BYTES: usize = 1 << 20;
+/// With more than this many slices committed and not yet applied, a replica is replaying.
+const REPLAY_SLICES: usize = 64;
 
 impl Consensus {
     /// Runs the timers, and adds all the work there is to `out`.
@@ -40,7 +40,7 @@ impl Consensus {
     /// When to poll again if nothing else happens first.
     pub fn next_wake(&self) -> Instant {
         let timer = match &self.leadership {
-            _ if self.can_apply() => Some(self.now),
+            _ if self.can_apply() && !self.waits_to_replay() => Some(self.now),
             Some(leadership) => leadership.next_wake(&self.node),
             None if self.rejoin.is_under_way() => Some(self.greet_at),
             None => self.election.next_wake(self.may_stand(), !self.node.writer.is_idle()),
@@ -52,6 +52,20 @@ impl Consensus {
     /// else goes on, until the log has grown to [`Limits::log_only_bytes`](crate::Limits::log_only_bytes).
     pub fn set_apply_paused(&mut self, is_paused: bool) {
         self.is_apply_paused = is_paused;
+    }
+
+    /// Whether it has much left to apply, and could. If it began to lead now, its shard would wait.
+    pub fn is_replaying(&self) -> bool {
+        self.is_replaying
+    }
+
+    /// While this is set, a replica that is replaying only keeps ahead of the entries that arrive.
+    pub fn set_replay_deferred(&mut self, is_deferred: bool) {
+        self.is_replay_deferred = is_deferred;
+    }
+
+    fn waits_to_replay(&self) -> bool {
+        self.is_replaying && self.is_replay_deferred
     }
 
     /// Whether it must drop the entries that it is sent, as if they had been lost on the way.
@@ -203,16 +217,7 @@ impl Consensus {
     }
 
     fn hand_out(&mut self, out: &mut Output) {
-        let mark = self.node.log().bytes_put();
-        let arrived = mark.wrapping_sub(std::mem::replace(&mut self.polled_mark, mark));
-        if self.can_apply() {
-            let through = self.node.reached().index;
-            let bytes = self.bytes_to_apply(through, arrived);
-            for entry in self.node.log().read(self.applied, through, bytes) {
-                self.applied = entry.position.index;
-                out.committed.push(entry.clone());
-            }
-        }
+        self.hand_out_committed(out);
         if let Some(leadership) = &mut self.leadership {
             out.barriers.extend(std::iter::from_fn(|| leadership.take_passed(self.applied)));
         }
@@ -222,11 +227,24 @@ impl Consensus {
     }
 
     /// A poll applies one small slice, so that a replay leaves the caller free to answer. But a
-    /// leader does not wait for its followers to apply, so one that lags has to outpace what arrives.
-    fn bytes_to_apply(&self, through: u64, arrived: usize) -> usize {
-        let (slice, outpacing) = (self.limits.apply_bytes, 2 * arrived);
-        let mut near = self.node.log().read(self.applied, through, APPLY_LAG_BYTES);
-        let must_outpace = outpacing > slice && !near.any(|entry| entry.position.index == through);
-        if must_outpace { outpacing } else { slice }
+    /// leader does not wait for its followers to apply, so one that is replaying has to outpace what arrives.
+    fn hand_out_committed(&mut self, out: &mut Output) {
+        let (log, through) = (self.node.log(), self.node.reached().index);
+        let slice = self.limits.apply_bytes;
+        let outpacing = log.bytes_put().wrapping_sub(self.polled_mark).saturating_mul(2);
+        if self.can_apply() && self.waits_to_replay() && outpacing <= slice {
+            return;
+        }
+        self.polled_mark = log.bytes_put();
+        if self.can_apply() {
+            let bytes = if self.is_replaying { slice.max(outpacing) } else { slice };
+            for entry in log.read(self.applied, through, bytes) {
+                self.applied = entry.position.index;
+                out.committed.push(entry.clone());
+            }
+        }
+        let near = || log.read(self.applied, through, slice.saturating_mul(REPLAY_SLICES));
+        self.is_replaying =
+            self.can_apply() && !near().any(|entry| entry.position.index == through);
     }
 }
