@@ -136,3 +136,27 @@ impl Queue {
 fn share(pool_bytes: usize, replicas: usize) -> usize {
     pool_bytes / 2 / replicas.max(1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replays_take_turns_and_that_of_an_elected_replica_goes_first() {
+        let nodes = [0, 1, 2].map(|shard| Node { shard, seat: 0 });
+        let (mut budget, mut charges) = (Budget::default(), [Charge::default(); 3]);
+        // Gives the replicas that are woken, and those that may then replay.
+        let mut report = |index: usize, replay| {
+            let usage = Usage { replay, ..Usage::default() };
+            let woken = budget.charge(nodes[index], &mut charges[index], usage, 3);
+            let may_replay = |it: usize| budget.allowance(nodes[it], &charges[it], 3).may_replay;
+            (Vec::from_iter(woken.iter().map(|node| node.shard)), [0, 1, 2].map(may_replay))
+        };
+        report(1, Some(Urgency::Routine));
+        report(0, Some(Urgency::Routine));
+        assert_eq!(report(2, Some(Urgency::Routine)), (vec![], [false, true, false]));
+        assert_eq!(report(2, Some(Urgency::Needed)), (vec![1, 2], [false, false, true]));
+        assert_eq!(report(2, None), (vec![2, 1], [false, true, false]));
+        assert_eq!(report(1, None), (vec![1, 0], [true, false, false]));
+    }
+}

@@ -245,6 +245,32 @@ fn a_handover_keeps_every_proposal() {
     assert!(shard.applied(0) >= index);
 }
 
+/// It has the whole log, and its shard would wait for it to apply that if it were handed the lead.
+#[test]
+fn a_replica_that_is_replaying_does_not_count_as_caught_up() {
+    let mut shard = Shard::format(1, Config::new(0, 3));
+    shard.limits.apply_bytes = 100;
+    shard.start_all();
+    (0..200).for_each(|_| _ = shard.commit());
+    shard.run(ms(100));
+    shard.crash(1);
+    shard.start(1);
+    shard.act(1, |process, _| process.consensus.set_replay_deferred(true));
+    let index = shard.commit();
+    shard.run(ms(1_000));
+    assert_eq!(shard.process(1).consensus.commit_index(), index);
+    assert!(shard.process(1).consensus.is_replaying());
+    assert!(!shard.process(0).consensus.is_caught_up(1));
+
+    // Meanwhile it does not fall further behind.
+    let applied = shard.applied(1);
+    (0..10).for_each(|_| _ = shard.commit());
+    assert!(shard.applied(1) >= applied + 10);
+
+    shard.act(1, |process, _| process.consensus.set_replay_deferred(false));
+    shard.until("it has caught up", |shard| shard.process(0).consensus.is_caught_up(1));
+}
+
 #[test]
 fn a_retired_replica_is_passed_over_and_refuses_but_still_votes() {
     let mut shard = Shard::found(1, Config::new(0, 3));
