@@ -76,6 +76,8 @@ pub struct Limits {
     pub flight_bytes: usize,
     /// Handed out as committed by one poll, unless entries arrive faster than that would apply them.
     pub apply_bytes: usize,
+    /// Committed and not yet applied, beyond which a replica is replaying.
+    pub replay_bytes: usize,
 }
 
 impl Default for Limits {
@@ -88,6 +90,7 @@ impl Default for Limits {
             append_bytes: 512 << 10,
             flight_bytes: 4 << 20,
             apply_bytes: 16 << 10,
+            replay_bytes: 1 << 20,
         }
     }
 }

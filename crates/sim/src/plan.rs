@@ -108,6 +108,7 @@ fn shape(dice: &mut Dice, gentle: bool) -> Shape {
             append_bytes: tiny(dice, usual.append_bytes as u64) as usize,
             flight_bytes: unusual(dice, usual.flight_bytes as u64, 2_048..16_384) as usize,
             apply_bytes: tiny(dice, usual.apply_bytes as u64) as usize,
+            replay_bytes: if tail_bytes == 4_096 { 2_048 } else { usual.replay_bytes },
         },
         latency,
         sync_time,

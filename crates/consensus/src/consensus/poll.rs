@@ -11,8 +11,6 @@ use crate::{Seat, Standing, forgotten_terms};
 
 /// How long to sleep when no timer is running.
 const IDLE_WAKE: Duration = Duration::from_secs(1);
-/// With more than this many slices committed and not yet applied, a replica is replaying.
-const REPLAY_SLICES: usize = 64;
 
 impl Consensus {
     /// Runs the timers, and adds all the work there is to `out`.
@@ -243,7 +241,7 @@ impl Consensus {
                 out.committed.push(entry.clone());
             }
         }
-        let near = || log.read(self.applied, through, slice.saturating_mul(REPLAY_SLICES));
+        let near = || log.read(self.applied, through, self.limits.replay_bytes);
         self.is_replaying =
             self.can_apply() && !near().any(|entry| entry.position.index == through);
     }

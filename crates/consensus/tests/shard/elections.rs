@@ -249,7 +249,7 @@ fn a_handover_keeps_every_proposal() {
 #[test]
 fn a_replica_that_is_replaying_does_not_count_as_caught_up() {
     let mut shard = Shard::format(1, Config::new(0, 3));
-    shard.limits.apply_bytes = 100;
+    (shard.limits.apply_bytes, shard.limits.replay_bytes) = (100, 2_000);
     shard.start_all();
     (0..200).for_each(|_| _ = shard.commit());
     shard.run(ms(100));
