@@ -3,9 +3,9 @@
 //! Batching falls out of that order. Whatever arrives during one turn is the next turn's batch, so
 //! nothing waits for a batch to fill, and the busier the server is the less each transfer costs.
 //!
-//! A shared server also keeps a least gap between its turns, as a network card does between its
+//! A shared server can also keep a least gap between its turns, as a network card does between its
 //! interrupts. All that its replicas send to one server within that gap shares a packet, and all
-//! that they write shares a sync. After a quiet spell the first input is still served at once.
+//! that they write shares a sync. That saves CPU and costs latency, so there is none by default.
 
 use std::{
     mem,

@@ -85,7 +85,7 @@ impl Default for Settings {
             offer_frames_per_s: 600,
             lazy_frames_per_s: 300,
             ride_along_ms: 25,
-            turn_gap_us: 400,
+            turn_gap_us: 0,
             strain_limit_percent: 160,
             simulated_rtt_us: 0,
             caps: Caps::default(),
