@@ -40,6 +40,7 @@ in the repository.
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
+| [shared-server](shared-server.md) | One server runs all of a machine's replicas on one thread, with no gap between its turns; what else was tried to save CPU |
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |
