@@ -69,6 +69,8 @@ A change to the machines or the settings is in no log, so the answer to the oper
 
 - Every joiner of a shard has the same name. When one followed another within milliseconds, it was sent the rest of the last one's loan, even by the replica that it was to replace.
   It ignored those pieces, but the simulator's rule saw them at seed 3,395. A loan now ends when the joiner changes.
+- A move onto a disk with syncs of 250 ms timed out, although its replica served. We suspected the leader's test of who has caught up, but the fault was the command's.
+  It waited for the replica to apply what the leader had 100 ms earlier, and raised that goal at every poll, so under load a slower disk never reached it. The goal now stays once the replica serves.
 - An interrupted `expand` that was run again at once could refuse to start, because a move from the first run was in its short moment.
 - A client whose five addresses for a shard had all gone never asked anybody else. It now asks the replicas of other shards.
   A port that has since gone to another seat answers such a client as a stopped replica would, and no longer as a stranger.

@@ -168,18 +168,19 @@ impl OneMove {
         }
     }
 
-    /// Waits until the replica has rejoined, and has applied all that its leader had a moment before.
+    /// Waits until the replica has rejoined, and has applied all that its leader had by then.
     pub async fn catch_up(&self) -> Result<()> {
-        let (node, mut goal) = (self.node, None);
+        let (node, mut goal) = (self.node, Goal::default());
         loop {
             let clash = "somebody else has moved a replica to the same port; run this again";
             self.client.cluster().check_addresses([node]).ok().context(clash)?;
             let statuses = self.statuses().await;
             let own = statuses.iter().find(|it| it.node == node && it.role != Role::Rejoining);
-            if own.zip(goal).is_some_and(|(own, goal)| own.applied_index >= goal) {
+            let own = own.map(|own| own.applied_index);
+            let leaders = survey::leader_among(statuses).map(|leader| leader.applied_index);
+            if goal.is_reached(own, leaders) {
                 return Ok(());
             }
-            goal = survey::leader_among(statuses).map(|leader| leader.applied_index);
             sleep(POLL).await;
         }
     }
@@ -190,5 +191,41 @@ impl OneMove {
 
     async fn statuses(&self) -> Vec<ReplicaStatus> {
         survey::statuses(&self.client, self.seats()).await
+    }
+}
+
+/// The index that a moved replica must apply. It stops rising once the replica serves, since under
+/// load one with a slow disk is always a few syncs behind its leader.
+#[derive(Default)]
+struct Goal(Option<u64>);
+
+impl Goal {
+    /// Takes what the replica has applied, if it serves, and what its leader has, if it has one.
+    fn is_reached(&mut self, own: Option<u64>, leaders: Option<u64>) -> bool {
+        if own.is_none() || self.0.is_none() {
+            self.0 = leaders;
+        }
+        own.zip(self.0).is_some_and(|(own, goal)| own >= goal)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replica_that_stays_a_few_syncs_behind_a_busy_leader_has_caught_up() {
+        // It serves from the third poll, and trails by five polls' worth of entries.
+        let mut goal = Goal::default();
+        let done_at = (0..100).find(|&poll| {
+            let leaders = 1_000 + 10 * poll;
+            goal.is_reached((poll >= 2).then_some(leaders - 50), Some(leaders))
+        });
+        assert_eq!(done_at, Some(6));
+    }
+
+    #[test]
+    fn a_shard_without_a_leader_sets_no_goal() {
+        assert!(!Goal::default().is_reached(Some(1_000), None));
     }
 }
