@@ -22,6 +22,20 @@ because a key cannot contain a quote.
 the key `header.7` would pay twice as soon as a caller resent only the rows that failed, and such a key is not the UUIDv7 that
 a retention needs. Ignoring the header when every row has a key would repeat the original defect for a caller who makes row keys afresh.
 
+## What a resend says of a downgrade
+
+A client sends again by itself when a connection breaks, so its caller may see only the answer to the resend. If the first attempt had been downgraded, that answer
+said `instant` and named no cap, which was false. If it had gone instant, the same answer was true. The books do not tell the two apart, and nor can anybody outside.
+
+| option | why or why not |
+|---|---|
+| Log the cap with the debit | Exact, but it changes the log, the archive and backups for a hint that no money depends on |
+| Remember it in the leader | Answers are mostly lost together with their leader |
+| Say `fast`, and name nothing | True, but a leader that downgraded silently would look the same |
+| **Say `fast`, and name `resend`** | Chosen. Every instant request that is first answered after its commit now says why, which the simulator checks |
+
+The price is that a harmless retry of an instant transfer also says `resend`, and `bench` counts it as a miss.
+
 ## The same trap elsewhere
 
 - `tollgate transfer`, `issue` and `redeem` made a key up without `--key`. They printed it after an unknown outcome, but a person

@@ -68,10 +68,13 @@ pub enum Cap {
     Allowance,
     /// The leader is about to hand over, and has stopped speculating.
     Handover,
+    /// The request repeated a transfer that has committed. The books do not keep whether that went
+    /// instant or reached a cap, so either may have happened.
+    Resend,
 }
 
 impl Cap {
-    /// Every cap.
+    /// Every cap that a new transfer can reach.
     pub const ALL: [Self; 7] = [
         Self::Amount,
         Self::Total,
@@ -92,6 +95,7 @@ impl Cap {
             Self::Depth => "depth",
             Self::Allowance => "allowance",
             Self::Handover => "handover",
+            Self::Resend => "resend",
         }
     }
 }
