@@ -300,5 +300,7 @@ fn idle_leaders_wake_together_and_a_busy_one_does_not_wait_for_them() {
     };
     assert!(count_wakes(&mut server) > 200);
     server.run(2_000 * MS);
-    assert!(count_wakes(&mut server) < 40);
+    // They still send a heartbeat every 50 ms or so.
+    let idle_wakes = count_wakes(&mut server);
+    assert!((18..40).contains(&idle_wakes), "{idle_wakes}");
 }

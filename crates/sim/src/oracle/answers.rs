@@ -102,6 +102,17 @@ impl Oracle {
 
     fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
         question.submission().inspect(|(transfer, _)| self.funding.refused(&transfer.id));
+        if let (Refusal::Invalid(_) | Refusal::NotLeader(_), Request::CopyAndMove(_)) =
+            (refusal, &question.request)
+        {
+            // It was never proposed, so it excuses no entry.
+            ensure!(
+                self.seats.joiner_orders > 0,
+                "seats",
+                "an entry moved no seat, and had no order"
+            );
+            self.seats.joiner_orders -= 1;
+        }
         match (refusal, &question.request) {
             (Refusal::Conflict, Request::Submit { transfer, .. }) => {
                 let taken =
