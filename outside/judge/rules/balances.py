@@ -151,9 +151,7 @@ def never_overdrawn(history, check):
 def only_instant_speculates(history, check):
     poor = set(history.header["poor"])
     for transfer in history.transfers.values():
-        instant = [call for call in transfer.sends if call["request"].get("tier") == "instant"]
-        # `resend` does not say whether the first attempt went instant.
-        if all(call["body"].get("downgraded") not in (None, "resend") for call in instant):
+        if all(call["request"].get("tier") != "instant" or call["body"].get("downgraded") for call in transfer.sends):
             spent_pending = transfer.outcome == "reverted" or any(
                 call["body"]["depends_on"] for call in transfer.answers
             )

@@ -19,7 +19,7 @@ def caps_are_named(history, check):
             check(request.get("downgrade") is False and body.get("cap") in CAPS, "refused without cause", call)
         elif call["code"] == 200 and body["downgraded"]:
             allowed = request["tier"] == "instant" and request.get("downgrade", True)
-            check(allowed and body["tier"] == "fast" and body["downgraded"] in CAPS | {"resend"}, "wrongly downgraded", call)
+            check(allowed and body["tier"] == "fast" and body["downgraded"] in CAPS, "wrongly downgraded", call)
         elif call["code"] == 200:
             within = body["status"] != "tentative" or request["amount"] <= history.settings["caps"]["amount"]
             check(within and body["tier"] == request["tier"], "the answer names no cap", call, telling=False)

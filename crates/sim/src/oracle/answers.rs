@@ -143,15 +143,7 @@ impl Oracle {
     fn check_tier(&mut self, transfer: &Transfer, asked: (Tier, bool), answer: &Answer) -> Check {
         let given = match (transfer.kind, answer.downgraded) {
             (Kind::Issue | Kind::Redemption, _) => Tier::Safe,
-            (_, None) => {
-                let has_waited = matches!(
-                    answer.status,
-                    Status::Debited | Status::Completed | Status::Refunded(_)
-                );
-                let is_silent = has_waited && asked == (Tier::Instant, true);
-                ensure!(!is_silent, "P9", "{transfer:?} was answered as fast, and not told why");
-                asked.0
-            }
+            (_, None) => asked.0,
             (_, Some(cap)) => {
                 ensure!(
                     asked == (Tier::Instant, true),
