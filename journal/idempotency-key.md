@@ -25,16 +25,15 @@ a retention needs. Ignoring the header when every row has a key would repeat the
 ## What a resend says of a downgrade
 
 A client sends again by itself when a connection breaks, so its caller may see only the answer to the resend. If the first attempt had been downgraded, that answer
-said `instant` and named no cap, which was false. If it had gone instant, the same answer was true. The books do not tell the two apart, and nor can anybody outside.
+says `instant` and names no cap, unless the cap was `amount`. The books do not keep how a transfer was first answered.
 
-| option | why or why not |
+| option | verdict |
 |---|---|
-| Log the cap with the debit | Exact, but it changes the log, the archive and backups for a hint that no money depends on |
-| Remember it in the leader | Answers are mostly lost together with their leader |
-| Say `fast`, and name nothing | True, but a leader that downgraded silently would look the same |
-| **Say `fast`, and name `resend`** | Chosen. Every instant request that is first answered after its commit now says why, which the simulator checks |
+| Log the cap with the debit | Exact, but it changes the log, the archive and backups for a hint that no money depends on. Not built |
+| Remember it in the leader | Answers are mostly lost together with their leader. Not built |
+| Answer every such resend as `fast`, with `resend` in place of a cap (`37dae1d`) | Built and removed. Every harmless retry then reported a downgrade that had not happened, and counted as late. That is far commoner than a lost downgrade, and it changed the public API |
 
-The price is that a harmless retry of an instant transfer also says `resend`, and `bench` counts it as a miss.
+So the gap stays, and [the limits](../docs/limits.md) list it. The answer's status is right in any case.
 
 ## The same trap elsewhere
 

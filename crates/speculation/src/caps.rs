@@ -68,13 +68,10 @@ pub enum Cap {
     Allowance,
     /// The leader is about to hand over, and has stopped speculating.
     Handover,
-    /// The request repeated a transfer that has committed. The books do not keep whether that went
-    /// instant or reached a cap, so either may have happened.
-    Resend,
 }
 
 impl Cap {
-    /// Every cap that a new transfer can reach.
+    /// Every cap.
     pub const ALL: [Self; 7] = [
         Self::Amount,
         Self::Total,
@@ -95,7 +92,6 @@ impl Cap {
             Self::Depth => "depth",
             Self::Allowance => "allowance",
             Self::Handover => "handover",
-            Self::Resend => "resend",
         }
     }
 }

@@ -58,17 +58,6 @@ async fn a_resend_beyond_the_amount_names_that_cap_too() {
 }
 
 #[tokio::test]
-async fn a_resend_beyond_another_cap_does_not_claim_to_have_been_instant() {
-    let dev = Dev::start_with(1, 3, |config| config.settings.caps.total = Amount(100)).await;
-    let transfer = payment(dev.wallet(0, 10_000).await, dev.wallet(0, 0).await, 101);
-    for cap in [Cap::Total, Cap::Resend] {
-        let sent = dev.client.submit(transfer.clone(), Tier::Instant, true);
-        let answer = sent.acknowledged().await.unwrap();
-        assert_eq!((answer.tier, answer.downgraded), (Tier::Fast, Some(cap)));
-    }
-}
-
-#[tokio::test]
 async fn total() {
     let (dev, alice, bob) = stranded(|caps| caps.total = Amount(150)).await;
     assert_instant(&dev, alice, bob, 100).await;

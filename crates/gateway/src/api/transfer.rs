@@ -212,8 +212,7 @@ pub struct Outcome {
     #[schema(value_type = TierName)]
     pub tier: Tier,
     /// The cap that moved it from instant to fast: `amount`, `total`, `count`, `age`, `depth`,
-    /// `allowance` or `handover`. It is `resend` if the request repeated a committed transfer, which
-    /// may or may not have reached a cap.
+    /// `allowance` or `handover`.
     #[schema(value_type = Option<String>)]
     pub downgraded: Option<Cow<'static, str>>,
     /// Why it was rejected, refunded or reverted, such as `insufficient_funds`.

@@ -83,10 +83,6 @@ impl Watcher {
 
     /// Tells what it is waiting to hear of this, if anything. Says whether it waits for more.
     fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) -> bool {
-        if !self.told && self.is_instant_resend() && has_moved_money(&news.status) {
-            // An answer that names nothing would claim that no cap was reached, and we cannot know.
-            self.downgraded = Some(Cap::Resend);
-        }
         let mut answer = Answer { downgraded: self.downgraded, ..news.clone() };
         match &self.claim {
             // An uncommitted transfer may yet be lost, and leave the ID to this one.
@@ -118,11 +114,6 @@ impl Watcher {
         cx.out.respond(self.caller, Ok(Reply::Answer(answer)), haste);
         self.told = true;
         stays
-    }
-
-    /// Whether it has sent a known ID again as instant, and would accept a downgrade.
-    fn is_instant_resend(&self) -> bool {
-        self.wait == Tier::Instant && matches!(self.claim, Claim::Resender(_, true, _))
     }
 
     /// Whether it asks about this very transfer, and would be content to hear of its debit.
@@ -486,13 +477,6 @@ impl Leader {
             }
             _ => unreachable!("{op:?} undoes nothing"),
         }
-    }
-}
-
-fn has_moved_money(status: &Status) -> bool {
-    match status {
-        Status::Debited | Status::Completed | Status::Refunded(_) => true,
-        Status::Tentative | Status::Rejected(_) | Status::Reverted { .. } => false,
     }
 }
 
