@@ -5,7 +5,10 @@ use std::io::{self, IsTerminal};
 use tracing_subscriber::EnvFilter;
 
 /// Our own news, and only the warnings of libraries. `TOLLGATE_LOG=debug` says more.
-const DEFAULT_FILTER: &str = "warn,tollgate=info";
+///
+/// The archive's engine calls it an error when a replica that stops cancels a compaction. A real
+/// failure is returned to us, and logged with its replica.
+const DEFAULT_FILTER: &str = "warn,tollgate=info,lsm_tree::compaction::worker=off";
 
 #[derive(clap::Args)]
 pub struct Logging {
