@@ -8,7 +8,7 @@
 
 use std::{
     error::Error,
-    fs,
+    fs, mem,
     path::Path,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
@@ -36,6 +36,8 @@ const SERVER: ServerId = ServerId::Replica(NODE);
 const START_MS: u64 = 1_800_000_000_000;
 /// Transfers are timed, and paced, this many at a time.
 const STRIDE: u64 = 100;
+/// The rate is also reported for each stretch of this many transfers.
+const LAP: u64 = 10_000_000;
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;
 
@@ -51,8 +53,11 @@ enum Bench {
         #[arg(long, default_value_t = 0)]
         wallets: u64,
     },
-    /// Looks each transfer up, misses, and appends it, as a replica does. Then reads some back.
+    /// Looks each transfer up, misses, and appends it, as a leader does. Then reads some back.
     Archive {
+        /// The most that the archive may use.
+        #[arg(long, default_value_t = 256)]
+        memory_mib: u64,
         #[arg(long, default_value_t = 20_000_000)]
         transfers: u64,
         #[arg(long, default_value = "ordered")]
@@ -94,11 +99,12 @@ fn main() -> Result {
     match bench {
         Bench::Log { entries, bytes, wallets } => {
             log(root.path(), entries, bytes, wallets)?;
-            open(root.path()).map(drop)
+            open(root.path(), 256).map(drop)
         }
-        Bench::Archive { transfers, keys, rate } => {
-            fill_archive(root.path(), transfers, keys, rate)?;
-            read_archive(root.path(), keys)
+        Bench::Archive { memory_mib, transfers, keys, rate } => {
+            let archive = open(root.path(), memory_mib)?.0.archive;
+            fill_archive(archive, root.path(), transfers, keys, rate)?;
+            read_archive(&open(root.path(), memory_mib)?.0.archive, keys)
         }
         Bench::Pool { archives, memory_mib, transfers, keys, rate } => {
             let (dir, mut cluster) = (root.path().join("shared"), CLUSTER.parse::<Cluster>()?);
@@ -111,16 +117,16 @@ fn main() -> Result {
     }
 }
 
-fn open(dir: &Path) -> Result<(Opened<DiskArchive>, Log)> {
+fn open(dir: &Path, memory_mib: u64) -> Result<(Opened<DiskArchive>, Log)> {
     let began = Instant::now();
-    let (store, log) = tollgate_storage::open(dir, &CLUSTER.parse()?, &SERVER, u64::MAX)?;
+    let (store, log) = tollgate_storage::open(dir, &CLUSTER.parse()?, &SERVER, memory_mib << 20)?;
     let opened = store.open_replica(&CLUSTER.parse()?, NODE)?;
     println!("opened in {:.1?}", began.elapsed());
     Ok((opened, log))
 }
 
 fn log(dir: &Path, entries: u64, bytes: usize, wallets: u64) -> Result {
-    let (Opened { mut snapshots, mut books, .. }, mut log) = open(dir)?;
+    let (Opened { mut snapshots, mut books, .. }, mut log) = open(dir, 256)?;
     let opening = Op::Open((1..=wallets).filter_map(|it| WalletId::new(it << 30)).collect());
     books.apply(&opening, 0, &mut MemoryArchive::default())?;
     let (running, finished) = mpsc::channel::<()>();
@@ -171,8 +177,13 @@ fn fill_archives(
     rate: Option<u64>,
 ) -> Result<Duration> {
     let (began, mut making, mut times) = (Instant::now(), Duration::ZERO, Times::new());
-    let (mut done, mut behind) = (0, 0);
+    let (mut done, mut behind, mut lap) = (0, 0, began);
     for first in (1..=transfers).step_by(STRIDE as usize) {
+        if first > 1 && (first - 1).is_multiple_of(LAP) {
+            let time = mem::replace(&mut lap, Instant::now()).elapsed().as_secs_f64();
+            let rate = (LAP * archives.len() as u64) as f64 / time;
+            println!("{rate:.0} transfers/s on the way to {} each", first - 1);
+        }
         for archive in &mut *archives {
             let due = rate.map_or(0.0, |rate| done as f64 / rate as f64);
             thread::sleep(Duration::from_secs_f64(due).saturating_sub(began.elapsed()));
@@ -182,6 +193,10 @@ fn fill_archives(
             behind += u64::from(archive.is_behind()) * STRIDE;
             done += STRIDE;
             times.take(|| {
+                // A leader looks once when it admits a transfer, and again when it applies it.
+                let marks = || events.iter().filter_map(Event::mark);
+                archive.anticipate(marks().map(|(_, id)| id));
+                marks().for_each(|(mark, id)| assert_eq!(archive.find(mark, id), None));
                 for event in events {
                     let (mark, id) = event.mark().expect("it is a decision");
                     assert_eq!(archive.find(mark, id), None);
@@ -198,8 +213,14 @@ fn fill_archives(
     Ok(making)
 }
 
-fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Result {
-    let making = fill_archives(&mut [open(dir)?.0.archive], transfers, keys, rate)?;
+fn fill_archive(
+    archive: DiskArchive,
+    dir: &Path,
+    transfers: u64,
+    keys: Keys,
+    rate: Option<u64>,
+) -> Result {
+    let making = fill_archives(&mut [archive], transfers, keys, rate)?;
     let each = |total: f64| total / transfers as f64;
     println!("{:.2} µs of CPU each, on all threads", each(cpu_s()? - making.as_secs_f64()) * 1e6);
     println!("{:.0} bytes each on disk", each(size(&dir.join("archive"))? as f64));
@@ -208,8 +229,8 @@ fn fill_archive(dir: &Path, transfers: u64, keys: Keys, rate: Option<u64>) -> Re
     Ok(())
 }
 
-fn read_archive(dir: &Path, keys: Keys) -> Result {
-    let (archive, mut times) = (open(dir)?.0.archive, Times::new());
+fn read_archive(archive: &DiskArchive, keys: Keys) -> Result {
+    let mut times = Times::new();
     let mut rng = SmallRng::seed_from_u64(0);
     for _ in 0..50_000 {
         let expected = event(rng.random_range(1..=archive.last()), keys);
