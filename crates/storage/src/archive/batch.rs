@@ -87,7 +87,8 @@ impl Batch {
             && (self.numbers().end - 1).is_multiple_of(BLOCK_EVENTS)
     }
 
-    pub fn push(&mut self, event: &Event) {
+    /// Adds an event, and gives its key in the index if it has one.
+    pub fn push(&mut self, event: &Event) -> Option<&[u8]> {
         if self.ends.len().is_multiple_of(PRIMED_EVENTS) {
             if self.slots.is_empty() {
                 self.allocate();
@@ -95,8 +96,9 @@ impl Batch {
             prime(&mut self.encoded);
             prime(&mut self.entries);
         }
+        let offset = self.entries.len() as u32;
         if let Some((mark, id)) = event.mark() {
-            let (key, offset) = (IndexKey::new(mark, id), self.entries.len() as u32);
+            let key = IndexKey::new(mark, id);
             self.entries.push(key.len() as u8);
             self.entries.extend_from_slice(&key);
             self.entries.extend_from_slice(&(self.ends.len() as u32).to_le_bytes());
@@ -107,6 +109,7 @@ impl Batch {
         }
         tollgate_ledger::encode(event, &mut self.encoded);
         self.ends.push(self.encoded.len() as u32);
+        (self.entries.len() > offset as usize).then(|| entry(&self.entries, offset).0)
     }
 
     pub fn find(&self, key: &IndexKey) -> Option<u64> {

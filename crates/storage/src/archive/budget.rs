@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use super::batch;
 
-/// An archive can make use of no more: 18 MiB of cache, 8 of filter, and nine full batches.
-pub(super) const SHARE_BYTES_MAX: u64 = 96 << 20;
+/// This much gives an archive 18 MiB of cache, 8 of filters, and nine full batches.
+const BASE_BYTES_MAX: u64 = 96 << 20;
+/// The rest is for the filters. It is taken only as undated keys need it, and suits 100 million.
+pub(super) const SHARE_BYTES_MAX: u64 = BASE_BYTES_MAX + (144 << 20);
 const FILTER_BYTES_MAX: u64 = 8 << 20;
 /// One batch takes events while the other is written.
 const BATCHES_MIN: usize = 2;
@@ -20,8 +22,8 @@ const OPENING_BYTES: u64 = 32 << 20;
 const OPENING_TIME: Duration = Duration::from_millis(300);
 
 /// The part of so much memory that goes to the block cache, which all archives use alike.
-pub(super) fn cache_bytes(memory_bytes: u64) -> u64 {
-    memory_bytes / 16 * 3
+pub(super) fn cache_bytes(memory_bytes: u64, archives: usize) -> u64 {
+    memory_bytes.min(BASE_BYTES_MAX * archives as u64) / 16 * 3
 }
 
 /// What each archive of a pool is sure to get.
@@ -38,8 +40,10 @@ pub(super) struct Share {
 
 impl Share {
     pub fn new(memory_bytes: u64, archives: usize) -> Self {
-        let bytes = (memory_bytes / archives as u64).min(SHARE_BYTES_MAX);
-        let (cache_bytes, filter_bytes) = (cache_bytes(bytes), (bytes / 4).min(FILTER_BYTES_MAX));
+        let all_bytes = (memory_bytes / archives as u64).min(SHARE_BYTES_MAX);
+        let bytes = all_bytes.min(BASE_BYTES_MAX);
+        let (cache_bytes, filter_bytes) =
+            (cache_bytes(bytes, 1), (bytes / 4).min(FILTER_BYTES_MAX));
         let events = (bytes - cache_bytes - filter_bytes) as usize / batch::MEMORY_PER_EVENT;
         // Every batch costs a score of syncs and leaves a file for good, so batches are as large
         // as they can be while a fifth of their memory stays spare.
@@ -47,12 +51,22 @@ impl Share {
             (events * 4 / 5 / BATCHES_MIN).clamp(batch::EVENTS_MIN, batch::EVENTS_MAX);
         let batches = (events / batch_events).max(BATCHES_MIN);
         Self {
-            filter_bytes: filter_bytes as usize,
+            filter_bytes: (filter_bytes + all_bytes - bytes) as usize,
             batch_events,
             batches,
             spare_batches: (archives * events / batch_events).saturating_sub(archives * batches),
             open_files: (POOL_FILES / archives).clamp(FILES_MIN, FILES_MAX),
         }
+    }
+
+    /// The part of `filter_bytes` for the filter of the newest keys.
+    pub fn newest_filter_bytes(&self) -> usize {
+        (self.filter_bytes / 4).min(FILTER_BYTES_MAX as usize)
+    }
+
+    /// The part of `filter_bytes` for the filter of all undated keys.
+    pub fn undated_filter_bytes(&self) -> usize {
+        self.filter_bytes - self.newest_filter_bytes()
     }
 }
 

@@ -3,6 +3,7 @@
 //! A new key that sorts above all others needs no more than a comparison. For one that is late, or
 //! does not grow with time at all, the last few million keys are kept in Bloom filters. Every key
 //! on disk is in one of those, or else at or below `unfiltered`, so none is ever ruled out wrongly.
+//! Undated keys also have [a filter of their own](super::undated), which is asked first.
 
 use std::{
     collections::VecDeque,

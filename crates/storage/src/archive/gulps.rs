@@ -33,6 +33,8 @@ const NAP_MIN: Duration = Duration::from_micros(500);
 /// How many times longer a compaction rests, at first: it comes only once in so many batches. That
 /// halves with each batch that fills meanwhile.
 const COMPACTION_LEISURE: u32 = 8;
+/// So many of the newest tables may have a number and no file yet: one for each thread that writes.
+const UNMADE_MAX: TableId = 3;
 
 /// The pace of all a pool's writing, which follows how quickly batches fill in all its archives.
 pub(super) struct Tempo(Mutex<Beat>);
@@ -99,6 +101,7 @@ impl Tables {
 
 pub(super) struct Gulps {
     tables: Tables,
+    /// Tables below this are looked at only if they are in `synced`.
     first_id: TableId,
     /// The length of each table when it was last synced.
     synced: BTreeMap<TableId, u64>,
@@ -119,7 +122,7 @@ impl Gulps {
                 return Err(io::Error::other("the archive has stopped"));
             }
             self.bytes = 0;
-            (self.first_id..self.tables.next_id()).try_for_each(|id| self.sync(id))?;
+            self.sync_grown()?;
         }
         (0..sips).for_each(|_| self.nap());
         Ok(())
@@ -139,9 +142,21 @@ impl Gulps {
         }
     }
 
+    /// Thousands of tables come and go during a long merge, so those that have gone are forgotten.
+    fn sync_grown(&mut self) -> io::Result<()> {
+        let next_id = self.tables.next_id();
+        let older: Vec<_> = self.synced.range(..self.first_id).map(|(&id, _)| id).collect();
+        older.into_iter().chain(self.first_id..next_id).try_for_each(|id| self.sync(id))?;
+        self.first_id = self.first_id.max(next_id.saturating_sub(UNMADE_MAX));
+        Ok(())
+    }
+
     fn sync(&mut self, id: TableId) -> io::Result<()> {
         let file = match fs::File::open(self.tables.dir.join(id.to_string())) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.synced.remove(&id);
+                return Ok(());
+            }
             file => file?,
         };
         let length = file.metadata()?.len();

@@ -14,6 +14,8 @@ use std::{
 pub(super) enum Kind {
     Write,
     Compact,
+    MergeTiers,
+    BuildFilter,
     Scrub,
     MarkDamaged,
     Close,

@@ -71,6 +71,11 @@ pub(super) fn hash(id: &TransferId) -> u64 {
     HASHER.hash_one(id)
 }
 
+/// Whether a key of the index is anything but a UUIDv7. Those sort below all others.
+pub(super) fn is_undated(key: &[u8]) -> bool {
+    key[0] < UUID_V7
+}
+
 /// What sorts above the keys dated before `date_ms`, the undated among them, and below all others.
 pub(super) fn boundary(date_ms: u64) -> Vec<u8> {
     const DATE_MS_MAX: u64 = (1 << 48) - 1;

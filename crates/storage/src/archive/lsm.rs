@@ -4,10 +4,16 @@
 //! and that is all that fjall would add. Readers keep their own list of the tables, because the
 //! engine holds the lock on its list across several syncs whenever that changes.
 //!
+//! Compaction is leveled, which hardly rewrites keys that rise with time. Undated keys it would
+//! rewrite a dozen times, so an index that holds any is compacted in tiers: the runs of a level are
+//! merged into one, which joins the runs two levels down. The engine takes no strategy of ours, and
+//! can only merge a level with all of another. So each odd level is kept empty to receive a merge,
+//! and the result is then moved on. Newer entries always stay above older ones.
+//!
 //! Making a tree takes seven syncs, so that waits for its first entries.
 
 use std::{
-    fs,
+    array, fs,
     hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Read},
     mem,
@@ -20,7 +26,7 @@ use std::{
 
 use lsm_tree::{
     AbstractTree, AnyTree, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter, Table,
-    compaction::Leveled,
+    compaction::{Leveled, MoveDown, PullDown},
     config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
     table::filter::standard_bloom,
 };
@@ -28,7 +34,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
     gulps::Tables,
-    manifest,
+    key, manifest,
     pool::Pool,
     tree::{Sink, Tree, Usage},
 };
@@ -43,6 +49,11 @@ pub(super) const TABLE_BYTES: u64 = 4 << 20;
 const RUNS_MAX: usize = 24;
 /// With this many, compaction is falling behind, and takes no more rests.
 const RUNS_PRESSED: usize = 16;
+/// A tier below the first is merged when it has this many runs.
+const TIER_RUNS: usize = if cfg!(test) { 3 } else { 16 };
+/// With this many in one tier, its merges have fallen so far behind that ingesting must wait.
+const TIER_RUNS_MAX: usize = 64;
+const LAST_LEVEL: u8 = 6;
 /// Nothing is ever read as of an earlier time.
 const NOW: SeqNo = SeqNo::MAX;
 
@@ -63,11 +74,36 @@ pub(super) struct Lsm {
     /// Whether the names of the folders that lead to it are known to be durable.
     is_named: AtomicBool,
     tables: Tables,
+    usage: Usage,
     strategy: Arc<Leveled>,
+    /// The runs of the first level that start a compaction.
+    merged_at_once: u8,
+    /// Held for a long merge. Whatever would wait for that or disturb it is put off instead.
+    merging: Mutex<()>,
+    shape: Mutex<Shape>,
     /// Runs of tables that do not overlap, newest first.
     runs: RwLock<Vec<Vec<Table>>>,
     /// Keeps an older list from replacing a newer one.
     publishing: Mutex<()>,
+}
+
+/// What decides how a tree is compacted.
+#[derive(Clone, Copy, Default)]
+struct Shape {
+    /// How many runs each level has.
+    runs: [usize; LAST_LEVEL as usize + 1],
+    is_tiered: bool,
+}
+
+impl Shape {
+    /// The runs that [`Tree::tidy`] must keep few.
+    fn runs_to_tidy(&self) -> usize {
+        if self.is_tiered { self.runs[0] } else { self.runs.iter().sum() }
+    }
+
+    fn full_tier(&self) -> Option<u8> {
+        [4, 2].into_iter().find(|&level| self.runs[usize::from(level)] >= TIER_RUNS)
+    }
 }
 
 impl Lsm {
@@ -87,10 +123,23 @@ impl Lsm {
         let strategy = Leveled::default()
             .with_l0_threshold(merged_at_once)
             .with_table_target_size(TABLE_BYTES);
-        let (tree, is_named, runs, publishing) = Default::default();
+        let (tree, is_named, runs, publishing, merging, shape) = Default::default();
         let (dir, strategy) = (dir.to_owned(), Arc::new(strategy));
-        let lsm =
-            Self { dir, filter, open_files, tree, is_named, tables, strategy, runs, publishing };
+        let lsm = Self {
+            dir,
+            filter,
+            open_files,
+            tree,
+            is_named,
+            tables,
+            usage,
+            strategy,
+            merged_at_once,
+            merging,
+            shape,
+            runs,
+            publishing,
+        };
         if lsm.dir.join(manifest::CURRENT).try_exists()? {
             lsm.publish(lsm.engine()?);
         }
@@ -138,10 +187,43 @@ impl Lsm {
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
         let runs: Vec<_> = runs.collect();
-        self.tables.is_pressed.store(runs.len() >= RUNS_PRESSED, Relaxed);
+        let counts = array::from_fn(|level| version.level(level).map_or(0, |it| it.run_count()));
+        // Leveled compaction needs one run in each level, so tiers may outlast the undated keys.
+        let is_tiered = counts[1..].iter().any(|&count| count > 1)
+            || self.usage == Usage::Index && runs.iter().any(|run| has_undated(&run[0]));
+        let shape = Shape { runs: counts, is_tiered };
+        *self.shape.lock().expect("no holder panics") = shape;
+        self.tables.is_pressed.store(shape.runs_to_tidy() >= RUNS_PRESSED, Relaxed);
         let old = mem::replace(&mut *self.runs.write().expect("no holder panics"), runs);
         // Dropping a table may delete its file, which readers should not wait for.
         drop(old);
+    }
+
+    fn shape(&self) -> Shape {
+        *self.shape.lock().expect("no holder panics")
+    }
+
+    /// Merges the runs of an even `level` into one run of the next tier.
+    fn merge_tier(&self, tree: &AnyTree, level: u8) -> Result<()> {
+        let (between, next) = (level + 1, level + 2);
+        tree.compact(Arc::new(PullDown(level, between)), NOW)?;
+        let version = tree.current_version();
+        let runs = |level: u8| version.level(level.into()).map_or(0, |it| it.run_count());
+        // A move takes a level for one run. If its tables overlapped, keys would be lost.
+        assert!(runs(between) <= 1, "a merge leaves one run");
+        let is_last_full = next == LAST_LEVEL && runs(next) >= TIER_RUNS;
+        drop(version);
+        if is_last_full {
+            tree.compact(Arc::new(PullDown(between, next)), NOW)?;
+        } else {
+            tree.compact(Arc::new(MoveDown(between, next)), NOW)?;
+        }
+        self.publish(tree);
+        Ok(())
+    }
+
+    fn undated_tables(&self) -> Vec<Table> {
+        self.runs().iter().flatten().filter(|table| has_undated(table)).cloned().collect()
     }
 }
 
@@ -181,6 +263,14 @@ impl Tree for Lsm {
 
     fn tidy(&self) -> Result<bool> {
         let Some(tree) = self.tree.get() else { return Ok(false) };
+        // In this order, because a long merge changes the shape.
+        let (turn, shape) = (self.merging.try_lock().ok(), self.shape());
+        if shape.is_tiered {
+            drop(turn);
+            let is_due = shape.runs[0] >= usize::from(self.merged_at_once) + TIER_RUNS / 4;
+            return if is_due { self.merge_tier(tree, 0).map(|()| true) } else { Ok(false) };
+        }
+        let Some(_turn) = turn else { return Ok(false) };
         let before = tree.current_version().id();
         tree.compact(self.strategy.clone(), NOW)?;
         let changed = tree.current_version().id() != before;
@@ -190,8 +280,37 @@ impl Tree for Lsm {
         Ok(changed)
     }
 
+    fn has_full_tier(&self) -> bool {
+        self.shape().full_tier().is_some()
+    }
+
+    fn merge_tiers(&self) -> Result<()> {
+        let _turn = self.merging.lock().expect("no job follows one that panics");
+        self.shape().full_tier().map_or(Ok(()), |level| self.merge_tier(self.engine()?, level))
+    }
+
+    fn undated_keys_max(&self) -> usize {
+        self.undated_tables().iter().map(|table| table.metadata.item_count as usize).sum()
+    }
+
+    fn scan_undated(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
+        // A table's file stays for as long as it is held here, even if compaction replaces it.
+        for table in self.undated_tables() {
+            for entry in table.scan()? {
+                let key = entry?.key.user_key;
+                if !key::is_undated(&key) {
+                    break;
+                }
+                visit(&key)?;
+            }
+        }
+        Ok(())
+    }
+
     fn drop_below(&self, key: &[u8]) -> Result<()> {
-        if self.runs().iter().flatten().any(|table| &**table.metadata.key_range.max() < key) {
+        let is_below = |table: &Table| &**table.metadata.key_range.max() < key;
+        let has_any = self.runs().iter().flatten().any(is_below);
+        if has_any && let Ok(_turn) = self.merging.try_lock() {
             // The engine unlinks them with its next compaction.
             let tree = self.engine()?;
             tree.drop_range(..key)?;
@@ -208,7 +327,8 @@ impl Tree for Lsm {
     }
 
     fn is_cluttered(&self) -> bool {
-        self.runs().len() >= RUNS_MAX
+        let shape = self.shape();
+        shape.runs_to_tidy() >= RUNS_MAX || shape.runs.iter().any(|&runs| runs >= TIER_RUNS_MAX)
     }
 
     fn verify(&self, below: u64) -> Result<Option<(u64, u64)>> {
@@ -221,6 +341,10 @@ impl Tree for Lsm {
         }
         Ok(Some((table.id(), bytes)))
     }
+}
+
+fn has_undated(table: &Table) -> bool {
+    key::is_undated(table.metadata.key_range.min())
 }
 
 fn hash_file(path: &Path) -> io::Result<(u128, u64)> {

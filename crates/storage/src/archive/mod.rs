@@ -24,6 +24,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod undated;
 
 use std::{io, path::Path, sync::Arc};
 
@@ -140,9 +141,14 @@ impl Archive for DiskArchive {
         let number = match lookup {
             Lookup::Found(number) => Some(number),
             Lookup::Absent => None,
-            // After a crash the index may be ahead of the events.
             Lookup::Unknown => {
-                shared.or_unwind(shared.store.find(&key)).filter(|&it| it <= self.last)
+                let found = shared.or_unwind(shared.store.find(&key));
+                // Nothing has been appended since the look in memory, for that takes `&mut self`.
+                if found.is_none() && key::is_undated(&key) {
+                    shared.recent().undated.note_miss(&key);
+                }
+                // After a crash the index may be ahead of the events.
+                found.filter(|&it| it <= self.last)
             }
         };
         number.filter(|&number| number > shared.recent().floor.dropped)

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{Error, error::Result};
 
-/// Each of the two queues has a thread for each archive, up to this many.
+/// Writes and upkeep each have a thread for each archive, up to this many.
 const THREADS_MAX: usize = 4;
 /// Files are verified at this rate for each archive, up to the second for the whole pool.
 const SCRUB_BYTES_PER_S: usize = 4 << 20;
@@ -45,6 +45,8 @@ pub(super) struct Pool {
     /// Apart, so that a batch never waits for a thread behind a long compaction.
     writes: JobQueue,
     upkeep: JobQueue,
+    /// Jobs that take seconds or minutes, which only undated keys cause. They share one thread.
+    long_jobs: JobQueue,
     state: Mutex<State>,
     /// Signalled when an archive has left.
     left: Condvar,
@@ -77,10 +79,11 @@ impl ArchivePool {
         let shared = Arc::new(Pool {
             memory_bytes,
             replicas,
-            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes(memory_bytes))),
+            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes(memory_bytes, replicas))),
             tempo: Tempo::new(),
             writes: JobQueue::default(),
             upkeep: JobQueue::default(),
+            long_jobs: JobQueue::default(),
             state: Mutex::new(State { members, next_id, verified, scrub_free_at: Instant::now() }),
             left: Condvar::new(),
         });
@@ -140,6 +143,7 @@ impl Pool {
         let queue = match kind {
             Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
             Kind::Compact | Kind::Scrub => &self.upkeep,
+            Kind::MergeTiers | Kind::BuildFilter => &self.long_jobs,
         };
         queue.submit(Job { archive, kind, due, run: Box::new(run) });
     }
@@ -220,19 +224,23 @@ impl Drop for Member {
 /// Stops the threads when dropped. No job holds this, so a thread never waits for itself.
 struct Threads {
     pool: Arc<Pool>,
-    /// By turns one that writes and one for upkeep.
+    /// The one for long jobs, and then by turns one that writes and one for upkeep.
     handles: Mutex<Vec<JoinHandle<()>>>,
 }
 
 impl Threads {
     fn grow_to(&self, pairs: usize) -> io::Result<()> {
         let mut handles = self.handles.lock().expect("no holder panics");
-        while handles.len() < 2 * pairs {
-            let (pool, writes) = (self.pool.clone(), handles.len().is_multiple_of(2));
-            let name = if writes { "archive-write" } else { "archive-upkeep" };
+        while handles.len() <= 2 * pairs {
+            let (name, queue): (_, fn(&Pool) -> &JobQueue) = match handles.len() {
+                0 => ("archive-long", |pool| &pool.long_jobs),
+                count if count % 2 == 1 => ("archive-write", |pool| &pool.writes),
+                _ => ("archive-upkeep", |pool| &pool.upkeep),
+            };
+            let pool = self.pool.clone();
             handles.push(thread::Builder::new().name(name.into()).spawn(move || {
                 crate::give_way();
-                if writes { pool.writes.serve() } else { pool.upkeep.serve() }
+                queue(&pool).serve();
             })?);
         }
         Ok(())
@@ -243,6 +251,7 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.pool.writes.close();
         self.pool.upkeep.close();
+        self.pool.long_jobs.close();
         let handles = self.handles.get_mut().expect("no holder panics");
         handles.drain(..).for_each(|thread| drop(thread.join()));
         // The last job of upkeep may have asked for a folder to be marked.

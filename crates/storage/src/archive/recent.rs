@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use tollgate_ledger::{Event, Places, TransferId, fetch};
+use tollgate_ledger::{Event, Mark, Places, TransferId, fetch};
 
 use super::{
     batch::Batch,
@@ -17,6 +17,7 @@ use super::{
     filter::Filter,
     key::{self, IndexKey},
     store::Floor,
+    undated::Undated,
 };
 
 pub(super) struct Recent {
@@ -28,6 +29,7 @@ pub(super) struct Recent {
     retired: Option<Batch>,
     /// Of the keys on disk.
     pub filter: Filter,
+    pub undated: Undated,
     /// What is no longer needed, and as much of that as the disk says too.
     pub floor: Floor,
     pub durable_floor: Floor,
@@ -43,7 +45,7 @@ pub(super) enum Lookup {
 }
 
 impl Recent {
-    pub fn new(last: u64, floor: Floor, filter: Filter, share: Share) -> Self {
+    pub fn new(last: u64, floor: Floor, filter: Filter, undated: Undated, share: Share) -> Self {
         let open = Batch::new(last + 1, share.batch_events);
         Self {
             open,
@@ -51,6 +53,7 @@ impl Recent {
             written: None,
             retired: None,
             filter,
+            undated,
             floor,
             durable_floor: floor,
             is_marking: false,
@@ -87,7 +90,9 @@ impl Recent {
 
     /// Adds an event, and says whether it is time to seal.
     pub fn push(&mut self, event: &Event) -> bool {
-        self.open.push(event);
+        if let Some(key) = self.open.push(event).filter(|key| key::is_undated(key)) {
+            self.undated.add(key);
+        }
         self.open.is_full()
     }
 
@@ -137,7 +142,15 @@ impl Recent {
         (needless, mem::replace(&mut self.filter, filter))
     }
 
+    /// The keys that are not yet in a sealed batch.
+    pub fn unsealed_keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.open.index().map(|(key, _)| key)
+    }
+
     pub fn find(&self, key: &IndexKey) -> Lookup {
+        if key::is_undated(key) && self.undated.rules_out(key) {
+            return Lookup::Absent;
+        }
         match self.batches().find_map(|batch| batch.find(key)) {
             Some(number) => Lookup::Found(number),
             None if self.filter.may_hold(key) => Lookup::Unknown,
@@ -146,12 +159,15 @@ impl Recent {
     }
 
     pub fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
-        let (mut slots, mut words) = (Places::new(), Places::new());
+        let (mut slots, mut words, mut blocks) = (Places::new(), Places::new(), Places::new());
         for id in ids {
             let hash = key::hash(id);
             // A key with a date is nearly always above all that have left the open batch.
             if id.key.date_ms() > 0 {
                 slots.extend(self.open.home(hash));
+            } else if let Some(block) = self.undated.block(&IndexKey::new(Mark::Decision, id)) {
+                slots.extend(self.open.home(hash));
+                blocks.push(block);
             } else {
                 slots.extend(self.batches().filter_map(|batch| batch.home(hash)));
                 words.extend(self.filter.words(hash));
@@ -159,6 +175,7 @@ impl Recent {
         }
         fetch(&slots, |slot| *slot);
         fetch(&words, |word| word.load(Relaxed));
+        fetch(&blocks, |byte| *byte);
     }
 
     /// Adds the first of `wanted` to `events`, and perhaps more, unless it is only on disk.

@@ -18,11 +18,13 @@ use lsm_tree::DescriptorTable;
 use super::{
     filter::Filter,
     jobs::Kind,
+    key,
     lsm::Resources,
     pool::Member,
     recent::Recent,
     scrub::Scrub,
     store::{Store, Writer},
+    undated::{self, Bloom, Undated},
 };
 use crate::{Error, Folder, error::Result};
 
@@ -30,6 +32,8 @@ use crate::{Error, Folder, error::Result};
 const UNWRITTEN_BEHIND: usize = 4;
 /// With this many the archive is full, whatever its pool could lend.
 const UNWRITTEN_MAX: usize = 6;
+/// A filter that is being built catches up with new keys each time that it has read this many.
+const KEYS_PER_STEP: usize = 1 << 12;
 const PANICKED: &str = "it broke an invariant";
 
 pub(super) struct Shared {
@@ -57,9 +61,10 @@ impl Shared {
         let resources = Resources { pool, open_files, is_stopped: is_stopped.clone() };
         let (store, writer) = Store::open(member.dir(), resources)?;
         let filter = Filter::new(store.high_water()?);
+        let undated = Undated::new(store.index().undated_keys_max(), share.undated_filter_bytes());
         let scrub = Scrub::start(&store, &member.pool)?;
         store.trees().iter().for_each(|tree| tree.close_files());
-        let recent = Mutex::new(Recent::new(writer.last(), writer.floor(), filter, share));
+        let recent = Mutex::new(Recent::new(writer.last(), writer.floor(), filter, undated, share));
         let (changed, is_full, failure, waker) = Default::default();
         let writer = Mutex::new(writer);
         let shared = Arc::new(Self {
@@ -220,7 +225,7 @@ impl Shared {
         if count == 0 {
             return Ok(());
         }
-        batches.iter().for_each(|batch| filter.add(batch, share.filter_bytes));
+        batches.iter().for_each(|batch| filter.add(batch, share.newest_filter_bytes()));
         let mut writer = self.writer.lock().expect("no job follows one that panics");
         writer.write(&self.store, batches, floor)?;
 
@@ -228,6 +233,9 @@ impl Shared {
         recent.durable_floor = writer.floor();
         let (_needless, was_full) = (recent.note_written(count, filter, share), self.is_full());
         self.update_is_full(&recent);
+        if recent.undated.wants_filter() {
+            self.spawn(Kind::BuildFilter, Instant::now(), Self::build_filter);
+        }
         drop(recent);
         self.changed.notify_all();
         if was_full {
@@ -248,9 +256,50 @@ impl Shared {
         if has_more {
             self.spawn(Kind::Compact, Instant::now(), Self::compact);
         }
+        if self.store.index().has_full_tier() {
+            self.spawn(Kind::MergeTiers, Instant::now(), Self::merge_tiers);
+        }
         if self.recent().unwritten() > 0 {
             self.spawn(Kind::Write, Instant::now(), Self::write);
         }
+        Ok(())
+    }
+
+    fn merge_tiers(self: &Arc<Self>) -> Result<()> {
+        self.store.index().merge_tiers()?;
+        self.spawn(Kind::Compact, Instant::now(), Self::compact);
+        Ok(())
+    }
+
+    /// Replaces the filter of undated keys. [`undated`] says why this order misses none.
+    pub fn build_filter(self: &Arc<Self>) -> Result<()> {
+        let mut recent = self.recent();
+        if !recent.undated.wants_filter() {
+            return Ok(());
+        }
+        let hash = |key: &[u8]| key::is_undated(key).then(|| undated::hash(key));
+        let (bytes, batches) = (recent.undated.begin_filter(), recent.to_write());
+        let mut hashes: Vec<_> = recent.unsealed_keys().filter_map(hash).collect();
+        drop(recent);
+        for batch in batches {
+            hashes.extend(batch.index().filter_map(|(key, _)| hash(key)));
+        }
+        let mut filter = Bloom::new(bytes);
+        self.store.index().scan_undated(&mut |key| {
+            hashes.push(undated::hash(key));
+            if hashes.len() >= KEYS_PER_STEP {
+                if self.is_stopped.load(Relaxed) {
+                    return Err(io::Error::other("the archive has stopped").into());
+                }
+                let backlog = self.recent().undated.take_backlog();
+                filter.add(&backlog);
+                filter.add(&hashes);
+                hashes.clear();
+            }
+            Ok(())
+        })?;
+        filter.add(&hashes);
+        let _old = self.recent().undated.finish_filter(filter);
         Ok(())
     }
 

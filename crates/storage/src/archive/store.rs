@@ -65,6 +65,10 @@ impl Store {
         [&*self.index, &*self.events]
     }
 
+    pub fn index(&self) -> &dyn Tree {
+        &*self.index
+    }
+
     pub fn high_water(&self) -> Result<HighWater> {
         let mut high = HighWater::default();
         for kind in 0..KINDS as u8 {
