@@ -118,7 +118,7 @@ fn stall(archive: &DiskArchive) -> mpsc::Sender<()> {
 #[test]
 fn one_archive_has_all_it_can_use_and_many_stay_within_their_budget() {
     let alone = Share {
-        filter_bytes: 8 << 20,
+        filter_bytes: 152 << 20,
         batch_events: 1 << 16,
         batches: 9,
         spare_batches: 0,
@@ -131,7 +131,7 @@ fn one_archive_has_all_it_can_use_and_many_stay_within_their_budget() {
     {
         let share = Share::new(memory, archives);
         let batches = archives * share.batches + share.spare_batches;
-        let others = budget::cache_bytes(memory) as usize + archives * share.filter_bytes;
+        let others = budget::cache_bytes(memory, archives) as usize + archives * share.filter_bytes;
         let all = batches * share.batch_events * batch::MEMORY_PER_EVENT + others;
         assert!(all as u64 <= memory && share.batches >= 2, "{share:?}");
         assert!(archives * share.open_files <= 4_096);
@@ -177,7 +177,7 @@ fn idle_archives_have_no_files_no_memory_and_no_threads_of_their_own() {
         assert_eq!((recent.allocated(), recent.filter.bytes()), (0, 0));
         assert_eq!(fs::read_dir(server.dir(replica)).unwrap().count(), 0);
     }
-    assert_eq!(server.pool.thread_count(), 8);
+    assert_eq!(server.pool.thread_count(), 9);
 }
 
 #[cfg(target_os = "linux")]
