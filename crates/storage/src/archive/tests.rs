@@ -1,5 +1,7 @@
 //! Archives that share a pool. One archive alone is tested in `crate::tests`.
 
+mod undated;
+
 use std::{
     collections::BTreeSet,
     fs,
