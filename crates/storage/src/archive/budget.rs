@@ -5,10 +5,12 @@ use std::time::Duration;
 use super::batch;
 
 /// This much gives an archive 18 MiB of cache, 8 of filters, and nine full batches.
-const BASE_BYTES_MAX: u64 = 96 << 20;
+pub(super) const BASE_BYTES_MAX: u64 = 96 << 20;
 /// The rest is for the filters. It is taken only as undated keys need it, and suits 100 million.
-pub(super) const SHARE_BYTES_MAX: u64 = BASE_BYTES_MAX + (144 << 20);
+pub(super) const SHARE_BYTES_MAX: u64 = BASE_BYTES_MAX + (128 << 20);
 const FILTER_BYTES_MAX: u64 = 8 << 20;
+/// Tiers are cheap to write and slow to search, so they pay only behind a filter this large.
+const TIERED_FILTER_BYTES_MIN: usize = if cfg!(test) { 32 << 10 } else { 64 << 20 };
 /// One batch takes events while the other is written.
 const BATCHES_MIN: usize = 2;
 
@@ -67,6 +69,11 @@ impl Share {
     /// The part of `filter_bytes` for the filter of all undated keys.
     pub fn undated_filter_bytes(&self) -> usize {
         self.filter_bytes - self.newest_filter_bytes()
+    }
+
+    /// Whether an index with undated keys should be compacted in tiers.
+    pub fn suits_tiers(&self) -> bool {
+        self.undated_filter_bytes() >= TIERED_FILTER_BYTES_MIN
     }
 }
 

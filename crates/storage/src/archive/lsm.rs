@@ -5,10 +5,11 @@
 //! engine holds the lock on its list across several syncs whenever that changes.
 //!
 //! Compaction is leveled, which hardly rewrites keys that rise with time. Undated keys it would
-//! rewrite a dozen times, so an index that holds any is compacted in tiers: the runs of a level are
-//! merged into one, which joins the runs two levels down. The engine takes no strategy of ours, and
-//! can only merge a level with all of another. So each odd level is kept empty to receive a merge,
-//! and the result is then moved on. Newer entries always stay above older ones.
+//! rewrite a dozen times, so an index that holds any is compacted in tiers, if it can afford the
+//! filter that spares it most lookups. The runs of a level are then merged into one, which joins
+//! the runs two levels down. The engine takes no strategy of ours, and can only merge a level with
+//! all of another. So each odd level is kept empty to receive a merge, and the result is then moved
+//! on. Newer entries always stay above older ones.
 //!
 //! Making a tree takes seven syncs, so that waits for its first entries.
 
@@ -74,7 +75,8 @@ pub(super) struct Lsm {
     /// Whether the names of the folders that lead to it are known to be durable.
     is_named: AtomicBool,
     tables: Tables,
-    usage: Usage,
+    /// Whether undated keys make it change to tiers.
+    suits_tiers: bool,
     strategy: Arc<Leveled>,
     /// The runs of the first level that start a compaction.
     merged_at_once: u8,
@@ -118,6 +120,7 @@ impl Lsm {
             }
         };
         let Resources { pool, open_files, is_stopped } = resources;
+        let suits_tiers = usage == Usage::Index && pool.share().suits_tiers();
         let (next_id, is_pressed) = Default::default();
         let tables = Tables { dir: dir.join("tables"), next_id, pool, is_stopped, is_pressed };
         let strategy = Leveled::default()
@@ -132,7 +135,7 @@ impl Lsm {
             tree,
             is_named,
             tables,
-            usage,
+            suits_tiers,
             strategy,
             merged_at_once,
             merging,
@@ -190,7 +193,7 @@ impl Lsm {
         let counts = array::from_fn(|level| version.level(level).map_or(0, |it| it.run_count()));
         // Leveled compaction needs one run in each level, so tiers may outlast the undated keys.
         let is_tiered = counts[1..].iter().any(|&count| count > 1)
-            || self.usage == Usage::Index && runs.iter().any(|run| has_undated(&run[0]));
+            || self.suits_tiers && runs.iter().any(|run| has_undated(&run[0]));
         let shape = Shape { runs: counts, is_tiered };
         *self.shape.lock().expect("no holder panics") = shape;
         self.tables.is_pressed.store(shape.runs_to_tidy() >= RUNS_PRESSED, Relaxed);

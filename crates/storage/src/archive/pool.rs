@@ -14,7 +14,7 @@ use std::{
 use lsm_tree::Cache;
 
 use super::{
-    budget::{SHARE_BYTES_MAX, Share, Verified, cache_bytes},
+    budget::{BASE_BYTES_MAX, SHARE_BYTES_MAX, Share, Verified, cache_bytes},
     gulps::Tempo,
     jobs::{Job, JobQueue, Kind},
 };
@@ -91,9 +91,10 @@ impl ArchivePool {
         Self { shared, threads }
     }
 
-    /// A pool for one archive, with all that it can use.
+    /// A pool for filling one archive. It has too little for tiers, which the server that will
+    /// open the archive may not be able to afford.
     pub fn for_one() -> Self {
-        Self::new(SHARE_BYTES_MAX, 1)
+        Self::new(BASE_BYTES_MAX, 1)
     }
 
     /// Waits until no archive under `dir` that has been dropped still has a job running. Until then
