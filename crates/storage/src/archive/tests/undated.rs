@@ -77,11 +77,24 @@ impl Model {
     }
 }
 
-/// With the least memory, so that the filter grows, fills up, and leaves many misses to remember.
-/// The first part has enough batches to fill the last tier.
 #[test]
-fn no_key_is_lost_through_growth_tiers_crashes_skips_and_retention() {
-    let (server, mut rng) = (Server::new(MIB / 4, 1), SmallRng::seed_from_u64(1));
+fn no_key_is_lost_from_tiers_through_growth_crashes_skips_and_retention() {
+    let server = Server::new(MIB / 4, 1);
+    assert!(server.share().suits_tiers());
+    compare_with_model(server);
+}
+
+#[test]
+fn no_key_is_lost_from_levels_through_growth_crashes_skips_and_retention() {
+    let server = Server::new(MIB / 8, 1);
+    assert!(!server.share().suits_tiers());
+    compare_with_model(server);
+}
+
+/// For a server with little memory, so that the filter grows, fills up, and leaves many misses to
+/// remember. The first part has enough batches to fill the last tier.
+fn compare_with_model(server: Server) {
+    let mut rng = SmallRng::seed_from_u64(1);
     let mut model = Model { archive: server.open(0), dropped: 0 };
     for round in 1..=600 {
         model.append(rng.random_range(1..300));
