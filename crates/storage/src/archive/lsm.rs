@@ -98,6 +98,11 @@ struct Shape {
 }
 
 impl Shape {
+    /// Leveled compaction takes each lower level for one run, so tiers may outlast the wish for them.
+    fn new(runs: [usize; LAST_LEVEL as usize + 1], wants_tiers: bool) -> Self {
+        Self { runs, is_tiered: wants_tiers || runs[1..].iter().any(|&count| count > 1) }
+    }
+
     /// The runs that [`Tree::tidy`] must keep few.
     fn runs_to_tidy(&self) -> usize {
         if self.is_tiered { self.runs[0] } else { self.runs.iter().sum() }
@@ -191,10 +196,8 @@ impl Lsm {
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
         let runs: Vec<_> = runs.collect();
         let counts = array::from_fn(|level| version.level(level).map_or(0, |it| it.run_count()));
-        // Leveled compaction needs one run in each level, so tiers may outlast the undated keys.
-        let is_tiered = counts[1..].iter().any(|&count| count > 1)
-            || self.suits_tiers && runs.iter().any(|run| has_undated(&run[0]));
-        let shape = Shape { runs: counts, is_tiered };
+        let wants_tiers = self.suits_tiers && runs.iter().any(|run| has_undated(&run[0]));
+        let shape = Shape::new(counts, wants_tiers);
         *self.shape.lock().expect("no holder panics") = shape;
         self.tables.is_pressed.store(shape.runs_to_tidy() >= RUNS_PRESSED, Relaxed);
         let old = mem::replace(&mut *self.runs.write().expect("no holder panics"), runs);
@@ -377,5 +380,17 @@ impl From<lsm_tree::Error> for Error {
             lsm_tree::Error::Io(error) => classify(error),
             other => Self::Damaged(format!("the archive is unreadable ({other:?})")),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn compaction_is_leveled_only_while_each_lower_level_has_one_run_at_most() {
+        assert!(!Shape::new([9, 1, 1, 0, 1, 1, 1], false).is_tiered);
+        assert!(Shape::new([0, 0, 2, 0, 0, 0, 0], false).is_tiered);
+        assert!(Shape::new([0, 0, 0, 0, 0, 0, 2], false).is_tiered);
     }
 }

@@ -183,3 +183,19 @@ fn a_key_that_is_appended_while_a_filter_is_built_is_never_ruled_out() {
     undated.finish_filter(filter);
     assert!(!keys.iter().any(|key| undated.rules_out(key)) && undated.rules_out(b"new"));
 }
+
+#[test]
+fn no_key_is_lost_when_an_archive_is_opened_with_more_or_less_memory() {
+    let mut server = Server::new(MIB / 4, 1);
+    for memory_bytes in [MIB / 8, MIB / 4, MIB / 8, MIB / 4] {
+        let mut model = Model { archive: server.open(0), dropped: 0 };
+        for _ in 0..55 {
+            model.append(100);
+            model.sync();
+        }
+        model.check_all();
+        drop(model);
+        server.pool.wait_until_closed(&server.dir(0)).unwrap();
+        server.pool = ArchivePool::new(memory_bytes, 1);
+    }
+}
