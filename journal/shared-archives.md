@@ -43,7 +43,7 @@ One archive alone is as it was. These are three runs of each, taken by turns (`b
 
 ## Memory and files
 
-A server's `Store` has one `ArchivePool`, of an eighth of its [memory budget](memory-budget.md) (1 GiB when this was measured), or of 96 MiB if it runs one replica. The pool divides its memory evenly. When more replicas are moved in, each share shrinks with its next batch.
+A server's `Store` has one `ArchivePool`, of an eighth of its [memory budget](memory-budget.md) (1 GiB when this was measured), or of 96 MiB if it runs one replica (224 since [random keys](random-keys.md) got their own filter). The pool divides its memory evenly. When more replicas are moved in, each share shrinks with its next batch.
 
 | for each archive | alone | 64 in 1 GiB | 256 in 1 GiB |
 |---|---|---|---|
@@ -100,4 +100,4 @@ The simulator's archive is never full. With a throwaway patch that paused every 
 - A lookup or read that misses the caches still reads the disk on the caller's thread.
 - The block cache is common to all, with no guaranteed part.
 - Every table is opened once at the start, and smaller batches make more tables: twice as many with 64 archives in 1 GiB, and eight times as many with 256.
-- With 64 archives the filter covers the last two million keys of each, and not four. Older random keys are looked up on disk.
+- A small share has a small filter, so its [random keys](random-keys.md) are soon looked up on disk.
