@@ -11,6 +11,7 @@ use tollgate_consensus::Position;
 use tollgate_ledger::Archive;
 use tollgate_replica::{self as replica, PeerMessage, Replica, Session, Usage};
 use tollgate_wire::{Call, Cluster, Introduction, Node};
+use tracing::{Span, error_span};
 
 use crate::{
     Clock, Envelope, Output, Pools, SnapshotOrder, Stop,
@@ -37,6 +38,8 @@ pub struct Host<A> {
     cluster_digest: u64,
     cluster_changed: bool,
     tick: Tick,
+    /// Whether each turn runs in a span that names its replica.
+    has_spans: bool,
     /// One replica's output. It is kept only for its buffers.
     work: replica::Output,
 }
@@ -54,6 +57,7 @@ impl<A: Archive> Host<A> {
             cluster_digest: cluster.digest(),
             cluster,
             cluster_changed: false,
+            has_spans: true,
             work: replica::Output::default(),
         }
     }
@@ -63,6 +67,13 @@ impl<A: Archive> Host<A> {
     pub fn with_pools(mut self, pools: Pools) -> Self {
         self.budget.pools = pools;
         self
+    }
+
+    /// Whether log lines name their replica, as they do by default. That costs a span for each turn,
+    /// and tells nothing new in the log of a process that has one replica.
+    #[must_use]
+    pub fn with_spans(self, has_spans: bool) -> Self {
+        Self { has_spans, ..self }
     }
 
     /// Whether the disk of `node` may be opened for a new start.
@@ -79,13 +90,14 @@ impl<A: Archive> Host<A> {
     pub fn start(&mut self, replica: Replica<A>) {
         let node = replica.node();
         assert!(self.can_start(node), "the last start of replica {node} is not over");
-        self.members.insert(node, Member::new(replica));
+        let span = if self.has_spans { error_span!("replica", %node) } else { Span::none() };
+        self.members.insert(node, Member::new(replica, span));
         self.wake(node);
     }
 
     /// Takes a message from a replica on another server.
     pub fn handle_peer(&mut self, from: Node, to: Node, message: Box<PeerMessage>) {
-        let to = self.find(to).unwrap_or(to);
+        let to = if to.is_joiner() { self.find(to).unwrap_or(to) } else { to };
         if self.members.get(&to).is_some_and(|member| !member.is_cut_from(from)) {
             self.deliver(to, Input::Peer(from, message));
         }
@@ -247,8 +259,11 @@ impl<A: Archive> Host<A> {
 
     /// The member that other replicas know by this name. A joiner is not yet known by its seat's.
     fn find(&self, name: Node) -> Option<Node> {
-        let first = if name.is_joiner() { Node { seat: 0, ..name } } else { name };
-        self.members.range(first..=name).find(|(_, it)| it.name() == name).map(|(node, _)| *node)
+        if !name.is_joiner() {
+            return self.members.get(&name).filter(|it| it.name() == name).map(|_| name);
+        }
+        let mut of_its_shard = self.members.range(Node { seat: 0, ..name }..=name);
+        of_its_shard.find(|(_, it)| it.name() == name).map(|(node, _)| *node)
     }
 
     fn begin_sync(&mut self, now: Instant, out: &mut Output) {

@@ -55,7 +55,7 @@ pub(crate) struct Member<A> {
 }
 
 impl<A: Archive> Member<A> {
-    pub fn new(replica: Replica<A>) -> Self {
+    pub fn new(replica: Replica<A>, span: Span) -> Self {
         Self {
             generation: place(&replica, replica.cluster()).expect("it has a place").0,
             inbox: Vec::new(),
@@ -67,7 +67,7 @@ impl<A: Archive> Member<A> {
             cluster: replica.cluster().clone(),
             is_isolated: false,
             cut_off: None,
-            span: tracing::error_span!("replica", node = %replica.node()),
+            span,
             replica: Box::new(replica),
         }
     }
@@ -87,8 +87,9 @@ impl<A: Archive> Member<A> {
         out: &mut Output,
         tokens: &mut Vec<(Session, TokenId)>,
     ) -> Result<(), Stop> {
-        let _span = self.span.clone().entered();
-        contained(|| {
+        // A clone would cost two more lookups in the subscriber.
+        let span = std::mem::replace(&mut self.span, Span::none()).entered();
+        let turn = contained(|| {
             let now = clock.now();
             self.replica.adopt_cluster(now, cluster, digest);
             let is_asked = self.inbox.iter().filter_map(Input::call).any(|call| !is_ping(call));
@@ -97,7 +98,9 @@ impl<A: Archive> Member<A> {
             if is_asked || !out.writes.is_empty() {
                 self.busy_until = now + IDLE_AFTER;
             }
-        })?;
+        });
+        self.span = span.exit();
+        turn?;
         match self.replica.archive().failure() {
             Some(why) => Err(Stop::Failed(why)),
             None if out.diverged => Err(Stop::Diverged),

@@ -69,7 +69,7 @@ pub fn boot(options: &Options) -> Result<Option<Server>> {
             store,
             notifier.clone(),
         )?,
-        host: Host::new(cluster, now).with_pools(memory.pools()),
+        host: Host::new(cluster, now).with_pools(memory.pools()).with_spans(id.is_shared()),
         memory,
         output: Default::default(),
         network,

@@ -38,6 +38,9 @@ impl Backlog {
     }
 
     pub fn pop(&mut self) -> Option<Buffer> {
+        if self.bytes == 0 {
+            return None;
+        }
         let (sender, frame) = self.frames.pop()?;
         self.frames.charge(frame.len());
         *self.bytes_by_sender.get_mut(&sender).expect("it was counted") -= frame.len();

@@ -142,8 +142,7 @@ impl Connection {
         sender: Option<Node>,
         message: &impl Serialize,
     ) {
-        let has_room = self.output.len() < PEER_WRITE_BYTES && self.backlog.bytes() == 0;
-        if delay.is_zero() && (has_room || sender.is_none()) {
+        if delay.is_zero() && (self.has_room() || sender.is_none()) {
             return self.output.push_frame(message);
         }
         let mut frame = Buffer::default();
@@ -155,8 +154,13 @@ impl Connection {
         self.in_transit.push_back((now + delay, sender, frame));
     }
 
+    /// Whether a frame may go straight to `output`, because it would overtake nothing.
+    fn has_room(&self) -> bool {
+        self.output.len() < PEER_WRITE_BYTES && self.backlog.bytes() == 0
+    }
+
     fn enqueue(&mut self, sender: Option<Node>, frame: Buffer) {
-        match sender {
+        match sender.filter(|_| !self.has_room()) {
             Some(sender) => self.backlog.push(sender, frame),
             None => self.output.extend(frame.bytes()),
         }

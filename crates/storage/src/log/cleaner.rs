@@ -55,6 +55,9 @@ impl CopyQueue {
         payload: &mut Vec<u8>,
         changes: &mut Vec<Change>,
     ) {
+        if self.batches.is_empty() {
+            return;
+        }
         let budget =
             (COPY_RATIO * payload.len()).max(full_segment(files) as usize / COPY_SHARE_MIN);
         let end = payload.len() + budget;

@@ -43,6 +43,8 @@ use crate::{
 
 /// Exists while the log is known to be a copy, and does not yet say so itself.
 const COPIED: &str = "copied-log";
+/// Most frames are smaller, so their payload is allocated once.
+const PAYLOAD_BYTES_USUAL: usize = 4 << 10;
 
 /// Takes the writes of all a server's replicas.
 pub struct Log {
@@ -241,7 +243,7 @@ impl SharedLog {
     }
 
     fn try_commit(&self, writer: &mut Writer, writes: &[(Node, Write)]) -> io::Result<()> {
-        let (mut payload, mut changes) = (Vec::new(), Vec::new());
+        let (mut payload, mut changes) = (Vec::with_capacity(PAYLOAD_BYTES_USUAL), Vec::new());
         let (mut copy_queue, mut index) = (self.copy_queue(), self.index());
         index.encode_writes(writes, &mut payload, &mut changes)?;
         copy_queue.drain_into(&*self.files, writer.room(), &mut index, &mut payload, &mut changes);
