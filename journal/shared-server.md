@@ -94,6 +94,38 @@ so they counted as caught up and were handed their leaderships back. But they ha
 A replica now says that it is willing to lead only when it has under 1 MiB left to apply. A host lets one replica replay at a time, an elected one first, while the others only keep up with what arrives.
 The same kill then stalled no shard for more than 315 ms. After a power cut of all ten machines every shard had a leader within 6.4 s, and on five machines within 11.0 s, of which 7 s was reading the folders.
 
+## What a set of one pays
+
+A process with one replica is now a host with a set of one. That was to cost nothing, and **it costs 9% more CPU, which we have not won back**. We compared it with 3821a66, the build
+before the host, on a quiet machine of 32 cores, with TLS, a million wallets and the `brief` mix. These are the medians and ranges of five alternating runs of 8 s, after the savings below.
+
+| | 3821a66 | now |
+|---|---|---|
+| Eight shards, `--rtt 1ms`, 50,000 a second: µs of CPU for a transfer | 154 (149 to 154) | 167 (162 to 169) |
+| of which the main threads, the log's threads, and snapshots | 135, 11.7, 0 | 146, 13.2, 1.1 |
+| context switches of the main threads, and write calls, for a transfer | 1.73, 1.92 | 1.68, 1.94 |
+| the fast tier's p99, in ms | 8.3 (8.0 to 9.6) | 9.9 (8.4 to 12.4) |
+| One shard offered 550,000 safe transfers a second: thousands done | 313 (306 to 331) | 303 (293 to 327) |
+| µs of CPU for a transfer there | 16.1 (15.4 to 16.5) | 17.2 (16.9 to 17.9) |
+
+We expected more wake-ups or more writes, and there are none. In a profile of both builds side by side, the kernel's time was equal and our own code took a fifth longer. No function
+had a tenth of that difference. It is spread over all that a turn now passes through: the host's inbox, map and budget, a tracing span, the directory of servers, the fair queue of a
+connection, the log's index, and the lineage. Small functions cost far more than their length suggests, so we think that a process which wakes for a few transfers finds them all out of
+its caches. The machine had no hardware counters to confirm that.
+
+We also switched suspects off. Only one of the three rounds had a quiet host, so these are single runs.
+
+| switched off | result |
+|---|---|
+| Snapshots that fall due by work | 162 µs in place of 165, and a p99 of 7.6 ms in place of 9.0. They stay, since they cut a restart from 11 s to 3 |
+| Those, and beginning the sync before the packets are written | 162 µs again |
+| Small entries and slices, on one shard | 346 thousand a second in place of 352 |
+| `TCP_NOTSENT_LOWAT` and those snapshots, on one shard | 372 thousand, while the old build gave 343 and 375 |
+
+We took what was cheap. A process with one replica enters no span, a delayed frame skips the fair queue while there is room, the host looks for a joiner only when one is named, and an append
+allocates its payload once. Side by side on a busy machine, that took 4% off our own code, and the whole went from 112 to 110 µs. **On the quiet machine it did not show:** the gap was 9% before, too.
+We have not tried giving calls to a lone replica without the inbox, or a build that is optimised by profile.
+
 ## Not explained
 
 Twice, on five machines and an early build, opening the wallets did not finish. In the one case that we sampled, three servers were fully busy for at least 8 s and wrote nothing. A script of ours
