@@ -80,7 +80,7 @@ impl Binder {
     fn add_bucket(&mut self, page: &[u8]) -> Result<(), BadPage> {
         let (bucket, mut rest): (Vec<(WalletId, Wallet)>, _) =
             postcard::take_from_bytes(page).map_err(|_| BadPage)?;
-        bucket.into_iter().for_each(|(id, wallet)| self.wallets.add(id, wallet));
+        self.wallets.add_bucket(self.pages - 1, bucket);
         while !rest.is_empty() {
             let (peer, escrowed): (ShardId, Escrowed);
             ((peer, escrowed), rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;

@@ -42,6 +42,12 @@ impl Table {
         Self { slots: vec![Slot::default(); count].into(), len: 0, hasher: RandomState::default() }
     }
 
+    /// A table that takes so many wallets without growing, and is then as full as one that has grown.
+    pub fn with_room_for(wallets: usize) -> Self {
+        let least = SLOTS_MIN + wallets * 4 / 3;
+        Self::with_slots(least + Self::default().jitter(least / 2))
+    }
+
     pub fn len(&self) -> usize {
         self.len
     }

@@ -166,6 +166,14 @@ impl Wallets {
         }
     }
 
+    /// Adds the wallets of one bucket's page. Growing its table step by step would be most of a start's work.
+    pub fn add_bucket(&mut self, number: usize, wallets: Vec<(WalletId, Wallet)>) {
+        if let Some(bucket) = self.buckets.get_mut(number).filter(|it| it.iter().next().is_none()) {
+            bucket.table = Arc::new(Table::with_room_for(wallets.len()));
+        }
+        wallets.into_iter().for_each(|(id, wallet)| self.add(id, wallet));
+    }
+
     #[inline]
     pub fn likely_places(&self, id: WalletId) -> [&Option<WalletId>; 2] {
         self.buckets[self.bucket_of(id)].table.likely_places(id)
