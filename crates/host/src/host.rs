@@ -214,6 +214,7 @@ impl<A: Archive> Host<A> {
         let member = self.members.get_mut(&node).expect("only members are ready");
         member.is_ready = false;
         member.replica.set_allowance(self.budget.allowance(node, &member.charge, replicas));
+        member.replica.set_tick_origin((replicas > 1).then_some(self.tick.origin));
         let mut work = mem::take(&mut self.work);
         let cluster = (&self.cluster, self.cluster_digest);
         member.take_turn(clock, cluster, &mut work, &mut out.tokens)?;

@@ -204,6 +204,15 @@ impl<A: Archive> Replica<A> {
         }
     }
 
+    /// Gives the time from which all replicas of its server count ticks, or none if it is alone
+    /// there. A leader makes its roll calls on those ticks, so that they share packets.
+    pub fn set_tick_origin(&mut self, origin: Option<Instant>) {
+        let machines = self.cluster().machines.len();
+        if let Some(leader) = &mut self.leader {
+            leader.set_tick_origin(origin, machines);
+        }
+    }
+
     /// What it holds of the resources that it shares with the other replicas of its server.
     pub fn usage(&self) -> Usage {
         let is_elected = self.consensus.role() == consensus::Role::Leader;

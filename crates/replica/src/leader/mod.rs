@@ -203,6 +203,11 @@ impl Leader {
             + self.feeds.notice_count() * NOTICE_BYTES
     }
 
+    /// Takes the origin of its server's tick, if that is shared, and the size of the cluster.
+    pub fn set_tick_origin(&mut self, origin: Option<Instant>, machines: usize) {
+        self.roll.set_tick_origin(origin, machines);
+    }
+
     /// A client says that money which it has sent to `peer` is being spent.
     pub fn hurry(&mut self, now: Instant, peer: ShardId) {
         self.links.hurry(now, peer);

@@ -5,10 +5,15 @@
 //! transfer arrived, we have all that it acknowledged before that transfer was sent. Only a leader
 //! within its tenure answers, since a successor may have acknowledged more.
 //!
-//! A call costs two frames a shard, so one serves all who wait, and calls have a budget. A shard that
-//! has long owed an answer is *absent*, and nobody waits for it: one that is down must not keep the
-//! others from rejecting overdrafts. It stops being absent as soon as a new leader of it is heard
-//! from, and that leader acknowledges no payment to this shard before it has tried to be heard.
+//! A call costs two frames a shard, so one serves all who wait, and calls have a budget. On a few
+//! shared servers, the leaders of each server call on one short tick, so that their calls and the
+//! answers share packets. Elsewhere nearly every frame is a packet. Payments need those more than
+//! declines do, so calls are then late and rare.
+//!
+//! A shard that has long owed an answer is *absent*, and nobody waits for it: one that is down must
+//! not keep the others from rejecting overdrafts. It stops being absent as soon as a new leader of
+//! it is heard from, and that leader acknowledges no payment to this shard before it has tried to be
+//! heard.
 //!
 //! The silence may also be that of one dead path to a healthy shard. So a route around it is looked
 //! for while there is still time for an answer to come that way.
@@ -21,7 +26,22 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::ShardId;
 
-/// The pause after a call, for each shard called, and the least.
+/// The period of the shared tick. With a longer one, declines miss the safe tier's 20 ms.
+const TICK: Duration = Duration::from_millis(5);
+/// The largest cluster that calls on a tick. A call's packets grow with the machines, and its
+/// processor time with the shards.
+const TICK_MACHINES_MAX: usize = 10;
+const TICK_SHARDS_MAX: usize = 64;
+/// The token bucket for calls on a tick: the time that calling one shard uses up, and how much
+/// unused time can be saved.
+const TICK_COST_EACH: Duration = Duration::from_micros(250);
+const TICK_SAVINGS_MAX: Duration = Duration::from_millis(500);
+/// With more shards than this for each machine, a server's thread has no time to spare, and calling
+/// a shard uses up as much as it does without a tick.
+const SHARDS_PER_MACHINE_MAX: usize = 8;
+/// Without a tick: how long a shortfall is given to cure itself first. Most offers take less.
+const GRACE: Duration = Duration::from_millis(20);
+/// Without a tick: the pause after a call, for each shard called, and the least.
 const PAUSE_EACH: Duration = Duration::from_millis(1);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 /// When a shard that has not answered is called again. Nothing else would show a lost frame soon.
@@ -46,6 +66,10 @@ pub(super) struct Roll {
     /// When the latest transfer arrived that needs a call.
     wanted: Option<Instant>,
     next_call: Instant,
+    /// When the shared tick began, if calls are made on it.
+    tick_origin: Option<Instant>,
+    /// What calling one shard on a tick takes from the token bucket.
+    cost_each: Duration,
     /// The shards to which a route should be looked for.
     searches: VecDeque<ShardId>,
 }
@@ -94,6 +118,8 @@ impl Roll {
             answered: (shards > 1).then_some(now),
             wanted: None,
             next_call: now,
+            tick_origin: None,
+            cost_each: PAUSE_EACH,
             searches: VecDeque::new(),
         }
     }
@@ -105,6 +131,21 @@ impl Roll {
     /// It counts from the next [`review`](Self::review) on.
     pub fn set_patience(&mut self, patience: Duration) {
         self.patience = patience;
+    }
+
+    /// Takes the time from which all leaders on this server count ticks, if the server is shared.
+    pub fn set_tick_origin(&mut self, origin: Option<Instant>, machines: usize) {
+        let is_small = machines <= TICK_MACHINES_MAX && self.members.len() <= TICK_SHARDS_MAX;
+        self.tick_origin = origin.filter(|_| is_small);
+        let is_crowded = self.members.len() > SHARDS_PER_MACHINE_MAX * machines;
+        self.cost_each = if is_crowded { PAUSE_EACH } else { TICK_COST_EACH };
+    }
+
+    /// When to ask for a call on behalf of a transfer that arrived at `time` and lacks the funds.
+    pub fn call_time(&self, time: Instant) -> Instant {
+        let Some(origin) = self.tick_origin else { return time + GRACE };
+        let since_tick = (time - origin).as_nanos() % TICK.as_nanos();
+        time + (TICK - Duration::from_nanos(since_tick as u64))
     }
 
     fn member(&mut self, peer: ShardId) -> &mut Member {
@@ -167,7 +208,13 @@ impl Roll {
         let due = (0..).zip(&self.members).filter(|(_, it)| it.as_ref().is_some_and(is_due));
         let due: Vec<_> = due.map(|(peer, _)| peer).filter(|&peer| can_call(peer)).collect();
         if !due.is_empty() {
-            self.next_call = now + PAUSE_MIN.max(PAUSE_EACH * due.len() as u32);
+            let called = due.len() as u32;
+            self.next_call = if self.tick_origin.is_some() {
+                let savings = (now - self.next_call).min(TICK_SAVINGS_MAX);
+                now - savings + self.cost_each * called
+            } else {
+                now + PAUSE_MIN.max(PAUSE_EACH * called)
+            };
         }
         due
     }
@@ -252,5 +299,41 @@ mod tests {
             }
         }
         assert!((9_000..=10_000 + 63).contains(&calls), "{calls} in 10 s");
+    }
+
+    /// How many calls ten seconds of a flood cause, with 64 shards on so many shared servers.
+    fn calls_in_a_flood(machines: usize) -> u32 {
+        let start = Instant::now();
+        let (mut roll, mut calls) = (Roll::new(start, (0, 64), Duration::from_secs(1)), 0);
+        roll.set_tick_origin(Some(start), machines);
+        // Of a quiet minute, only half a second is saved up.
+        for tick in 1..=2_000 {
+            let now = start + Duration::from_secs(60) + TICK * tick;
+            roll.want(now - Duration::from_micros(1));
+            for peer in roll.poll(now, |_| true) {
+                let call = roll.call(now, peer);
+                roll.take_answer(now, peer, call);
+                calls += 1;
+            }
+        }
+        calls
+    }
+
+    #[test]
+    fn on_a_tick_a_flood_costs_four_thousand_calls_a_second_or_a_thousand_on_crowded_servers() {
+        assert!((41_000..=42_000 + 63).contains(&calls_in_a_flood(10)));
+        assert!((10_000..=10_500 + 63).contains(&calls_in_a_flood(5)));
+    }
+
+    #[test]
+    fn leaders_on_one_server_call_together_unless_the_cluster_is_large() {
+        let (origin, ms) = (Instant::now(), Duration::from_millis);
+        let call_time = |began, shards, machines, arrived| {
+            let mut roll = Roll::new(origin + ms(began), (0, shards), Duration::from_secs(1));
+            roll.set_tick_origin(Some(origin), machines);
+            roll.call_time(origin + ms(arrived)) - origin
+        };
+        assert_eq!([call_time(1, 64, 10, 100), call_time(3, 64, 10, 104)], [ms(105); 2]);
+        assert_eq!([call_time(1, 64, 11, 100), call_time(1, 65, 10, 100)], [ms(120); 2]);
     }
 }

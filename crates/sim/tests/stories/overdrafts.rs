@@ -57,6 +57,36 @@ stories! {
         send alice bob 2 safe
         heard alice:2                  => rejected, insufficient_funds
     "
+    on_shared_servers_the_roll_is_called_at_the_next_tick: "
+        machines in groups
+        fund alice 1
+        slow disks of alice by 12ms    # too slow to commit within the step after a wait of 20 ms
+        send alice bob 2 safe
+        heard alice:1                  => rejected, insufficient_funds
+    "
+    and_a_shard_that_is_known_to_be_down_does_not_slow_that: "
+        machines in groups
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        stop shard of dave
+        pay alice bob 2 safe           => rejected, insufficient_funds
+        slow disks of alice by 12ms
+        send alice bob 2 safe
+        heard alice:2                  => rejected, insufficient_funds
+        send alice bob 2 safe
+        heard alice:3                  => rejected, insufficient_funds
+    "
+    but_a_late_receipt_is_still_waited_for: "
+        machines in groups
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        fund dave 100
+        stall dave towards bob for 400ms
+        pay dave bob 80 fast           => debited
+        pay bob carol 50 safe          => completed
+    "
     a_shard_that_is_back_is_waited_for_again: "
         fund alice 100
         fund bob 1

@@ -41,8 +41,6 @@ use super::{
 };
 use crate::Caller;
 
-/// How long a shortfall is given to cure itself before the roll is called. Most offers take less.
-const GRACE: Duration = Duration::from_millis(20);
 /// However short `funds_wait_ms` is, another shard has this long to answer a query.
 const LIMIT_MIN: Duration = Duration::from_millis(250);
 /// A transfer is tried again after this part of the time that it has waited, within these bounds.
@@ -338,7 +336,7 @@ impl Waiter {
         if now >= since + LIMIT_MIN.max(2 * wait + roll.patience()) {
             return pending;
         }
-        let call_from = since + if short { wait.min(GRACE) } else { wait };
+        let call_from = if short { roll.call_time(since).min(since + wait) } else { since + wait };
         if now >= call_from && !heard_all {
             roll.want(since);
         } else if short && prospect == Prospect::Nothing {
