@@ -84,11 +84,54 @@ The third looked redundant, because a replica that has met a twin no longer list
 once it hears of the twin. But a candidate can learn of the twin from a third replica while the first holder's vote is on its way.
 Only the fence keeps that vote from counting, so it stays.
 
+## A second check from outside, on `047ecbe`
+
+This check was written apart from the code and from [our own](../outside/README.md), and is not in this repository. It records what clients send and get back over HTTP
+while machines fail, and holds that record to the promises. It runs three clusters of six shards: shared servers, a process for each replica, and a mix of both.
+Its 37 kinds of fault include kills, pauses, partitions, slow disks, wiped, old and damaged disks, moves and growth.
+
+Earlier runs had failed on an unnamed downgrade, on moves that did not finish or that reverted transfers while one disk was slow, and on a cancelled compaction in the log.
+After the last fixes it was run once, with seed 1, and **all 46 rules held in each cluster**. Each also noticed all 39 forgeries of its record.
+
+| layout | transfers | faults | reverts |
+|---|---|---|---|
+| shared servers | 672,675 | 44 | 153 |
+| a process for each replica | 666,955 | 43 | 41 |
+| mixed | 654,082 | 46 | 23 |
+
+The unnamed downgrade did not occur in this run, but it is [still a miss of P9](../docs/limits.md#what-a-client-may-not-expect). Only 25 checks were of a cascade.
+The check keeps its data in memory, so it never loses an unsynced write. It has no rule for these:
+
+- P2: how long pending value is shown.
+- P6: that a revert names its cause, and that a connection sends the end of each `pending`.
+- P8: the order of waiting payments, and that a fast or safe payment spends no pending value, beyond the rule that no balance goes below zero.
+- P9: every cap but `amount`.
+- P10: that the other shards go on while one has no majority.
+- P11: queues, and memory below 2 GiB for a process.
+- F4 to F6, F10 to F13, and F15 to F24. Of F3 it checks only `effect: none`.
+
+**The log filter of `a4ee5e7` is wider than it needs to be.** It turns off the whole compaction worker of `lsm-tree` 3.1.10. All six errors that the worker logs are also returned,
+and the archive logs them and fails, unless it has already stopped. But the worker also has six warnings for a compaction that it declines, such as one whose tables are
+hidden or missing. Those return success, so nothing reports them now. They would be the first sign of a mistake in our own merging of tiers.
+The check searches the logs for "has stopped", so that rule now passes because the line is gone. The cancelled compaction itself was harmless.
+
 ## Readings of changed tests
 
 A test that is changed after it has failed may have been bent to fit a defect. So such a change goes in a commit of its own, and somebody who
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
+
+### Replays, resends and random keys, up to `047ecbe`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `cb9be2d`, `d56100c` | They add stories and tests | No existing test changed | Reading alone |
+| `4573957` | It undoes `4f902e6`, after `6d1d9f7` removed the answer `resend` and its test | Justified. The outside rules are stricter again. The simulator loses its rule that a downgrade is always named, which the system no longer keeps. `limits.md` lists that miss, and P9 in `promises.md` does not | The outside rules and `caps.rs` are exactly as they were before `4f902e6` and `37dae1d`. The oracle differs only by `efe88d3` |
+| `2689483` | The lag at which a replica is replaying became a limit of its own, where it had been 64 times `apply_bytes` | It hid no failure, but **the random consensus tests lost coverage**: they shrink `apply_bytes` and not `replay_bytes`, so no replica in them is ever replaying. The simulator shrinks it in a quarter of its seeds | Those tests met that state in no poll, and in 161,292 with the old lag put back. With the old lag they still pass, and so do 5,000 seeds of the simulator |
+| `efe88d3` | A refused order excuses no entry, and idle leaders must wake | Stricter: both only add a condition | Reading alone |
+| `3740429` | The test of old files waits until a machine's file has the last change, and then compares the seats | Justified: a supervisor asks for the file once a second. It is stricter about the contents and **looser about time**, since it allows the usual 90 s | Reading alone |
+| `33caf3e`, `682489f` | The archive's tests expect a ninth thread and a larger share for filters, and the model runs with both kinds of compaction | Justified, and as strict: the figures are still exact, the sum must still fit the budget, and the model keeps its seed and its first case | Reading alone |
+| `0579f2a` | A payment beyond a cap is told so at once | It changed no test. The system was fixed when `caps::depth` failed | It touches only `admit.rs` |
 
 ### Joiners, the memory budget and the wallet mix, up to `3c466aa`
 
