@@ -457,7 +457,7 @@ impl<A: Archive> Replica<A> {
                 tracing::info!(?changes, "an operator has changed settings");
                 let settings = self.settings();
                 if let Some(leader) = &mut self.leader {
-                    leader.reconfigure(&self.state.at(self.now), settings);
+                    leader.reconfigure(&mut self.state.at(self.now), settings);
                 }
             }
             Op::Begin(term, _) if self.leads_in(*term) => return self.begin_term(*term, wall_ms),

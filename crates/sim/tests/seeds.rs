@@ -21,3 +21,8 @@ fn a_seed_always_sends_the_same_frames_at_the_same_times() {
     assert_eq!(first, second);
     assert!(first.windows(2).all(|pair| pair[0].digest != pair[1].digest));
 }
+
+#[test]
+fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
+    passes(Mode::default(), 20_089_694..20_089_695);
+}

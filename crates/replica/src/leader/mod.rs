@@ -180,8 +180,10 @@ impl Leader {
     }
 
     /// Goes by `settings` from now on. They differ from the last in the changeable ones at most.
-    pub fn reconfigure(&mut self, cx: &Context, settings: Settings) {
+    pub fn reconfigure(&mut self, cx: &mut Context, settings: Settings) {
         self.speculation.set_limits(limits(&settings, cx.books));
+        // A shorter timeout can make lots overdue at once.
+        self.unwind(cx);
         self.roll.set_patience(absent_after(&settings));
         if settings.caps.incoming != self.settings.caps.incoming {
             self.inlets = Inlets::new(settings.caps.incoming, cx.books.shards());
