@@ -63,3 +63,8 @@ But the machine's other work changed from minute to minute, so we also ran both 
 
 So the change costs no CPU that we can measure. Its effect on punctuality is **not settled**: side by side, both builds feel each other's writes to the disk,
 and no run was on a quiet machine. Snapshots of 9 MB should now come about two or three times as often at that load.
+
+## On real machines
+
+We cut the power of forty machines under the target's load. The last shard had a leader 3.3 s after the processes were started, where it had taken 18 s, and after 1.9 s with shared servers.
+Both audits balanced. The bound is for each replica, though, so [a server with 64 of them](shared-server.md#a-replay-on-a-shared-thread) can still miss the 10 s.

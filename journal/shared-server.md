@@ -94,6 +94,9 @@ so they counted as caught up and were handed their leaderships back. But they ha
 A replica now says that it is willing to lead only when it has under 1 MiB left to apply. A host lets one replica replay at a time, an elected one first, while the others only keep up with what arrives.
 The same kill then stalled no shard for more than 315 ms. After a power cut of all ten machines every shard had a leader within 6.4 s, and on five machines within 11.0 s, of which 7 s was reading the folders.
 
+Sizing each table of wallets once took a local start from 1.7-2.0 s to 1.2, and five real machines then read their folders in 2.8 s. **Their last shard still took 17.9 s to have a leader.** That cut came just
+after the wallets were opened, so the logs were probably long, and 64 replays share one thread. Replaying on several threads is the remedy that we have not built.
+
 ## What a set of one pays
 
 A process with one replica is now a host with a set of one. That was to cost nothing, and **it costs 9% more CPU, which we have not won back**. We compared it with 3821a66, the build
@@ -112,6 +115,8 @@ We expected more wake-ups or more writes, and there are none. In a profile of bo
 had a tenth of that difference. It is spread over all that a turn now passes through: the host's inbox, map and budget, a tracing span, the directory of servers, the fair queue of a
 connection, the log's index, and the lineage. Small functions cost far more than their length suggests, so we think that a process which wakes for a few transfers finds them all out of
 its caches. The machine had no hardware counters to confirm that.
+
+On forty real machines the gap was wider. Our processes took 426 to 457 µs for a transfer, against 357 to 379 at `a3ffacb`, and 326 to 348 as shared servers.
 
 We also switched suspects off. Only one of the three rounds had a quiet host, so these are single runs.
 
