@@ -29,6 +29,8 @@ pub(super) struct Operator {
     /// How many addresses have been used, and the port that the next move gets.
     addresses: usize,
     port: u16,
+    /// How many requests have been made. Each has its own number, by which the oracle finds it.
+    requests: u64,
     /// The session of the move that is being asked for, until that is refused.
     asking: Option<Session>,
     /// The moves that a leader has proposed and that may yet commit, with that leader's term.
@@ -60,6 +62,7 @@ impl Operator {
             addresses: first_file.machines.len(),
             first_file,
             port: FIRST_FREE_PORT,
+            requests: 0,
             asking: None,
             proposed: Vec::new(),
             proposed_joiners: Vec::new(),
@@ -101,8 +104,9 @@ pub(super) fn machine(number: usize) -> Machine {
 impl World {
     /// Gives a replica an operator's request, whatever the network is doing.
     pub fn operate(&mut self, id: HolderId, request: Request) {
-        let call = Input::Call(id, operator_session(id), Call::Request(0, request));
-        self.deliver(self.holders[id].server, call);
+        self.operator.requests += 1;
+        let call = Call::Request(self.operator.requests, request);
+        self.deliver(self.holders[id].server, Input::Call(id, operator_session(id), call));
     }
 
     /// Whether a move may yet commit, so that nobody can say who will hold the seats.
