@@ -69,6 +69,10 @@ A change to the machines or the settings is in no log, so the answer to the oper
 
 - Every joiner of a shard has the same name. When one followed another within milliseconds, it was sent the rest of the last one's loan, even by the replica that it was to replace.
   It ignored those pieces, but the simulator's rule saw them at seed 3,395. A loan now ends when the joiner changes.
+  That left a gap, which seed 20,065,911 found. A piece could already be in a host's output when another replica of that host learned of the next joiner.
+  The host now drops such a piece.
+- Nine other seeds of that sweep were the simulator's fault. Its operator gave every request the number 0, so the oracle took the refusal of a handover for that of a joiner's order,
+  or the refusal of a move for that of a fault. Each request now has its own number.
 - A move onto a disk with syncs of 250 ms timed out, although its replica served. We suspected the leader's test of who has caught up, but the fault was the command's.
   It waited for the replica to apply what the leader had 100 ms earlier, and raised that goal at every poll, so under load a slower disk never reached it. The goal now stays once the replica serves.
 - An interrupted `expand` that was run again at once could refuse to start, because a move from the first run was in its short moment.

@@ -177,6 +177,7 @@ impl<A: Archive> Host<A> {
         out: &mut Output,
         mut observe: impl FnMut(&Replica<A>, &replica::Output),
     ) {
+        let earlier_cluster = Arc::clone(&self.cluster);
         let began = clock.now();
         for (node, member) in &mut self.members {
             if member.wake <= began && !mem::replace(&mut member.is_ready, true) {
@@ -193,8 +194,21 @@ impl<A: Archive> Host<A> {
                 break;
             }
         }
+        if self.cluster_changed {
+            self.drop_pieces_for_former_joiners(&earlier_cluster, out);
+        }
         self.begin_sync(clock.now(), out);
         out.cluster_changed |= mem::take(&mut self.cluster_changed);
+    }
+
+    /// Every joiner of a shard goes by one name, and the output is sent by the latest cluster file.
+    /// So a snapshot piece that was made for one joiner would otherwise go to the next.
+    fn drop_pieces_for_former_joiners(&self, earlier: &Cluster, out: &mut Output) {
+        out.peers.retain(|Envelope { to, message, .. }| {
+            let version = |file: &Cluster| file.shards[usize::from(to.shard)].joining_version;
+            let is_for_joiner = to.is_joiner() && message.is_snapshot_piece();
+            !is_for_joiner || version(earlier) == version(&self.cluster)
+        });
     }
 
     /// When to poll again if nothing else happens first. A host with no replicas has no timers.

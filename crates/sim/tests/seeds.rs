@@ -13,6 +13,13 @@ fn every_promise_holds() {
     passes(Mode::default(), 0..200);
 }
 
+/// One replica makes a piece for its shard's joiner. In the same poll, another on its server learns
+/// of the next joiner, which is to replace the first replica.
+#[test]
+fn a_snapshot_piece_for_one_joiner_does_not_go_to_the_next() {
+    passes(Mode::default(), 20_065_911..20_065_912);
+}
+
 /// Each run has hash tables with keys of its own, and starts at another real instant.
 #[test]
 fn a_seed_always_sends_the_same_frames_at_the_same_times() {
