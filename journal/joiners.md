@@ -78,6 +78,9 @@ A change to the machines or the settings is in no log, so the answer to the oper
 - An interrupted `expand` that was run again at once could refuse to start, because a move from the first run was in its short moment.
 - A client whose five addresses for a shard had all gone never asked anybody else. It now asks the replicas of other shards.
   A port that has since gone to another seat answers such a client as a stopped replica would, and no longer as a stranger.
+- At seed 20,022,189 a new leader committed an inherited move of its own seat, sent its peers a digest of the new file, and stopped before they could ask for it.
+  Both peers then restarted under `strict` and waited for the third seat, whose joiner had not heard that it was seated. Such a leader now sends the whole file in its last turn.
+  That message is sent once. If it is lost as well, the shard still waits until an operator restarts one of its machines with the latest file.
 
 ## Left-over folders
 

@@ -291,7 +291,14 @@ impl<A: Archive> Replica<A> {
         now: Instant,
         cluster: &Cluster,
     ) -> Result<(), tollgate_wire::Refusal> {
+        let generation = self.cluster().generation(self.node);
         if self.gossip.merge(cluster)? {
+            // A leader that has committed its own move may be the only one to know of that. It stops
+            // after this turn, so nobody could ask it for the file.
+            let is_leading = self.consensus.leader() == Some(self.node.seat);
+            if is_leading && self.cluster().generation(self.node) != generation {
+                self.gossip.send_to_own_shard(&mut self.state.out);
+            }
             self.follow_cluster(now);
         }
         Ok(())
