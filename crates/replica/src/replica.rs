@@ -191,7 +191,8 @@ impl<A: Archive> Replica<A> {
         // A joiner's copy is of no use unless the log still reaches back to it once it is saved.
         let (kept_entries, kept_bytes) = match self.cluster().joining(self.node.shard) {
             Some(_) => (usize::MAX, log_bytes),
-            None => (share / SHARE_BYTES_PER_ENTRY, share),
+            // With no entry kept, a follower that is fed lazily would need a snapshot after each commit.
+            None => ((share / SHARE_BYTES_PER_ENTRY).max(1), share),
         };
         self.consensus.set_limits(consensus::Limits {
             kept_entries: own.kept_entries.min(kept_entries),

@@ -168,3 +168,12 @@ fn a_leader_whose_seat_moves_sends_the_new_file_in_its_last_turn() {
     let has_move = |body: &Body| matches!(body, Body::Cluster(it) if it.shards == moved.shards);
     assert_eq!(out.peers.iter().filter(|(_, message)| has_move(&message.0)).count(), 2);
 }
+
+#[test]
+fn the_last_entry_is_kept_in_a_share_too_small_to_count_one() {
+    let mut replica = run(1, vec![open("1"), open("2"), open("3")]);
+    let log_share_bytes = SHARE_BYTES_PER_ENTRY - 1;
+    replica.set_allowance(Allowance { log_share_bytes, ..Allowance::UNLIMITED });
+    replica.poll(replica.now + Duration::from_millis(10), 0, &mut Output::default());
+    assert!((1..=log_share_bytes).contains(&replica.usage().log_bytes));
+}
