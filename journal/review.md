@@ -121,13 +121,27 @@ A test that is changed after it has failed may have been bent to fit a defect. S
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
 
+### The failures of the long run, after `b492e67`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `b014cce` | If a seat has moved since healing and the cluster has not settled after 5 s, the simulated operator restarts any shard that knows no present replica of another, with the latest file | The old check demanded a recovery that [limits.md](../docs/limits.md#size-and-growth) already ruled out. But this is **a loosening, and not as strict**: the deadline is the same, yet the run gains an operator's help, and the system is no better. The operator does not check that the former holders are gone, and restarts whole servers, so it could hide another defect in such a run. P10 does not name this exception | Seed 20,080,617 still fails without the restart. In it, a former holder stops just after healing, and the two shards no longer hear each other. Of the 3,000 seeds from 20,080,000, only that one reaches the new step |
+| `4d3b07f` | Each of the simulated operator's requests has its own number, where all had 0 | Justified, and stricter. The oracle finds a request by its session and number, so a later request overwrote an earlier one, and one answer was misjudged while the other went unchecked. No rule, limit, timing, workload or seed changed | All nine seeds fail on its parent and pass on it. Apart from the numbers, each pair of traces is identical up to the time of the false alarm, so they do not pass by taking another course |
+| `659f537` | The random consensus tests set `replay_bytes` to 64 times `apply_bytes` | Stricter: it restores what `2689483` lost, and draws no random number | They pass, and meet a replaying replica in 161,292 polls, exactly as before |
+| `37477e2` | Overdue lots are dropped in the turn that shortens their timeout. It adds a seed and refreshes a planted bug | Safe: it takes the step that every poll takes, with the same bound on its work. The planted bug removes the same line | Reading, and every planted bug still applies |
+| `a7d8b31` | A host drops the snapshot pieces of a poll in which their shard's joiner changed. It adds a seed | Safe: the effect is that of a lost message. No existing test changed | Its seed fails on its parent and passes after it |
+| `74e57ba` | A leader that has moved its own seat sends its peers the whole cluster file. It adds a test | Safe: peers could already ask for that file, and it holds only committed moves. It is sent once, so it narrows the gap and does not close it, as `limits.md` says. No existing test changed | Reading alone |
+| `8a5a3b1` | A replica's share of the log allows at least one entry. It adds a test | Safe: the limit in bytes is unchanged. No existing test changed | Reading alone |
+
+With all of these, 17 of the run's 18 failing seeds pass. **Seed 20,015,084 still fails.**
+
 ### Replays, resends and random keys, up to `047ecbe`
 
 | commit | what it changed | verdict | evidence |
 |---|---|---|---|
 | `cb9be2d`, `d56100c` | They add stories and tests | No existing test changed | Reading alone |
 | `4573957` | It undoes `4f902e6`, after `6d1d9f7` removed the answer `resend` and its test | Justified. The outside rules are stricter again. The simulator loses its rule that a downgrade is always named, which the system no longer keeps. `limits.md` lists that miss, and P9 in `promises.md` does not | The outside rules and `caps.rs` are exactly as they were before `4f902e6` and `37dae1d`. The oracle differs only by `efe88d3` |
-| `2689483` | The lag at which a replica is replaying became a limit of its own, where it had been 64 times `apply_bytes` | It hid no failure, but **the random consensus tests lost coverage**: they shrink `apply_bytes` and not `replay_bytes`, so no replica in them is ever replaying. The simulator shrinks it in a quarter of its seeds | Those tests met that state in no poll, and in 161,292 with the old lag put back. With the old lag they still pass, and so do 5,000 seeds of the simulator |
+| `2689483` | The lag at which a replica is replaying became a limit of its own, where it had been 64 times `apply_bytes` | It hid no failure, but **the random consensus tests lost coverage**: they shrink `apply_bytes` and not `replay_bytes`, so no replica in them is ever replaying. The simulator shrinks it in a quarter of its seeds. `659f537` has since restored that coverage | Those tests met that state in no poll, and in 161,292 with the old lag put back. With the old lag they still pass, and so do 5,000 seeds of the simulator |
 | `efe88d3` | A refused order excuses no entry, and idle leaders must wake | Stricter: both only add a condition | Reading alone |
 | `3740429` | The test of old files waits until a machine's file has the last change, and then compares the seats | Justified: a supervisor asks for the file once a second. It is stricter about the contents and **looser about time**, since it allows the usual 90 s | Reading alone |
 | `33caf3e`, `682489f` | The archive's tests expect a ninth thread and a larger share for filters, and the model runs with both kinds of compaction | Justified, and as strict: the figures are still exact, the sum must still fit the budget, and the model keeps its seed and its first case | Reading alone |
