@@ -125,7 +125,7 @@ changed, the verdict, and what the verdict rests on. Put the newest first.
 
 | commit | what it changed | verdict | evidence |
 |---|---|---|---|
-| `b014cce` | If a seat has moved since healing and the cluster has not settled after 5 s, the simulated operator restarts any shard that knows no present replica of another, with the latest file | The old check demanded a recovery that [limits.md](../docs/limits.md#size-and-growth) already ruled out. But this is **a loosening, and not as strict**: the deadline is the same, yet the run gains an operator's help, and the system is no better. The operator does not check that the former holders are gone, and restarts whole servers, so it could hide another defect in such a run. P10 does not name this exception | Seed 20,080,617 still fails without the restart. In it, a former holder stops just after healing, and the two shards no longer hear each other. Of the 3,000 seeds from 20,080,000, only that one reaches the new step |
+| `b014cce` | If a seat has moved since healing and the cluster has not settled after 5 s, the simulated operator restarts any shard that knows no present replica of another, with the latest file | The old check demanded a recovery that [limits.md](../docs/limits.md#size-and-growth) already ruled out. But this is **a loosening, and not as strict**: the deadline is the same, yet the run gains an operator's help, and the system is no better. The operator does not check that the former holders are gone, and restarts whole servers, so it could hide another defect in such a run. P10 does not name this exception. **The change was reverted**, and the seed is listed as failing | Seed 20,080,617 still fails without the restart. In it, a former holder stops just after healing, and the two shards no longer hear each other. Of the 3,000 seeds from 20,080,000, only that one reaches the new step |
 | `4d3b07f` | Each of the simulated operator's requests has its own number, where all had 0 | Justified, and stricter. The oracle finds a request by its session and number, so a later request overwrote an earlier one, and one answer was misjudged while the other went unchecked. No rule, limit, timing, workload or seed changed | All nine seeds fail on its parent and pass on it. Apart from the numbers, each pair of traces is identical up to the time of the false alarm, so they do not pass by taking another course |
 | `659f537` | The random consensus tests set `replay_bytes` to 64 times `apply_bytes` | Stricter: it restores what `2689483` lost, and draws no random number | They pass, and meet a replaying replica in 161,292 polls, exactly as before |
 | `37477e2` | Overdue lots are dropped in the turn that shortens their timeout. It adds a seed and refreshes a planted bug | Safe: it takes the step that every poll takes, with the same bound on its work. The planted bug removes the same line | Reading, and every planted bug still applies |

@@ -192,22 +192,9 @@ impl Run {
             self.settle("a bare majority's return", Self::restless);
             self.world.heal();
         }
-        self.settle_after_healing();
+        self.settle("healing", |run| run.restless().or_else(|| run.world.laggard()));
         self.workload.take_stock(&mut self.world);
         self.settle("the last reads", |run| (!run.workload.is_idle()).then(|| "they go on".into()));
-    }
-
-    /// A move that commits after healing may take away the last replica that another shard knew of
-    /// its own. Only an operator can mend that. The shards get half the time to do without one.
-    fn settle_after_healing(&mut self) {
-        let complaint = |run: &Self| run.restless().or_else(|| run.world.laggard());
-        let seated = |world: &World| world.all_seated().map(|it| it.id).collect::<Vec<_>>();
-        let (start, seated_at_start) = (self.world.now, seated(&self.world));
-        let is_unsettled = self.wait_until(start + RECOVERY / 2, complaint).is_some();
-        if is_unsettled && seated(&self.world) != seated_at_start {
-            self.world.reintroduce_shards(0);
-        }
-        self.settle_from(start, "healing", complaint);
     }
 
     /// Stops as many replicas as each shard is promised to do without.
@@ -233,33 +220,13 @@ impl Run {
 
     /// Lets time pass until there is no complaint, which must be within the promised time.
     fn settle(&mut self, since: &str, complaint: impl Fn(&Self) -> Option<String>) {
-        self.settle_from(self.world.now, since, complaint);
-    }
-
-    fn settle_from(
-        &mut self,
-        start: Micros,
-        since: &str,
-        complaint: impl Fn(&Self) -> Option<String>,
-    ) {
-        if let Some(complaint) = self.wait_until(start + RECOVERY, complaint) {
-            self.world.oracle.fail("P10", format!("10 s after {since}, {complaint}"));
-        }
-    }
-
-    /// Lets time pass until there is no complaint. Returns the one that is left at the deadline.
-    fn wait_until(
-        &mut self,
-        deadline: Micros,
-        complaint: impl Fn(&Self) -> Option<String>,
-    ) -> Option<String> {
+        let deadline = self.world.now + RECOVERY;
         while let Some(complaint) = complaint(self) {
             if self.world.now >= deadline {
-                return Some(complaint);
+                return self.world.oracle.fail("P10", format!("10 s after {since}, {complaint}"));
             }
             self.pass(GLANCE);
         }
-        None
     }
 
     fn pass(&mut self, time: Micros) {
