@@ -91,7 +91,8 @@ while machines fail, and holds that record to the promises. It runs three cluste
 Its 37 kinds of fault include kills, pauses, partitions, slow disks, wiped, old and damaged disks, moves and growth.
 
 Earlier runs had failed on an unnamed downgrade, on moves that did not finish or that reverted transfers while one disk was slow, and on a cancelled compaction in the log.
-After the last fixes it was run once, with seed 1, and **all 46 rules held in each cluster**. Each also noticed all 39 forgeries of its record.
+On `047ecbe` it was run once, with seed 1, and **all 46 rules held in each cluster**, as the table below counts. Each also noticed all 39 forgeries of its record.
+The long run of the simulator then led to four more fixes, so it was run again on `b014cce`. It passed there too, over 1,974,210 transfers and 134 faults.
 
 | layout | transfers | faults | reverts |
 |---|---|---|---|
@@ -133,7 +134,7 @@ changed, the verdict, and what the verdict rests on. Put the newest first.
 | `74e57ba` | A leader that has moved its own seat sends its peers the whole cluster file. It adds a test | Safe: peers could already ask for that file, and it holds only committed moves. It is sent once, so it narrows the gap and does not close it, as `limits.md` says. No existing test changed | Reading alone |
 | `8a5a3b1` | A replica's share of the log allows at least one entry. It adds a test | Safe: the limit in bytes is unchanged. No existing test changed | Reading alone |
 
-With all of these, 17 of the run's 18 failing seeds pass. **Seed 20,015,084 still fails.**
+With `b014cce` reverted, 16 of the run's 18 failing seeds pass. **Seeds 20,015,084 and 20,080,617 still fail.**
 
 ### Replays, resends and random keys, up to `047ecbe`
 
