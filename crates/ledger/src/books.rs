@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Archive, Attempt, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Places, Reason,
-    Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId, Wallet,
-    WalletId, fetch, wallets::Wallets,
+    Amount, Archive, Attempt, Cap, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Places,
+    Reason, Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId,
+    Wallet, WalletId, fetch, wallets::Wallets,
 };
 
 /// An op that the books would not apply. A correct leader never proposes one.
@@ -161,7 +161,7 @@ impl Books {
         id: &TransferId,
         archive: &dyn Archive,
     ) -> Option<(Transfer, Status, Option<u64>)> {
-        let (transfer, step) = self.marked(Mark::Decision, id, archive)?;
+        let (transfer, step, _) = self.marked(Mark::Decision, id, archive)?;
         let (status, sequence) = match step {
             Step::Rejected(reason) => (Status::Rejected(reason), None),
             Step::Reverted(reason, cause) => (Status::Reverted { reason, cause }, None),
@@ -169,7 +169,7 @@ impl Books {
                 let peer = transfer.payee().and_then(|payee| self.remote(payee));
                 let settled = peer.map_or(0, |peer| self.channel(peer).settled());
                 let status = match self.marked(Mark::Refund, id, archive) {
-                    Some((_, Step::Refunded(reason))) => Status::Refunded(reason),
+                    Some((_, Step::Refunded(reason), _)) => Status::Refunded(reason),
                     _ if sequence <= settled => Status::Completed,
                     _ => Status::Debited,
                 };
@@ -178,6 +178,11 @@ impl Books {
             _ => (Status::Completed, None),
         };
         Some((transfer, status, sequence))
+    }
+
+    /// The cap that had downgraded the request which decided this ID.
+    pub fn downgraded(&self, id: &TransferId, archive: &dyn Archive) -> Option<Cap> {
+        self.marked(Mark::Decision, id, archive).and_then(|(_, _, downgraded)| downgraded)
     }
 
     /// Whether an attempt at `transfer` has lost its ID to a later request.
@@ -201,10 +206,10 @@ impl Books {
         mark: Mark,
         id: &TransferId,
         archive: &dyn Archive,
-    ) -> Option<(Transfer, Step)> {
+    ) -> Option<(Transfer, Step, Option<Cap>)> {
         match archive.read(self.find(mark, id, archive)?, 1).pop().map(|event| event.fact) {
-            Some(Fact::Transfer { transfer, step, .. }) if transfer.id == *id => {
-                Some((transfer, step))
+            Some(Fact::Transfer { transfer, step, downgraded, .. }) if transfer.id == *id => {
+                Some((transfer, step, downgraded))
             }
             other => panic!("the archive's index leads from {id} to {other:?}"),
         }
@@ -214,19 +219,19 @@ impl Books {
     pub fn apply(&mut self, op: &Op, at_ms: u64, archive: &mut impl Archive) -> Result<(), Breach> {
         self.front.clock_ms = self.front.clock_ms.max(at_ms);
         match op {
-            Op::Post(transfer, attempt) => {
+            Op::Post(transfer, acceptance) => {
                 self.require_undecided(transfer, archive)?;
-                let step = self.post(transfer, *attempt, at_ms)?;
-                self.decide(transfer, step, archive);
+                let step = self.post(transfer, acceptance.attempt(), at_ms)?;
+                self.decide(transfer, step, acceptance.downgraded(), archive);
             }
-            Op::Reject(transfer, reason) => {
+            Op::Reject(transfer, reason, downgraded) => {
                 self.require_undecided(transfer, archive)?;
-                self.decide(transfer, Step::Rejected(*reason), archive);
+                self.decide(transfer, Step::Rejected(*reason), *downgraded, archive);
             }
             Op::Revert(transfer, reason, cause) => {
                 require(*reason != Reason::Superseded, "a revert that would not decide its ID")?;
                 self.require_undecided(transfer, archive)?;
-                self.decide(transfer, Step::Reverted(*reason, cause.clone()), archive);
+                self.decide(transfer, Step::Reverted(*reason, cause.clone()), None, archive);
             }
             Op::Supersede(transfer) => self.supersede(transfer, archive)?,
             Op::Credit { source, term, receipt } => {
@@ -296,7 +301,7 @@ impl Books {
         }
         require(self.is_superseded(transfer, archive), "a transfer that has not lost its ID")?;
         if !self.has_recorded_superseded(transfer, archive) {
-            self.record(transfer, Step::Reverted(Reason::Superseded, None), archive);
+            self.record(transfer, Step::Reverted(Reason::Superseded, None), None, archive);
         }
         Ok(())
     }
@@ -372,13 +377,13 @@ impl Books {
             require(sent.receipt.transfer == *transfer && !sent.refunded, "a false refund")?;
             self.deposit(wallet, transfer.amount)?;
             self.front.channels[peer].outbox[slot].refunded = true;
-            self.record(transfer, Step::Refunded(reason), archive);
+            self.record(transfer, Step::Refunded(reason), None, archive);
         } else if let Some(reason) = unpayable(self.wallet(wallet)) {
             let refund = Refund { of: receipt.head.sequence, reason };
             self.front.channels[peer].emit(transfer, None, Some(refund), at_ms);
         } else {
             self.deposit(wallet, transfer.amount)?;
-            self.record(transfer, Step::Credited, archive);
+            self.record(transfer, Step::Credited, None, archive);
         }
         let channel = &mut self.front.channels[peer];
         channel.received = receipt.head;
@@ -400,19 +405,31 @@ impl Books {
             let outbox = &mut self.front.channels[usize::from(peer)].outbox;
             let settled = outbox.pop_front().expect("the report was checked");
             if settled.receipt.refund.is_none() && !settled.refunded {
-                self.record(&settled.receipt.transfer, Step::Settled, archive);
+                self.record(&settled.receipt.transfer, Step::Settled, None, archive);
             }
         }
         Ok(())
     }
 
-    fn decide(&mut self, transfer: &Transfer, step: Step, archive: &mut impl Archive) {
+    fn decide(
+        &mut self,
+        transfer: &Transfer,
+        step: Step,
+        downgraded: Option<Cap>,
+        archive: &mut impl Archive,
+    ) {
         self.front.horizon.note_decided(&transfer.id, self.front.clock_ms);
-        self.record(transfer, step, archive);
+        self.record(transfer, step, downgraded, archive);
     }
 
     /// Writes a step into the feed, and into the history of each wallet here that it concerns.
-    fn record(&mut self, transfer: &Transfer, step: Step, archive: &mut impl Archive) {
+    fn record(
+        &mut self,
+        transfer: &Transfer,
+        step: Step,
+        downgraded: Option<Cap>,
+        archive: &mut impl Archive,
+    ) {
         let number = self.front.last_event + 1;
         let mut link = |wallet: Option<WalletId>| {
             let wallet = wallet.and_then(|id| self.wallets.get_mut(id));
@@ -423,7 +440,8 @@ impl Books {
         let payee_earlier =
             link(transfer.payee().filter(|&id| step.concerns_payee() && id != owner));
         let transfer = transfer.clone();
-        self.emit(Fact::Transfer { transfer, step, payer_earlier, payee_earlier }, archive);
+        let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded };
+        self.emit(fact, archive);
     }
 
     fn emit(&mut self, fact: Fact, archive: &mut impl Archive) {

@@ -4,9 +4,9 @@
 //! the feed, the memory of every ID, and each wallet's history: an event points back to its
 //! wallets' previous ones, so history needs no index.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Mark, Reason, Term, Transfer, TransferId, WalletId};
+use crate::{Cap, Mark, Reason, Term, Transfer, TransferId, WalletId};
 
 /// One committed fact.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +18,8 @@ pub struct Event {
 }
 
 /// What an event says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "EncodedFact<Transfer, Step>")]
 pub enum Fact {
     /// A transfer took a step.
     Transfer {
@@ -30,9 +31,52 @@ pub enum Fact {
         payer_earlier: u64,
         /// The payee's previous event on this shard, or 0.
         payee_earlier: u64,
+        /// On the step that decides the ID: the cap that had moved it from instant to fast.
+        downgraded: Option<Cap>,
     },
     /// A new leader took office. Every attempt of an earlier term that has no event by now is lost.
     Term(Term),
+}
+
+/// A [`Fact`] as it is stored and sent. A downgrade has a variant of its own, so that it adds no
+/// byte to other events.
+#[derive(Serialize, Deserialize)]
+enum EncodedFact<T, S> {
+    Transfer(T, S, u64, u64),
+    Term(Term),
+    Downgraded(T, S, u64, u64, Cap),
+}
+
+impl Serialize for Fact {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match *self {
+            Self::Transfer { ref transfer, ref step, payer_earlier, payee_earlier, downgraded } => {
+                match downgraded {
+                    None => EncodedFact::Transfer(transfer, step, payer_earlier, payee_earlier),
+                    Some(cap) => {
+                        EncodedFact::Downgraded(transfer, step, payer_earlier, payee_earlier, cap)
+                    }
+                }
+            }
+            Self::Term(term) => EncodedFact::Term(term),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl From<EncodedFact<Transfer, Step>> for Fact {
+    fn from(encoded: EncodedFact<Transfer, Step>) -> Self {
+        match encoded {
+            EncodedFact::Transfer(transfer, step, payer_earlier, payee_earlier) => {
+                Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None }
+            }
+            EncodedFact::Term(term) => Self::Term(term),
+            EncodedFact::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
+                let downgraded = Some(cap);
+                Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }
+            }
+        }
+    }
 }
 
 /// A step in a transfer's life.
@@ -88,7 +132,7 @@ impl Event {
 
     /// If this event is in `wallet`'s history, the number of the one before it there, or 0.
     pub fn earlier(&self, wallet: WalletId) -> Option<u64> {
-        let Fact::Transfer { transfer, step, payer_earlier, payee_earlier } = &self.fact else {
+        let Fact::Transfer { transfer, step, payer_earlier, payee_earlier, .. } = &self.fact else {
             return None;
         };
         if step.concerns_payer() && transfer.id.wallet == wallet {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attempt, Grant, Reason, Receipt, Report, ShardId, Term, Transfer, TransferId, WalletId,
+    Attempt, Cap, Grant, Reason, Receipt, Report, ShardId, Term, Transfer, TransferId, WalletId,
 };
 
 const OP_BYTES_USUAL: usize = 48;
@@ -39,10 +39,10 @@ impl Batch {
 /// One change to the books. None is conditional, and none is ever undone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Op {
-    /// Carries a transfer out, as far as this shard can. The attempt goes on its receipt.
-    Post(Transfer, Option<Attempt>),
-    /// Records that a transfer was never accepted.
-    Reject(Transfer, Reason),
+    /// Carries a transfer out, as far as this shard can.
+    Post(Transfer, Acceptance),
+    /// Records that a transfer was never accepted, and the cap that had downgraded it, if any.
+    Reject(Transfer, Reason, Option<Cap>),
     /// Records that a transfer was undone, perhaps because of this other one.
     Revert(Transfer, Reason, Option<Box<TransferId>>),
     /// Credits the next receipt from another shard, or returns it.
@@ -77,6 +77,35 @@ pub enum Op {
     /// Records, once, that a lost transfer is reverted although a later request has decided its ID.
     /// That decision stands.
     Supersede(Transfer),
+}
+
+/// How a leader accepted a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Acceptance {
+    /// It asked to be answered after its commit.
+    Durable,
+    /// It was acknowledged as instant. The attempt goes on its receipt.
+    Instant(Attempt),
+    /// It asked to be instant, and this cap made it fast. The cap goes into its event.
+    Downgraded(Cap),
+}
+
+impl Acceptance {
+    /// The attempt, if it was instant.
+    pub fn attempt(self) -> Option<Attempt> {
+        match self {
+            Self::Instant(attempt) => Some(attempt),
+            Self::Durable | Self::Downgraded(_) => None,
+        }
+    }
+
+    /// The cap, if it was downgraded.
+    pub fn downgraded(self) -> Option<Cap> {
+        match self {
+            Self::Downgraded(cap) => Some(cap),
+            Self::Durable | Self::Instant(_) => None,
+        }
+    }
 }
 
 impl Op {

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Amount, Attempt, Books, Kind, Op, Reason, ShardId, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Attempt, Books, Kind, Op, Reason, ShardId, Transfer, TransferId, WalletId,
 };
 
 use crate::{
@@ -17,6 +17,8 @@ use crate::{
 pub struct Mode {
     /// Whether it may spend pending value, and be acknowledged before it commits.
     pub instant: bool,
+    /// The cap that has already kept it from going instant. Its op records that.
+    pub downgraded: Option<Cap>,
     /// Money that is on its way to the payer, and is not shown as pending value.
     pub coming: Amount,
     /// What earlier transfers are waiting to take from the payer. It comes out of final funds.
@@ -90,7 +92,7 @@ impl Speculation {
             }
             Funding::Blocked(obstacle) => return Verdict::Blocked(obstacle),
             Funding::Rejected(reason) => {
-                self.effects.ops.push(Op::Reject(transfer.clone(), reason));
+                self.effects.ops.push(Op::Reject(transfer.clone(), reason, mode.downgraded));
                 return Verdict::Rejected;
             }
         };
@@ -105,7 +107,8 @@ impl Speculation {
         if let Some(peer) = peer {
             self.outlet_mut(peer).accepted(now, None);
         }
-        self.post(now, books, transfer, None);
+        let acceptance = mode.downgraded.map_or(Acceptance::Durable, Acceptance::Downgraded);
+        self.post(now, books, transfer, acceptance, 0);
         Verdict::Posted
     }
 
@@ -180,7 +183,7 @@ impl Speculation {
             None => self.add_lot(now, books, books.shard(), offer()),
         }
         if draws.is_empty() {
-            self.post(now, books, transfer, Some((attempt, beneath + 1)));
+            self.post(now, books, transfer, Acceptance::Instant(attempt), beneath + 1);
         } else {
             self.hold(books, offer(), firm, draws);
         }

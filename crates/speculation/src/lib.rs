@@ -22,15 +22,16 @@ use std::{
 
 use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
+pub use tollgate_ledger::Cap;
 use tollgate_ledger::{
-    Amount, Attempt, Books, Head, Kind, Op, Reason, Receipt, ShardId, Term, Transfer, TransferId,
-    WalletId,
+    Acceptance, Amount, Attempt, Books, Head, Kind, Op, Reason, Receipt, ShardId, Term, Transfer,
+    TransferId, WalletId,
 };
 
 pub use self::{
     admit::{Mode, Obstacle, Verdict},
     allowance::{Inlets, Outlet},
-    caps::{Cap, Caps},
+    caps::Caps,
     purse::{DEPENDS_ON_MAX, Pending, View},
 };
 use self::{
@@ -296,7 +297,7 @@ impl Speculation {
     /// Takes note that `op`, the oldest proposed, has just been applied to `books`.
     pub fn applied(&mut self, books: &Books, op: &Op) {
         match op {
-            Op::Post(transfer, attempt) => self.posted(books, transfer, *attempt),
+            Op::Post(transfer, acceptance) => self.posted(books, transfer, acceptance.attempt()),
             Op::Credit { receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
                 if books.wallet(wallet).is_some_and(|wallet| !wallet.closed) {
@@ -334,27 +335,27 @@ impl Speculation {
     }
 
     /// Proposes a transfer whose funds are final, or will be by the time that it is applied.
-    /// An instant one comes with its attempt and its depth.
+    /// `depth` is that of an instant one, and otherwise 0.
     fn post(
         &mut self,
         now: Instant,
         books: &Books,
         transfer: &Transfer,
-        instant: Option<(Attempt, u8)>,
+        acceptance: Acceptance,
+        depth: u8,
     ) {
-        let (attempt, depth) = instant.unzip();
         if transfer.kind == Kind::Issue {
             self.issuing += transfer.amount;
         } else {
             self.purses.debit(books, transfer.id.wallet, transfer.amount);
         }
         if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
-            self.purses.credit(books, payee, transfer, depth.unwrap_or(0));
+            self.purses.credit(books, payee, transfer, depth);
         }
-        if attempt.is_some() {
+        if acceptance.attempt().is_some() {
             self.proposed_at.push_back(now);
         }
-        self.effects.ops.push(Op::Post(transfer.clone(), attempt));
+        self.effects.ops.push(Op::Post(transfer.clone(), acceptance));
     }
 
     /// How a wallet will stand once everything proposed has committed.

@@ -13,7 +13,7 @@ use std::{
 
 use smallvec::SmallVec;
 use tollgate_ledger::{
-    Amount, Attempt, Books, Op, Reason, ShardId, Term, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Attempt, Books, Op, Reason, ShardId, Term, Transfer, TransferId, WalletId,
 };
 
 use crate::{News, Notice, Offer, Pending, Speculation, Standing, purse::DEPENDS_ON_MAX};
@@ -285,7 +285,7 @@ impl Speculation {
         }
         let attempt = Attempt { term: self.term, number };
         self.release(books, &held);
-        self.post(now, books, &held.transfer, Some((attempt, held.depth)));
+        self.post(now, books, &held.transfer, Acceptance::Instant(attempt), held.depth);
         if local_payee.is_some() {
             self.promote(now, books, LotId { source: books.shard(), attempt });
         }

@@ -57,6 +57,7 @@ impl Leader {
         let mut mode = self.mode(cx.now, cx.books, transfer.id.wallet);
         loop {
             mode.instant = sender.wait == Tier::Instant;
+            mode.downgraded = sender.downgraded;
             let held = self.speculation.held_count();
             return match self.speculation.submit(cx.now, cx.books, transfer, mode) {
                 Verdict::Tentative(depends_on) => {
@@ -101,7 +102,7 @@ impl Leader {
                 expected = expected.saturating_add(amount);
             }
         }
-        Mode { coming, claimed: self.waiting.claimed(wallet, expected), instant: false }
+        Mode { coming, claimed: self.waiting.claimed(wallet, expected), ..Mode::default() }
     }
 
     fn conclude(&mut self, cx: &mut Context, submission: Submission, decision: Decision) {
@@ -189,11 +190,11 @@ impl Leader {
 
     /// Rejects a transfer for lack of funds, unless a resend names a funding that nobody has asked
     /// about. That resend is tried in its place.
-    fn decline(&mut self, Submission { transfer, after, .. }: &Submission) -> Decision {
+    fn decline(&mut self, Submission { transfer, after, sender, .. }: &Submission) -> Decision {
         if self.desk.named_by_resends(transfer).any(|id| !after.contains(id)) {
             return Decision::Refused(Refusal::FundsPending);
         }
-        self.propose(Op::Reject(transfer.clone(), Reason::InsufficientFunds));
+        self.propose(Op::Reject(transfer.clone(), Reason::InsufficientFunds, sender.downgraded));
         Decision::Rejected
     }
 

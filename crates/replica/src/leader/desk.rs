@@ -81,6 +81,19 @@ impl Watcher {
         Self { _permit: Some(Box::new(permit)), ..self }
     }
 
+    /// Whether it has repeated an instant request that allows a downgrade. It is told the cap that
+    /// the books record, because the answer that named it may have been lost.
+    fn inherits_downgrade(&self) -> bool {
+        self.wait == Tier::Instant && matches!(self.claim, Claim::Resender(_, true, _))
+    }
+
+    /// Takes the downgrade of a decided ID from the books.
+    fn recall_downgrade(&mut self, cx: &Context, id: &TransferId) {
+        if self.inherits_downgrade() {
+            self.downgraded = cx.books.downgraded(id, cx.archive);
+        }
+    }
+
     /// Tells what it is waiting to hear of this, if anything. Says whether it waits for more.
     fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) -> bool {
         let mut answer = Answer { downgraded: self.downgraded, ..news.clone() };
@@ -203,6 +216,17 @@ impl Desk {
         })
     }
 
+    /// Passes the downgrade of a transfer that has just been decided to the resends that joined it.
+    pub fn note_downgrade(&mut self, id: &TransferId, downgraded: Option<Cap>) {
+        if downgraded.is_some()
+            && let Some(file) = self.files.get_mut(id)
+        {
+            for watcher in file.watchers.iter_mut().filter(|it| it.inherits_downgrade()) {
+                watcher.downgraded = downgraded;
+            }
+        }
+    }
+
     /// Takes note that a transfer's debit has committed, and tells nobody yet.
     fn note_debit(&mut self, id: &TransferId) {
         if let Some(file) = self.files.get_mut(id) {
@@ -268,13 +292,8 @@ impl Leader {
         if self.desk.files.contains_key(&transfer.id) || cx.books.knows(&transfer.id, cx.archive) {
             let id = transfer.id.clone();
             let bytes = FOLLOW_UP_BYTES + NAME_BYTES * after.len();
-            let is_too_large = transfer.amount > self.settings.caps.amount;
             let claim = Claim::Resender(Box::new(transfer), downgrade, after.into());
             let mut watcher = Watcher::new(cx.now, caller, tier, claim);
-            // The first answer may have been lost. Of the caps, only this one can be worked out again.
-            if is_too_large && downgrade && tier == Tier::Instant {
-                (watcher.wait, watcher.downgraded) = (Tier::Fast, Some(Cap::Amount));
-            }
             if !tell_if_terminal(cx, &id, &mut watcher) {
                 let permit = self.budgets.admit(caller, Class::FollowUp, bytes);
                 // Refusing a resend as overloaded would suggest that the transfer did not happen.
@@ -354,11 +373,15 @@ impl Leader {
         {
             let Submission { transfer, downgrade, after, sender } = resend;
             let claim = Claim::Resender(Box::new(transfer), downgrade, after.into());
-            let joined = self.desk.abandon(&id).chain([Watcher { claim, ..sender }]);
+            // It will hear of the earlier attempt, which was not downgraded.
+            let wait = if sender.downgraded.is_some() { Tier::Instant } else { sender.wait };
+            let resender = Watcher { claim, wait, downgraded: None, ..sender };
+            let joined = self.desk.abandon(&id).chain([resender]);
             self.answer_for_unknown(cx, id.clone(), watcher);
             return joined.for_each(|watcher| self.answer_inquiry(cx, id.clone(), watcher));
         }
         if let Some((transfer, status, sequence)) = cx.books.outcome(&id, cx.archive) {
+            watcher.recall_downgrade(cx, &id);
             let status = match sequence.filter(|_| !status.is_terminal()) {
                 Some(sequence) => self.escrow_status(cx.books, &transfer, sequence),
                 None => Some(status),
@@ -461,7 +484,8 @@ impl Leader {
     /// A rejection or a revert has committed.
     pub(super) fn undone(&mut self, cx: &mut Context, op: &Op) {
         match op {
-            Op::Reject(transfer, reason) => {
+            Op::Reject(transfer, reason, downgraded) => {
+                self.desk.note_downgrade(&transfer.id, *downgraded);
                 cx.counters.rejected += 1;
                 self.desk.tell(cx, transfer, Status::Rejected(*reason));
             }
@@ -493,6 +517,7 @@ fn count_revert(counters: &mut Counters, transfer: &Transfer, reason: Reason) {
 fn tell_if_terminal(cx: &mut Context, id: &TransferId, watcher: &mut Watcher) -> bool {
     match cx.books.outcome(id, cx.archive) {
         Some((transfer, status, _)) if status.is_terminal() => {
+            watcher.recall_downgrade(cx, id);
             watcher.tell(cx, &transfer, &status.into());
             true
         }

@@ -420,7 +420,9 @@ impl Leader {
         self.stirred = Some(cx.now);
         self.speculation.applied(cx.books, op);
         match op {
-            Op::Post(transfer, attempt) => {
+            Op::Post(transfer, acceptance) => {
+                let attempt = acceptance.attempt();
+                self.desk.note_downgrade(&transfer.id, acceptance.downgraded());
                 let awaited = self.posted(cx, transfer);
                 if let Some(peer) = transfer.payee().and_then(|payee| cx.books.remote(payee)) {
                     self.send_receipts(cx, peer, links::Priority::of(awaited, attempt.is_none()));
