@@ -3,7 +3,9 @@
 use std::fs;
 
 use tempfile::TempDir;
-use tollgate_ledger::{Amount, Archive, Kind, MemoryArchive, Op, PAGES, Reason, Transfer};
+use tollgate_ledger::{
+    Acceptance, Amount, Archive, Kind, MemoryArchive, Op, PAGES, Reason, Transfer,
+};
 
 use super::*;
 use crate::file::Writer;
@@ -25,9 +27,15 @@ async fn backup() -> TempDir {
     apply(&mut shards[1], open(&["1"]));
     let posts = [("a", None, 100), ("b", Some("4"), 1), ("c", Some("1"), 2)];
     for (key, to, amount) in posts.into_iter().chain([("d", Some("9"), 4), ("e", Some("1"), 8)]) {
-        apply(&mut shards[0], Op::Post(transfer(&format!("2:{key}"), to, amount), None));
+        apply(
+            &mut shards[0],
+            Op::Post(transfer(&format!("2:{key}"), to, amount), Acceptance::Durable),
+        );
     }
-    apply(&mut shards[0], Op::Reject(transfer("4:f", Some("2"), 50), Reason::InsufficientFunds));
+    apply(
+        &mut shards[0],
+        Op::Reject(transfer("4:f", Some("2"), 50), Reason::InsufficientFunds, None),
+    );
     for slot in 0..2 {
         let receipt = shards[0].0.channel(1).outbox[slot].receipt.clone();
         apply(&mut shards[1], Op::Credit { source: 0, term: TERM, receipt });

@@ -91,7 +91,13 @@ mod tests {
     fn a_new_term_or_a_loss_of_notices_withdraws_just_what_had_not_ended() {
         for gap in [event(Fact::Term(2)), FeedItem::NoticesLost] {
             let (transfer, step) = (payment("a"), Step::Credited);
-            let credit = Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0 };
+            let credit = Fact::Transfer {
+                transfer,
+                step,
+                payer_earlier: 0,
+                payee_earlier: 0,
+                downgraded: None,
+            };
             let page =
                 vec![pending("a"), pending("b"), pending("c"), event(credit), withdrawn("b")];
             let mut tracker = PendingTracker::default();

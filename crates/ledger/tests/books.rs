@@ -1,8 +1,8 @@
 //! The books on their own, fed ops by hand: also the ops that no correct leader would propose.
 
 use tollgate_ledger::{
-    Amount, Archive, Binder, Books, Breach, Cut, Event, Fact, Kind, MemoryArchive, Op, PAGES,
-    Reason, Receipt, Status, Step, Survey, Torn, Totals, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Archive, Binder, Books, Breach, Cut, Event, Fact, Kind, MemoryArchive, Op,
+    PAGES, Reason, Receipt, Status, Step, Survey, Torn, Totals, Transfer, TransferId, WalletId,
 };
 
 /// On shard 0 of two.
@@ -26,7 +26,7 @@ fn pay(from: u64, key: &str, to: u64, amount: u64) -> Transfer {
 }
 
 fn post(transfer: Transfer) -> Op {
-    Op::Post(transfer, None)
+    Op::Post(transfer, Acceptance::Durable)
 }
 
 struct Shard {
@@ -91,7 +91,10 @@ fn a_breach_changes_nothing() {
         (post(pay(ALICE, "k", CAROL, 101)), "an overdraft"),
         (post(transfer(ALICE, "k", Kind::Redemption, 101)), "an overdraft"),
         (post(pay(ALICE, "fund", BOB, 1)), "an ID decided twice"),
-        (Op::Reject(pay(ALICE, "fund", BOB, 1), Reason::InsufficientFunds), "an ID decided twice"),
+        (
+            Op::Reject(pay(ALICE, "fund", BOB, 1), Reason::InsufficientFunds, None),
+            "an ID decided twice",
+        ),
         (Op::Revert(pay(ALICE, "fund", BOB, 1), Reason::LeaderLost, None), "an ID decided twice"),
         (post(pay(ALICE, "k", BOB, 0)), "the amount must be at least 1"),
         (post(pay(ALICE, "k", ALICE, 1)), "a wallet cannot pay itself"),
@@ -165,7 +168,7 @@ fn the_equation_can_fail() {
 fn history_is_a_chain_through_the_events() {
     let (mut shard, _) = Shard::pair();
     shard.apply(post(pay(ALICE, "a", BOB, 10))).unwrap();
-    shard.apply(Op::Reject(pay(ALICE, "b", BOB, 999), Reason::InsufficientFunds)).unwrap();
+    shard.apply(Op::Reject(pay(ALICE, "b", BOB, 999), Reason::InsufficientFunds, None)).unwrap();
     shard.apply(post(pay(BOB, "c", CAROL, 5))).unwrap();
     let history = |id| {
         let newest = shard.books.wallet(wallet(id)).unwrap().last_event;
@@ -181,7 +184,7 @@ fn each_transfer_that_lost_an_id_is_reverted_once_and_the_decision_stands() {
     let (mut shard, _) = Shard::pair();
     let (resent, other) = (pay(ALICE, "k", BOB, 999), pay(ALICE, "k", CAROL, 10));
     assert!(shard.apply(Op::Supersede(resent.clone())).is_err());
-    shard.apply(Op::Reject(resent.clone(), Reason::InsufficientFunds)).unwrap();
+    shard.apply(Op::Reject(resent.clone(), Reason::InsufficientFunds, None)).unwrap();
     let before = shard.books.last_event();
     for lost in [&resent, &other, &resent, &other] {
         shard.apply(Op::Supersede(lost.clone())).unwrap();
@@ -249,7 +252,8 @@ fn an_event_that_puts_a_local_payment_in_escrow_can_be_looked_up() {
         (ours.archive.clone(), transfer(ALICE, "a", Kind::Payment(wallet(BOB)), 10));
     ours.apply(post(payment.clone())).unwrap();
     let (transfer, step) = (payment.clone(), Step::Debited(1));
-    let fact = Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0 };
+    let fact =
+        Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0, downgraded: None };
     fetched.append(Event { at_ms: 0, fact });
     assert_eq!(ours.books.outcome(&payment.id, &fetched).unwrap().1, Status::Debited);
 }

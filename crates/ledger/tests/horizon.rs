@@ -1,7 +1,8 @@
 //! The books under a horizon: an ID is remembered or refused, and never neither.
 
 use tollgate_ledger::{
-    Amount, Archive, Books, Breach, Key, Kind, MemoryArchive, Op, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Archive, Books, Breach, Key, Kind, MemoryArchive, Op, Transfer, TransferId,
+    WalletId,
 };
 use uuid::Builder;
 
@@ -40,7 +41,10 @@ impl Shard {
 
     fn issue(&mut self, key: &Key) -> Result<(), Breach> {
         let id = TransferId { wallet: wallet(), key: key.clone() };
-        self.apply(Op::Post(Transfer { id, kind: Kind::Issue, amount: Amount(1) }, None))
+        self.apply(Op::Post(
+            Transfer { id, kind: Kind::Issue, amount: Amount(1) },
+            Acceptance::Durable,
+        ))
     }
 
     fn knows(&self, key: &Key) -> bool {

@@ -1,7 +1,7 @@
 //! Whatever numbers and keys clients pick, the pages of the books stay about equal in size.
 
 use tollgate_ledger::{
-    Amount, Binder, Books, Kind, MemoryArchive, Op, PAGES, Survey, Transfer, WalletId,
+    Acceptance, Amount, Binder, Books, Kind, MemoryArchive, Op, PAGES, Survey, Transfer, WalletId,
 };
 
 const WALLETS: usize = 100_000;
@@ -23,7 +23,7 @@ fn open(numbers: impl Iterator<Item = u64>) -> Op {
 fn escrow(payments: u64) -> impl Iterator<Item = Op> {
     let post = |key: u64, kind, amount| {
         let id = format!("2:{key:064}").parse().unwrap();
-        Op::Post(Transfer { id, kind, amount: Amount(amount) }, None)
+        Op::Post(Transfer { id, kind, amount: Amount(amount) }, Acceptance::Durable)
     };
     let pay = move |key| post(key, Kind::Payment(WalletId::new(1).unwrap()), 1);
     [open([2].into_iter()), post(0, Kind::Issue, payments)]

@@ -256,7 +256,13 @@ fn event(number: u64, keys: Keys) -> Event {
     let [payer_earlier, payee_earlier] = [(); 2].map(|()| rng.random_range(0..number));
     let (id, amount) = (TransferId { wallet, key }, Amount(rng.random_range(1..200)));
     let transfer = Transfer { id, kind: Kind::Payment(payee), amount };
-    let fact = Fact::Transfer { transfer, step: Step::Completed, payer_earlier, payee_earlier };
+    let fact = Fact::Transfer {
+        transfer,
+        step: Step::Completed,
+        payer_earlier,
+        payee_earlier,
+        downgraded: None,
+    };
     Event { at_ms, fact }
 }
 

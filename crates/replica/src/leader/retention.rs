@@ -136,7 +136,11 @@ mod tests {
         let issue = Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
         let (mut books, mut now) = (Books::new(0, 1), Instant::now());
         books
-            .apply(&Op::Reject(issue, Reason::UnknownPayee), NOW, &mut MemoryArchive::default())
+            .apply(
+                &Op::Reject(issue, Reason::UnknownPayee, None),
+                NOW,
+                &mut MemoryArchive::default(),
+            )
             .unwrap();
         let settings = Settings { retention_hours: Some(24.0), ..Settings::default() };
         let mut retention = Retention::new(now, &settings, &books, &mut Vec::new());

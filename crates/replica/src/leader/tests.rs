@@ -309,7 +309,7 @@ fn a_status_claims_no_office_that_consensus_does_not_hold() {
 fn a_superseded_ticket_is_proposed_once_and_counted_once_however_often_it_is_shown() {
     let (id, payee) = ("2:k".parse().unwrap(), "1".parse().unwrap());
     let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(80) };
-    lead(&Op::Reject(transfer.clone(), Reason::InsufficientFunds), |leader, cx| {
+    lead(&Op::Reject(transfer.clone(), Reason::InsufficientFunds, None), |leader, cx| {
         let seal = Seal::new(&leader.secret, 0, &transfer, None);
         let ticket = Ticket { transfer: transfer.clone(), seal };
         for request in 0..10 {

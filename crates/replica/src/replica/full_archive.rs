@@ -1,7 +1,9 @@
 //! What a replica does while its archive is full.
 
 use tollgate_consensus::{Disk, Recovered};
-use tollgate_ledger::{Amount, Event, Kind, Mark, MemoryArchive, Transfer, TransferId, WalletId};
+use tollgate_ledger::{
+    Acceptance, Amount, Event, Kind, Mark, MemoryArchive, Transfer, TransferId, WalletId,
+};
 use tollgate_wire::{Placement, Shard};
 
 use super::*;
@@ -49,7 +51,7 @@ fn funding(number: u64) -> Vec<Op> {
     let id = TransferId { wallet, key: "funding".parse().unwrap() };
     vec![
         Op::Open(vec![wallet]),
-        Op::Post(Transfer { id, kind: Kind::Issue, amount: Amount(1) }, None),
+        Op::Post(Transfer { id, kind: Kind::Issue, amount: Amount(1) }, Acceptance::Durable),
     ]
 }
 

@@ -68,7 +68,7 @@ fn start_from_snapshot(now: Instant, seat: u8, index: u64, key: &str) -> Replica
     let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
     let id = TransferId { wallet: "1".parse().unwrap(), key: key.parse().unwrap() };
     let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
-    books.apply(&Op::Reject(transfer, Reason::InsufficientFunds), 0, &mut archive).unwrap();
+    books.apply(&Op::Reject(transfer, Reason::InsufficientFunds, None), 0, &mut archive).unwrap();
     let (node, snapshot) = (Node { shard: 0, seat }, Position { term: 1, index, nonce: 0 });
     let recovered = Recovered::new(Disk::Founding, snapshot);
     let boot =

@@ -269,7 +269,7 @@ impl Oracle {
     }
 
     pub(super) fn take_op(&mut self, shard: ShardId, at: Position, op: &Op, at_ms: u64) -> Check {
-        if let Op::Reject(transfer, reason) = op {
+        if let Op::Reject(transfer, reason, _) = op {
             self.truth.check_rejection(shard, transfer, *reason)?;
             if *reason == Reason::InsufficientFunds {
                 self.check_shortfall((shard, at.term), transfer)?;
@@ -304,9 +304,10 @@ impl Oracle {
     fn note_op(&mut self, shard: ShardId, position: Position, op: &Op) -> Check {
         let Shard { books, wallets, cuts, .. } = &mut self.truth.shards[usize::from(shard)];
         match op {
-            Op::Post(transfer, attempt) => {
-                self.truth.fates.get_mut(&transfer.id).expect("it was applied").attempt = *attempt;
-                return self.check_debit(transfer, *attempt);
+            Op::Post(transfer, acceptance) => {
+                let attempt = acceptance.attempt();
+                self.truth.fates.get_mut(&transfer.id).expect("it was applied").attempt = attempt;
+                return self.check_debit(transfer, attempt);
             }
             Op::Revert(transfer, reason, cause) => {
                 return self.check_revert(

@@ -114,7 +114,8 @@ mod tests {
         for id in numbers.map(id) {
             let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
             let (step, payer_earlier, payee_earlier) = (Step::Completed, 0, 0);
-            let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier };
+            let fact =
+                Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None };
             batch.push(&Event { at_ms: 0, fact });
         }
         filter.add(&batch, usize::MAX);

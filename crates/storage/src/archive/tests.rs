@@ -75,7 +75,10 @@ fn id(number: u64) -> TransferId {
 fn event(number: u64) -> Event {
     let transfer = Transfer { id: id(number), kind: Kind::Issue, amount: Amount(1) };
     let (step, payer_earlier, payee_earlier) = (Step::Completed, 0, 0);
-    Event { at_ms: 0, fact: Fact::Transfer { transfer, step, payer_earlier, payee_earlier } }
+    Event {
+        at_ms: 0,
+        fact: Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None },
+    }
 }
 
 /// Appends so many events, starting with `event(offset + last + 1)`, and makes them durable.

@@ -42,7 +42,8 @@ fn event(number: u64) -> Event {
         _ => (number, Step::Debited(number)),
     };
     let transfer = Transfer { id: id(of), kind: Kind::Redemption, amount: Amount(number) };
-    let fact = Fact::Transfer { transfer, step, payer_earlier: of, payee_earlier: 0 };
+    let fact =
+        Fact::Transfer { transfer, step, payer_earlier: of, payee_earlier: 0, downgraded: None };
     Event { at_ms: number, fact }
 }
 

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use tempfile::TempDir;
-use tollgate_ledger::{Mark, MemoryArchive};
+use tollgate_ledger::{Acceptance, Mark, MemoryArchive};
 use uuid::Builder;
 
 use super::{folder::open, *};
@@ -21,7 +21,7 @@ fn grow(books: &mut Books, archive: &mut impl Archive, count: u64) {
     books.apply(&Op::Open(vec![id(0).wallet]), 0, archive).unwrap();
     for number in books.last_event() + 1..=books.last_event() + count {
         let issue = Transfer { id: id(number), kind: Kind::Issue, amount: Amount(1) };
-        books.apply(&Op::Post(issue, None), KEPT + number, archive).unwrap();
+        books.apply(&Op::Post(issue, Acceptance::Durable), KEPT + number, archive).unwrap();
     }
     books.apply(&Op::Forget(books.last_event()), KEPT + books.last_event(), archive).unwrap();
 }

@@ -13,7 +13,7 @@ use std::path::Path;
 
 use tollgate_consensus::{Disk, Entry, Position, Record, Recovered, Standing, Write};
 use tollgate_ledger::{
-    Amount, Archive, Books, Kind, MemoryArchive, Op, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Archive, Books, Kind, MemoryArchive, Op, Transfer, TransferId, WalletId,
 };
 use tollgate_wire::{Cluster, Node, ServerId};
 
@@ -94,6 +94,6 @@ fn fund(books: &mut Books, archive: &mut impl Archive, count: u64) {
         let id = TransferId { wallet, key: "funding".parse().unwrap() };
         let issue = Transfer { id, kind: Kind::Issue, amount: Amount(100) };
         books.apply(&Op::Open(vec![wallet]), 0, archive).unwrap();
-        books.apply(&Op::Post(issue, None), 0, archive).unwrap();
+        books.apply(&Op::Post(issue, Acceptance::Durable), 0, archive).unwrap();
     }
 }

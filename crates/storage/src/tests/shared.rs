@@ -76,7 +76,10 @@ impl Server {
                 let id = TransferId { wallet, key: "funding".parse().unwrap() };
                 let issue = Transfer { id, kind: Kind::Issue, amount: Amount(100) };
                 opened.books.apply(&Op::Open(vec![wallet]), 0, &mut opened.archive).unwrap();
-                opened.books.apply(&Op::Post(issue, None), 0, &mut opened.archive).unwrap();
+                opened
+                    .books
+                    .apply(&Op::Post(issue, Acceptance::Durable), 0, &mut opened.archive)
+                    .unwrap();
             }
             opened.folder.save_archive(&opened.archive).unwrap();
             opened.snapshots.save(position(5), &opened.books).unwrap();

@@ -46,7 +46,8 @@ impl Model {
             self.check([number]);
             let transfer = Transfer { id: mixed_id(number), kind: Kind::Issue, amount: Amount(1) };
             let (step, payer_earlier, payee_earlier) = (Step::Completed, 0, 0);
-            let fact = Fact::Transfer { transfer, step, payer_earlier, payee_earlier };
+            let fact =
+                Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None };
             self.archive.append(Event { at_ms: 0, fact });
             self.check([number]);
         }
