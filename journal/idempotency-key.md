@@ -25,15 +25,23 @@ a retention needs. Ignoring the header when every row has a key would repeat the
 ## What a resend says of a downgrade
 
 A client sends again by itself when a connection breaks, so its caller may see only the answer to the resend. If the first attempt had been downgraded, that answer
-says `instant` and names no cap, unless the cap was `amount`. The books do not keep how a transfer was first answered.
+said `instant` and named no cap, unless the cap was `amount`, which the leader worked out again. That broke P9, and the check from outside saw it once.
+The cause was that the books did not keep how a transfer had been accepted.
 
 | option | verdict |
 |---|---|
-| Log the cap with the debit | Exact, but it changes the log, the archive and backups for a hint that no money depends on. Not built |
+| **Log the cap with the decision** | Chosen, because it alone is exact. We first turned it down for changing the log, the archive and backups, which no release yet depends on |
 | Remember it in the leader | Answers are mostly lost together with their leader. Not built |
 | Answer every such resend as `fast`, with `resend` in place of a cap (`37dae1d`) | Built and removed. Every harmless retry then reported a downgrade that had not happened, and counted as late. That is far commoner than a lost downgrade, and it changed the public API |
 
-So the gap stays, and [the limits](../docs/limits.md) list it. The answer's status is right in any case.
+A debit's op already had a byte that said whether it was instant, and an event has one for its kind. A downgrade is a further value of each, followed by the cap.
+So a transfer that is not downgraded takes no more bytes, except for one in the op of a rejection. A separate event for the downgrade would have doubled the events just when a shard is overloaded.
+
+A rejection records the cap too, since a downgraded payment can wait for funds and then be rejected. Only a resend that is instant and allows a downgrade is told the cap:
+any other request was not moved to a slower tier. Working out `amount` again is gone. It also named a downgrade that never happened if an operator had lowered the cap meanwhile.
+
+The oracle does not trust the record. It demands that a payment which commits without an attempt or a cap was asked for at a slower tier, and then that every answer agrees with the op.
+The history checker cannot know what a lost answer said. It demands that two answers agree, and that a payment above the cap on amounts is told some cap.
 
 ## The same trap elsewhere
 

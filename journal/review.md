@@ -100,7 +100,7 @@ The long run of the simulator then led to four more fixes, so it was run again o
 | a process for each replica | 666,955 | 43 | 41 |
 | mixed | 654,082 | 46 | 23 |
 
-The unnamed downgrade did not occur in this run, but it is [still a miss of P9](../docs/limits.md#what-a-client-may-not-expect). Only 25 checks were of a cascade.
+The unnamed downgrade did not occur in this run, but it was still a miss of P9, and was [fixed later](idempotency-key.md#what-a-resend-says-of-a-downgrade). Only 25 checks were of a cascade.
 The check keeps its data in memory, so it never loses an unsynced write. It has no rule for these:
 
 - P2: how long pending value is shown.
