@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Archive, Event, Fact, Kind, Reason, ShardId, Status, Step, Tier, Transfer, TransferId, WalletId,
+    Archive, Event, Fact, Reason, ShardId, Status, Step, Transfer, TransferId, WalletId,
 };
 use tollgate_replica::Session;
 use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Request, Response};
@@ -137,25 +137,6 @@ impl Oracle {
                 ensure!(!baseless, "refusal", "{request:?} was refused: {refusal}");
             }
         }
-        Ok(())
-    }
-
-    fn check_tier(&mut self, transfer: &Transfer, asked: (Tier, bool), answer: &Answer) -> Check {
-        let given = match (transfer.kind, answer.downgraded) {
-            (Kind::Issue | Kind::Redemption, _) => Tier::Safe,
-            (_, None) => asked.0,
-            (_, Some(cap)) => {
-                ensure!(
-                    asked == (Tier::Instant, true),
-                    "P9",
-                    "{transfer:?} was downgraded unasked"
-                );
-                self.paths.hit(Counted::Capped(cap));
-                Tier::Fast
-            }
-        };
-        let status = &answer.status;
-        ensure!(status.satisfies(given), "tier", "{transfer:?} at {given} was told {status}");
         Ok(())
     }
 

@@ -10,6 +10,7 @@
 //! It keeps the first violation and looks no further, since the rest would follow from that one.
 
 mod answers;
+mod downgrades;
 mod funding;
 mod log;
 mod log_only;
@@ -30,8 +31,8 @@ use tollgate_storage::Opened;
 use tollgate_wire::{Cluster, Node, Request, Settings};
 
 use self::{
-    answers::Question, funding::Funding, log::Log, replicas::Observed, seats::Seats,
-    speculation::Attempts, truth::Truth,
+    answers::Question, downgrades::Submissions, funding::Funding, log::Log, replicas::Observed,
+    seats::Seats, speculation::Attempts, truth::Truth,
 };
 use crate::{
     agenda::Micros,
@@ -86,6 +87,7 @@ pub struct Oracle {
     logs: Vec<Log>,
     truth: Truth,
     attempts: Attempts,
+    submissions: Submissions,
     funding: Funding,
     seats: Seats,
     holders: BTreeMap<HolderId, Observed>,
@@ -108,6 +110,7 @@ impl Oracle {
             logs: (0..shards).map(|_| Log::new(cluster.seat_count())).collect(),
             truth: Truth::new(shards),
             attempts: Attempts::default(),
+            submissions: Submissions::default(),
             funding: Funding::default(),
             seats: Seats::default(),
             holders: BTreeMap::new(),
@@ -151,7 +154,8 @@ impl Oracle {
     /// A replica is about to be given a request.
     pub fn asked(&mut self, caller: (Session, u64), request: &Request) {
         self.tick += 1;
-        if let Request::Submit { transfer, after, .. } = request {
+        if let Request::Submit { transfer, tier, downgrade, after } = request {
+            self.submissions.note(transfer, (*tier, *downgrade));
             self.note_submission(transfer, after);
         }
         self.seats.joiner_orders += usize::from(matches!(request, Request::CopyAndMove(_)));

@@ -21,7 +21,8 @@ impl Oracle {
         let start =
             Position { term: ((self.logs[0].last().term >> 32) + 1) << 32, index: 1, nonce: 0 };
         let mut paths = self.paths;
-        let mut heir = Self { attempts: self.attempts, ..Self::new(cluster) };
+        let (attempts, submissions) = (self.attempts, self.submissions);
+        let mut heir = Self { attempts, submissions, ..Self::new(cluster) };
         for (shard, term, at_ms, op) in &self.truth.journal {
             if heir.truth.books(*shard).checkpoint() < checkpoint {
                 let position = Position { term: *term, ..start };

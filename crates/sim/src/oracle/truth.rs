@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use tollgate_consensus::Position;
 use tollgate_ledger::{
-    Amount, Archive, Attempt, Batch, Books, Cut, Fact, Head, MemoryArchive, Op, Reason, ShardId,
-    Status, Step, Survey, Term, Totals, Transfer, TransferId, Wallet, WalletId,
+    Amount, Archive, Attempt, Batch, Books, Cap, Cut, Fact, Head, MemoryArchive, Op, Reason,
+    ShardId, Status, Step, Survey, Term, Totals, Transfer, TransferId, Wallet, WalletId,
 };
 
 use super::{Check, Oracle, Tick, ensure};
@@ -59,6 +59,8 @@ pub struct Fate {
     pub told: Option<Tick>,
     /// The attempt that committed, if it was instant.
     pub attempt: Option<Attempt>,
+    /// The cap that the op which decided it names.
+    pub downgraded: Option<Cap>,
     /// The entry that credited it, in the log of the payee's shard.
     pub credited_at: Option<u64>,
 }
@@ -177,6 +179,7 @@ impl Truth {
             decided: tick,
             told: None,
             attempt: None,
+            downgraded: None,
             credited_at: None,
         });
         fate.status = status;
@@ -306,8 +309,14 @@ impl Oracle {
         match op {
             Op::Post(transfer, acceptance) => {
                 let attempt = acceptance.attempt();
-                self.truth.fates.get_mut(&transfer.id).expect("it was applied").attempt = attempt;
+                let fate = self.truth.fates.get_mut(&transfer.id).expect("it was applied");
+                (fate.attempt, fate.downgraded) = (attempt, acceptance.downgraded());
+                self.submissions.check_acceptance(transfer, *acceptance)?;
                 return self.check_debit(transfer, attempt);
+            }
+            Op::Reject(transfer, _, downgraded) => {
+                let fate = self.truth.fates.get_mut(&transfer.id).expect("it was applied");
+                fate.downgraded = *downgraded;
             }
             Op::Revert(transfer, reason, cause) => {
                 return self.check_revert(

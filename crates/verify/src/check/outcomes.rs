@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_ledger::{ShardId, Term, Tier, TransferId};
+use tollgate_ledger::{Kind, ShardId, Term, Tier, TransferId};
 
 use super::{
     Rule, Verdict,
@@ -16,6 +16,7 @@ pub fn check(header: &Header, stories: &Stories, verdict: &mut Verdict) {
         verdict.undecided += u64::from(!story.was_seen() && !story.disclaimed());
         let flaws = own_flaws(header, story)
             .into_iter()
+            .chain(flaws_in_downgrade(header, story))
             .chain(flaws_among_namesakes(story, stories))
             .chain(flaws_in_chain(header, story, stories));
         for (_, rule, flaw) in flaws.filter(|flaw| flaw.0) {
@@ -79,6 +80,28 @@ fn own_flaws(header: &Header, story: &Story) -> [Flaw; 10] {
             tentative && story.transfer.amount > header.caps.amount,
             Rule::Capped,
             "went instant above the cap on amounts",
+        ),
+    ]
+}
+
+/// A transfer is decided once, so a resend must hear of the same downgrade as the first request.
+fn flaws_in_downgrade(header: &Header, story: &Story) -> [Flaw; 2] {
+    let first = story.caps_named().next();
+    let must_have_been_downgraded = !story.earlier
+        && matches!(story.transfer.kind, Kind::Payment(_))
+        && story.transfer.amount > header.caps.amount
+        && story.debited_us != NEVER
+        && story.calls.iter().all(|call| call.tier == Tier::Instant);
+    [
+        (
+            story.caps_named().any(|cap| Some(cap) != first),
+            Rule::Capped,
+            "was sent twice, and the answers differ about its downgrade",
+        ),
+        (
+            must_have_been_downgraded && first == Some(None),
+            Rule::Capped,
+            "was above the cap on amounts, and its answer names no cap",
         ),
     ]
 }

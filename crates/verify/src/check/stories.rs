@@ -4,6 +4,7 @@ use std::fmt;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
+use smol_str::SmolStr;
 use tollgate_ledger::{Kind, Term, Tier, Transfer, TransferId, WalletId};
 
 use super::{Rule, Verdict};
@@ -48,6 +49,8 @@ pub struct Call {
     /// The first answer and the last.
     pub acknowledged: Option<Stage>,
     latest: Option<Stage>,
+    /// The cap that its first answer named.
+    downgraded: Option<SmolStr>,
     pub ticket_term: Option<Term>,
     pub no_effect: bool,
     pub conflict_us: Option<u64>,
@@ -105,6 +108,15 @@ impl Story {
     /// Whether every call of it named `id` as its funding, so that whichever was decided did.
     pub fn always_named(&self, id: &TransferId) -> bool {
         self.calls.iter().all(|call| call.after.contains(id))
+    }
+
+    /// The cap, or none, that each call was told which allowed a downgrade and was first answered
+    /// after the decision.
+    pub fn caps_named(&self) -> impl Iterator<Item = Option<&str>> {
+        let calls = self.calls.iter().filter(|call| call.tier == Tier::Instant && call.downgrade);
+        calls
+            .filter(|call| call.acknowledged.is_some_and(|stage| stage != Stage::Tentative))
+            .map(|call| call.downgraded.as_deref())
     }
 
     /// What its first call named as its funding.
@@ -241,6 +253,7 @@ impl Stories {
             after: sent.after.into(),
             acknowledged: None,
             latest: None,
+            downgraded: None,
             ticket_term: None,
             no_effect: false,
             conflict_us: None,
@@ -266,7 +279,9 @@ impl Stories {
         // one answer may be stale, and it promises nothing: its ticket leads to the truth.
         let from_memory = call.acknowledged.is_none() && stage == Stage::Tentative;
         let asked_us = (!from_memory).then_some(call.sent_us);
-        call.acknowledged.get_or_insert(stage);
+        if call.acknowledged.is_none() {
+            (call.acknowledged, call.downgraded) = (Some(stage), told.downgraded);
+        }
         call.latest = Some(stage);
         call.ticket_term = call.ticket_term.or(told.ticket_term);
         if story.depends_on.is_empty() {

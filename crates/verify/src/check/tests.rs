@@ -244,6 +244,18 @@ fn an_acknowledgment_fits_its_tier_and_the_caps() {
 }
 
 #[test]
+fn a_resend_names_the_same_downgrade() {
+    let twice = "send 1:a 2 10 instant; told 1 completed cap=total; send 1:a 2 10 instant";
+    sound(&format!("{twice}; told 2 completed cap=total"));
+    breaks(Rule::Capped, &format!("{twice}; told 2 completed"));
+    breaks(Rule::Capped, &format!("{twice}; told 2 completed cap=age"));
+    // The answer that was lost may have been `tentative`, but not above the cap on amounts.
+    sound("send 1:a 2 80 instant; told 1 completed");
+    breaks(Rule::Capped, "send 1:a 2 81 instant; told 1 completed");
+    sound("send 1:a 2 81 safe; told 1 completed; send 1:a 2 81 instant; told 2 completed");
+}
+
+#[test]
 fn answers_only_ever_advance() {
     let refunded = "send 1:a 2 80 safe; told 1 refunded reason=unknown_payee";
     breaks(
