@@ -1,8 +1,8 @@
 //! The books on their own, fed ops by hand: also the ops that no correct leader would propose.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Archive, Binder, Books, Breach, Cut, Event, Fact, Kind, MemoryArchive, Op,
-    PAGES, Reason, Receipt, Status, Step, Survey, Torn, Totals, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Archive, Binder, Books, Breach, Cap, Cut, Event, Fact, Kind, MemoryArchive,
+    Op, PAGES, Reason, Receipt, Status, Step, Survey, Torn, Totals, Transfer, TransferId, WalletId,
 };
 
 /// On shard 0 of two.
@@ -256,4 +256,19 @@ fn an_event_that_puts_a_local_payment_in_escrow_can_be_looked_up() {
         Fact::Transfer { transfer, step, payer_earlier: 0, payee_earlier: 0, downgraded: None };
     fetched.append(Event { at_ms: 0, fact });
     assert_eq!(ours.books.outcome(&payment.id, &fetched).unwrap().1, Status::Debited);
+}
+
+#[test]
+fn a_downgrade_is_kept_with_its_event_and_costs_other_transfers_no_byte() {
+    let sizes = [Acceptance::Durable, Acceptance::Downgraded(Cap::Age)].map(|acceptance| {
+        let ((mut shard, _), payment) = (Shard::pair(), pay(ALICE, "a", BOB, 10));
+        shard.apply(Op::Post(payment.clone(), acceptance)).unwrap();
+        assert_eq!(shard.books.downgraded(&payment.id, &shard.archive), acceptance.downgraded());
+
+        let event = shard.archive.read(shard.archive.last(), 1).remove(0);
+        let bytes = postcard::to_stdvec(&event).unwrap();
+        assert_eq!(postcard::from_bytes::<Event>(&bytes).unwrap(), event);
+        bytes.len()
+    });
+    assert_eq!(sizes[0] + 1, sizes[1]);
 }

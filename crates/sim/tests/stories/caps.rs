@@ -19,6 +19,41 @@ stories! {
         status alice:3                  => completed
         pay alice bob 100 instant only  => tentative
     "
+    a_resend_names_the_cap_even_to_the_next_leader: "
+        set caps.total 100
+        fund alice 1000
+        pay alice bob 101 instant       => debited, downgraded by total
+        pay alice bob 101 instant as 1  => completed, downgraded by total
+        restart shard of alice
+        wait 2000ms
+        pay alice bob 101 instant as 1  => completed, downgraded by total
+        pay alice bob 101 fast as 1     => completed
+    "
+    a_resend_that_joins_before_the_commit_names_the_cap: "
+        set caps.total 100
+        fund alice 1000
+        slow disks of alice by 200ms
+        send alice bob 101 instant
+        pay alice bob 101 instant as 1  => debited, downgraded by total
+    "
+    a_resend_of_a_rejected_payment_names_the_cap: "
+        set caps.amount 50
+        set funds_wait_ms 4000
+        fund alice 100
+        isolate leader of alice
+        pay alice bob 40 instant        => tentative
+        pay alice bob 40 instant        => tentative
+        send bob carol 60 instant
+        elect another leader of alice
+        status bob:1                    => rejected, insufficient_funds, downgraded by amount
+        pay bob carol 60 instant as 1   => rejected, insufficient_funds, downgraded by amount
+    "
+    a_resend_of_what_went_instant_names_no_cap: "
+        fund alice 100
+        pay alice bob 11 instant        => tentative
+        override caps.amount 10 for alice
+        pay alice bob 11 instant as 1   => completed
+    "
     count: "
         set caps.count 2
         fund alice 1000
