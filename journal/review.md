@@ -111,10 +111,11 @@ The check keeps its data in memory, so it never loses an unsynced write. It has 
 - P11: queues, and memory below 2 GiB for a process.
 - F4 to F6, F10 to F13, and F15 to F24. Of F3 it checks only `effect: none`.
 
-**The log filter of `a4ee5e7` is wider than it needs to be.** It turns off the whole compaction worker of `lsm-tree` 3.1.10. All six errors that the worker logs are also returned,
+**The log filter of `a4ee5e7` was wider than it needed to be.** It turned off the whole compaction worker of `lsm-tree` 3.1.10. All six errors that the worker logs are also returned,
 and the archive logs them and fails, unless it has already stopped. But the worker also has six warnings for a compaction that it declines, such as one whose tables are
-hidden or missing. Those return success, so nothing reports them now. They would be the first sign of a mistake in our own merging of tiers.
+hidden or missing. Those return success, so nothing reported them. They would be the first sign of a mistake in our own merging of tiers.
 The check searches the logs for "has stopped", so that rule now passes because the line is gone. The cancelled compaction itself was harmless.
+The logs now drop that one error by its text, and show the rest. A filter by level could not, since the engine logs real failures from the same line.
 
 ## Readings of changed tests
 

@@ -23,7 +23,7 @@ use lsm_tree::{
     compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context},
 };
 
-use super::pool::Pool;
+use super::{JOB_CANCELLED, pool::Pool};
 use crate::{background::rest_for, files::GULP_BYTES};
 
 /// A few hundred entries of the index, which take about 200 µs.
@@ -119,7 +119,7 @@ impl Gulps {
         self.bytes += bytes;
         if self.bytes >= GULP_BYTES {
             if self.tables.is_stopped.load(Relaxed) {
-                return Err(io::Error::other("the archive has stopped"));
+                return Err(io::Error::other(JOB_CANCELLED));
             }
             self.bytes = 0;
             self.sync_grown()?;

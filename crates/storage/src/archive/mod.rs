@@ -36,6 +36,9 @@ use tollgate_ledger::{Archive, Event, Horizon, Mark, TransferId};
 
 use crate::{Folder, error::Result};
 
+/// The error with which background work is cut short when its archive stops. It is no failure.
+pub const JOB_CANCELLED: &str = "the archive has stopped";
+
 /// The archive of a data folder.
 ///
 /// If it meets damage or the disk fails, it stops writing and says why in [`Archive::failure`]. A

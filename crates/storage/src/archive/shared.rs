@@ -16,6 +16,7 @@ use std::{
 use lsm_tree::DescriptorTable;
 
 use super::{
+    JOB_CANCELLED,
     filter::Filter,
     jobs::Kind,
     key,
@@ -289,7 +290,7 @@ impl Shared {
             hashes.push(undated::hash(key));
             if hashes.len() >= KEYS_PER_STEP {
                 if self.is_stopped.load(Relaxed) {
-                    return Err(io::Error::other("the archive has stopped").into());
+                    return Err(io::Error::other(JOB_CANCELLED).into());
                 }
                 let backlog = self.recent().undated.take_backlog();
                 filter.add(&backlog);
