@@ -21,6 +21,8 @@ pub struct Config {
     pub eager_followers: u8,
     /// How often the others get theirs, in one batch. Never less often than `heartbeat`.
     pub lazy_feed: Duration,
+    /// How long a barrier on a busy shard waits for an append to carry it, before it causes a heartbeat.
+    pub read_wait: Duration,
     /// Never trust a disk on the mere absence of evidence against it.
     pub strict: bool,
     /// How long a restarted replica that hears from a majority looks for such evidence. Never less
@@ -41,6 +43,7 @@ impl Config {
             election_timeout: Duration::from_millis(250),
             eager_followers: 2,
             lazy_feed: Duration::from_millis(20),
+            read_wait: Duration::from_micros(2_500),
             strict: false,
             grace: Duration::from_secs(2),
             has_witnesses: false,

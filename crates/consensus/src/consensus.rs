@@ -255,7 +255,7 @@ impl Consensus {
     /// committed before this call. Numbers must increase. Dropped if this replica stops leading.
     pub fn barrier(&mut self, number: u64) {
         if let Some(leadership) = &mut self.leadership {
-            leadership.barrier(&self.node, number);
+            leadership.barrier(self.now, &self.node, number);
         }
     }
 

@@ -229,6 +229,7 @@ impl Follower {
         Append {
             term: node.term(),
             round,
+            has_barrier: false,
             beat: 0,
             previous,
             oldest: previous == base,

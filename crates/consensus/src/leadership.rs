@@ -5,7 +5,9 @@
 //! is late, which hides a lost packet for about one more round trip.
 //!
 //! A barrier is Raft's ReadIndex. Every append carries a round number that its answer echoes, so
-//! under load a barrier costs no packet of its own, and under loss the heartbeats retry it.
+//! a barrier needs no message of its own if an append leaves after it. While reads are frequent, a
+//! barrier waits a little for one, and then causes a heartbeat. Under loss the heartbeats retry it.
+//! The clock decides only when a message leaves, and never whether a barrier passes.
 //!
 //! A leader that is held up cannot tell whether another would do better, for it knows nothing of
 //! the seats that it does not reach. So it goes on leading, but gives up its lease and says for how
@@ -57,6 +59,8 @@ pub(crate) struct Leadership {
     round: u64,
     beats: BySeat<BeatCounter>,
     barriers: VecDeque<Barrier>,
+    /// Until this time reads count as frequent.
+    reading_until: Instant,
     handover: Option<Handover>,
     recalls: Recalls,
     /// The followers were last released, by a handover or a stall, before this time. Only what was
@@ -76,6 +80,8 @@ struct Barrier {
     number: u64,
     round: u64,
     index: u64,
+    /// When it stops waiting for an append to carry its round.
+    due: Instant,
 }
 
 struct Handover {
@@ -95,6 +101,7 @@ impl Leadership {
             round: 0,
             beats: BySeat::default(),
             barriers: VecDeque::new(),
+            reading_until: now,
             handover: None,
             recalls: 0,
             released_until: None,
@@ -159,14 +166,21 @@ impl Leadership {
         Some(follower.seat)
     }
 
-    pub fn barrier(&mut self, node: &Node, number: u64) {
-        let round = self.round + 1;
-        let full = self.barriers.len() == MAX_BARRIERS;
-        self.barriers.pop_back_if(|last| full || last.round == round);
+    /// Adds a barrier. It takes the place of the last one if no append has carried that yet.
+    pub fn barrier(&mut self, now: Instant, node: &Node, number: u64) {
+        let due = if now < self.reading_until { now + self.config.read_wait } else { now };
+        self.reading_until = now + self.config.read_wait;
+        let is_unsent = |last: &Barrier| {
+            !self.followers.iter().any(|it| it.eager && it.sent_round >= last.round)
+        };
+        let replaces =
+            self.barriers.len() == MAX_BARRIERS || self.unconfirmed().next().is_some_and(is_unsent);
+        let replaced = self.barriers.pop_back_if(|_| replaces);
         self.barriers.push_back(Barrier {
             number,
-            round,
+            round: self.round + 1,
             index: node.commit().max(self.first.index),
+            due: replaced.map_or(due, |last| last.due),
         });
     }
 
@@ -193,9 +207,15 @@ impl Leadership {
         times.filter(|&at| self.is_majority(|follower| follower.followed_at >= Some(at))).max()
     }
 
-    /// The round that the newest barrier is still waiting to hear echoed.
-    fn wanted_round(&self) -> Option<u64> {
-        self.barriers.back().map(|last| last.round).filter(|round| !self.is_confirmed(*round))
+    /// The barriers that are still waiting to hear their rounds echoed, newest first.
+    fn unconfirmed(&self) -> impl Iterator<Item = &Barrier> {
+        self.barriers.iter().rev().take_while(|barrier| !self.is_confirmed(barrier.round))
+    }
+
+    /// When a barrier that no append has carried to every eager follower will cause a heartbeat.
+    fn next_barrier_due(&self) -> Option<Instant> {
+        let sent = self.followers.iter().filter(|it| it.eager).map(|it| it.sent_round).min()?;
+        self.unconfirmed().take_while(|barrier| barrier.round > sent).map(|it| it.due).min()
     }
 
     pub fn is_caught_up(&self, now: Instant, node: &Node, seat: Seat) -> bool {
@@ -310,7 +330,8 @@ impl Leadership {
         }
         self.choose_eager(now, node);
         let Self { round, limits, recalls, streamed: (_, streamed), .. } = *self;
-        let wanted_round = self.wanted_round().unwrap_or(0);
+        let has_barrier = self.unconfirmed().next().is_some();
+        let wanted_round = self.unconfirmed().find(|it| now >= it.due).map_or(0, |it| it.round);
         let heartbeat = self.config.heartbeat;
         // When one heartbeat is due, those nearly due go with it, so that they share a wake-up.
         let beating = self.followers.iter().any(|follower| now >= follower.sent_at + heartbeat);
@@ -326,7 +347,7 @@ impl Leadership {
             };
             let mut send = |follower: &mut Follower, mut append: Append| {
                 (append.recalls, append.stall) = (recalls, stall);
-                append.complete = complete;
+                (append.complete, append.has_barrier) = (complete, has_barrier);
                 append.beat = self.beats[usize::from(follower.seat)].stamp(now, heartbeat);
                 if follower.gossiped_at.is_none_or(|at| now >= at + heartbeat * GOSSIP_HEARTBEATS) {
                     follower.gossiped_at = Some(now);
@@ -380,7 +401,8 @@ impl Leadership {
     }
 
     pub fn next_wake(&self, node: &Node) -> Option<Instant> {
-        let in_a_hurry = node.commit() < node.log().last().index || self.wanted_round().is_some();
+        let in_a_hurry =
+            node.commit() < node.log().last().index || self.unconfirmed().next().is_some();
         let has_lazy = self.followers.iter().any(|follower| !follower.eager);
         let wake = |follower: &Follower| {
             let heartbeat = follower.sent_at + self.config.heartbeat;
@@ -395,6 +417,7 @@ impl Leadership {
             .iter()
             .map(wake)
             .chain(self.handover.as_ref().map(|handover| handover.until))
+            .chain(self.next_barrier_due())
             .min()
     }
 }

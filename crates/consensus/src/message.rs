@@ -94,6 +94,8 @@ pub(crate) struct Append {
     pub term: u64,
     /// Echoed by the answer, which so proves that the sender still led after it sent this.
     pub round: u64,
+    /// A read is waiting for that echo, so a slow sync must not hold it up.
+    pub has_barrier: bool,
     /// Lets the follower see how much is [lost](crate::loss).
     pub beat: u64,
     pub previous: Position,

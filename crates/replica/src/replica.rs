@@ -126,6 +126,7 @@ impl<A: Archive> Replica<A> {
             election_timeout: Duration::from_millis(settings.election_timeout_ms),
             eager_followers: settings.eager_followers,
             lazy_feed: Duration::from_millis(settings.lazy_feed_ms),
+            read_wait: Duration::from_micros(settings.read_wait_us),
             strict: settings.strict,
             grace: Duration::from_millis(settings.rejoin_grace_ms),
             has_witnesses: cluster.shard_count() > 1,

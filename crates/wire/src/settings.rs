@@ -42,6 +42,8 @@ pub struct Settings {
     pub round_gap_us: u64,
     /// The least time between two log entries that no client is waiting for.
     pub lazy_round_us: u64,
+    /// How long a read on a busy shard may wait for a log entry to carry its proof of leadership.
+    pub read_wait_us: u64,
     /// How many followers get each entry at once. It is raised to what a majority needs.
     pub eager_followers: u8,
     /// How often the other followers are fed.
@@ -80,6 +82,7 @@ impl Default for Settings {
             rounds_in_flight: 8,
             round_gap_us: 1_600,
             lazy_round_us: 10_000,
+            read_wait_us: 2_500,
             eager_followers: 3,
             lazy_feed_ms: 25,
             offer_frames_per_s: 600,
@@ -180,6 +183,7 @@ impl Settings {
             self.checkpoint_interval_ms,
             self.round_gap_us / 1_000,
             self.lazy_round_us / 1_000,
+            self.read_wait_us / 1_000,
             self.lazy_feed_ms,
             self.ride_along_ms,
             self.simulated_rtt_us / 1_000,

@@ -13,6 +13,9 @@ use crate::{Message, Mute, Position, Seat};
 /// A log is copied one chunk in each round trip, and that of a log-only replica can be very long.
 const APPENDS_PER_CHUNK: usize = 8;
 
+/// A sync that takes longer than this is not worth a read's wait, and the read gets an answer of its own.
+const SLOW_SYNC: Duration = Duration::from_millis(2);
+
 impl Consensus {
     /// Takes a message from the process in seat `from`.
     pub fn handle_message(&mut self, now: Instant, from: Seat, message: Message) {
@@ -165,8 +168,11 @@ impl Consensus {
         if self.has_no_room() {
             append.entries.clear();
         }
-        let pressing =
-            append.entries.is_empty() || self.now > self.acked_at + 2 * self.config.heartbeat;
+        let is_disk_slow =
+            || self.node.writer.sync_time(self.now, self.config.election_timeout) > SLOW_SYNC;
+        let pressing = append.entries.is_empty()
+            || (append.has_barrier && is_disk_slow())
+            || self.now > self.acked_at + 2 * self.config.heartbeat;
         let outcome = self.node.handle_append(from, append);
         if let Some(complete) = complete {
             self.follow_complete_index(complete);

@@ -1,7 +1,7 @@
 //! Answers that must first prove that this is still the leader, and the steps that give them.
 //!
-//! Each waits for a barrier that was asked for after it arrived. One barrier serves all that
-//! arrived meanwhile, so reads cost rounds and not packets each. A read whose barrier has passed
+//! Each waits for a barrier that was asked for after it arrived. Consensus lets barriers share
+//! the appends that leave anyway, so reads cost few messages. A read whose barrier has passed
 //! goes to the [scheduler](super::scheduler).
 
 use std::{collections::VecDeque, time::Instant};
@@ -19,8 +19,6 @@ use super::{
     scheduler::{Cost, ITEM_COST, LOOKUP_COST, Task},
 };
 use crate::{Caller, Context, checkpoints::Checkpoints};
-
-const BARRIERS_IN_FLIGHT_MAX: u64 = 2;
 
 pub(super) enum Read {
     Client(Permit, Task),
@@ -44,7 +42,6 @@ pub(super) struct Reads {
     /// With the barrier that each needs, and when it arrived.
     queue: VecDeque<(u64, Instant, Read)>,
     asked: u64,
-    passed: u64,
 }
 
 impl Reads {
@@ -59,8 +56,7 @@ impl Reads {
 
     /// Asks for a barrier if one is needed, and says whether it did.
     pub fn poll(&mut self, consensus: &mut Consensus) -> bool {
-        let needed = self.queue.back().is_some_and(|(barrier, ..)| *barrier > self.asked);
-        let asks = needed && self.asked - self.passed < BARRIERS_IN_FLIGHT_MAX;
+        let asks = self.queue.back().is_some_and(|(barrier, ..)| *barrier > self.asked);
         if asks {
             self.asked += 1;
             consensus.barrier(self.asked);
@@ -82,7 +78,6 @@ impl Reads {
 impl Leader {
     pub fn handle_barrier(&mut self, cx: &mut Context, passed: u64) {
         self.stirred = Some(cx.now);
-        self.reads.passed = passed;
         while let Some(read) = self.reads.pop_if(|barrier, _| barrier <= passed) {
             match read {
                 Read::Client(permit, task) => self.scheduler.add(permit, task),

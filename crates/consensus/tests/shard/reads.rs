@@ -1,0 +1,64 @@
+//! What barriers cost in messages, and how long they take.
+
+use std::time::Duration;
+
+use tollgate_consensus::Config;
+
+use crate::ms;
+use crate::shard::Shard;
+
+const STEP: Duration = Duration::from_micros(250);
+
+fn five(read_wait: Duration) -> Shard {
+    let mut shard = Shard::found(1, Config { read_wait, ..Config::new(0, 5) });
+    shard.run(ms(100));
+    shard
+}
+
+/// Asks for a barrier in each step of one second, and proposes an entry in every so many steps.
+/// Gives the messages that the leader sent, and the longest that a barrier took.
+fn read_for_a_second(shard: &mut Shard, steps_per_entry: Option<u32>) -> (u64, Duration) {
+    let (sent, mut most_waiting) = (shard.machines[0].sent, 0);
+    for step in 0..4_000 {
+        shard.barrier(0);
+        if steps_per_entry.is_some_and(|steps| step % steps == 0) {
+            shard.propose(0);
+        }
+        shard.run(STEP);
+        let leader = shard.process(0);
+        most_waiting = most_waiting.max(leader.barriers_set - leader.barrier_passed);
+    }
+    (shard.machines[0].sent - sent, STEP * most_waiting as u32)
+}
+
+#[test]
+fn a_read_on_a_quiet_shard_does_not_wait_for_an_append() {
+    let mut shard = five(ms(20));
+    let start = shard.now;
+    shard.barrier(0);
+    shard.until("it passes", |shard| {
+        shard.process(0).barrier_passed == shard.process(0).barriers_set
+    });
+    assert!(shard.now - start < ms(4));
+}
+
+#[test]
+fn frequent_reads_share_a_heartbeat_and_wait_no_longer_than_they_may() {
+    let (sent, longest) = read_for_a_second(&mut five(ms(5)), None);
+    assert!(sent <= 2 * 200 + 2 * 50, "{sent}");
+    assert!(longest <= ms(5 + 3), "{longest:?}");
+}
+
+#[test]
+fn reads_cause_no_message_while_appends_leave_often_enough() {
+    let (sent, _) = read_for_a_second(&mut five(ms(5)), Some(16));
+    assert!(sent <= 2 * 250 + 2 * 50 + 10, "{sent}");
+}
+
+#[test]
+fn a_read_that_an_append_carries_does_not_wait_for_slow_disks() {
+    let mut shard = five(ms(5));
+    shard.machines[1..].iter_mut().for_each(|machine| machine.sync_time = ms(40));
+    let (_, longest) = read_for_a_second(&mut shard, Some(16));
+    assert!(longest <= ms(15), "{longest:?}");
+}
