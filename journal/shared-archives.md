@@ -97,7 +97,7 @@ The simulator's archive is never full. With a throwaway patch that paused every 
 
 ## What is left
 
-- A lookup or read that misses the caches still reads the disk on the caller's thread.
+- A lookup of an ID that misses the caches still reads the disk on the caller's thread. [Other reads](archive-cost.md) no longer do.
 - The block cache is common to all, with no guaranteed part.
 - Every table is opened once at the start, and smaller batches make more tables: twice as many with 64 archives in 1 GiB, and eight times as many with 256.
 - A small share has a small filter, so its [random keys](random-keys.md) are soon looked up on disk.

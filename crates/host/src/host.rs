@@ -154,7 +154,8 @@ impl<A: Archive> Host<A> {
         saved.into_iter().for_each(|position| self.deliver(node, Input::SnapshotSaved(position)));
     }
 
-    /// The archive of `node` has failed, or is no longer full. The replica may have stopped since.
+    /// The archive of `node` has failed, is no longer full, or has finished a read. The replica may
+    /// have stopped since.
     pub fn handle_archive_changed(&mut self, node: Node) {
         if self.members.contains_key(&node) {
             self.wake(node);

@@ -1,9 +1,11 @@
 //! Where events are kept.
 
+use std::sync::mpsc::{self, Receiver};
+
 use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Event, Horizon, Transfer, TransferId};
+use crate::{Event, Horizon, Transfer, TransferId, WalletId};
 
 /// The events that can be found by a transfer's ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -25,6 +27,51 @@ impl Mark {
         Self::Superseded(xxh3_64(&bytes))
     }
 }
+
+/// A read of an archive that its caller can wait for. It may give fewer events than its limit, but
+/// none only if the first has been dropped, or is beyond the last.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Query {
+    /// Consecutive events, starting with number `from`.
+    Events { from: u64, limit: usize },
+    /// Event number `from`, and those before it in the history of `wallet`, newest first.
+    History { wallet: WalletId, from: u64, limit: usize },
+    /// Gives no events, but brings into the caches all that is needed to look up this transfer.
+    Transfer(TransferId),
+}
+
+impl Query {
+    /// The number of the first event that it gives.
+    pub fn first(&self) -> Option<u64> {
+        match *self {
+            Self::Events { from, .. } | Self::History { from, .. } => Some(from),
+            Self::Transfer(_) => None,
+        }
+    }
+
+    /// Gets its events from something that works like [`Archive::read`].
+    pub fn run(&self, mut read: impl FnMut(u64, usize) -> Vec<Event>) -> Vec<Event> {
+        match *self {
+            Self::Events { from, limit } => read(from, limit),
+            Self::History { wallet, from: mut next, limit } => {
+                let mut events = Vec::new();
+                while next > 0
+                    && events.len() < limit
+                    && let Some(event) = read(next, 1).pop()
+                {
+                    next = event.earlier(wallet).unwrap_or(0);
+                    events.push(event);
+                }
+                events
+            }
+            Self::Transfer(_) => Vec::new(),
+        }
+    }
+}
+
+/// Where the events of each query arrive, all together, from [`Archive::read_in_background`].
+pub type PendingRead = Receiver<Vec<Vec<Event>>>;
 
 /// A shard's events, and an index from IDs to them.
 ///
@@ -58,8 +105,22 @@ pub trait Archive {
     }
 
     /// Up to `limit` events in order, starting with number `from`; none only if that one has been
-    /// dropped, or is beyond the last.
+    /// dropped, or is beyond the last. This may wait for the disk.
     fn read(&self, from: u64, limit: usize) -> Vec<Event>;
+
+    /// Answers `query`, unless that could mean waiting for the disk.
+    fn read_from_memory(&self, query: &Query) -> Option<Vec<Event>> {
+        Some(query.run(|from, limit| self.read(from, limit)))
+    }
+
+    /// Begins to answer queries that memory could not. Whoever runs the replica is woken when they
+    /// are done or the archive has failed, and polls it.
+    fn read_in_background(&self, queries: Vec<Query>) -> PendingRead {
+        let (results, pending) = mpsc::channel();
+        let run = |query: &Query| query.run(|from, limit| self.read(from, limit));
+        results.send(queries.iter().map(run).collect()).expect("the receiver is here");
+        pending
+    }
 
     /// Whether so much still waits to be written that new work should be turned away.
     fn is_behind(&self) -> bool {

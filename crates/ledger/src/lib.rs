@@ -27,7 +27,7 @@ mod wallets;
 
 pub use access::{Grant, Scope, TokenHash};
 pub use anticipate::{ANTICIPATED_MAX, Places, fetch};
-pub use archive::{Archive, Mark, MemoryArchive};
+pub use archive::{Archive, Mark, MemoryArchive, PendingRead, Query};
 pub use books::{Books, Breach};
 pub use cap::Cap;
 pub use channel::{Channel, Escrowed, Head, Receipt, Refund, Report};

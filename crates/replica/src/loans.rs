@@ -1,19 +1,20 @@
 //! Lending events and books to a peer that is catching up.
 //!
 //! Pieces are large and several are in flight, so that a long path is used well. Each is made a
-//! slice in each step, so that the donor's part in its shard's rounds never waits for it.
+//! slice in each step, and events that are only on disk are read in the background, so that the
+//! donor's part in its shard's rounds never waits for it.
 //!
 //! A joiner's shard is whole, so its loan is not urgent. It is paced, and its pieces are small enough
 //! not to delay the other traffic on their connection.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use tollgate_consensus::Position;
-use tollgate_ledger::{Archive, Books, PAGES};
+use tollgate_ledger::{Archive, Books, Event, PAGES, PendingRead, Query};
 use tollgate_wire::Seat;
 
 use crate::{
@@ -58,6 +59,9 @@ struct Draft {
     next: u64,
     slices: usize,
     slices_max: usize,
+    /// The events from `next` on, while they are being read from the disk and once they have been.
+    reading: Option<PendingRead>,
+    read_ahead: VecDeque<Event>,
 }
 
 impl Loans {
@@ -151,7 +155,8 @@ impl Loans {
     ) {
         let Some(books) = books else { return self.by_asker.clear() };
         self.by_asker.retain(|_, loan| now < loan.heard_at + LOAN_LIFE);
-        let is_due = |loan: &Loan| loan.has_room() && loan.slice_at <= now;
+        self.by_asker.values_mut().flat_map(|loan| &mut loan.draft).for_each(Draft::take_read);
+        let is_due = |loan: &Loan| loan.can_advance() && loan.slice_at <= now;
         for (&asker, loan) in self.by_asker.iter_mut().filter(|(_, loan)| is_due(loan)) {
             // Timers are late by up to a millisecond, which the next slice may make up for.
             let slice_time = loan.slice_time.unwrap_or_default();
@@ -163,13 +168,14 @@ impl Loans {
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        self.by_asker.values().filter(|loan| loan.has_room()).map(|loan| loan.slice_at).min()
+        self.by_asker.values().filter(|loan| loan.can_advance()).map(|loan| loan.slice_at).min()
     }
 }
 
 impl Loan {
-    fn has_room(&self) -> bool {
-        self.rest.is_some() && self.sent - self.taken < WINDOW_PIECES
+    fn can_advance(&self) -> bool {
+        let is_reading = self.draft.as_ref().is_some_and(|draft| draft.reading.is_some());
+        self.rest.is_some() && self.sent - self.taken < WINDOW_PIECES && !is_reading
     }
 
     /// Makes one slice, and gives the piece if that completes it.
@@ -223,17 +229,34 @@ impl Draft {
             (Content::Pages { position: lent.position, first, pages: Vec::new() }, first.into())
         };
         let piece = Piece { stream: rest.stream, number, seam, last_event, content };
-        Self { piece, next, slices: 0, slices_max: SLICES_PER_PIECE }
+        let (reading, read_ahead) = Default::default();
+        Self { piece, next, slices: 0, slices_max: SLICES_PER_PIECE, reading, read_ahead }
     }
 
-    /// Adds a slice. Says whether there is room for another, and anything to put in it.
+    fn take_read(&mut self) {
+        let Some(results) = self.reading.as_ref().and_then(|it| it.try_recv().ok()) else { return };
+        (self.reading, self.read_ahead) =
+            (None, results.into_iter().next().unwrap_or_default().into());
+    }
+
+    /// Adds a slice, or begins to read it. Says whether there is room for another, and anything to put in it.
     fn grow(&mut self, books: &Books, archive: &dyn Archive, bytes: usize) -> bool {
-        self.slices += 1;
         let has_more = match &mut self.piece.content {
             Content::Events { slices, .. } => {
-                let missing = books.last_event() + 1 - self.next;
-                let events =
-                    archive.read(self.next, bytes.div_ceil(EVENT_BYTES).min(missing as usize));
+                let (from, missing) = (self.next, (books.last_event() + 1 - self.next) as usize);
+                let limit = bytes.div_ceil(EVENT_BYTES).min(missing);
+                let events = if !self.read_ahead.is_empty() {
+                    self.read_ahead.drain(..limit.min(self.read_ahead.len())).collect()
+                } else if let Some(events) =
+                    archive.read_from_memory(&Query::Events { from, limit })
+                {
+                    events
+                } else {
+                    let limit = (limit * (self.slices_max - self.slices)).min(missing);
+                    self.reading =
+                        Some(archive.read_in_background(vec![Query::Events { from, limit }]));
+                    return true;
+                };
                 if events.is_empty() {
                     self.piece.content = Content::Nothing;
                     return false;
@@ -253,6 +276,7 @@ impl Draft {
             }
             Content::Nothing => false,
         };
+        self.slices += 1;
         has_more && self.slices < self.slices_max
     }
 }

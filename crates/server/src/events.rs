@@ -20,7 +20,7 @@ pub enum Event {
     Loaded(Node, anyhow::Result<Box<Loaded>>),
     /// A snapshot has been saved, or given up because its replica has stopped.
     SnapshotEnded(Node, Option<Position>),
-    /// A replica's archive has failed, or is no longer full.
+    /// A replica's archive has failed, is no longer full, or has finished a read.
     ArchiveChanged(Node),
     /// The cluster file that the server was started with has been revised.
     Cluster(Box<Cluster>),

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Books, Fact, Term, Transfer, WalletId};
+use tollgate_ledger::{Books, Event, Fact, Query, Term, Transfer, WalletId};
 use tollgate_wire::{Cursor, Feed, FeedItem, Notice, Refusal, Reply};
 
 use super::{
@@ -166,17 +166,34 @@ impl Feeds {
         due
     }
 
-    /// Looks at a reader's next page. Gives its answer, if it has found something or its time is up.
+    /// The events of a reader's next page, if it has any. One that follows a wallet first skips to
+    /// the end, if nothing on the way can concern it.
+    pub fn query(&self, books: &Books, first_event: u64, reader: &mut Reader) -> Option<Query> {
+        if reader.dismissals < self.dismissals {
+            return None;
+        }
+        let &mut Reader { ref mut cursor, wallet, items_max, .. } = reader;
+        let end = books.last_event();
+        let newest = wallet.and_then(|id| books.wallet(id)).map(|wallet| wallet.last_event);
+        if newest.is_some_and(|newest| newest.max(first_event) <= cursor.event) {
+            cursor.event = cursor.event.max(end);
+        }
+        let looks = if wallet.is_some() { PAGE_EVENTS } else { PAGE_EVENTS.min(items_max) };
+        let limit = end.saturating_sub(cursor.event).min(looks as u64) as usize;
+        (limit > 0).then(|| Query::Events { from: cursor.event + 1, limit })
+    }
+
+    /// Looks at the events of a reader's [query](Self::query). Gives its answer, if it has found
+    /// something or its time is up.
     pub fn step(
         &self,
         cx: &Context,
-        first_event: u64,
+        events: Vec<Event>,
         reader: &mut Reader,
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         let is_dismissed = reader.dismissals < self.dismissals;
-        let items =
-            if is_dismissed { Vec::new() } else { self.page(cx, first_event, reader, cost)? };
+        let items = if is_dismissed { Vec::new() } else { self.page(cx, events, reader, cost)? };
         let is_over = is_dismissed || !items.is_empty() || reader.until <= cx.now;
         Ok(is_over.then_some(Reply::Feed(Feed { items, cursor: reader.cursor })))
     }
@@ -185,7 +202,7 @@ impl Feeds {
     fn page(
         &self,
         cx: &Context,
-        first_event: u64,
+        events: Vec<Event>,
         reader: &mut Reader,
         cost: &mut Cost,
     ) -> Result<Vec<FeedItem>, Refusal> {
@@ -194,19 +211,11 @@ impl Feeds {
         // A reader takes a new term as the end of all that earlier leaders showed it. If it has
         // seen one already, nothing would end what this leader showed it now.
         let gets_notices = !knows_successor && cursor.event <= end;
-        let newest = wallet.and_then(|id| cx.books.wallet(id)).map(|wallet| wallet.last_event);
-        if newest.is_some_and(|newest| newest.max(first_event) <= cursor.event) {
-            cursor.event = cursor.event.max(end);
-        }
         let forgotten = cx.books.horizon().forgotten();
         if cursor.event < forgotten {
             return Err(Refusal::Forgotten(forgotten));
         }
         let mut items = Vec::new();
-        let looks = if wallet.is_some() { PAGE_EVENTS } else { PAGE_EVENTS.min(items_max) };
-        let missing = end.saturating_sub(cursor.event).min(looks as u64) as usize;
-        let events =
-            if missing > 0 { cx.archive.read(cursor.event + 1, missing) } else { Vec::new() };
         let (events_seen, first_notice) = (events.len(), cursor.notice.1);
         for event in events {
             if gets_notices {
@@ -304,7 +313,7 @@ mod tests {
             let cursor = Cursor { event, notice: (term, 0) };
             let mut reader = feeds.open(cx, caller, 6, Some(cursor), None, 10).unwrap();
             feeds.poll(cx, 1, &mut Some(vec![(Notice::Pending, gift.clone())]));
-            feeds.page(cx, 1, &mut reader, &mut Cost::default()).unwrap().len()
+            feeds.page(cx, Vec::new(), &mut reader, &mut Cost::default()).unwrap().len()
         };
         assert_eq!([shown_after(1, 6), shown_after(1, 0)], [1, 1]);
         assert_eq!([shown_after(2, 7), shown_after(2, 0), shown_after(1, 7)], [0, 0, 0]);

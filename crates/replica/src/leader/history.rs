@@ -4,7 +4,7 @@
 //! steps. It starts from the wallet's newest event after its barrier, and events never change, so
 //! the answer is the one that would have been given then.
 
-use tollgate_ledger::{Archive, Books, Event, WalletId};
+use tollgate_ledger::{Books, Event, Query, WalletId};
 use tollgate_wire::{Refusal, Reply};
 
 use super::scheduler::{Cost, LOOKUP_COST};
@@ -47,24 +47,37 @@ impl HistoryRead {
         }
     }
 
-    /// Reads a few more events, and gives the page once it is complete.
+    /// The events that its next step needs, unless the page is complete.
+    pub fn query(&self, books: &Books) -> Option<Query> {
+        let limit = (self.limit - self.events.len()).min(STEP_EVENTS);
+        let query = Query::History { wallet: self.wallet, from: self.next, limit };
+        (limit > 0 && self.next > books.horizon().forgotten()).then_some(query)
+    }
+
+    /// Takes the events of its [query](Self::query), and gives the page once it is complete.
     pub fn step(
         &mut self,
         books: &Books,
-        archive: &dyn Archive,
+        events: Vec<Event>,
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
-        for _ in 0..STEP_EVENTS {
-            let next = Some(self.next).filter(|&next| next > books.horizon().forgotten());
-            if next.is_none() || self.events.len() >= self.limit {
-                return Ok(Some(Reply::History { events: std::mem::take(&mut self.events), next }));
+        *cost += LOOKUP_COST * events.len();
+        if events.is_empty() && self.query(books).is_some() {
+            return Err(strange_cursor());
+        }
+        let forgotten = books.horizon().forgotten();
+        for event in events {
+            if self.next <= forgotten {
+                break;
             }
-            *cost += LOOKUP_COST;
-            let event = archive.read(self.next, 1).pop().ok_or_else(strange_cursor)?;
             let earlier = event.earlier(self.wallet).ok_or_else(strange_cursor)?;
             self.events.push((std::mem::replace(&mut self.next, earlier), event));
         }
-        Ok(None)
+        if self.query(books).is_some() {
+            return Ok(None);
+        }
+        let next = Some(self.next).filter(|&next| next > forgotten);
+        Ok(Some(Reply::History { events: std::mem::take(&mut self.events), next }))
     }
 }
 

@@ -24,6 +24,7 @@ mod admission;
 mod balances;
 mod budgets;
 mod desk;
+mod disk_reads;
 mod exchange;
 mod feed;
 mod handover;
@@ -60,6 +61,7 @@ use self::{
     balances::BalancesRead,
     budgets::{Budgets, Class, IN_FLIGHT_BYTES, NOTICE_BYTES, Permit},
     desk::Desk,
+    disk_reads::DiskReads,
     exchange::Peer,
     feed::Feeds,
     handover::Handover,
@@ -108,6 +110,7 @@ pub(crate) struct Leader {
     budgets: Budgets,
     reads: Reads,
     scheduler: Scheduler,
+    disk_reads: DiskReads,
     feeds: Feeds,
     handover: Handover,
     retention: Retention,
@@ -158,6 +161,7 @@ impl Leader {
             budgets: Budgets::default(),
             reads: Reads::default(),
             scheduler: Scheduler::new(),
+            disk_reads: DiskReads::new(),
             feeds: Feeds::new(now),
             handover: Handover::new(seat, seats),
             retention,
@@ -511,6 +515,7 @@ impl Leader {
             .chain(self.waiting.into_callers())
             .chain(self.reads.into_callers())
             .chain(self.scheduler.into_callers())
+            .chain(self.disk_reads.into_callers())
             .chain(self.feeds.into_callers())
             .chain(self.mover)
             .chain(self.errands.into_iter().map(|(permit, _)| permit.caller))

@@ -8,7 +8,7 @@ use std::{collections::VecDeque, time::Instant};
 
 use postcard::ser_flavors::Size;
 use tollgate_consensus::Consensus;
-use tollgate_ledger::{ShardId, WalletId};
+use tollgate_ledger::{Event, Query, ShardId, WalletId};
 use tollgate_wire::{Refusal, Reply, Request, Response};
 
 use super::{
@@ -99,16 +99,53 @@ impl Leader {
             self.scheduler.add(permit, Task::Feed(reader));
         }
 
+        for (read, events) in self.disk_reads.take_finished() {
+            self.step_and_answer(cx, checkpoints, read, events);
+        }
         self.scheduler.begin_turn();
-        while let Some((permit, task)) = self.scheduler.next() {
-            let (caller, answered, mut cost) = (permit.caller, cx.out.clients.len(), 0);
-            if let Some(result) = self.step(cx, checkpoints, permit, task, &mut cost).transpose() {
-                cx.out.answer(caller, result);
-            }
-            let answers = cx.out.clients[answered..].iter();
-            cost += answers.map(|(_, response, _)| encoded_bytes(response)).sum::<usize>();
+        while let Some((permit, mut task)) = self.scheduler.next() {
+            let query = self.query(cx, &mut task);
+            let cost = match query.map(|query| cx.archive.read_from_memory(&query).ok_or(query)) {
+                None => self.step_and_answer(cx, checkpoints, (permit, task), Vec::new()),
+                Some(Ok(events)) => self.step_and_answer(cx, checkpoints, (permit, task), events),
+                Some(Err(query)) => {
+                    self.disk_reads.add(permit, task, query);
+                    0
+                }
+            };
             self.scheduler.charge(cost);
         }
+        self.disk_reads.start(cx.archive);
+    }
+
+    /// What a read needs from the archive for its next step.
+    fn query(&self, cx: &Context, task: &mut Task) -> Option<Query> {
+        match task {
+            Task::History(read) => read.query(cx.books),
+            Task::Feed(reader) => self.feeds.query(cx.books, self.first_event, reader),
+            // A ticket is how a payer hears of a revert, so it does not queue behind readers.
+            Task::Request(Request::Lookup { id, ticket: None, .. }) => {
+                Some(Query::Transfer(id.clone()))
+            }
+            Task::Request(_) | Task::Inquiry(..) | Task::Balances(_) => None,
+        }
+    }
+
+    /// Takes a step with the events of the read's [query](Self::query), and says what it has cost.
+    fn step_and_answer(
+        &mut self,
+        cx: &mut Context,
+        checkpoints: &Checkpoints,
+        (permit, task): (Permit, Task),
+        events: Vec<Event>,
+    ) -> Cost {
+        let (caller, answered, mut cost) = (permit.caller, cx.out.clients.len(), 0);
+        let result = self.step(cx, checkpoints, permit, task, events, &mut cost);
+        if let Some(result) = result.transpose() {
+            cx.out.answer(caller, result);
+        }
+        let answers = cx.out.clients[answered..].iter();
+        cost + answers.map(|(_, response, _)| encoded_bytes(response)).sum::<usize>()
     }
 
     /// Takes one step of a read. Gives its answer, unless it has been handed on.
@@ -118,12 +155,13 @@ impl Leader {
         checkpoints: &Checkpoints,
         permit: Permit,
         task: Task,
+        events: Vec<Event>,
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
         let (reply, task) = match task {
             Task::Request(Request::Balances(wallets)) => {
                 let task = Task::Balances(BalancesRead::new(wallets));
-                return self.step(cx, checkpoints, permit, task, cost);
+                return self.step(cx, checkpoints, permit, task, events, cost);
             }
             Task::Request(Request::History { wallet, from, limit }) => {
                 (None, Task::History(HistoryRead::new(cx.books, wallet, from, limit)?))
@@ -151,11 +189,9 @@ impl Leader {
             Task::Balances(mut read) => {
                 (read.step(cx.books, &self.speculation, cost), Task::Balances(read))
             }
-            Task::History(mut read) => {
-                (read.step(cx.books, cx.archive, cost)?, Task::History(read))
-            }
+            Task::History(mut read) => (read.step(cx.books, events, cost)?, Task::History(read)),
             Task::Feed(mut reader) => {
-                let reply = self.feeds.step(cx, self.first_event, &mut reader, cost)?;
+                let reply = self.feeds.step(cx, events, &mut reader, cost)?;
                 if reply.is_none() && reader.is_at_end(cx.books) {
                     self.feeds.park(permit, reader);
                     return Ok(None);

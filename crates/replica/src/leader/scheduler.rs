@@ -30,7 +30,7 @@ const QUANTUM: Cost = TURN_COST / 4;
 const STEP_COST: Cost = 64;
 /// Looking at a wallet, or at the next of a run of events, notices or receipts.
 pub(super) const ITEM_COST: Cost = 32;
-/// Finding one event in the archive, which may read from its disk.
+/// Finding one event in the archive.
 pub(super) const LOOKUP_COST: Cost = 1 << 10;
 
 /// The next step of a read.
@@ -44,13 +44,13 @@ pub(super) enum Task {
     Feed(Reader),
 }
 
-pub(super) struct Scheduler {
-    queue: FairQueue<TokenId, (Session, Class), (Permit, Task)>,
+pub(super) struct Scheduler<T = Task> {
+    queue: FairQueue<TokenId, (Session, Class), (Permit, T)>,
     /// What this turn's steps have cost.
     spent: Cost,
 }
 
-impl Scheduler {
+impl<T> Scheduler<T> {
     pub fn new() -> Self {
         Self { queue: FairQueue::new(QUANTUM), spent: 0 }
     }
@@ -59,13 +59,13 @@ impl Scheduler {
         self.queue.is_empty()
     }
 
-    pub fn add(&mut self, permit: Permit, task: Task) {
+    pub fn add(&mut self, permit: Permit, task: T) {
         let Caller { token, session, .. } = permit.caller;
         self.queue.push_back(token, (session, permit.class), (permit, task));
     }
 
     /// Takes back a read that needs more steps. Its flow finishes it before beginning another.
-    pub fn resume(&mut self, permit: Permit, task: Task) {
+    pub fn resume(&mut self, permit: Permit, task: T) {
         let Caller { token, session, .. } = permit.caller;
         self.queue.push_front(token, (session, permit.class), (permit, task));
     }
@@ -75,7 +75,7 @@ impl Scheduler {
     }
 
     /// The next step to take in this turn. Report it with [`charge`](Self::charge).
-    pub fn next(&mut self) -> Option<(Permit, Task)> {
+    pub fn next(&mut self) -> Option<(Permit, T)> {
         if self.spent < TURN_COST { self.queue.pop() } else { None }
     }
 

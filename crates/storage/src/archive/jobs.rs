@@ -9,9 +9,10 @@ use std::{
     time::Instant,
 };
 
-/// What a job does. An archive has at most one job of each kind waiting.
+/// What a job does. An archive has at most one job of each kind waiting, reads apart.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Kind {
+    Read,
     Write,
     Compact,
     MergeTiers,
@@ -46,8 +47,10 @@ impl JobQueue {
     /// Adds the job, unless its like is waiting already.
     pub fn submit(&self, job: Job) {
         let mut state = self.lock();
-        if !state.waiting.iter().any(|it| (it.archive, it.kind) == (job.archive, job.kind)) {
+        let is_alike = |it: &Job| (it.archive, it.kind) == (job.archive, job.kind);
+        if job.kind == Kind::Read || !state.waiting.iter().any(is_alike) {
             state.waiting.push(job);
+            drop(state);
             self.changed.notify_one();
         }
     }

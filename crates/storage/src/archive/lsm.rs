@@ -17,10 +17,9 @@ use std::{
     array, fs,
     hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Read},
-    mem,
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, OnceLock, RwLock, RwLockReadGuard,
+        Arc, Mutex, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -37,6 +36,7 @@ use super::{
     gulps::Tables,
     key, manifest,
     pool::Pool,
+    published::Published,
     tree::{Sink, Tree, Usage},
 };
 use crate::{
@@ -84,7 +84,7 @@ pub(super) struct Lsm {
     merging: Mutex<()>,
     shape: Mutex<Shape>,
     /// Runs of tables that do not overlap, newest first.
-    runs: RwLock<Vec<Vec<Table>>>,
+    runs: Published<Vec<Vec<Table>>>,
     /// Keeps an older list from replacing a newer one.
     publishing: Mutex<()>,
 }
@@ -186,10 +186,6 @@ impl Lsm {
         Ok(())
     }
 
-    fn runs(&self) -> RwLockReadGuard<'_, Vec<Vec<Table>>> {
-        self.runs.read().expect("no holder panics")
-    }
-
     fn publish(&self, tree: &AnyTree) {
         let _turn = self.publishing.lock().expect("no holder panics");
         let version = tree.current_version();
@@ -200,9 +196,7 @@ impl Lsm {
         let shape = Shape::new(counts, wants_tiers);
         *self.shape.lock().expect("no holder panics") = shape;
         self.tables.is_pressed.store(shape.runs_to_tidy() >= RUNS_PRESSED, Relaxed);
-        let old = mem::replace(&mut *self.runs.write().expect("no holder panics"), runs);
-        // Dropping a table may delete its file, which readers should not wait for.
-        drop(old);
+        self.runs.replace(runs);
     }
 
     fn shape(&self) -> Shape {
@@ -229,14 +223,14 @@ impl Lsm {
     }
 
     fn undated_tables(&self) -> Vec<Table> {
-        self.runs().iter().flatten().filter(|table| has_undated(table)).cloned().collect()
+        self.runs.get().iter().flatten().filter(|table| has_undated(table)).cloned().collect()
     }
 }
 
 impl Tree for Lsm {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>> {
         let hash = standard_bloom::Builder::get_hash(key);
-        for run in self.runs().iter() {
+        for run in self.runs.get().iter() {
             let after = run.partition_point(|table| &**table.metadata.key_range.max() < key);
             if let Some(table) = run.get(after)
                 && &**table.metadata.key_range.min() <= key
@@ -315,7 +309,7 @@ impl Tree for Lsm {
 
     fn drop_below(&self, key: &[u8]) -> Result<()> {
         let is_below = |table: &Table| &**table.metadata.key_range.max() < key;
-        let has_any = self.runs().iter().flatten().any(is_below);
+        let has_any = self.runs.get().iter().flatten().any(is_below);
         if has_any && let Ok(_turn) = self.merging.try_lock() {
             // The engine unlinks them with its next compaction.
             let tree = self.engine()?;
@@ -327,7 +321,7 @@ impl Tree for Lsm {
 
     fn close_files(&self) {
         let Some(AnyTree::Standard(tree)) = self.tree.get() else { return };
-        for table in self.runs().iter().flatten() {
+        for table in self.runs.get().iter().flatten() {
             self.open_files.remove_for_table(&(tree.id, table.id()).into());
         }
     }
@@ -339,7 +333,8 @@ impl Tree for Lsm {
 
     fn verify(&self, below: u64) -> Result<Option<(u64, u64)>> {
         let older = |table: &&Table| table.id() < below;
-        let table = self.runs().iter().flatten().filter(older).max_by_key(|it| it.id()).cloned();
+        let table =
+            self.runs.get().iter().flatten().filter(older).max_by_key(|it| it.id()).cloned();
         let Some(table) = table else { return Ok(None) };
         let (checksum, bytes) = hash_file(&table.path).map_err(classify)?;
         if checksum != table.checksum().into_u128() {

@@ -17,6 +17,8 @@ mod key;
 mod lsm;
 mod manifest;
 mod pool;
+mod published;
+mod reads;
 mod recent;
 mod scrub;
 mod shared;
@@ -32,7 +34,7 @@ use key::IndexKey;
 pub(crate) use pool::ArchivePool;
 use recent::Lookup;
 use shared::Shared;
-use tollgate_ledger::{Archive, Event, Horizon, Mark, TransferId};
+use tollgate_ledger::{Archive, Event, Horizon, Mark, PendingRead, Query, TransferId};
 
 use crate::{Folder, error::Result};
 
@@ -84,7 +86,8 @@ impl DiskArchive {
         self.handle.clone()
     }
 
-    /// Has `wake` called, from any thread, when the archive fails and when it is no longer full.
+    /// Has `wake` called, from any thread, when the archive fails, is no longer full, or has
+    /// finished a read in the background.
     pub fn set_waker(&mut self, wake: impl Fn() + Send + Sync + 'static) {
         assert!(self.handle.shared.waker.set(Box::new(wake)).is_ok(), "it has a waker already");
     }
@@ -170,14 +173,18 @@ impl Archive for DiskArchive {
         while from + (events.len() as u64) < end && !is_dropped() {
             let wanted = from + events.len() as u64..end;
             if !shared.recent().read(wanted.clone(), &mut events) {
-                let read = shared.store.read(wanted, &mut events);
-                // Its file may have gone since the last look.
-                if read.is_ok() || !is_dropped() {
-                    shared.or_unwind(read);
-                }
+                shared.read_block(wanted, &mut events);
             }
         }
         events
+    }
+
+    fn read_from_memory(&self, query: &Query) -> Option<Vec<Event>> {
+        self.handle.shared.recent().answer(query)
+    }
+
+    fn read_in_background(&self, queries: Vec<Query>) -> PendingRead {
+        self.handle.shared.read_in_background(queries)
     }
 
     fn is_behind(&self) -> bool {

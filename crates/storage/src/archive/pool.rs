@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{Error, error::Result};
 
-/// Writes and upkeep each have a thread for each archive, up to this many.
+/// Reads, writes and upkeep each have a thread for each archive, up to this many.
 const THREADS_MAX: usize = 4;
 /// Files are verified at this rate for each archive, up to the second for the whole pool.
 const SCRUB_BYTES_PER_S: usize = 4 << 20;
@@ -45,6 +45,7 @@ pub(super) struct Pool {
     /// Apart, so that a batch never waits for a thread behind a long compaction.
     writes: JobQueue,
     upkeep: JobQueue,
+    reads: JobQueue,
     /// Jobs that take seconds or minutes, which only undated keys cause. They share one thread.
     long_jobs: JobQueue,
     state: Mutex<State>,
@@ -83,6 +84,7 @@ impl ArchivePool {
             tempo: Tempo::new(),
             writes: JobQueue::default(),
             upkeep: JobQueue::default(),
+            reads: JobQueue::default(),
             long_jobs: JobQueue::default(),
             state: Mutex::new(State { members, next_id, verified, scrub_free_at: Instant::now() }),
             left: Condvar::new(),
@@ -142,6 +144,7 @@ impl Pool {
         run: impl FnOnce() + Send + 'static,
     ) {
         let queue = match kind {
+            Kind::Read => &self.reads,
             Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
             Kind::Compact | Kind::Scrub => &self.upkeep,
             Kind::MergeTiers | Kind::BuildFilter => &self.long_jobs,
@@ -225,18 +228,19 @@ impl Drop for Member {
 /// Stops the threads when dropped. No job holds this, so a thread never waits for itself.
 struct Threads {
     pool: Arc<Pool>,
-    /// The one for long jobs, and then by turns one that writes and one for upkeep.
+    /// The one for long jobs, and then by turns one that writes, one for upkeep and one that reads.
     handles: Mutex<Vec<JoinHandle<()>>>,
 }
 
 impl Threads {
-    fn grow_to(&self, pairs: usize) -> io::Result<()> {
+    fn grow_to(&self, each: usize) -> io::Result<()> {
         let mut handles = self.handles.lock().expect("no holder panics");
-        while handles.len() <= 2 * pairs {
+        while handles.len() <= 3 * each {
             let (name, queue): (_, fn(&Pool) -> &JobQueue) = match handles.len() {
                 0 => ("archive-long", |pool| &pool.long_jobs),
-                count if count % 2 == 1 => ("archive-write", |pool| &pool.writes),
-                _ => ("archive-upkeep", |pool| &pool.upkeep),
+                count if count % 3 == 1 => ("archive-write", |pool| &pool.writes),
+                count if count % 3 == 2 => ("archive-upkeep", |pool| &pool.upkeep),
+                _ => ("archive-read", |pool| &pool.reads),
             };
             let pool = self.pool.clone();
             handles.push(thread::Builder::new().name(name.into()).spawn(move || {
@@ -252,6 +256,7 @@ impl Drop for Threads {
     fn drop(&mut self) {
         self.pool.writes.close();
         self.pool.upkeep.close();
+        self.pool.reads.close();
         self.pool.long_jobs.close();
         let handles = self.handles.get_mut().expect("no holder panics");
         handles.drain(..).for_each(|thread| drop(thread.join()));

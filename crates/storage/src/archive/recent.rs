@@ -9,7 +9,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use tollgate_ledger::{Event, Mark, Places, TransferId, fetch};
+use tollgate_ledger::{Event, Mark, Places, Query, TransferId, fetch};
 
 use super::{
     batch::Batch,
@@ -187,6 +187,26 @@ impl Recent {
             events.push(postcard::from_bytes(batch.event(number)).expect("it was encoded here"));
         }
         true
+    }
+
+    /// As much of the answer as is in memory, unless it begins on disk.
+    pub fn answer(&self, query: &Query) -> Option<Vec<Event>> {
+        if let Query::Transfer(id) = query
+            && let Lookup::Unknown = self.find(&IndexKey::new(Mark::Decision, id))
+        {
+            return None;
+        }
+        let kept = self.floor.dropped + 1..=self.last();
+        let events = query.run(|from, limit| {
+            let (mut events, end) = (Vec::new(), from + limit as u64);
+            let mut has_more = kept.contains(&from);
+            while has_more && events.len() < limit {
+                has_more = self.read(from + events.len() as u64..end, &mut events);
+            }
+            events
+        });
+        let is_on_disk = events.is_empty() && query.first().is_some_and(|it| kept.contains(&it));
+        (!is_on_disk).then_some(events)
     }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {

@@ -5,6 +5,7 @@
 
 use std::{
     io,
+    ops::Range,
     panic::{self, AssertUnwindSafe},
     sync::{
         Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError,
@@ -14,6 +15,7 @@ use std::{
 };
 
 use lsm_tree::DescriptorTable;
+use tollgate_ledger::Event;
 
 use super::{
     JOB_CANCELLED,
@@ -141,6 +143,18 @@ impl Shared {
         self.note_sealed(&recent);
     }
 
+    /// Adds the first of `wanted` from the store to `events`, and any more that are in its block.
+    /// Says whether it is still kept.
+    pub fn read_block(self: &Arc<Self>, wanted: Range<u64>, events: &mut Vec<Event>) -> bool {
+        let (first, read) = (wanted.start, self.store.read(wanted, events));
+        // Its file may have gone since the caller looked.
+        if read.is_err() && first <= self.recent().floor.dropped {
+            return false;
+        }
+        self.or_unwind(read);
+        true
+    }
+
     #[inline]
     pub fn or_unwind<T>(self: &Arc<Self>, result: Result<T>) -> T {
         result.unwrap_or_else(|error| panic::resume_unwind(Box::new(self.fail(error))))
@@ -179,12 +193,12 @@ impl Shared {
         self.changed.notify_all();
     }
 
-    fn wake(&self) {
+    pub fn wake(&self) {
         self.waker.get().inspect(|wake| wake());
     }
 
     /// Has the pool run `work`, unless the archive has stopped by then.
-    fn spawn(
+    pub fn spawn(
         self: &Arc<Self>,
         kind: Kind,
         due: Instant,

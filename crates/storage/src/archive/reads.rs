@@ -1,0 +1,47 @@
+//! Reads of the disk that a thread of the pool makes, so that the replica's own never waits for them.
+
+use std::{
+    sync::{Arc, mpsc},
+    time::Instant,
+};
+
+use tollgate_ledger::{Event, Mark, PendingRead, Query};
+
+use super::{jobs::Kind, key::IndexKey, shared::Shared};
+use crate::error::Result;
+
+impl Shared {
+    pub fn read_in_background(self: &Arc<Self>, queries: Vec<Query>) -> PendingRead {
+        let (results, pending) = mpsc::channel();
+        self.spawn(Kind::Read, Instant::now(), move |shared| {
+            let events = queries.iter().map(|query| shared.answer(query));
+            if results.send(events.collect::<Result<_>>()?).is_ok() {
+                shared.wake();
+            }
+            Ok(())
+        });
+        pending
+    }
+
+    /// Reads the store alone, which has whatever has left memory, and all that came before it.
+    fn answer(self: &Arc<Self>, query: &Query) -> Result<Vec<Event>> {
+        let recent = self.recent();
+        let stored = recent.floor.dropped + 1..=recent.durable();
+        drop(recent);
+        let read = |from: u64, limit: usize| {
+            let (mut events, end) = (Vec::new(), (from + limit as u64).min(stored.end() + 1));
+            let mut is_kept = stored.contains(&from);
+            while is_kept && from + (events.len() as u64) < end {
+                is_kept = self.read_block(from + events.len() as u64..end, &mut events);
+            }
+            events
+        };
+        if let Query::Transfer(id) = query {
+            for mark in [Mark::Decision, Mark::Refund] {
+                let found = self.store.find(&IndexKey::new(mark, id))?;
+                found.into_iter().for_each(|number| drop(read(number, 1)));
+            }
+        }
+        Ok(query.run(read))
+    }
+}
