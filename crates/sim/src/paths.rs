@@ -52,6 +52,7 @@ pub enum Path {
     DiskFoundDamaged,
     StoppedByDiskFailure,
     SyncWasShared,
+    ReadInBackground,
     PanickedAlone,
     StoppedAloneWhileSyncing,
     StoppedAloneWhileSaving,

@@ -1,14 +1,27 @@
-//! An archive that fails on demand, which is how the simulator makes one replica stop alone.
+//! An archive that has only its newest events in memory, and that fails on demand, which is how the
+//! simulator makes one replica stop alone.
 
-use std::ops::{Deref, DerefMut};
+use std::{
+    cell::{Cell, RefCell},
+    ops::{Deref, DerefMut},
+    sync::mpsc::{self, Sender},
+};
 
-use tollgate_ledger::{Archive, Event, Mark, MemoryArchive, TransferId};
+use tollgate_ledger::{Archive, Event, Mark, MemoryArchive, PendingRead, Query, TransferId};
 
 /// The reason that it gives. A replica that fails for any other has a bug.
 pub(super) const BROKEN: &str = "the simulator has broken its archive";
 
+/// Few, so that every kind of read meets both memory and the disk.
+const EVENTS_IN_MEMORY: u64 = 16;
+
+type Read = (Vec<Query>, Sender<Vec<Vec<Event>>>);
+
 pub struct FallibleArchive {
     inner: MemoryArchive,
+    /// The reads that wait for the disk, and whether any has come since the world last asked.
+    reads: RefCell<Vec<Read>>,
+    has_new_reads: Cell<bool>,
     /// Whether it reports a failure, which the host finds after the replica's turn.
     pub(super) has_failed: bool,
     /// Whether it panics in the middle of a turn, as a broken invariant does.
@@ -17,7 +30,24 @@ pub struct FallibleArchive {
 
 impl FallibleArchive {
     pub(super) fn new(inner: MemoryArchive) -> Self {
-        Self { inner, has_failed: false, panics: false }
+        let (reads, has_new_reads) = Default::default();
+        Self { inner, reads, has_new_reads, has_failed: false, panics: false }
+    }
+
+    pub(super) fn take_has_new_reads(&self) -> bool {
+        self.has_new_reads.take()
+    }
+
+    pub(super) fn finish_reads(&self) {
+        for (queries, results) in self.reads.take() {
+            let run = |query: &Query| query.run(|from, limit| self.read(from, limit));
+            // The leader that asked may have been deposed.
+            let _ = results.send(queries.iter().map(run).collect());
+        }
+    }
+
+    fn is_on_disk(&self, number: u64) -> bool {
+        (self.dropped() + 1..=self.last().saturating_sub(EVENTS_IN_MEMORY)).contains(&number)
     }
 }
 
@@ -41,6 +71,23 @@ impl Archive for FallibleArchive {
 
     fn read(&self, from: u64, limit: usize) -> Vec<Event> {
         self.inner.read(from, limit)
+    }
+
+    fn read_from_memory(&self, query: &Query) -> Option<Vec<Event>> {
+        let first = match query {
+            Query::Transfer(id) => self.find(Mark::Decision, id),
+            Query::Events { .. } | Query::History { .. } => query.first(),
+        };
+        let read =
+            |from, limit| if self.is_on_disk(from) { Vec::new() } else { self.read(from, limit) };
+        (!first.is_some_and(|first| self.is_on_disk(first))).then(|| query.run(read))
+    }
+
+    fn read_in_background(&self, queries: Vec<Query>) -> PendingRead {
+        let (results, pending) = mpsc::channel();
+        self.reads.borrow_mut().push((queries, results));
+        self.has_new_reads.set(true);
+        pending
     }
 
     fn failure(&self) -> Option<String> {

@@ -23,6 +23,8 @@ use crate::{
 
 /// How long a turn takes, so that time moves on even for a replica that always has more to do.
 const TURN_TIME: Micros = 20;
+/// How long an archive takes to read its disk, unless that is slow.
+const READ_TIME: Micros = 200;
 /// How many turns in a row a replica or a host may ask for at once, with no input, before it is spinning.
 const HASTY_TURNS_MAX: u32 = 1_000;
 
@@ -36,6 +38,7 @@ pub(super) enum Input {
     SessionClosed(HolderId, Session),
     Synced,
     SnapshotEnded(Node, Option<Position>),
+    ArchiveChanged(Node),
     Cluster(Box<Cluster>),
     Newcomer(Box<Introduction>),
     Drain,
@@ -45,6 +48,7 @@ pub(super) enum ProcessEvent {
     Alarm,
     Synced,
     SnapshotSaved(Node),
+    ArchiveRead(Node),
     Open(HolderId),
 }
 
@@ -148,6 +152,7 @@ impl Process {
                 }
                 Input::Synced => host.handle_synced(now),
                 Input::SnapshotEnded(node, saved) => host.handle_snapshot_ended(node, saved),
+                Input::ArchiveChanged(node) => host.handle_archive_changed(node),
                 Input::Cluster(cluster) => host.handle_cluster(&cluster),
                 Input::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
                 Input::Drain => host.drain(),
@@ -242,6 +247,13 @@ impl World {
                 Ok(saved) => self.deliver(index, Input::SnapshotEnded(node, saved)),
                 Err(_) => self.disk_failed(index),
             },
+            ProcessEvent::ArchiveRead(node) => {
+                if let Some(replica) = process.host.replica(node) {
+                    replica.archive().finish_reads();
+                    self.oracle.paths.hit(Path::ReadInBackground);
+                    self.deliver(index, Input::ArchiveChanged(node));
+                }
+            }
             ProcessEvent::Open(id) => self.open(id),
         }
     }
@@ -295,6 +307,7 @@ impl World {
                 self.follow_moves();
                 self.carry_out(index, out);
                 turned.iter().for_each(|&id| self.note_rejoining(id));
+                turned.iter().for_each(|&id| self.begin_reads(id));
                 self.end_turn(index, &turned);
             }
             Err(panic) => self.give_up(index, "assertion", &panic),
@@ -390,6 +403,15 @@ impl World {
         for (node, stop) in &stopped {
             let id = self.process(index).runs[node].holder;
             self.handle_stopped(id, stop);
+        }
+    }
+
+    fn begin_reads(&mut self, id: HolderId) {
+        let Holder { server: index, node, .. } = self.holders[id];
+        if self.replica(id).is_some_and(|replica| replica.archive().take_has_new_reads()) {
+            let (slow_until, slower_by) = self.servers[index].slow;
+            let time = READ_TIME + slower_by.min(slow_until.saturating_sub(self.now));
+            self.add_process_event(index, self.now + time, ProcessEvent::ArchiveRead(node));
         }
     }
 
