@@ -4,14 +4,15 @@
 //! archive, and a wait is counted in turns.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
+    sync::mpsc::{self, Sender},
     time::{Duration, Instant},
 };
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Amount, Archive, Books, Event, Grant, Kind, Mark, MemoryArchive, Scope, Status, Tier, Transfer,
-    TransferId, WalletId,
+    Amount, Archive, Books, Event, Grant, Kind, Mark, MemoryArchive, PendingRead, Query, Scope,
+    Status, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_replica::{Boot, Output, Replica, Session};
 use tollgate_wire::{
@@ -42,6 +43,31 @@ struct CountingArchive {
     calls: Cell<usize>,
     events: Cell<usize>,
     finds: Cell<usize>,
+    /// The events through this number are only on a disk that answers when the test says so.
+    on_disk: u64,
+    /// Those of them that a lookup has brought into the cache.
+    cached: RefCell<Vec<u64>>,
+    disk_reads: RefCell<Vec<DiskRead>>,
+}
+
+type DiskRead = (Vec<Query>, Sender<Vec<Vec<Event>>>);
+
+impl CountingArchive {
+    fn first_of(&self, query: &Query) -> Option<u64> {
+        match query {
+            Query::Transfer(id) => self.inner.find(Mark::Decision, id),
+            Query::Events { .. } | Query::History { .. } => query.first(),
+        }
+    }
+
+    fn finish_disk_reads(&self) {
+        for (queries, results) in self.disk_reads.take() {
+            let lookups = queries.iter().filter(|query| query.first().is_none());
+            self.cached.replace(lookups.filter_map(|query| self.first_of(query)).collect());
+            let run = |query: &Query| query.run(|from, limit| self.inner.read(from, limit));
+            results.send(queries.iter().map(run).collect()).unwrap();
+        }
+    }
 }
 
 impl Archive for CountingArchive {
@@ -63,10 +89,23 @@ impl Archive for CountingArchive {
     }
 
     fn read(&self, from: u64, limit: usize) -> Vec<Event> {
+        let is_quick = from > self.on_disk || self.cached.borrow().contains(&from);
+        assert!(is_quick, "a turn waited for the disk to read event {from}");
         let events = self.inner.read(from, limit);
         self.calls.update(|calls| calls + 1);
         self.events.update(|count| count + events.len());
         events
+    }
+
+    fn read_from_memory(&self, query: &Query) -> Option<Vec<Event>> {
+        let read = |from, limit| if from > self.on_disk { self.read(from, limit) } else { vec![] };
+        self.first_of(query).is_none_or(|first| first > self.on_disk).then(|| query.run(read))
+    }
+
+    fn read_in_background(&self, queries: Vec<Query>) -> PendingRead {
+        let (results, pending) = mpsc::channel();
+        self.disk_reads.borrow_mut().push((queries, results));
+        pending
     }
 }
 
@@ -355,5 +394,59 @@ fn readers_that_are_still_queued_when_their_token_is_revoked_are_told_nothing_mo
     assert!(leader.answers.len() > 900);
     for (.., result) in leader.answers {
         assert!(matches!(result, Ok(Reply::Feed(feed)) if feed.items.is_empty()));
+    }
+}
+
+/// A page of history that begins in memory and ends on disk, a feed from the start, and a lookup.
+fn reads_of_the_past() -> [Request; 3] {
+    [
+        Request::History { wallet: wallet(BOB), from: Some(2_950), limit: u16::MAX },
+        Request::Feed { after: Some(Cursor::default()), wallet: None, limit: 100 },
+        Request::Lookup { id: id("fund"), ticket: None, wait: Tier::Safe },
+    ]
+}
+
+#[test]
+fn reads_that_wait_for_the_disk_hold_up_nothing_else_and_give_the_same_answers() {
+    for request in reads_of_the_past() {
+        let mut leader = Leader::start(Scope::Read);
+        let expected = leader.ask(BYSTANDER, request.clone()).0.unwrap();
+        leader.replica.archive_mut().on_disk = 2_900;
+        let number = leader.send(BYSTANDER, request.clone());
+        (0..10).for_each(|_| leader.turn());
+        assert!(leader.answers.iter().all(|answer| answer.1 != number));
+        assert!(leader.replica.next_wake() > leader.now, "it spins while it waits");
+
+        let end = leader.feed_end();
+        assert_eq!(leader.ask(PAYER, pay("k", BOB, Tier::Safe)).1, PAYMENT_TURNS);
+        let live = Request::Feed { after: Some(end), wallet: None, limit: 1 };
+        let recent = Request::History { wallet: wallet(BOB), from: None, limit: 10 };
+        [live, recent].into_iter().for_each(|it| _ = leader.ask(BYSTANDER, it).0.unwrap());
+
+        for _ in 0..20 {
+            leader.replica.archive().finish_disk_reads();
+            leader.turn();
+        }
+        let answer = leader.answers.into_iter().find(|answer| answer.1 == number);
+        assert_eq!(answer.unwrap().2, Ok(expected));
+    }
+}
+
+#[test]
+fn a_flood_has_one_turn_of_reads_on_the_disk_and_shares_it_with_others() {
+    for request in reads_of_the_past() {
+        let mut leader = Leader::start(Scope::Read);
+        leader.replica.archive_mut().on_disk = 3_000;
+        leader.flood(&request, 1_000);
+        (0..50).for_each(|_| leader.turn());
+        let history = Request::History { wallet: wallet(BOB), from: Some(2_000), limit: 10 };
+        let number = leader.send(BYSTANDER, history);
+        (0..5).for_each(|_| leader.turn());
+        for _ in 0..2 {
+            assert_eq!(leader.replica.archive().disk_reads.borrow().len(), 1);
+            leader.replica.archive().finish_disk_reads();
+            leader.turn();
+        }
+        assert!(leader.answers.iter().any(|answer| answer.1 == number && answer.2.is_ok()));
     }
 }

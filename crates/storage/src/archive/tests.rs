@@ -108,10 +108,14 @@ fn wakes(archive: &mut DiskArchive) -> mpsc::Receiver<()> {
 
 /// Occupies the archive's place in the queue of writes with a job that is stuck, until what this returns is dropped.
 fn stall(archive: &DiskArchive) -> mpsc::Sender<()> {
+    stall_queue(archive, jobs::Kind::MarkDamaged)
+}
+
+fn stall_queue(archive: &DiskArchive, kind: jobs::Kind) -> mpsc::Sender<()> {
     let ((release, released), (report, stalled)) = (mpsc::channel(), mpsc::channel());
     let member = &archive.handle.shared.member;
     let shared = archive.handle.shared.clone();
-    member.pool.submit(member.id, jobs::Kind::MarkDamaged, Instant::now(), move || {
+    member.pool.submit(member.id, kind, Instant::now(), move || {
         report.send(()).unwrap();
         let _ = released.recv();
         drop(shared);
@@ -182,7 +186,7 @@ fn idle_archives_have_no_files_no_memory_and_no_threads_of_their_own() {
         assert_eq!((recent.allocated(), recent.filter.bytes()), (0, 0));
         assert_eq!(fs::read_dir(server.dir(replica)).unwrap().count(), 0);
     }
-    assert_eq!(server.pool.thread_count(), 9);
+    assert_eq!(server.pool.thread_count(), 13);
 }
 
 #[cfg(target_os = "linux")]
@@ -366,4 +370,44 @@ fn a_stuck_job_holds_up_neither_another_archive_nor_the_dropping_of_its_own() {
         assert_eq!(reopened.last(), 100);
         assert_works(&mut reopened);
     });
+}
+
+#[test]
+fn what_has_left_memory_is_read_in_the_background_while_the_archive_goes_on() {
+    let server = Server::new(2 * MIB, 2);
+    let mut archive = server.open(0);
+    grow(&mut archive, 20_000);
+    let (wakes, release) = (wakes(&mut archive), stall_queue(&archive, jobs::Kind::Read));
+    let queries = [
+        Query::Events { from: 60, limit: 200 },
+        Query::History { wallet: id(7).wallet, from: 7, limit: 5 },
+        Query::Transfer(id(7)),
+    ];
+    assert!(queries.iter().all(|query| archive.read_from_memory(query).is_none()));
+    let pending = [(); 2].map(|()| archive.read_in_background(queries.to_vec()));
+    assert_works(&mut archive);
+    let newest = Query::Events { from: archive.last(), limit: 10 };
+    assert_eq!(archive.read_from_memory(&newest), Some(vec![event(archive.last())]));
+    assert!(pending.iter().all(|pending| pending.try_recv().is_err()));
+
+    wakes.try_iter().for_each(drop);
+    drop(release);
+    for pending in pending {
+        wakes.recv_timeout(PATIENCE).unwrap();
+        let expected = [(60..260).map(event).collect(), vec![event(7)], Vec::new()];
+        assert_eq!(pending.recv_timeout(PATIENCE).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_read_in_the_background_that_meets_damage_gives_nothing_and_wakes_its_caller() {
+    let server = Server::new(2 * MIB, 2);
+    grow(&mut server.open(0), 1_000);
+    let mut victim = server.open(0);
+    let wakes = wakes(&mut victim);
+    server.damage(0);
+    let pending = victim.read_in_background(vec![Query::Events { from: 1, limit: 1_000 }]);
+    wakes.recv_timeout(PATIENCE).unwrap();
+    assert!(pending.recv().is_err() && victim.failure().is_some());
+    assert!(victim.handle().make_durable(0).is_err() && server.is_marked(0));
 }
