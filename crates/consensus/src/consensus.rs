@@ -106,6 +106,9 @@ pub struct Consensus {
     need_snapshot: Option<Seat>,
     skipping: Skipping,
     retired: bool,
+    /// A leader's next timer, if nothing has happened to it since its last poll. Most of its turns
+    /// are for clients and other shards, and need no poll.
+    settled_until: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -162,6 +165,7 @@ impl Consensus {
             need_snapshot: None,
             skipping: Skipping::default(),
             retired: false,
+            settled_until: None,
             node,
             config,
         };
@@ -179,6 +183,10 @@ impl Consensus {
 
     /// Changes the limits on what it holds. Those on sending change with its next term as leader.
     pub fn set_limits(&mut self, limits: Limits) {
+        let kept = |it: &Limits| (it.tail_bytes, it.kept_entries, it.kept_bytes);
+        if kept(&limits) != kept(&self.limits) {
+            self.unsettle();
+        }
         self.limits = limits;
     }
 
@@ -247,6 +255,7 @@ impl Consensus {
     /// Appends an entry and returns its index. Refused only by one who does not lead or is handing
     /// over: it is for the caller to bound what it has uncommitted.
     pub fn propose(&mut self, data: Bytes) -> Option<u64> {
+        self.unsettle();
         let leads = self.leadership.is_some() && !self.is_handing_over();
         leads.then(|| self.node.propose(data).index)
     }
@@ -254,15 +263,23 @@ impl Consensus {
     /// Asks to be told, in [`Output::barriers`], when a read would see everything that was
     /// committed before this call. Numbers must increase. Dropped if this replica stops leading.
     pub fn barrier(&mut self, number: u64) {
-        if let Some(leadership) = &mut self.leadership {
-            leadership.barrier(self.now, &self.node, number);
+        if let Some(leadership) = &mut self.leadership
+            && leadership.barrier(self.now, &self.node, number)
+        {
+            self.unsettle();
         }
     }
 
     /// A snapshot of what was applied is durable, so the log before it may go, but for a tail.
     pub fn compact(&mut self, snapshot: Position) {
+        self.unsettle();
         self.snapshot = snapshot.index;
         self.trim();
+    }
+
+    /// Something has happened that the next poll must look at.
+    fn unsettle(&mut self) {
+        self.settled_until = None;
     }
 
     fn trim(&mut self) {
@@ -272,6 +289,7 @@ impl Consensus {
     /// The caller has made a peer's snapshot durable and replaced its state with it.
     pub fn install(&mut self, now: Instant, snapshot: Position) {
         assert!(snapshot.index >= self.applied, "a snapshot must not undo what was applied");
+        self.unsettle();
         self.now = now;
         (self.applied, self.snapshot) = (snapshot.index, snapshot.index);
         self.need_snapshot = None;
@@ -284,6 +302,7 @@ impl Consensus {
     /// Passes leadership to `to`, or to the best follower that is caught up, if there is one.
     /// Proposals are refused meanwhile. Gives up after an election timeout.
     pub fn hand_over(&mut self, now: Instant, to: Option<Seat>) {
+        self.unsettle();
         self.now = now;
         if let Some(leadership) = &mut self.leadership {
             leadership.hand_over(now, &self.node, to);
@@ -326,6 +345,7 @@ impl Consensus {
 
     /// For injecting faults: neither stands nor steps down of its own accord before `until`.
     pub fn hold_elections(&mut self, until: Instant) {
+        self.unsettle();
         self.election.hold(until);
     }
 
@@ -367,6 +387,7 @@ impl Consensus {
     }
 
     fn adopt_holders(&mut self, now: Instant, holders: impl IntoIterator<Item = Holder>) {
+        self.unsettle();
         self.now = now;
         for (seat, holder) in (0..self.config.seats).zip(holders) {
             if self.roster.raise(seat, holder) && seat != self.config.seat {
@@ -396,6 +417,7 @@ impl Consensus {
 
     /// Every write up to `number` is on disk.
     pub fn handle_synced(&mut self, number: u64) {
+        self.unsettle();
         self.node.handle_synced(number);
         self.count_votes();
     }
@@ -403,6 +425,7 @@ impl Consensus {
     /// A hint that the connection to `seat` was reset. Its process may well live, so a follower
     /// stays loyal. A leader no longer counts on that seat's loyalty.
     pub fn handle_peer_lost(&mut self, now: Instant, seat: Seat) {
+        self.unsettle();
         self.now = now;
         let is_peer = seat != self.config.seat && seat < self.config.seats;
         if let Some(leadership) = self.leadership.as_mut().filter(|_| is_peer) {
@@ -432,6 +455,7 @@ impl Consensus {
 
     /// Falls silent for good. Nothing that is queued may leave.
     fn halt(&mut self, why: Mute) {
+        self.unsettle();
         self.rejoin.halt(why);
         self.step_down();
         self.outbox = Outbox::default();

@@ -63,6 +63,10 @@ pub(crate) struct Follower {
     heartbeat: Option<(u64, Instant)>,
     /// Smoothed time to sync an append and answer, and its mean deviation, as TCP keeps them.
     latency: Option<(Duration, Duration)>,
+    /// When it will be late, unless it answers first. Every poll asks, so it is worked out beforehand.
+    late_at: Option<Instant>,
+    /// How long it may take before that.
+    patience: Duration,
     /// The window shut, or the ration ran out, before all that was due had been sent.
     backlogged: bool,
 }
@@ -75,7 +79,7 @@ struct Flight {
 }
 
 impl Follower {
-    pub fn new(now: Instant, seat: Seat, node: &mut Node) -> Self {
+    pub fn new(now: Instant, seat: Seat, config: &Config, node: &mut Node) -> Self {
         node.reset_progress(seat);
         Self {
             seat,
@@ -100,6 +104,8 @@ impl Follower {
             window: FIRST_FLIGHTS,
             heartbeat: None,
             latency: None,
+            late_at: None,
+            patience: config.heartbeat,
             backlogged: false,
         }
     }
@@ -121,11 +127,12 @@ impl Follower {
     }
 
     /// When the follower will be late, unless it answers first.
-    pub fn late_at(&self, config: &Config) -> Option<Instant> {
-        let patience = self.latency.map_or(config.heartbeat, |(mean, spread)| {
-            (mean + (4 * spread).max(mean / 4)).max(MIN_PATIENCE)
-        });
-        self.waiting_since().map(|since| since + patience)
+    pub fn late_at(&self) -> Option<Instant> {
+        self.late_at
+    }
+
+    fn update_late_at(&mut self) {
+        self.late_at = self.waiting_since().map(|since| since + self.patience);
     }
 
     fn waiting_since(&self) -> Option<Instant> {
@@ -140,8 +147,8 @@ impl Follower {
             && !self.is_full
     }
 
-    pub fn is_prompt(&self, now: Instant, config: &Config, node: &Node) -> bool {
-        self.is_streaming(node) && self.late_at(config).is_none_or(|late_at| now < late_at)
+    pub fn is_prompt(&self, now: Instant, node: &Node) -> bool {
+        self.is_streaming(node) && self.late_at.is_none_or(|late_at| now < late_at)
     }
 
     pub fn complete_through(&self) -> u64 {
@@ -200,6 +207,7 @@ impl Follower {
         let index = append.previous.index + append.entries.len() as u64;
         let bytes = append.entries.iter().map(Entry::weight).sum();
         self.flights.push_back(Flight { index, round, bytes, sent_at: now });
+        self.update_late_at();
         self.flight_bytes += bytes;
         self.backlogged = index < last;
         *ration = ration.saturating_sub(bytes);
@@ -213,6 +221,7 @@ impl Follower {
 
     pub fn heartbeat(&mut self, now: Instant, round: u64, node: &mut Node) -> Append {
         self.heartbeat.get_or_insert((round, now));
+        self.update_late_at();
         self.empty_append(now, round, node)
     }
 
@@ -256,6 +265,7 @@ impl Follower {
         self.flights.clear();
         (self.arrived, self.arrived_bytes) = (0, 0);
         (self.flight_bytes, self.backlogged) = (0, false);
+        self.update_late_at();
     }
 
     pub fn handle_ack(&mut self, now: Instant, config: &Config, node: &mut Node, ack: Ack) {
@@ -291,6 +301,7 @@ impl Follower {
                 }
             }
         }
+        self.update_late_at();
     }
 
     /// `raft` ends a probe only when `matched` moves, which an answered heartbeat need not do.
@@ -326,8 +337,10 @@ impl Follower {
         }
         let Some(sent_at) = newest else { return };
         let sample = now.saturating_duration_since(sent_at).min(config.election_timeout);
-        self.latency = Some(self.latency.map_or((sample, sample / 2), |(mean, spread)| {
+        let (mean, spread) = self.latency.map_or((sample, sample / 2), |(mean, spread)| {
             ((mean * 7 + sample) / 8, (spread * 3 + mean.abs_diff(sample)) / 4)
-        }));
+        });
+        self.latency = Some((mean, spread));
+        self.patience = (mean + (4 * spread).max(mean / 4)).max(MIN_PATIENCE);
     }
 }

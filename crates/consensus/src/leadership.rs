@@ -84,6 +84,13 @@ struct Barrier {
     due: Instant,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_late: bool,
+    latency: u64,
+    seat: Seat,
+}
+
 struct Handover {
     to: Seat,
     until: Instant,
@@ -96,7 +103,7 @@ impl Leadership {
             config: config.clone(),
             limits,
             first: node.log().last(),
-            followers: config.peers().map(|seat| Follower::new(now, seat, node)).collect(),
+            followers: config.peers().map(|seat| Follower::new(now, seat, config, node)).collect(),
             backfill: Backfill::new(now, config),
             round: 0,
             beats: BySeat::default(),
@@ -142,7 +149,7 @@ impl Leadership {
 
     /// Another process holds `seat` now, and is bound by nothing that the last one said.
     pub fn forget(&mut self, now: Instant, node: &mut Node, seat: Seat) {
-        *self.follower_mut(seat) = Follower::new(now, seat, node);
+        *self.follower_mut(seat) = Follower::new(now, seat, &self.config, node);
     }
 
     /// Proposes the entry that will be the floor of the process now in `seat`, unless it has one.
@@ -167,7 +174,8 @@ impl Leadership {
     }
 
     /// Adds a barrier. It takes the place of the last one if no append has carried that yet.
-    pub fn barrier(&mut self, now: Instant, node: &Node, number: u64) {
+    /// Returns whether it did not, so that there is something new to do or to wait for.
+    pub fn barrier(&mut self, now: Instant, node: &Node, number: u64) -> bool {
         let due = if now < self.reading_until { now + self.config.read_wait } else { now };
         self.reading_until = now + self.config.read_wait;
         let is_unsent = |last: &Barrier| {
@@ -182,6 +190,7 @@ impl Leadership {
             index: node.commit().max(self.first.index),
             due: replaced.map_or(due, |last| last.due),
         });
+        !replaces || self.barriers.len() == MAX_BARRIERS
     }
 
     /// The next barrier that has passed, now that entries up to `applied` have been handed out.
@@ -202,9 +211,9 @@ impl Leadership {
 
     /// The latest time after which a majority is known to have been loyal. A handover releases them.
     pub fn followed_at(&self) -> Option<Instant> {
-        let times = (self.followers.iter().filter_map(|follower| follower.followed_at))
-            .filter(|&at| self.handover.is_none() && Some(at) >= self.released_until);
-        times.filter(|&at| self.is_majority(|follower| follower.followed_at >= Some(at))).max()
+        let times = self.followers.iter().map(|follower| follower.followed_at);
+        nth_highest(times, self.config.majority() - 1)
+            .filter(|&at| self.handover.is_none() && Some(at) >= self.released_until)
     }
 
     /// The barriers that are still waiting to hear their rounds echoed, newest first.
@@ -254,13 +263,9 @@ impl Leadership {
     /// As for a commit, a replica counts only once it has an entry of this term. Until then it may
     /// give up what it has synced for another log that ends in an earlier term.
     pub fn complete_index(&self, node: &Node) -> u64 {
-        let all =
-            || self.followers.iter().map(Follower::complete_through).chain([node.synced().index]);
-        let is_on_majority = |&index: &u64| {
-            all().filter(|&through| through >= index).count() >= self.config.majority()
-        };
-        let highest = all().filter(|&index| index >= self.first.index).filter(is_on_majority).max();
-        highest.unwrap_or(0).min(node.commit())
+        let all = self.followers.iter().map(Follower::complete_through);
+        let highest = nth_highest(all.chain([node.synced().index]), self.config.majority());
+        if highest >= self.first.index { highest.min(node.commit()) } else { 0 }
     }
 
     /// Whether to step down, because a majority has long been silent.
@@ -269,18 +274,19 @@ impl Leadership {
             // We were paused, and their answers may lie unread.
             self.listening_since = now;
         }
-        !self.hears_majority(now, |follower| match follower.is_syncing(node) {
-            true => SYNCING_SILENCE_TIMEOUTS,
-            false => SILENCE_TIMEOUTS,
+        let is_heard = self.is_heard_within(now, SILENCE_TIMEOUTS);
+        !self.is_majority(|follower| {
+            is_heard(follower)
+                || (follower.is_syncing(node)
+                    && self.is_heard_within(now, SYNCING_SILENCE_TIMEOUTS)(follower))
         })
     }
 
-    fn hears_majority(&self, now: Instant, timeouts: impl Fn(&Follower) -> u32) -> bool {
-        self.is_majority(|follower| {
-            let since =
-                follower.heard_at.map_or(self.listening_since, |at| at.max(self.listening_since));
-            now < since + self.config.election_timeout * timeouts(follower)
-        })
+    /// A test of whether a follower has been silent for less than so many election timeouts.
+    fn is_heard_within(&self, now: Instant, timeouts: u32) -> impl Fn(&Follower) -> bool + use<> {
+        let since = now.checked_sub(self.config.election_timeout * timeouts);
+        let has_only_begun = Some(self.listening_since) > since;
+        move |follower| has_only_begun || follower.heard_at > since
     }
 
     /// For how long we have been held up, if that is too long. With no majority heard, it is for ever.
@@ -289,7 +295,8 @@ impl Leadership {
         let (reached, last) = (node.reached().index, node.log().last().index);
         self.awaited.take_if(|(index, _)| *index < reached);
         self.awaited = self.awaited.or((reached < last).then_some((reached, now)));
-        if !self.hears_majority(now, |it| if it.is_lossy { 0 } else { SILENCE_TIMEOUTS }) {
+        let is_heard = self.is_heard_within(now, SILENCE_TIMEOUTS);
+        if !self.is_majority(|follower| is_heard(follower) && !follower.is_lossy) {
             return Some(Duration::MAX);
         }
         let disk_limit = self.config.election_timeout * DISK_STALL_TIMEOUTS;
@@ -299,9 +306,9 @@ impl Leadership {
         let unsynced_since = node.writer.waiting_since().filter(|_| node.commit() > reached);
         let awaited_since = self.awaited.map(|(_, since)| since);
         // If every commit needs our disk, none is made without it, however bad it is.
-        let is_outrun = self.followers.iter().any(|it| node.progress(it.seat).matched > reached);
+        let is_outrun = || self.followers.iter().any(|it| node.progress(it.seat).matched > reached);
         let bad_sync = Some(node.writer.sync_time(now, COMMIT_STALL))
-            .filter(|&time| is_outrun && time > BAD_SYNC.max(disk_limit));
+            .filter(|&time| time > BAD_SYNC.max(disk_limit) && is_outrun());
         let commit_limit = COMMIT_STALL.max(disk_limit);
         beyond(unsynced_since, disk_limit).max(beyond(awaited_since, commit_limit)).max(bad_sync)
     }
@@ -334,18 +341,18 @@ impl Leadership {
         let wanted_round = self.unconfirmed().find(|it| now >= it.due).map_or(0, |it| it.round);
         let heartbeat = self.config.heartbeat;
         // When one heartbeat is due, those nearly due go with it, so that they share a wake-up.
-        let beating = self.followers.iter().any(|follower| now >= follower.sent_at + heartbeat);
-        let lineage = node.lineage.clone();
+        let earliest = self.followers.iter().map(|follower| follower.sent_at).min();
+        let beating = earliest.is_some_and(|sent_at| now >= sent_at + heartbeat);
         for follower in &mut self.followers {
             let beat = (beating && now >= follower.sent_at + heartbeat / 2)
                 || (follower.eager && follower.sent_round < wanted_round)
                 || follower.sent_round == 0;
-            let batch_due = now >= follower.sent_at + self.config.lazy_feed;
+            let batch_due = || now >= follower.sent_at + self.config.lazy_feed;
             let due = match stall {
                 Some(_) => follower.awaits(node, streamed),
-                None => beat || batch_due || follower.eager || !follower.is_streaming(node),
+                None => beat || follower.eager || batch_due() || !follower.is_streaming(node),
             };
-            let mut send = |follower: &mut Follower, mut append: Append| {
+            let mut send = |follower: &mut Follower, node: &Node, mut append: Append| {
                 (append.recalls, append.stall) = (recalls, stall);
                 (append.complete, append.has_barrier) = (complete, has_barrier);
                 append.beat = self.beats[usize::from(follower.seat)].stamp(now, heartbeat);
@@ -353,39 +360,44 @@ impl Leadership {
                     follower.gossiped_at = Some(now);
                     append.known = Some(Box::new(*roster.known()));
                 }
-                append.lineage = (append.known.is_some() || append.oldest).then(|| lineage.clone());
+                append.lineage =
+                    (append.known.is_some() || append.oldest).then(|| node.lineage.clone());
                 outbox.send(After::Nothing, follower.seat, Body::Append(append));
             };
             let mut ration = follower.ration(node);
             while due && ration > 0 && follower.can_send(node, &limits) {
                 let append = follower.entries(now, round, node, &limits, &mut ration);
-                send(follower, append);
+                send(follower, node, append);
             }
             if beat && follower.sent_round < round {
                 let append = follower.heartbeat(now, round, node);
-                send(follower, append);
+                send(follower, node, append);
             }
         }
         self.press_handover(now, node, outbox);
     }
 
     /// Lower is better. An eager follower keeps its place against one that is barely quicker.
-    fn rank(&self, now: Instant, node: &Node, follower: &Follower) -> impl Ord + use<> {
-        let latency = follower.latency(&self.config) * if follower.eager { 3 } else { 4 };
-        (!follower.is_prompt(now, &self.config, node), latency, follower.seat)
+    fn rank(&self, now: Instant, node: &Node, follower: &Follower) -> Rank {
+        let latency_ns = follower.latency(&self.config).as_nanos() as u64;
+        let latency = latency_ns * if follower.eager { 3 } else { 4 };
+        Rank { is_late: !follower.is_prompt(now, node), latency, seat: follower.seat }
     }
 
     fn choose_eager(&mut self, now: Instant, node: &Node) {
         let wanted = usize::from(self.config.eager_followers).max(self.config.majority() - 1);
-        let prompt =
-            self.followers.iter().filter(|follower| follower.is_prompt(now, &self.config, node));
-        let everyone = prompt.count() < wanted || self.handover.is_some();
-        let mut followers = std::mem::take(&mut self.followers);
-        followers.sort_unstable_by_key(|follower| self.rank(now, node, follower));
-        for (place, follower) in followers.iter_mut().enumerate() {
-            follower.eager = everyone || place < wanted;
+        let mut ranks = BySeat::<Rank>::default();
+        let ranks = &mut ranks[..self.followers.len()];
+        for (rank, follower) in ranks.iter_mut().zip(&self.followers) {
+            *rank = self.rank(now, node, follower);
         }
-        self.followers = followers;
+        ranks.sort_unstable();
+        let first = ranks.get(..wanted).filter(|first| first.iter().all(|rank| !rank.is_late));
+        let first = first.filter(|_| self.handover.is_none());
+        for follower in &mut self.followers {
+            follower.eager =
+                first.is_none_or(|it| it.iter().any(|rank| rank.seat == follower.seat));
+        }
     }
 
     /// The heir is asked only when all is committed, so that we can still tell every outcome.
@@ -403,21 +415,26 @@ impl Leadership {
     pub fn next_wake(&self, node: &Node) -> Option<Instant> {
         let in_a_hurry =
             node.commit() < node.log().last().index || self.unconfirmed().next().is_some();
-        let has_lazy = self.followers.iter().any(|follower| !follower.eager);
-        let wake = |follower: &Follower| {
-            let heartbeat = follower.sent_at + self.config.heartbeat;
+        let can_hedge = in_a_hurry && self.followers.iter().any(|follower| !follower.eager);
+        let mut wake = self.followers.iter().map(|it| it.sent_at).min()? + self.config.heartbeat;
+        for follower in &self.followers {
             let is_resting = self.is_stalled && !follower.awaits(node, self.streamed.1);
-            let has_batch = follower.can_send(node, &self.limits) && !is_resting;
-            let batch = has_batch.then(|| follower.send_at(&self.config));
-            let late =
-                follower.late_at(&self.config).filter(|_| follower.eager && in_a_hurry && has_lazy);
-            [batch, late].into_iter().flatten().fold(heartbeat, Instant::min)
-        };
-        self.followers
-            .iter()
-            .map(wake)
-            .chain(self.handover.as_ref().map(|handover| handover.until))
-            .chain(self.next_barrier_due())
-            .min()
+            if follower.can_send(node, &self.limits) && !is_resting {
+                wake = wake.min(follower.send_at(&self.config));
+            }
+            if let Some(late_at) = follower.late_at().filter(|_| follower.eager && can_hedge) {
+                wake = wake.min(late_at);
+            }
+        }
+        let timers = [self.handover.as_ref().map(|it| it.until), self.next_barrier_due()];
+        Some(timers.into_iter().flatten().fold(wake, Instant::min))
     }
+}
+
+/// The highest value that `count` of the seats' values reach, or the default for a count of 0.
+fn nth_highest<T: Copy + Default + Ord>(values: impl Iterator<Item = T>, count: usize) -> T {
+    let mut all = BySeat::<T>::default();
+    all.iter_mut().zip(values).for_each(|(place, value)| *place = value);
+    all.sort_unstable();
+    all.get(all.len() - count).copied().unwrap_or_default()
 }

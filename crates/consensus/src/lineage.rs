@@ -59,6 +59,10 @@ impl Lineage {
         };
     }
 
+    pub fn has_earlier_leaders(&self) -> bool {
+        self.0.len() > 1
+    }
+
     /// Forgets the leaders whose entries all come before `index`.
     pub fn trim(&mut self, index: u64) {
         let begun = self.0.partition_point(|start| start.index <= index);

@@ -9,7 +9,7 @@
 
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
-use raft::{Progress, Raft, StateRole};
+use raft::{Progress, ProgressState, Raft, StateRole};
 
 use crate::backfill::Prefix;
 use crate::lineage::Lineage;
@@ -236,6 +236,11 @@ impl Node {
             // `raft` takes term 0 to match any entry that it lacks.
             return Outcome::Refused { index: previous.index, hint: last };
         }
+        if append.entries.is_empty() && previous == last {
+            // The usual heartbeat, from which there is only the commit index to learn.
+            self.raft.raft_log.commit_to(append.commit.min(last.index));
+            return Outcome::Synced(last.index);
+        }
         // `raft` may answer with our commit index, on trust that the leader has all that. If it has
         // not, that would count us towards a majority for entries that we have never seen.
         let vouched = append.commit.max(previous.index + append.entries.len() as u64);
@@ -289,6 +294,11 @@ impl Node {
 
     /// Takes a follower's answer in the term that we lead.
     pub fn handle_outcome(&mut self, from: Seat, outcome: Outcome) {
+        let progress = self.progress(from);
+        let is_old_news = matches!(outcome, Outcome::Synced(index) if index <= progress.matched);
+        if is_old_news && progress.state == ProgressState::Replicate {
+            return;
+        }
         let mut answer = message(MessageType::MsgAppendResponse, from, self.term());
         match outcome {
             Outcome::Synced(index) => answer.index = index,

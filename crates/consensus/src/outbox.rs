@@ -25,6 +25,8 @@ pub(crate) enum After {
 pub(crate) struct Outbox {
     fresh: Vec<(After, Seat, Body)>,
     parked: Vec<Parked>,
+    /// Those about to leave. It is kept only for its buffer.
+    free: Vec<Parked>,
 }
 
 struct Parked {
@@ -59,11 +61,13 @@ impl Outbox {
             };
             park(&mut self.parked, Parked { write, to, body });
         }
-        let mut free = Vec::new();
-        for parked in self.parked.extract_if(.., |parked| parked.write <= writer.synced()) {
-            park(&mut free, Parked { write: 0, ..parked });
+        if self.parked.is_empty() {
+            return;
         }
-        for parked in free {
+        for parked in self.parked.extract_if(.., |parked| parked.write <= writer.synced()) {
+            park(&mut self.free, Parked { write: 0, ..parked });
+        }
+        for parked in self.free.drain(..) {
             emit(parked.to, parked.body);
         }
     }

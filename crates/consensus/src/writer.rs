@@ -98,22 +98,23 @@ impl Writer {
         has_leader: bool,
     ) -> Option<Write> {
         self.time_syncs(now);
-        let (is_urgent, rides_along) =
-            self.standing.as_ref().map_or((true, true), |(written, at)| {
+        let rides_along = match &self.standing {
+            None => true,
+            Some((written, at)) => {
                 let has_changed = promises_more(&standing, written);
-                let is_binding =
-                    (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
-                let has_new_leader = standing.lineage != written.lineage;
+                let is_binding = has_changed
+                    && (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
                 let is_wanted =
                     (written.complete + 1..=standing.complete).contains(&self.wanted_complete);
-                (
-                    is_binding || is_wanted || (has_changed && has_leader && self.is_at_rest(now)),
-                    has_changed || has_new_leader || is_wanted || now >= *at + STANDING_EVERY,
-                )
-            });
-        if !is_urgent && self.records.is_empty() {
-            return None;
-        }
+                let is_urgent =
+                    is_binding || is_wanted || (has_changed && has_leader && self.is_at_rest(now));
+                if !is_urgent && self.records.is_empty() {
+                    return None;
+                }
+                let has_new_leader = standing.lineage != written.lineage;
+                has_changed || has_new_leader || is_wanted || now >= *at + STANDING_EVERY
+            }
+        };
         self.issued += 1;
         for (written, holder) in self.holders.iter_mut().zip(holders(&standing)) {
             if written.0 != holder {
@@ -212,8 +213,9 @@ fn holders(standing: &Standing) -> BySeat<Holder> {
 }
 
 fn promises_more(new: &Standing, old: &Standing) -> bool {
-    let seats = |standing: &Standing| standing.seats.map(|seat| (seat.holder, seat.boots));
-    (new.term, new.vote, new.doubt, seats(new)) != (old.term, old.vote, old.doubt, seats(old))
+    let mut seats = new.seats.iter().zip(&old.seats);
+    (new.term, new.vote, new.doubt) != (old.term, old.vote, old.doubt)
+        || seats.any(|(new, old)| (new.holder, new.boots) != (old.holder, old.boots))
 }
 
 #[cfg(test)]

@@ -105,7 +105,9 @@ impl Output {
         self.peers.append(&mut other.peers);
         self.clients.append(&mut other.clients);
         self.writes.append(&mut other.writes);
-        self.snapshot = other.snapshot.take().or(self.snapshot.take());
+        if other.snapshot.is_some() {
+            self.snapshot = other.snapshot.take();
+        }
         self.snapshot_is_awaited |= std::mem::take(&mut other.snapshot_is_awaited);
         self.diverged |= other.diverged;
         self.faults.append(&mut other.faults);

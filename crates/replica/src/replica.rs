@@ -393,10 +393,12 @@ impl<A: Archive> Replica<A> {
 
     /// Polls consensus, and does what it says.
     fn advance(&mut self, wall_ms: u64) {
-        let mut work = std::mem::take(&mut self.work);
         self.consensus.set_unix_time(Duration::from_millis(wall_ms));
         self.consensus.set_apply_paused(self.state.archive.is_full());
-        self.consensus.poll(self.now, &mut work);
+        if !self.consensus.poll(self.now, &mut self.work) {
+            return;
+        }
+        let mut work = std::mem::take(&mut self.work);
         let messages = work.messages.drain(..);
         let out = &mut self.state.out;
         out.peers.extend(

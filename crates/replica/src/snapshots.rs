@@ -160,8 +160,10 @@ impl Snapshots {
         out: &mut Output,
     ) {
         let least_index = consensus.least_useful_snapshot();
-        self.poll_search(now, least_index, urgency(consensus), out);
-        self.poll_fetch(now, least_index, urgency(consensus), archive, out);
+        if self.search.is_some() || self.fetch.is_some() {
+            self.poll_search(now, least_index, urgency(consensus), out);
+            self.poll_fetch(now, least_index, urgency(consensus), archive, out);
+        }
         if !self.saving {
             self.fetched.take_if(|fetched| fetched.position.index < least_index);
             if let Some(fetched) = &self.fetched {
@@ -182,7 +184,9 @@ impl Snapshots {
                     self.is_overdue = false;
                     self.schedule.restart(now);
                 }
-                out.snapshot = self.own.take_if(|own| consensus.release_snapshot(own.position));
+                if self.own.as_ref().is_some_and(|own| consensus.release_snapshot(own.position)) {
+                    out.snapshot = self.own.take();
+                }
             }
             self.saving = out.snapshot.is_some();
         }

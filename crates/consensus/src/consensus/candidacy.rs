@@ -259,7 +259,8 @@ impl Consensus {
             self.leadership =
                 Some(Leadership::new(self.now, &self.config, self.limits, &mut self.node));
             self.election.heard_leader(self.now, self.config.seat);
-        } else if !leads && self.leadership.take().is_some() {
+        } else if !leads && self.leadership.is_some() {
+            self.leadership = None;
             self.election.await_outcome(self.now);
         }
     }

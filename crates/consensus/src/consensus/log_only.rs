@@ -96,6 +96,7 @@ impl Consensus {
     /// After a restart the log begins at the snapshot, and we may have to offer a skip to it. So the
     /// disk must first show that the complete index has reached it.
     pub fn release_snapshot(&mut self, snapshot: Position) -> bool {
+        self.unsettle();
         self.node.writer.want_complete(snapshot.index);
         snapshot.index <= self.node.writer.synced_complete()
     }

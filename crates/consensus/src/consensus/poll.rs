@@ -13,9 +13,13 @@ use crate::{Seat, Standing, forgotten_terms};
 const IDLE_WAKE: Duration = Duration::from_secs(1);
 
 impl Consensus {
-    /// Runs the timers, and adds all the work there is to `out`.
-    pub fn poll(&mut self, now: Instant, out: &mut Output) {
+    /// Runs the timers, and adds all the work there is to `out`. Returns false if nothing had
+    /// happened and nothing was due, so that neither `out` nor anything that it tells has changed.
+    pub fn poll(&mut self, now: Instant, out: &mut Output) -> bool {
         self.now = now;
+        if self.settled_until.is_some_and(|until| now < until) {
+            return false;
+        }
         self.trim();
         if self.rejoin.is_under_way() {
             self.advance_rejoin();
@@ -33,10 +37,17 @@ impl Consensus {
         self.send_reports();
         self.flush(out);
         self.hand_out(out);
+        self.settled_until =
+            (self.leadership.is_some() && !self.can_apply()).then(|| self.earliest_timer());
+        true
     }
 
     /// When to poll again if nothing else happens first.
     pub fn next_wake(&self) -> Instant {
+        self.settled_until.unwrap_or_else(|| self.earliest_timer())
+    }
+
+    fn earliest_timer(&self) -> Instant {
         let timer = match &self.leadership {
             _ if self.can_apply() && !self.waits_to_replay() => Some(self.now),
             Some(leadership) => leadership.next_wake(&self.node),
@@ -49,7 +60,9 @@ impl Consensus {
     /// While this is set, no committed entry is handed out and no barrier beyond them passes. All
     /// else goes on, until the log has grown to [`Limits::log_only_bytes`](crate::Limits::log_only_bytes).
     pub fn set_apply_paused(&mut self, is_paused: bool) {
-        self.is_apply_paused = is_paused;
+        if std::mem::replace(&mut self.is_apply_paused, is_paused) != is_paused {
+            self.unsettle();
+        }
     }
 
     /// Whether it has much left to apply, and could. If it began to lead now, its shard would wait.
@@ -157,6 +170,9 @@ impl Consensus {
     }
 
     fn trim_lineage(&mut self) {
+        if !self.node.lineage.has_earlier_leaders() {
+            return;
+        }
         let seats = self.roster.known().iter().take(self.config.seats.into());
         let shared = seats.map(|it| if self.node.holds(it.reached) { it.reached.index } else { 0 });
         self.node.lineage.trim(shared.min().unwrap_or(0));
