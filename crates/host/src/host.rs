@@ -19,6 +19,7 @@ use crate::{
     group_commit::GroupCommit,
     member::{Input, Member, contained},
     tick::Tick,
+    turn::{Turn, Work},
 };
 
 /// A poll that has taken this long leaves the other replicas for the next. Its driver reads the
@@ -27,7 +28,7 @@ const POLL_MAX: Duration = Duration::from_millis(2);
 
 /// A set of replicas. Poll it after each batch of other calls, and at its next wake.
 pub struct Host<A> {
-    members: BTreeMap<Node, Member<A>>,
+    members: BTreeMap<Node, Box<Member<A>>>,
     /// The replicas that have input or a timer that is due, in the order of their turns.
     ready: VecDeque<Node>,
     log: GroupCommit,
@@ -40,8 +41,10 @@ pub struct Host<A> {
     tick: Tick,
     /// Whether each turn runs in a span that names its replica.
     has_spans: bool,
-    /// One replica's output. It is kept only for its buffers.
-    work: replica::Output,
+    /// These are empty between polls, and are kept only for their buffers.
+    wave: Vec<Turn<A>>,
+    taken: Vec<(Node, Work, Result<(), Stop>)>,
+    spare_work: Vec<Work>,
 }
 
 impl<A: Archive> Host<A> {
@@ -58,7 +61,9 @@ impl<A: Archive> Host<A> {
             cluster,
             cluster_changed: false,
             has_spans: true,
-            work: replica::Output::default(),
+            wave: Vec::new(),
+            taken: Vec::new(),
+            spare_work: Vec::new(),
         }
     }
 
@@ -91,7 +96,7 @@ impl<A: Archive> Host<A> {
         let node = replica.node();
         assert!(self.can_start(node), "the last start of replica {node} is not over");
         let span = if self.has_spans { error_span!("replica", %node) } else { Span::none() };
-        self.members.insert(node, Member::new(replica, span));
+        self.members.insert(node, Box::new(Member::new(replica, span)));
         self.wake(node);
     }
 
@@ -171,12 +176,12 @@ impl<A: Archive> Host<A> {
 
     /// Gives a turn to the replicas that have input or are due, and adds their work to `out`.
     ///
-    /// `observe` sees each replica after its turn, with what it has put out.
+    /// The turns come in waves, and `take_all` is to [take](Turn::take) each turn of one.
     pub fn poll(
         &mut self,
         clock: &impl Clock,
         out: &mut Output,
-        mut observe: impl FnMut(&Replica<A>, &replica::Output),
+        mut take_all: impl FnMut(&mut [Turn<A>]),
     ) {
         let earlier_cluster = Arc::clone(&self.cluster);
         let began = clock.now();
@@ -186,15 +191,19 @@ impl<A: Archive> Host<A> {
             }
         }
         // A message between two of our replicas gets there in the same poll, but a chain must end.
-        for _ in 0..2 * self.members.len() {
-            let Some(node) = self.ready.pop_front() else { break };
-            if let Err(stop) = self.take_turn(node, clock, out, &mut observe) {
-                self.stop(node, stop, out);
-            }
-            if !self.ready.is_empty() && clock.now() >= began + POLL_MAX {
+        let mut turns_left = 2 * self.members.len();
+        let mut wave = mem::take(&mut self.wave);
+        let mut first_deadline = None;
+        while turns_left > 0 && !self.ready.is_empty() {
+            self.begin_wave(began, &mut wave);
+            wave[0].deadline = first_deadline.replace(began + POLL_MAX);
+            turns_left = turns_left.saturating_sub(wave.len());
+            take_all(&mut wave);
+            if !self.end_wave(clock.now(), &mut wave, out) {
                 break;
             }
         }
+        self.wave = wave;
         if self.cluster_changed {
             self.drop_pieces_for_former_joiners(&earlier_cluster, out);
         }
@@ -218,24 +227,66 @@ impl<A: Archive> Host<A> {
         if self.ready.is_empty() { timers.min() } else { Some(self.tick.origin) }
     }
 
-    fn take_turn(
+    /// Takes the replicas that are ready out of the host.
+    fn begin_wave(&mut self, began: Instant, wave: &mut Vec<Turn<A>>) {
+        let replicas = self.members.len();
+        while let Some(node) = self.ready.pop_front() {
+            let mut member = self.members.remove(&node).expect("only members are ready");
+            let mut allowance = self.budget.allowance(node, &member.charge, replicas);
+            allowance.may_freeze &= member.replica.is_snapshot_due(began);
+            member.replica.set_allowance(allowance);
+            member.replica.set_tick_origin((replicas > 1).then_some(self.tick.origin));
+            // Only a few snapshots are made or sent at a time, so the next must see its charge.
+            let is_last = allowance.may_freeze || member.is_asked_for_snapshot();
+            wave.push(Turn {
+                member,
+                cluster: (self.cluster.clone(), self.cluster_digest),
+                deadline: Some(began + POLL_MAX),
+                work: self.spare_work.pop().unwrap_or_default(),
+                outcome: None,
+            });
+            if is_last {
+                break;
+            }
+        }
+    }
+
+    /// Puts a wave's replicas back, and then acts on their output. Returns whether all had their turns.
+    fn end_wave(&mut self, now: Instant, wave: &mut Vec<Turn<A>>, out: &mut Output) -> bool {
+        let (earlier_cluster, turns) = (self.cluster.clone(), wave.len());
+        let mut taken = mem::take(&mut self.taken);
+        for Turn { mut member, work, outcome, .. } in wave.drain(..).rev() {
+            let node = member.replica.node();
+            member.is_ready = outcome.is_none();
+            self.members.insert(node, member);
+            match outcome {
+                Some(outcome) => taken.push((node, work, outcome)),
+                None => self.ready.push_front(node),
+            }
+        }
+        let is_complete = taken.len() == turns;
+        for (node, mut work, outcome) in taken.drain(..).rev() {
+            match outcome.and_then(|()| self.end_turn(now, node, &earlier_cluster, &mut work, out))
+            {
+                Ok(()) => self.spare_work.push(work),
+                Err(stop) => self.stop(node, stop, out),
+            }
+        }
+        self.taken = taken;
+        is_complete
+    }
+
+    fn end_turn(
         &mut self,
+        now: Instant,
         node: Node,
-        clock: &impl Clock,
+        earlier_cluster: &Arc<Cluster>,
+        Work { out: work, tokens }: &mut Work,
         out: &mut Output,
-        observe: &mut impl FnMut(&Replica<A>, &replica::Output),
     ) -> Result<(), Stop> {
         let replicas = self.members.len();
-        let member = self.members.get_mut(&node).expect("only members are ready");
-        member.is_ready = false;
-        member.replica.set_allowance(self.budget.allowance(node, &member.charge, replicas));
-        member.replica.set_tick_origin((replicas > 1).then_some(self.tick.origin));
-        let mut work = mem::take(&mut self.work);
-        let cluster = (&self.cluster, self.cluster_digest);
-        member.take_turn(clock, cluster, &mut work, &mut out.tokens)?;
-        observe(&member.replica, &work);
-
-        member.set_wake(clock.now(), self.tick);
+        let member = self.members.get_mut(&node).expect("it has just had a turn");
+        member.set_wake(now, self.tick);
         for fault in work.faults.drain(..) {
             out.disk_slowness = member.inject(fault).or(out.disk_slowness);
         }
@@ -243,15 +294,20 @@ impl<A: Archive> Host<A> {
         let has_moved = member.check_moved();
         let requeued =
             self.budget.charge(node, &mut member.charge, member.replica.usage(), replicas);
-        // The replica had our file when its turn began, so one that differs is newer.
-        if !Arc::ptr_eq(member.replica.cluster(), &self.cluster) {
+        // The replica had the earlier file when its turn began, so one that differs has news.
+        if !Arc::ptr_eq(member.replica.cluster(), earlier_cluster) {
             let (digest, cluster) = (member.replica.cluster_digest(), member.replica.cluster());
             let cluster = cluster.clone();
-            self.set_cluster(digest, cluster);
+            if Arc::ptr_eq(&self.cluster, earlier_cluster) {
+                self.set_cluster(digest, cluster);
+            } else {
+                let merged = self.cluster.merged(&cluster);
+                self.set_cluster(merged.digest(), Arc::new(merged));
+            }
         }
         requeued.into_iter().for_each(|node| self.wake(node));
-        self.route(node, &mut work, out);
-        self.work = work;
+        out.tokens.append(tokens);
+        self.route(node, work, out);
         if has_moved { Err(Stop::Moved) } else { Ok(()) }
     }
 
@@ -319,7 +375,7 @@ impl<A: Archive> Host<A> {
         if peer.is_joiner() {
             return;
         }
-        let knows = |(node, member): &(&Node, &Member<A>)| {
+        let knows = |(node, member): &(&Node, &Box<Member<A>>)| {
             (node.shard == peer.shard || member.replica.is_leader()) && !member.is_cut_from(peer)
         };
         for node in self.members.iter().filter(knows).map(|(node, _)| *node).collect::<Vec<_>>() {
@@ -350,17 +406,17 @@ impl<A: Archive> Host<A> {
 
     /// One of its replicas, if that is running.
     pub fn replica(&self, node: Node) -> Option<&Replica<A>> {
-        self.members.get(&node).map(|member| &*member.replica)
+        self.members.get(&node).map(|member| &member.replica)
     }
 
     /// The same, for the upkeep of its archive.
     pub fn replica_mut(&mut self, node: Node) -> Option<&mut Replica<A>> {
-        self.members.get_mut(&node).map(|member| &mut *member.replica)
+        self.members.get_mut(&node).map(|member| &mut member.replica)
     }
 
     /// The replicas that are running.
     pub fn replicas(&self) -> impl Iterator<Item = &Replica<A>> {
-        self.members.values().map(|member| &*member.replica)
+        self.members.values().map(|member| &member.replica)
     }
 
     /// Whether stopping now would disturb nobody, as far as that can be helped.

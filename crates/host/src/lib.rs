@@ -1,12 +1,13 @@
-//! A set of replicas that share a thread and a log, as one state machine without I/O.
+//! A set of replicas that share a process and a log, as one state machine without I/O.
 //!
 //! A [`Host`] does for its replicas all that needs no socket, file or clock of its own. It routes
 //! messages among them, keeps their timers, gathers their writes into one batch, holds the one copy
 //! of the cluster file, divides memory among them, and contains the failure of any one. The server and the simulator
 //! both drive it, and a process that runs a single replica is a host with a set of one.
 //!
-//! A turn is any number of `handle_*` calls, which only queue their input, and then one
-//! [`Host::poll`]. The replicas do not know that they have neighbours.
+//! Its driver makes any number of `handle_*` calls, which only queue their input, and then one
+//! [`Host::poll`]. That hands out a [`Turn`] for each replica with something to do, and the driver
+//! may take those on several threads. The replicas do not know that they have neighbours.
 
 mod budget;
 mod gossip;
@@ -14,6 +15,7 @@ mod group_commit;
 mod host;
 mod member;
 mod tick;
+mod turn;
 
 use std::time::{Duration, Instant};
 
@@ -25,6 +27,7 @@ pub use self::{
     budget::{FROZEN_MAX, Pools},
     gossip::GossipFilter,
     host::Host,
+    turn::Turn,
 };
 
 /// The time, which a host reads anew for each replica. With one reading for a whole turn, a leader

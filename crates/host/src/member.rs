@@ -9,11 +9,11 @@ use std::{
 
 use tollgate_consensus::Position;
 use tollgate_ledger::{ANTICIPATED_MAX, Archive};
-use tollgate_replica::{Output, PeerMessage, Replica, Session, TokenId};
+use tollgate_replica::{PeerMessage, Replica, Session, TokenId};
 use tollgate_wire::{Call, Cluster, Fault, Introduction, Node, Request};
 use tracing::Span;
 
-use crate::{Clock, Stop, budget::Charge, tick::Tick};
+use crate::{Clock, Stop, budget::Charge, tick::Tick, turn::Work};
 
 /// A replica is idle once it has written nothing, and been asked nothing but pings, for this long.
 /// That outlasts any wait of a request.
@@ -35,7 +35,7 @@ pub(crate) enum Input {
 }
 
 pub(crate) struct Member<A> {
-    pub replica: Box<Replica<A>>,
+    pub replica: Replica<A>,
     /// The generation in which it holds its seat, or will hold it.
     pub generation: u32,
     pub inbox: Vec<Input>,
@@ -68,7 +68,7 @@ impl<A: Archive> Member<A> {
             is_isolated: false,
             cut_off: None,
             span,
-            replica: Box::new(replica),
+            replica,
         }
     }
 
@@ -82,16 +82,15 @@ impl<A: Archive> Member<A> {
     /// nothing of the turn may be used, and the replica must be dropped.
     pub fn take_turn(
         &mut self,
+        now: Instant,
         clock: &impl Clock,
-        (cluster, digest): (&Arc<Cluster>, u64),
-        out: &mut Output,
-        tokens: &mut Vec<(Session, TokenId)>,
+        (cluster, digest): &(Arc<Cluster>, u64),
+        Work { out, tokens }: &mut Work,
     ) -> Result<(), Stop> {
         // A clone would cost two more lookups in the subscriber.
         let span = std::mem::replace(&mut self.span, Span::none()).entered();
         let turn = contained(|| {
-            let now = clock.now();
-            self.replica.adopt_cluster(now, cluster, digest);
+            self.replica.adopt_cluster(now, cluster, *digest);
             let is_asked = self.inbox.iter().filter_map(Input::call).any(|call| !is_ping(call));
             self.deliver_inbox(now, tokens);
             self.replica.poll(clock.now(), clock.wall_ms(), out);
@@ -109,7 +108,7 @@ impl<A: Archive> Member<A> {
     }
 
     fn deliver_inbox(&mut self, now: Instant, tokens: &mut Vec<(Session, TokenId)>) {
-        let replica = &mut *self.replica;
+        let replica = &mut self.replica;
         let has_calls = std::mem::take(&mut self.calls) > 0;
         let mut inputs = self.inbox.drain(..);
         for count in 0..inputs.len() {
@@ -138,6 +137,11 @@ impl<A: Archive> Member<A> {
                 Input::Drain => replica.drain(now),
             }
         }
+    }
+
+    /// Whether its next turn may begin to send a snapshot.
+    pub fn is_asked_for_snapshot(&self) -> bool {
+        self.inbox.iter().any(|input| matches!(input, Input::Peer(_, it) if it.asks_for_snapshot()))
     }
 
     /// Sets its timer after a turn. Nobody waits for an idle leader, so its timer waits for the tick.

@@ -112,7 +112,10 @@ impl Servers {
         let mut sent = Vec::new();
         for host in &mut self.hosts {
             let mut out = Output::default();
-            host.poll(&Now(self.now), &mut out, |_, _| {});
+            let clock = Now(self.now);
+            host.poll(&clock, &mut out, |turns| {
+                turns.iter_mut().for_each(|it| _ = it.take(&clock))
+            });
             assert_eq!(out.stopped, []);
             if !out.batch.is_empty() {
                 host.handle_synced(self.now);

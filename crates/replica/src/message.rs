@@ -46,6 +46,11 @@ impl PeerMessage {
         matches!(self.0, Body::CatchUp(CatchUp::Piece(_)))
     }
 
+    /// Whether its receiver may begin to send a snapshot.
+    pub fn asks_for_snapshot(&self) -> bool {
+        matches!(self.0, Body::CatchUp(_)) && !self.is_snapshot_piece()
+    }
+
     /// The cluster file inside, if that is all it is.
     pub fn cluster_file(&self) -> Option<&Arc<Cluster>> {
         if let Body::Cluster(file) = &self.0 { Some(file) } else { None }

@@ -121,6 +121,12 @@ impl Snapshots {
         self.own.is_some() || (self.saving && self.fetched.is_none())
     }
 
+    /// Whether it would freeze its books now, if it were allowed to.
+    pub fn is_due(&self, now: Instant, books: &Books) -> bool {
+        let is_busy = self.own.is_some() || self.saving;
+        !is_busy && (self.is_overdue || self.schedule.is_due(now, books.wallet_count()))
+    }
+
     /// Takes a donor's answer. Either side may be the wrong one, so a fork only ends this fetch.
     pub fn take(
         &mut self,
@@ -176,10 +182,7 @@ impl Snapshots {
                 // each wallet that changes is held twice.
                 if consensus.is_complete_index_stalled() {
                     self.is_overdue |= self.own.take().is_some();
-                } else if self.own.is_none()
-                    && may_freeze
-                    && (self.is_overdue || self.schedule.is_due(now, books.wallet_count()))
-                {
+                } else if may_freeze && self.is_due(now, books) {
                     self.own = Some(Snapshot { position: applied, books: books.clone() });
                     self.is_overdue = false;
                     self.schedule.restart(now);

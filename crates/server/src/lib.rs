@@ -2,12 +2,13 @@
 //!
 //! A server runs either all the replicas of its machine or one of them, and the code is the same. It
 //! has one log, one connection to each other server, and one to each client. The cost of a transfer
-//! is mostly in packets, wake-ups and syncs, so one thread does all that lies between a packet and its
-//! answer, and others take only what could keep it waiting:
+//! is mostly in packets, wake-ups and syncs, so one thread usually does all that lies between a packet
+//! and its answer. The others take only what could keep it waiting:
 //!
 //! | thread     | does                                                                      |
 //! |------------|---------------------------------------------------------------------------|
 //! | main       | sockets and TLS (`net`), and the replicas' turns (`server`)               |
+//! | `worker`   | some of the replicas' turns, when there are many or they are long         |
 //! | `log`      | the log's syncs, so that a slow disk never delays an instant answer       |
 //! | `loader`   | reading a replica's folder, and saving a snapshot that a replica awaits   |
 //! | `snapshot` | saving the other snapshots, at leisure                                    |
@@ -23,6 +24,7 @@ mod net;
 mod pool;
 mod saved_cluster;
 mod server;
+mod workers;
 
 use std::path::PathBuf;
 

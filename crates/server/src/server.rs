@@ -33,6 +33,7 @@ use crate::{
     memory::MemoryBudget,
     net::{Incoming, Network, PeerId},
     saved_cluster::ClusterWriter,
+    workers::Workers,
 };
 
 /// A signal may be taken by another thread, and is then noticed this much later at most.
@@ -51,6 +52,7 @@ pub struct Server {
     pub machine: Machine,
     pub is_shared: bool,
     pub host: Host<DiskArchive>,
+    pub workers: Workers,
     pub memory: MemoryBudget,
     /// Empty between turns.
     pub output: Output,
@@ -63,7 +65,7 @@ pub struct Server {
     pub stop: Arc<AtomicBool>,
 }
 
-struct SystemClock;
+pub struct SystemClock;
 
 impl Clock for SystemClock {
     fn now(&self) -> Instant {
@@ -95,7 +97,7 @@ impl Server {
             }
             self.take_events(stop_by.is_some())?;
             self.receive(now);
-            self.host.poll(&SystemClock, &mut self.output, |_, _| {});
+            self.host.poll(&SystemClock, &mut self.output, |turns| self.workers.take_all(turns));
             self.follow_cluster();
             // The log's thread should start before the sockets are written, and this one only after.
             let can_wait = !self.host.replicas().any(Replica::is_leader);

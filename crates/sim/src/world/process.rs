@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, io, mem, time::Instant};
 
 use tollgate_consensus::{Position, Record, Write};
-use tollgate_host::{GossipFilter, Host, Output, SnapshotOrder};
+use tollgate_host::{GossipFilter, Host, Output, SnapshotOrder, Turn};
 use tollgate_ledger::{MemoryArchive, Status};
 use tollgate_replica::{self as replica, Boot, PeerMessage, Replica, Session, Snapshot};
 use tollgate_storage::{Folder, Log, Snapshots, Store};
@@ -323,7 +323,7 @@ impl World {
         process.hand_over_input(&self.holders, now);
 
         let (mut out, mut turned) = (Output::default(), Vec::new());
-        let observe = |replica: &Replica<FallibleArchive>, work: &replica::Output| {
+        let mut observe = |replica: &Replica<FallibleArchive>, work: &replica::Output| {
             let run = process.runs.get_mut(&replica.node()).expect("it was started");
             let holder = &self.holders[run.holder];
             self.oracle.turned(holder.with(replica), now, work);
@@ -337,7 +337,12 @@ impl World {
             }
             turned.push(holder.id);
         };
-        guarded(|| process.host.poll(&clock, &mut out, observe))?;
+        let take_all = |turns: &mut [Turn<FallibleArchive>]| {
+            for (replica, work) in turns.iter_mut().filter_map(|turn| turn.take(&clock)) {
+                observe(replica, work);
+            }
+        };
+        guarded(|| process.host.poll(&clock, &mut out, take_all))?;
         Ok((out, turned))
     }
 
