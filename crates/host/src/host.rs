@@ -375,10 +375,10 @@ impl<A: Archive> Host<A> {
         if peer.is_joiner() {
             return;
         }
-        let knows = |(node, member): &(&Node, &Box<Member<A>>)| {
+        let knowing = self.members.iter().filter(|(node, member)| {
             (node.shard == peer.shard || member.replica.is_leader()) && !member.is_cut_from(peer)
-        };
-        for node in self.members.iter().filter(knows).map(|(node, _)| *node).collect::<Vec<_>>() {
+        });
+        for node in knowing.map(|(node, _)| *node).collect::<Vec<_>>() {
             self.deliver(node, news());
         }
     }
