@@ -307,10 +307,11 @@ impl Leadership {
         let awaited_since = self.awaited.map(|(_, since)| since);
         // If every commit needs our disk, none is made without it, however bad it is.
         let is_outrun = || self.followers.iter().any(|it| node.progress(it.seat).matched > reached);
-        let bad_sync = Some(node.writer.sync_time(now, COMMIT_STALL))
-            .filter(|&time| time > BAD_SYNC.max(disk_limit) && is_outrun());
-        let commit_limit = COMMIT_STALL.max(disk_limit);
-        beyond(unsynced_since, disk_limit).max(beyond(awaited_since, commit_limit)).max(bad_sync)
+        let sync_time = node.writer.sync_time(now, COMMIT_STALL);
+        let bad_sync = (sync_time > BAD_SYNC.max(disk_limit) && is_outrun()).then_some(sync_time);
+        // Followers compare this with one sync of their own. An entry may wait for two on any disk.
+        let slow_disk = beyond(unsynced_since, disk_limit).map(|wait| wait.min(sync_time));
+        slow_disk.max(beyond(awaited_since, COMMIT_STALL.max(disk_limit))).max(bad_sync)
     }
 
     /// Sends whatever is due.

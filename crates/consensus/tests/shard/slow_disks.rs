@@ -107,6 +107,17 @@ fn a_slow_leader_gives_way_to_quick_followers_and_is_not_offered_its_place_back(
     assert!(shard.process(leader).consensus.jitter(0).is_some());
 }
 
+/// Under load each entry waits for two syncs, on the followers' disks as on the leader's.
+#[test]
+fn a_slow_leader_stays_if_its_majority_is_not_even_twice_as_quick() {
+    let mut shard = five(1);
+    for (ids, sync_time) in [(&[0][..], 1060), (&[1, 2, 3], 600), (&[4], 190)] {
+        slow_down(&mut shard, ids, ms(sync_time));
+    }
+    load(&mut shard, ms(30_000));
+    assert_eq!(shard.oracle.leaders.len(), 1);
+}
+
 /// Each of its attempts costs the others a sync, and it is always ready before they are.
 #[test]
 fn a_quick_candidate_that_keeps_crashing_does_not_keep_the_slow_ones_out() {

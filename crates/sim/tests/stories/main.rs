@@ -25,5 +25,6 @@ mod rollbacks;
 mod routes;
 mod shared_disks;
 mod shared_servers;
+mod slow_disks;
 mod tickets;
 mod tiers;
