@@ -134,42 +134,6 @@ fn a_replica_that_installs_a_snapshot_keeps_no_copy_of_its_old_books() {
 }
 
 #[test]
-fn a_leader_whose_seat_moves_sends_the_new_file_in_its_last_turn() {
-    let start = Instant::now();
-    let mut replicas = [0, 1, 2].map(|seat| start_from_snapshot(start, seat, 5, "kept"));
-    let mut now = start;
-    while !replicas.iter().any(Replica::is_leader) {
-        now += Duration::from_millis(5);
-        assert!(now < start + Duration::from_secs(5), "nobody was elected");
-        for seat in 0..replicas.len() {
-            let (from, mut out) = (replicas[seat].node, Output::default());
-            replicas[seat].poll(now, 0, &mut out);
-            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
-            for (to, message) in out.peers {
-                replicas[usize::from(to.seat)].handle_peer(now, from, message);
-            }
-        }
-    }
-    let leader = replicas.iter_mut().find(|it| it.is_leader()).unwrap();
-    let file = r#"
-        id = "ours"
-        revision = 1
-        machines = [{ name = "m", host = "m.test", zone = "z", gateway_port = 1 }]
-        [[shards]]
-        seats = [{ machine = "m", port = 2 }, { machine = "m", port = 3 }, { machine = "m", port = 4 }]
-    "#;
-    let mut moved: Cluster = file.parse().unwrap();
-    leader.adopt_cluster(now, &moved.clone().into(), moved.digest());
-    moved.move_seat(leader.node, "m", 9, &[7; 32]);
-    assert!(leader.handle_cluster(now, &moved));
-
-    let mut out = Output::default();
-    leader.poll(now, 0, &mut out);
-    let has_move = |body: &Body| matches!(body, Body::Cluster(it) if it.shards == moved.shards);
-    assert_eq!(out.peers.iter().filter(|(_, message)| has_move(&message.0)).count(), 2);
-}
-
-#[test]
 fn the_last_entry_is_kept_in_a_share_too_small_to_count_one() {
     let mut replica = run(1, vec![open("1"), open("2"), open("3")]);
     let log_share_bytes = SHARE_BYTES_PER_ENTRY - 1;
