@@ -123,12 +123,6 @@ impl Gossip {
         self.own_shard().for_each(|peer| self.tell(peer, out));
     }
 
-    /// Sends the other seats of this shard our whole copy, where a digest would come too late.
-    pub fn send_to_own_shard(&self, out: &mut Output) {
-        let send = |peer| (peer, Body::Cluster(self.cluster.clone()).into());
-        out.peers.extend(self.own_shard().map(send));
-    }
-
     fn own_shard(&self) -> impl Iterator<Item = Node> {
         let seats = (0..self.cluster.seat_count()).map(|seat| Node { seat, ..self.node });
         seats.filter(|&peer| peer != self.node)

@@ -65,6 +65,8 @@ pub struct Replica<A> {
     applied: Position,
     /// The index of a committed entry that it could not decode. It applies nothing from there on.
     unreadable: Option<u64>,
+    /// Set once the next entry to apply moves its own seat away. It never applies that one.
+    has_reached_own_move: bool,
     /// The last term in which this replica proposed to begin.
     begun: Term,
     /// Set from the commit of a term's first entry until that term is over.
@@ -151,6 +153,7 @@ impl<A: Archive> Replica<A> {
             allowance: Allowance::UNLIMITED,
             applied: snapshot,
             unreadable: None,
+            has_reached_own_move: false,
             begun: 0,
             leader: None,
             routes: RouteTable::new(now, node, 0),
@@ -298,14 +301,7 @@ impl<A: Archive> Replica<A> {
         now: Instant,
         cluster: &Cluster,
     ) -> Result<(), tollgate_wire::Refusal> {
-        let generation = self.cluster().generation(self.node);
         if self.gossip.merge(cluster)? {
-            // A leader that has committed its own move may be the only one to know of that. It stops
-            // after this turn, so nobody could ask it for the file.
-            let is_leading = self.consensus.leader() == Some(self.node.seat);
-            if is_leading && self.cluster().generation(self.node) != generation {
-                self.gossip.send_to_own_shard(&mut self.state.out);
-            }
             self.follow_cluster(now);
         }
         Ok(())
@@ -399,7 +395,7 @@ impl<A: Archive> Replica<A> {
     /// Polls consensus, and does what it says.
     fn advance(&mut self, wall_ms: u64) {
         self.consensus.set_unix_time(Duration::from_millis(wall_ms));
-        self.consensus.set_apply_paused(self.state.archive.is_full());
+        self.consensus.set_apply_paused(self.state.archive.is_full() || self.has_reached_own_move);
         if !self.consensus.poll(self.now, &mut self.work) {
             return;
         }
@@ -430,7 +426,7 @@ impl<A: Archive> Replica<A> {
     }
 
     fn apply(&mut self, entry: &Entry, wall_ms: u64) {
-        if self.unreadable.is_some() {
+        if self.unreadable.is_some() || self.has_reached_own_move {
             return;
         }
         if self.leader.as_ref().is_some_and(|leader| leader.term() != entry.position.term) {
@@ -446,12 +442,25 @@ impl<A: Archive> Replica<A> {
             self.unreadable = Some(entry.position.index);
             return self.consensus.stop();
         };
+        if ops.iter().any(|op| self.is_own_move(op)) {
+            // This replica may be the only one to know that the move has committed, and its peers may
+            // need it in order to find out. So it stays in consensus until one of them tells it to go.
+            self.has_reached_own_move = true;
+            return self.end_term();
+        }
         self.applied = entry.position;
         self.snapshots.note_applied(entry.data.len(), &ops);
         for ops in ops.chunks(ANTICIPATED_MAX) {
             self.books().anticipate(ops.iter().filter_map(Op::moves), self.archive());
             ops.iter().for_each(|op| self.apply_op(op, at_ms, wall_ms));
         }
+    }
+
+    /// Whether `op` gives this replica's seat to a later holder.
+    fn is_own_move(&self, op: &Op) -> bool {
+        let Op::Move(file) = op else { return false };
+        let ours = self.cluster().generation(self.node);
+        postcard::from_bytes::<Cluster>(file).is_ok_and(|next| next.generation(self.node) > ours)
     }
 
     fn apply_op(&mut self, op: &Op, at_ms: u64, wall_ms: u64) {

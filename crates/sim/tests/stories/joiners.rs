@@ -87,6 +87,27 @@ stories! {
         wait 6000ms
         leader of alice                => seat 0
     "
+    a_leader_that_commits_the_move_of_its_own_seat_stays_until_a_peer_knows: "
+        set strict true
+        fund alice 100
+        copy and move seat 1 of alice
+        withhold history from the joiner of alice
+        wait 600ms
+        slow disks of alice by 400ms
+        give history to the joiner of alice
+        wait for an entry at seat 1 of alice
+        # Seat 1 is next in turn, and inherits the move.
+        stop seat 0 of alice
+        wait for an entry at seat 2 of alice
+        # Seat 2 has the new leader's first entry, and will never hear that it is committed.
+        cut 1 of alice towards 0,2 of alice
+        wait 2000ms
+        restart shard of alice
+        heal
+        wait 3000ms
+        generations of alice           => 0 1 0
+        pay alice bob 10 safe          => completed
+    "
     a_joiner_that_restarts_goes_on_and_a_dead_holder_does_not_stop_it: "
         five seats
         fund alice 100
