@@ -15,8 +15,7 @@ stories! {
     "
     the_old_holder_keeps_counting_until_the_copy_is_done: "
         fund alice 100
-        copy and move seat 2 of alice
-        withhold history from the joiner of alice
+        copy and move seat 2 of alice; withhold history from the joiner of alice
         wait 3000ms
         generations of alice           => 0 0 0
         stop seat 1 of alice
@@ -65,8 +64,7 @@ stories! {
     "
     a_joiner_is_never_seeded_from_the_replica_that_it_replaces: "
         fund alice 100
-        copy and move seat 2 of alice
-        cut 0,1 from the joiner of alice
+        copy and move seat 2 of alice; cut 0,1 from the joiner of alice
         wait 5000ms
         generations of alice           => 0 0 0
         reconnect
@@ -90,8 +88,7 @@ stories! {
     a_leader_that_commits_the_move_of_its_own_seat_stays_until_a_peer_knows: "
         set strict true
         fund alice 100
-        copy and move seat 1 of alice
-        withhold history from the joiner of alice
+        copy and move seat 1 of alice; withhold history from the joiner of alice
         wait 600ms
         slow disks of alice by 400ms
         give history to the joiner of alice
@@ -128,8 +125,7 @@ stories! {
     "
     a_joiner_that_was_called_off_never_gets_the_seat: "
         fund alice 100
-        copy and move seat 2 of alice
-        stop the joiner of alice
+        copy and move seat 2 of alice; stop the joiner of alice
         call off the joiner of alice
         heal
         wait 3000ms
