@@ -16,7 +16,7 @@ use crate::file::{PRIVATE, unwritable};
 const NAME: &str = "manifest.json";
 
 /// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 
 /// What a backup holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -120,8 +120,7 @@ impl<A: Archive> Host<A> {
 
     /// A caller says that it holds a seat by a move that this host has not heard of.
     pub fn handle_newcomer(&mut self, newcomer: &Introduction) {
-        let of_its_shard = self.members.keys().filter(|node| node.shard == newcomer.node.shard);
-        for node in of_its_shard.copied().collect::<Vec<_>>() {
+        for node in self.members.keys().copied().collect::<Vec<_>>() {
             self.deliver(node, Input::Newcomer(Box::new(newcomer.clone())));
         }
     }

@@ -243,6 +243,10 @@ impl Books {
                 require(*peer < self.shards(), "no such channel")?;
                 self.front.channels[usize::from(*peer)].witness(*term, *index);
             }
+            Op::SealKey(peer, key) => {
+                require(*peer < self.shards(), "no such channel")?;
+                self.front.channels[usize::from(*peer)].seal_key = Some(*key);
+            }
             Op::Open(ids) => {
                 require(ids.iter().all(|&id| self.remote(id).is_none()), "another shard's wallet")?;
                 ids.iter().for_each(|&id| self.wallets.add(id, Wallet::default()));

@@ -103,6 +103,8 @@ pub struct Channel {
     pub peer_term: u64,
     /// An index that the peer's log had committed in that term: evidence against an old disk there.
     pub peer_index: u64,
+    /// The key with which the peer seals the moves of its seats, once the two shards have met.
+    pub seal_key: Option<[u8; 32]>,
 }
 
 impl Channel {

@@ -77,6 +77,8 @@ pub enum Op {
     /// Records, once, that a lost transfer is reverted although a later request has decided its ID.
     /// That decision stands.
     Supersede(Transfer),
+    /// Keeps the key with which another shard seals the moves of its seats.
+    SealKey(ShardId, [u8; 32]),
 }
 
 /// How a leader accepted a transfer.

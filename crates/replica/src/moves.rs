@@ -10,7 +10,7 @@
 use tollgate_consensus::{Consensus, Position};
 use tollgate_wire::{Cluster, Move, Node, Refusal};
 
-use crate::joiner::CopyReport;
+use crate::{joiner::CopyReport, newcomers::seal_key};
 
 /// A copy that is not recent will do if it lacks no more entries than this.
 const BEHIND_ENTRIES_MAX: u64 = 500;
@@ -93,7 +93,7 @@ pub(crate) fn plan(
         ));
     }
     let mut next = cluster.clone();
-    next.move_seat(node, &order.machine, order.port, secret);
+    next.move_seat(node, &order.machine, order.port, &seal_key(secret));
     next.check_addresses([node]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
     Ok(Some(next))
 }

@@ -1,16 +1,22 @@
 //! Believing the new holder of a seat, when this replica was away during the move.
 //!
 //! Those who could have told it may be gone, so it goes by the seal that the shard put on the move.
+//! The books hold every other shard's key for that, from the first time that their leaders met.
 
 use tollgate_consensus::Recovered;
 use tollgate_ledger::{Batch, Books, Op};
 use tollgate_wire::{Cluster, Introduction, Node};
 
+/// The key with which a shard seals its moves. Other shards are told it, but never the `secret`.
+pub(crate) fn seal_key(secret: &[u8; 32]) -> [u8; 32] {
+    blake3::derive_key("tollgate seat seal", secret)
+}
+
 pub(crate) struct Newcomers {
     /// The shard's secret as the log had it at boot. The books lack it until that entry is known to
     /// be committed, which on an idle shard the disk need not show.
     logged_secret: Option<[u8; 32]>,
-    /// The last seat and generation that could not be believed.
+    /// The last seat of this shard, and its generation, that could not be believed.
     doubted: Option<(Node, u32)>,
 }
 
@@ -28,19 +34,20 @@ impl Newcomers {
         Self { logged_secret: books.secret().copied().or_else(|| secrets.next()), doubted: None }
     }
 
-    /// The cluster file with `newcomer` in its seat, if that is a seat of this shard and its seal is
-    /// genuine.
+    /// The cluster file with `newcomer` in its seat, if its seal is genuine.
     pub fn examine(
         &mut self,
         newcomer: &Introduction,
         cluster: &Cluster,
         books: &Books,
     ) -> Option<Cluster> {
-        if newcomer.node.shard != books.shard() {
-            return None;
+        let shard = newcomer.node.shard;
+        if shard != books.shard() {
+            let key = (shard < books.shards()).then(|| books.channel(shard).seal_key)??;
+            return cluster.with_newcomer(newcomer, &key);
         }
         let secret = books.secret().or(self.logged_secret.as_ref());
-        let next = secret.and_then(|secret| cluster.with_newcomer(newcomer, secret));
+        let next = secret.and_then(|secret| cluster.with_newcomer(newcomer, &seal_key(secret)));
         if next.is_none() {
             self.doubted = Some((newcomer.node, newcomer.placement.generation));
         }
@@ -57,6 +64,8 @@ impl Newcomers {
 #[cfg(test)]
 mod tests {
     use tollgate_consensus::{Disk, Entry, Position, Record};
+    use tollgate_ledger::MemoryArchive;
+    use tollgate_wire::{Placement, Shard};
 
     use super::*;
 
@@ -66,6 +75,28 @@ mod tests {
         machines = [{ name = "m", host = "m.test", zone = "z", gateway_port = 1 }]
         shards = [{ seats = [{ machine = "m", port = 2 }] }]
     "#;
+
+    #[test]
+    fn a_newcomer_of_another_shard_is_believed_only_with_that_shards_key() {
+        let mut cluster: Cluster = FILE.parse().unwrap();
+        cluster.shards.push(Shard::new(vec![Placement::first("m", 3)]));
+        let node = Node { shard: 1, seat: 0 };
+        for (kept, sealed, is_believed) in
+            [(Some(7), 7, true), (Some(7), 0, false), (None, 0, false)]
+        {
+            let mut books = Books::new(0, 2);
+            for op in kept.map(|key| Op::SealKey(1, [key; 32])).iter() {
+                books.apply(op, 0, &mut MemoryArchive::default()).unwrap();
+            }
+            let mut moved = cluster.clone();
+            moved.move_seat(node, "m", 4, &[sealed; 32]);
+
+            let recovered = Recovered::new(Disk::Intact, Position::default());
+            let newcomer = moved.introduction(node).unwrap();
+            let next = Newcomers::new(&books, &recovered).examine(&newcomer, &cluster, &books);
+            assert_eq!(next.map(|next| next.shards), is_believed.then_some(moved.shards));
+        }
+    }
 
     #[test]
     fn a_secret_that_is_only_in_the_log_is_enough_to_check_a_seal() {
@@ -78,7 +109,7 @@ mod tests {
             let mut recovered = Recovered::new(Disk::Intact, Position::default());
             recovered.replay(Record::Entry(Entry { position, data }));
             let mut moved = cluster.clone();
-            moved.move_seat(node, "m", 3, &[sealed; 32]);
+            moved.move_seat(node, "m", 3, &seal_key(&[sealed; 32]));
 
             let mut newcomers = Newcomers::new(&books, &recovered);
             let next = newcomers.examine(&moved.introduction(node).unwrap(), &cluster, &books);

@@ -287,8 +287,8 @@ impl<A: Archive> Replica<A> {
         }
     }
 
-    /// A caller says that it holds a seat of this shard, by a move that this replica has missed.
-    /// It is believed if it bears the shard's seal.
+    /// A caller says that it holds a seat by a move that this replica has missed. It is believed if
+    /// it bears the seal of that seat's shard.
     pub fn handle_newcomer(&mut self, now: Instant, newcomer: &Introduction) {
         let (cluster, books) = (&self.gossip.cluster, &self.state.books);
         if let Some(cluster) = self.newcomers.examine(newcomer, cluster, books) {

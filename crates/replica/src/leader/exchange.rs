@@ -25,7 +25,7 @@ use super::{
     reads::Read,
     roll::RollCall,
 };
-use crate::{Context, message::Body};
+use crate::{Context, message::Body, newcomers::seal_key};
 
 /// How long a link may owe us an answer before it is probed, and a probe before it is given up.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -64,6 +64,8 @@ pub(super) enum Item {
     FundingReply(FundingQuery, Option<Amount>),
     /// The sender's strain. It only ever rides along.
     Strain(Option<Duration>),
+    /// The key with which the sender's shard seals its moves. Every link opens with it.
+    SealKey([u8; 32]),
 }
 
 impl Item {
@@ -238,6 +240,8 @@ impl Leader {
         self.send_receipts(cx, peer, Priority::Awaited);
         self.links.send(cx.now, peer, Priority::Awaited, [Item::Offers(live)]);
         self.links.send(cx.now, peer, Priority::Awaited, offers);
+        let key = cx.books.secret().map(|secret| Item::SealKey(seal_key(secret)));
+        self.links.send(cx.now, peer, Priority::Awaited, key);
         self.answer_probe(cx.now, peer);
         self.call_roll(cx.now, peer);
     }
@@ -371,6 +375,8 @@ impl Leader {
                     self.rounds.hurry();
                     self.waiting.take_reply(now, &query, coming);
                 }
+                Item::SealKey(key) if books.channel(peer).seal_key == Some(key) => {}
+                Item::SealKey(key) => self.propose(Op::SealKey(peer, key)),
                 Item::Strain(strain) => {
                     self.peer(peer).strain = strain.zip(Some(self.links.link(peer).seat));
                 }

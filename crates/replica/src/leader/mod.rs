@@ -451,7 +451,7 @@ impl Leader {
                 }
             }
             Op::Cut(_) => self.pending_cuts.applied(cx.books, &self.speculation),
-            Op::Settle(..) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) => {}
+            Op::Settle(..) | Op::Begin(..) | Op::Forget(_) | Op::Witness(..) | Op::SealKey(..) => {}
         }
     }
 

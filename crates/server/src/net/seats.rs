@@ -121,7 +121,7 @@ impl<M: Message> Network<M> {
                         format!("only the replica certificate of {machine} may speak as {node}");
                 }
                 Recognition::Newcomer => {
-                    // If a replica of its shard finds its seal genuine, it is judged again.
+                    // If one of our replicas finds its seal genuine, it is judged again.
                     self.incoming.push(Incoming::Newcomer(Box::new(claim)));
                     refusal = format!(
                         "this replica has not yet heard that {node} has moved to {machine}"

@@ -102,6 +102,28 @@ stories! {
         wait 2000ms
         outdated replicas              => none
     "
+    a_shard_believes_the_newcomers_of_another_when_nobody_is_left_to_tell_it_of_them: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of carol
+        stop shard of dave
+        separate alice from bob
+        pay alice bob 10 fast          => debited
+        stop shard of alice
+        move seat 0 of bob
+        wait 2000ms
+        move seat 1 of bob
+        wait 2000ms
+        copy and move seat 2 of bob
+        wait 3000ms
+        generations of bob             => 1 1 1
+        restart shard of alice
+        wait 2000ms
+        outdated replicas              => none
+        balance bob                    => final 11
+    "
     a_leader_that_missed_a_move_on_another_shard_is_told_of_it: "
         fund alice 100
         fund bob 1

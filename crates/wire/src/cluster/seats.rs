@@ -1,9 +1,9 @@
 //! Giving a seat to another machine, and deciding whether a caller holds the seat that it names.
 //!
 //! Only a shard moves its own seats, and it leaves a *seal* on each that it has moved. The seal has
-//! two halves. The first is made with the shard's secret, so a replica that was away can tell a real
-//! newcomer from a stranger with a certificate. The second is a checksum that anyone can verify, so
-//! a seat that was moved with an editor is found when the file is read.
+//! two halves. The first is made with a key that only replicas know, so one that was away can tell a
+//! real newcomer from a stranger with a certificate. The second is a checksum that anyone can verify,
+//! so a seat that was moved with an editor is found when the file is read.
 
 use serde::{Deserialize, Serialize};
 
@@ -42,14 +42,14 @@ pub enum Recognition {
 }
 
 impl Cluster {
-    /// Gives the seat of `node` to a new holder. `secret` is its shard's.
+    /// Gives the seat of `node` to a new holder. `key` is its shard's.
     ///
     /// # Panics
     /// If there is no such seat.
-    pub fn move_seat(&mut self, node: Node, machine: &str, port: u16, secret: &[u8; 32]) {
+    pub fn move_seat(&mut self, node: Node, machine: &str, port: u16, key: &[u8; 32]) {
         let generation = self.placement(node).expect("it has a seat").generation.saturating_add(1);
         let mut placement = Placement { machine: machine.into(), port, generation, seal: None };
-        placement.seal = Some(self.seal(node, &placement, &self.mac(node, &placement, secret)));
+        placement.seal = Some(self.seal(node, &placement, &self.mac(node, &placement, key)));
         self.shards[usize::from(node.shard)].seats[usize::from(node.seat)] = placement;
         self.end_joining(node.shard);
         self.revision = self.revision.saturating_add(1);
@@ -90,11 +90,11 @@ impl Cluster {
         })
     }
 
-    /// This file with a [newcomer](Recognition::Newcomer) in its seat, if the shard whose `secret`
+    /// This file with a [newcomer](Recognition::Newcomer) in its seat, if the shard whose `key`
     /// this is has put it there.
-    pub fn with_newcomer(&self, newcomer: &Introduction, secret: &[u8; 32]) -> Option<Self> {
+    pub fn with_newcomer(&self, newcomer: &Introduction, key: &[u8; 32]) -> Option<Self> {
         let Introduction { node, placement, machine, .. } = newcomer;
-        let genuine = self.seal(*node, placement, &self.mac(*node, placement, secret));
+        let genuine = self.seal(*node, placement, &self.mac(*node, placement, key));
         // Hashes are compared in constant time.
         let hash = |seal: &str| blake3::hash(seal.as_bytes());
         let is_genuine = hash(placement.seal.as_ref()?) == hash(&genuine);
@@ -119,9 +119,8 @@ impl Cluster {
         }
     }
 
-    fn mac(&self, node: Node, placement: &Placement, secret: &[u8; 32]) -> String {
-        let key = blake3::derive_key("tollgate seat seal", secret);
-        blake3::keyed_hash(&key, &self.sealed_bytes(node, placement)).to_hex()[..MAC_DIGITS].into()
+    fn mac(&self, node: Node, placement: &Placement, key: &[u8; 32]) -> String {
+        blake3::keyed_hash(key, &self.sealed_bytes(node, placement)).to_hex()[..MAC_DIGITS].into()
     }
 
     fn seal(&self, node: Node, placement: &Placement, mac: &str) -> String {
