@@ -24,7 +24,7 @@ in the repository.
 | [forgotten-terms](forgotten-terms.md) | After a rollback, a leader's nonce and the log's lineage tell two histories apart, and the term jumps to the clock; and more ways in which a rollback lost a commit |
 | [far-behind](far-behind.md) | A replica that is far behind keeps the log first and copies the history afterwards |
 | [seats](seats.md) | A replica moves by handing on its seat, with no configuration change in the log |
-| [seat-authority](seat-authority.md) | Only a shard moves its seats, cluster files are merged, and at most one disk counts for a seat |
+| [seat-authority](seat-authority.md) | Only a shard moves its seats, cluster files are merged, at most one disk counts for a seat, and every shard can check another's moves |
 | [joiners](joiners.md) | A replacement copies its shard with no place in consensus, and the leader then moves the seat |
 | [tenure](tenure.md) | A leader stops speculating before it can have a successor |
 | [failover](failover.md) | Candidates ask again, voters wait for the count, and a client leaves a leader that commits nothing |

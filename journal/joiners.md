@@ -79,8 +79,24 @@ A change to the machines or the settings is in no log, so the answer to the oper
 - A client whose five addresses for a shard had all gone never asked anybody else. It now asks the replicas of other shards.
   A port that has since gone to another seat answers such a client as a stopped replica would, and no longer as a stranger.
 - At seed 20,022,189 a new leader committed an inherited move of its own seat, sent its peers a digest of the new file, and stopped before they could ask for it.
-  Both peers then restarted under `strict` and waited for the third seat, whose joiner had not heard that it was seated. Such a leader now sends the whole file in its last turn.
-  That message is sent once. If it is lost as well, the shard still waits until an operator restarts one of its machines with the latest file.
+  Both peers then restarted under `strict` and waited for the third seat, whose joiner had not heard that it was seated. The next section has the cure.
+
+## A leader that commits its own move
+
+Under `strict` a restarted replica needs a leader or a report from every seat. So the holder of a seat must not vanish while it alone knows that the seat has moved.
+
+| option | verdict |
+|---|---|
+| Send the whole file in the last turn | Our first remedy. The message is sent once, and can be lost. Removed |
+| Hand over before the move | A leader already does, and so does the command. But the next leader may be the one whose move is in the log, and it has to commit that |
+| Keep running for a while with the new file | It has saved that file, so after a crash it would not be started again |
+| **Never apply the move of one's own seat** | Chosen |
+
+The replica stops applying at that entry, and ends its term if it leads. In consensus it carries on, so its heartbeats tell the others of the commit, and after a restart it reports and votes as before.
+The first peer that applies the move fences it out, and gives it the file. To consensus this is only a replica that is slow to apply, so no argument about safety changes.
+
+The rule holds for followers too, since a former leader replays the entry as a follower. And it is not enough to apply the entry and ignore its file: a snapshot could then cover a move that no file holds.
+A [small gap](../docs/limits.md#size-and-growth) remains, because the peer tells of the file before it has saved it.
 
 ## Left-over folders
 

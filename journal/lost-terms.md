@@ -36,6 +36,18 @@ instead would need their pauses to coincide. The price is up to a timeout more f
 **A wrong first version** also slowed followers that were catching up, because the end of a probe makes one look as if it were in step.
 Seed 107 of the random faults caught it. The pause now goes by what a follower has been sent.
 
+## A leader that was deposed just before it answered
+
+In seed 20,015,084 the leader's syncs took 1.06 s, and those of two followers 0.6 s. A third follower had a quick disk and kept crashing. We first blamed that one, because it stood
+at every chance. But it could win only with the other two, and they backed it twice, about 200 and 130 ms before the leader's entry reached its disk. Each time the shard lost a slow election, and then its new leader.
+
+A follower blames a leader whose stall is three times its own sync. The leader told of its entry's whole wait, which on a busy disk is two syncs, so followers that were
+only one and a half times as quick deposed it. When it is only its own disk that holds it up, it now tells of one sync at most. A stuck disk's sync keeps growing, so that leader is replaced as before,
+and so is one that commits nothing for 2.5 s.
+
+With that change alone the seed passes. In 5,471 runs of the consensus crate's liveness check, from seeds 3,000,000 to 3,011,999, the longest time without a commit hardly moved:
+the median is 1.47 s and the worst 8.7 s both before and after, and the p99 went from 4.77 to 4.85 s.
+
 ## What remains
 
 Nothing bounds the time by 10 s. A replica outside the majority cannot be told from one inside until it has failed, so each of two can

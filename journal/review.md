@@ -135,7 +135,7 @@ changed, the verdict, and what the verdict rests on. Put the newest first.
 | `74e57ba` | A leader that has moved its own seat sends its peers the whole cluster file. It adds a test | Safe: peers could already ask for that file, and it holds only committed moves. It is sent once, so it narrows the gap and does not close it, as `limits.md` says. No existing test changed | Reading alone |
 | `8a5a3b1` | A replica's share of the log allows at least one entry. It adds a test | Safe: the limit in bytes is unchanged. No existing test changed | Reading alone |
 
-With `b014cce` reverted, 16 of the run's 18 failing seeds pass. **Seeds 20,015,084 and 20,080,617 still fail.**
+With `b014cce` reverted, 16 of the run's 18 failing seeds pass. Seeds 20,015,084 and 20,080,617 still failed then, and were [fixed later](../docs/testing.md#the-last-long-run).
 
 ### Replays, resends and random keys, up to `047ecbe`
 

@@ -54,6 +54,26 @@ a replica that was away checks the seal. Our first version took the secret from 
 failed on two of four real shards. They had been idle, so the disk did not yet show their first entry as committed. The secret is now also read from the log.
 An empty disk has no secret at all, and the simulator left one stranded after all four of its peers had moved. It now asks the other shards.
 
+## A shard that missed every move of another
+
+In seed 20,080,617 shard 1 knew one present replica of shard 0, and that seat moved 120 ms after all faults had ended. Shard 0 knew where shard 1 was, and called it for ten seconds.
+Every call was turned away, because only a replica of the same shard could check a seal. Escrow waited for an operator.
+
+| option | verdict |
+|---|---|
+| Let the simulator's operator step in | Tried, and reverted. It loosened the check |
+| Believe any caller with a certificate | A machine without a seat could take one |
+| The old holder keeps answering for a while, or is asked as soon as a newcomer calls | Either only narrows the gap. The old holder may be dead, and the other shard may be away for longer |
+| Move no seat until every shard knows one that stays | One shard's outage would stop the repair of another |
+| Sign the seals, and put each shard's public key in the cluster file | Even an empty replica could check them. But founding a cluster would change the file once for each shard, and every change goes to every server |
+| **Each link opens with its shard's seal key, and the books keep it** | Chosen. It costs 33 bytes when a link opens, and one op for each pair of shards and direction |
+
+The key is derived from the shard's secret, so it does not reveal the secret that seals tickets. Whoever has held a seat can now seal a move on any shard. That gives it
+nothing new, since it could already seal one on its own shard, and a replica that is heard is believed about every seat.
+
+The extra commit at the start of a cluster broke four stories. They struck a joiner 30 ms after the order, and it had still been copying then only because its first request had happened to be lost.
+They now strike it as it starts.
+
 ## What else the search found
 
 - `up` accepted another machine's folder, and started empty replicas beside the data. The folder now records its machine.
