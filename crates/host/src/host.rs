@@ -8,7 +8,7 @@ use std::{
 };
 
 use tollgate_consensus::Position;
-use tollgate_ledger::Archive;
+use tollgate_ledger::{Archive, Cut};
 use tollgate_replica::{self as replica, PeerMessage, Replica, Session, Usage};
 use tollgate_wire::{Call, Cluster, Introduction, Node};
 use tracing::{Span, error_span};
@@ -156,6 +156,11 @@ impl<A: Archive> Host<A> {
     pub fn handle_snapshot_ended(&mut self, node: Node, saved: Option<Position>) {
         self.saving.remove(&node);
         saved.into_iter().for_each(|position| self.deliver(node, Input::SnapshotSaved(position)));
+    }
+
+    /// The books that `node` handed out add up to this. The replica may have stopped since.
+    pub fn handle_summed(&mut self, node: Node, cut: Box<Cut>) {
+        self.deliver(node, Input::Summed(cut));
     }
 
     /// The archive of `node` has failed, is no longer full, or has finished a read. The replica may
@@ -321,6 +326,7 @@ impl<A: Archive> Host<A> {
         }
         out.clients.append(&mut work.clients);
         work.writes.drain(..).for_each(|write| self.log.push(from, write));
+        out.books_to_sum.extend(work.books_to_sum.take().map(|books| (from, books)));
         if let Some(snapshot) = work.snapshot.take() {
             self.saving.insert(from);
             let is_awaited = mem::take(&mut work.snapshot_is_awaited);

@@ -20,6 +20,7 @@ mod turn;
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::Write;
+use tollgate_ledger::Books;
 use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
 use tollgate_wire::{Node, Response};
 
@@ -57,6 +58,8 @@ pub struct Output {
     pub batch: Vec<(Node, Write)>,
     /// To save, and report with [`Host::handle_snapshot_ended`]. A replica has one at a time.
     pub snapshots: Vec<SnapshotOrder>,
+    /// To [add up](Books::cut) on another thread, and report with [`Host::handle_summed`].
+    pub books_to_sum: Vec<(Node, Books)>,
     /// These replicas have been dropped. Close their sessions and their ports.
     pub stopped: Vec<(Node, Stop)>,
 }

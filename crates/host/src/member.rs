@@ -8,7 +8,7 @@ use std::{
 };
 
 use tollgate_consensus::Position;
-use tollgate_ledger::{ANTICIPATED_MAX, Archive};
+use tollgate_ledger::{ANTICIPATED_MAX, Archive, Cut};
 use tollgate_replica::{PeerMessage, Replica, Session, TokenId};
 use tollgate_wire::{Call, Cluster, Fault, Introduction, Node, Request};
 use tracing::Span;
@@ -31,6 +31,7 @@ pub(crate) enum Input {
     SyncBegan(Instant, Duration),
     Synced(u64),
     SnapshotSaved(Position),
+    Summed(Box<Cut>),
     Drain,
 }
 
@@ -134,6 +135,7 @@ impl<A: Archive> Member<A> {
                 Input::SyncBegan(at, previous) => replica.handle_sync_began(at, previous),
                 Input::Synced(number) => replica.handle_synced(number),
                 Input::SnapshotSaved(position) => replica.handle_snapshot_saved(now, position),
+                Input::Summed(cut) => replica.handle_summed(*cut),
                 Input::Drain => replica.drain(now),
             }
         }

@@ -42,6 +42,13 @@ pub struct ChannelCut {
     pub received: u64,
 }
 
+impl Books {
+    /// Adds up books that have just been cut. It reads every wallet.
+    pub fn cut(&self) -> Cut {
+        Survey::new(self.clone()).advance(usize::MAX).expect("it saw them all")
+    }
+}
+
 /// Adds up frozen books a little at a time, so that the shard never waits for it.
 #[derive(Debug)]
 pub struct Survey {

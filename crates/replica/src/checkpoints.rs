@@ -1,5 +1,8 @@
 //! Turning cuts in the log into sums for the audit, and digests for the other replicas.
 //!
+//! Summing reads every wallet, and all shards cut at the same moment. So a replica only freezes its
+//! books, and hands them out to be summed on another thread.
+//!
 //! Sums are not part of the books. A replica that restarts has none for earlier checkpoints, and
 //! the audit simply takes a new one.
 
@@ -9,7 +12,7 @@ use std::{
 };
 
 use tollgate_consensus::MAX_SEATS;
-use tollgate_ledger::{Books, Cut, Survey};
+use tollgate_ledger::{Books, Cut};
 use tollgate_wire::{Node, Refusal, Reply, Seat};
 
 use crate::{
@@ -20,11 +23,6 @@ use crate::{
 
 /// How many cuts are kept, and how many may wait to be summed.
 const CUTS_MAX: usize = 4;
-/// A step sums this many wallets, which takes a tenth of a millisecond. It takes more if there
-/// would otherwise be too many steps, or if later cuts are waiting.
-const SURVEY_STEP_WALLETS: usize = 2_048;
-const SURVEY_STEPS_MAX: usize = 512;
-const SURVEY_PAUSE: Duration = Duration::from_millis(1);
 /// How long a leader keeps a cut's whole books after they were last wanted, for a backup.
 const FROZEN_LIFE: Duration = Duration::from_secs(10);
 /// The same for a cut that no client asks for. The longer they are kept, the more is copied.
@@ -40,8 +38,9 @@ struct Since<T> {
 pub(crate) struct Checkpoints {
     node: Node,
     seats: u8,
-    surveys: VecDeque<Since<Survey>>,
-    survey_due: Instant,
+    /// The number of the cut that is being summed, and the books of those that come after it.
+    summing: Option<Since<u64>>,
+    unsummed: VecDeque<Since<Books>>,
     cuts: VecDeque<Since<Cut>>,
     /// With the time at which each was last wanted.
     frozen: VecDeque<Since<(Books, Instant)>>,
@@ -52,12 +51,12 @@ pub(crate) struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(node: Node, seats: u8, now: Instant) -> Self {
+    pub fn new(node: Node, seats: u8) -> Self {
         Self {
             node,
             seats,
-            surveys: VecDeque::new(),
-            survey_due: now,
+            summing: None,
+            unsummed: VecDeque::new(),
             cuts: VecDeque::new(),
             frozen: VecDeque::new(),
             asked: 0,
@@ -67,7 +66,7 @@ impl Checkpoints {
 
     /// `books` have just been cut, and their checkpoint before that was `after`.
     pub fn begin(&mut self, now: Instant, after: u64, books: &Books, leading: bool) {
-        push_bounded(&mut self.surveys, Since { after, of: Survey::new(books.clone()) });
+        push_bounded(&mut self.unsummed, Since { after, of: books.clone() });
         if leading {
             push_bounded(&mut self.frozen, Since { after, of: (books.clone(), now) });
         }
@@ -75,7 +74,7 @@ impl Checkpoints {
 
     /// The books have been replaced by a peer's. A copy of the old ones now shares nothing with them.
     pub fn drop_books(&mut self) {
-        self.surveys.clear();
+        self.unsummed.clear();
         self.frozen.clear();
     }
 
@@ -93,7 +92,9 @@ impl Checkpoints {
     }
 
     pub fn is_summing(&self, number: u64) -> bool {
-        self.surveys.iter().any(|it| it.after < number && number <= it.of.books().checkpoint())
+        let covers = |after, through| after < number && number <= through;
+        self.summing.iter().any(|it| covers(it.after, it.of))
+            || self.unsummed.iter().any(|it| covers(it.after, it.of.checkpoint()))
     }
 
     /// Some pages of the books as they were at a checkpoint.
@@ -122,24 +123,25 @@ impl Checkpoints {
     pub fn poll(&mut self, now: Instant, out: &mut Output) {
         let life = |after| if self.asked > after { FROZEN_LIFE } else { UNASKED_LIFE };
         self.frozen.retain(|each| now < each.of.1 + life(each.after));
-        let haste = self.surveys.len().pow(2);
-        if let Some(survey) = self.surveys.front_mut().filter(|_| now >= self.survey_due) {
-            self.survey_due = now + SURVEY_PAUSE;
-            let step = SURVEY_STEP_WALLETS.max(survey.of.wallets() / SURVEY_STEPS_MAX);
-            if let Some(cut) = survey.of.advance(step * haste) {
-                let digest = Body::Digest { checkpoint: cut.number, digest: cut.digest };
-                for seat in (0..self.seats).filter(|&seat| seat != self.node.seat) {
-                    out.peers.push((Node { seat, ..self.node }, digest.clone().into()));
-                }
-                push_bounded(&mut self.cuts, Since { after: survey.after, of: cut });
-                self.surveys.pop_front();
-            }
+        if self.summing.is_none()
+            && let Some(next) = self.unsummed.pop_front()
+        {
+            self.summing = Some(Since { after: next.after, of: next.of.checkpoint() });
+            out.books_to_sum = Some(next.of);
         }
         out.diverged |= self.dissent() > usize::from(self.seats / 2);
     }
 
-    pub fn next_wake(&self) -> Option<Instant> {
-        self.surveys.front().map(|_| self.survey_due)
+    /// Takes the sum of the books that were last handed out. Any other is from an earlier start.
+    pub fn handle_summed(&mut self, cut: Cut, out: &mut Output) {
+        let Some(Since { after, .. }) = self.summing.take_if(|it| it.of == cut.number) else {
+            return;
+        };
+        let digest = Body::Digest { checkpoint: cut.number, digest: cut.digest };
+        for seat in (0..self.seats).filter(|&seat| seat != self.node.seat) {
+            out.peers.push((Node { seat, ..self.node }, digest.clone().into()));
+        }
+        push_bounded(&mut self.cuts, Since { after, of: cut });
     }
 }
 

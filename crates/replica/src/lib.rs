@@ -94,6 +94,9 @@ pub struct Output {
     pub snapshot: Option<Snapshot>,
     /// That snapshot is a peer's, and the replica applies nothing until it is saved.
     pub snapshot_is_awaited: bool,
+    /// To [add up](Books::cut) on another thread, and report with [`Replica::handle_summed`].
+    /// There is one at a time.
+    pub books_to_sum: Option<Books>,
     /// These books are not the shard's. Mark the disk as damaged, and stop.
     pub diverged: bool,
     /// On a dev cluster: the faults that it has granted, for whoever owns its network and its disk.
@@ -109,6 +112,7 @@ impl Output {
             self.snapshot = other.snapshot.take();
         }
         self.snapshot_is_awaited |= std::mem::take(&mut other.snapshot_is_awaited);
+        self.books_to_sum = other.books_to_sum.take().or(self.books_to_sum.take());
         self.diverged |= other.diverged;
         self.faults.append(&mut other.faults);
     }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
-use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Op, Term};
+use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Cut, Op, Term};
 use tollgate_wire::{
     Cluster, Counters, Introduction, LeaderStatus, Lot, Node, ReplicaStatus, Role, Settings,
     Trouble,
@@ -161,7 +161,7 @@ impl<A: Archive> Replica<A> {
             draining: false,
             seating: Seating::new(now, node, seats),
             access: Access::new(cluster.root_token()),
-            checkpoints: Checkpoints::new(node, seats, now),
+            checkpoints: Checkpoints::new(node, seats),
             snapshots,
             loans: Loans::new(PIECE_BYTES),
             witnesses: Witnesses::default(),
@@ -262,6 +262,11 @@ impl<A: Archive> Replica<A> {
             }
             _ => self.consensus.compact(position),
         }
+    }
+
+    /// The [books that were last handed out](Output::books_to_sum) add up to this.
+    pub fn handle_summed(&mut self, cut: Cut) {
+        self.checkpoints.handle_summed(cut, &mut self.state.out);
     }
 
     /// Takes what is new in another copy of the cluster file. Says whether the copy was acceptable.
@@ -383,12 +388,7 @@ impl<A: Archive> Replica<A> {
         let leader = self.leader.as_ref().map(Leader::next_wake);
         let own =
             self.joiner.as_ref().map_or_else(|| self.consensus.next_wake(), Joiner::next_wake);
-        let others = [
-            leader,
-            self.checkpoints.next_wake(),
-            self.snapshots.next_wake(),
-            self.loans.next_wake(),
-        ];
+        let others = [leader, self.snapshots.next_wake(), self.loans.next_wake()];
         others.into_iter().flatten().fold(own, Instant::min)
     }
 

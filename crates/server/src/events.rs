@@ -10,6 +10,7 @@ use std::{
 
 use mio::Waker;
 use tollgate_consensus::Position;
+use tollgate_ledger::Cut;
 use tollgate_wire::{Cluster, Node};
 
 use crate::lifecycle::Loaded;
@@ -20,6 +21,8 @@ pub enum Event {
     Loaded(Node, anyhow::Result<Box<Loaded>>),
     /// A snapshot has been saved, or given up because its replica has stopped.
     SnapshotEnded(Node, Option<Position>),
+    /// A replica's books at a checkpoint have been added up.
+    Summed(Node, Box<Cut>),
     /// A replica's archive has failed, is no longer full, or has finished a read.
     ArchiveChanged(Node),
     /// The cluster file that the server was started with has been revised.

@@ -17,6 +17,7 @@ use std::{
 use anyhow::{Context, Result, anyhow};
 use tollgate_consensus::Position;
 use tollgate_host::{SnapshotOrder, Stop};
+use tollgate_ledger::Books;
 use tollgate_replica::{Boot, Replica, Snapshot};
 use tollgate_storage::{ArchiveHandle, DiskArchive, Folder, Opened, Snapshots, Store};
 use tollgate_wire::{Cluster, Node, ServerId};
@@ -59,6 +60,8 @@ pub struct Lifecycle {
     seats: BTreeMap<Node, Seat>,
     loaders: Pool,
     savers: Pool,
+    /// One thread, since all shards cut at the same moment and would otherwise take every core.
+    summer: Pool,
     notifier: Notifier,
 }
 
@@ -101,6 +104,7 @@ impl Lifecycle {
             seats: BTreeMap::new(),
             loaders: Pool::new("loader", threads, || {}, &notifier)?,
             savers: Pool::new("snapshot", threads, tollgate_storage::give_way, &notifier)?,
+            summer: Pool::new("checkpoint", 1, tollgate_storage::give_way, &notifier)?,
             notifier,
         };
         lifecycle.reconfigure(now, cluster);
@@ -223,6 +227,11 @@ impl Lifecycle {
             let is_urgent = is_awaited || are_others_waiting || now.elapsed() > SNAPSHOT_PATIENCE;
             Event::SnapshotEnded(node, save(&snapshots, snapshot, &cluster_file, is_urgent))
         });
+    }
+
+    /// Adds up a replica's books at a checkpoint, on another thread.
+    pub fn sum(&self, node: Node, books: Books) {
+        self.summer.run(move || Event::Summed(node, Box::new(books.cut())));
     }
 
     fn seat(&mut self, node: Node) -> &mut Seat {

@@ -158,6 +158,7 @@ impl Server {
                 Some(Event::SnapshotEnded(node, saved)) => {
                     self.host.handle_snapshot_ended(node, saved)
                 }
+                Some(Event::Summed(node, cut)) => self.host.handle_summed(node, cut),
                 Some(Event::ArchiveChanged(node)) => self.host.handle_archive_changed(node),
                 Some(Event::Cluster(cluster)) => self.host.handle_cluster(&cluster),
                 Some(Event::ClusterSaved(result)) => {
@@ -235,6 +236,10 @@ impl Server {
         if let Some(slowness) = self.output.disk_slowness.take() {
             self.log.set_slowness(slowness);
         }
+        self.output
+            .books_to_sum
+            .drain(..)
+            .for_each(|(node, books)| self.lifecycle.sum(node, books));
         for order in self.output.snapshots.drain(..) {
             let cluster_file = self.cluster_writer.file.clone();
             self.lifecycle.save(

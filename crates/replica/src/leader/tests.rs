@@ -161,7 +161,7 @@ fn wallets_beyond_the_limit_are_refused_and_those_that_exist_are_not() {
 #[test]
 fn a_reader_that_was_away_while_no_notices_were_kept_is_told_so() {
     lead(&Op::Cut(1), |leader, cx| {
-        let checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1, cx.now);
+        let checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
         let mut read = |after, away| {
             cx.now += away;
             leader.serve_reads(cx, &checkpoints);

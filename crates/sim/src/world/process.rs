@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, io, mem, time::Instant};
 
 use tollgate_consensus::{Position, Record, Write};
 use tollgate_host::{GossipFilter, Host, Output, SnapshotOrder, Turn};
-use tollgate_ledger::{MemoryArchive, Status};
+use tollgate_ledger::{Cut, MemoryArchive, Status};
 use tollgate_replica::{self as replica, Boot, PeerMessage, Replica, Session, Snapshot};
 use tollgate_storage::{Folder, Log, Snapshots, Store};
 use tollgate_wire::{Call, Cluster, Introduction, Node, Reply, Request, Role};
@@ -25,6 +25,8 @@ use crate::{
 const TURN_TIME: Micros = 20;
 /// How long an archive takes to read its disk, unless that is slow.
 const READ_TIME: Micros = 200;
+/// The longest that another thread takes to add up a cut.
+const SUM_TIME_MAX: Micros = 100_000;
 /// How many turns in a row a replica or a host may ask for at once, with no input, before it is spinning.
 const HASTY_TURNS_MAX: u32 = 1_000;
 
@@ -39,6 +41,7 @@ pub(super) enum Input {
     Synced,
     SnapshotEnded(Node, Option<Position>),
     ArchiveChanged(Node),
+    Summed(Node, Box<Cut>),
     Cluster(Box<Cluster>),
     Newcomer(Box<Introduction>),
     Drain,
@@ -49,6 +52,7 @@ pub(super) enum ProcessEvent {
     Synced,
     SnapshotSaved(Node),
     ArchiveRead(Node),
+    Summed(Node, Box<Cut>),
     Open(HolderId),
 }
 
@@ -153,6 +157,7 @@ impl Process {
                 Input::Synced => host.handle_synced(now),
                 Input::SnapshotEnded(node, saved) => host.handle_snapshot_ended(node, saved),
                 Input::ArchiveChanged(node) => host.handle_archive_changed(node),
+                Input::Summed(node, cut) => host.handle_summed(node, cut),
                 Input::Cluster(cluster) => host.handle_cluster(&cluster),
                 Input::Newcomer(newcomer) => host.handle_newcomer(&newcomer),
                 Input::Drain => host.drain(),
@@ -254,6 +259,7 @@ impl World {
                     self.deliver(index, Input::ArchiveChanged(node));
                 }
             }
+            ProcessEvent::Summed(node, cut) => self.deliver(index, Input::Summed(node, cut)),
             ProcessEvent::Open(id) => self.open(id),
         }
     }
@@ -380,7 +386,9 @@ impl World {
     }
 
     fn carry_out(&mut self, index: ServerIndex, out: Output) {
-        let Output { cluster_changed, peers, clients, batch, snapshots, stopped, .. } = out;
+        let Output {
+            cluster_changed, peers, clients, batch, snapshots, books_to_sum, stopped, ..
+        } = out;
         if cluster_changed {
             let server = &self.servers[index];
             let process = server.process.as_ref().expect("it is running");
@@ -404,6 +412,10 @@ impl World {
                 Some(snapshot);
             let time = self.disk_time(index) + self.shape.sync_time * self.dice.scale(1..100);
             self.add_process_event(index, self.now + time, ProcessEvent::SnapshotSaved(node));
+        }
+        for (node, books) in books_to_sum {
+            let at = self.now + self.dice.scale(TURN_TIME..SUM_TIME_MAX);
+            self.add_process_event(index, at, ProcessEvent::Summed(node, Box::new(books.cut())));
         }
         for (node, stop) in &stopped {
             let id = self.process(index).runs[node].holder;
