@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, Archive, Attempt, Cap, Channel, Event, Fact, Grant, Horizon, Kind, Mark, Op, Places,
-    Reason, Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer, TransferId,
-    Wallet, WalletId, fetch, wallets::Wallets,
+    ANTICIPATED_MAX, Amount, Archive, Attempt, Cap, Channel, Event, Fact, Grant, Horizon, Kind,
+    Mark, Op, Reason, Receipt, Refund, Report, ShardId, Status, Step, Term, TokenHash, Transfer,
+    TransferId, Wallet, WalletId, wallets::Wallets,
 };
 
 /// An op that the books would not apply. A correct leader never proposes one.
@@ -75,7 +75,7 @@ impl Books {
         self.wallets.get(id)
     }
 
-    /// [Fetches](fetch) what these transfers will need, and changes nothing.
+    /// [Fetches](crate::fetch) what these transfers will need, and changes nothing.
     pub fn anticipate<'a>(
         &self,
         transfers: impl Iterator<Item = &'a Transfer> + Clone,
@@ -83,15 +83,14 @@ impl Books {
     ) {
         let is_here = |id: &WalletId| self.remote(*id).is_none();
         archive.anticipate(transfers.clone().map(|it| &it.id).filter(|id| is_here(&id.wallet)));
-        let mut places = Places::new();
-        for transfer in transfers {
-            for wallet in [transfer.payer(), transfer.payee()] {
-                if let Some(id) = wallet.filter(is_here) {
-                    places.extend(self.wallets.likely_places(id));
-                }
-            }
-        }
-        fetch(&places, |id| *id);
+        let wallets = transfers.flat_map(|transfer| [transfer.payer(), transfer.payee()]).flatten();
+        self.wallets.anticipate(wallets.filter(is_here));
+    }
+
+    /// Gives back `ids`, and [fetches](crate::fetch) each group of their wallets just before its turn.
+    pub fn anticipating<'a>(&'a self, ids: &'a [WalletId]) -> impl Iterator<Item = WalletId> {
+        let groups = ids.chunks(ANTICIPATED_MAX);
+        groups.inspect(|group| self.wallets.anticipate(group.iter().copied())).flatten().copied()
     }
 
     /// How many wallets were ever opened here.
@@ -249,7 +248,10 @@ impl Books {
             }
             Op::Open(ids) => {
                 require(ids.iter().all(|&id| self.remote(id).is_none()), "another shard's wallet")?;
-                ids.iter().for_each(|&id| self.wallets.add(id, Wallet::default()));
+                for group in ids.chunks(ANTICIPATED_MAX) {
+                    self.wallets.anticipate(group.iter().copied());
+                    group.iter().for_each(|&id| self.wallets.add(id, Wallet::default()));
+                }
             }
             Op::Close(id) => {
                 require(!self.has_escrow(*id, |_| 0), "a refund could lose its home")?;

@@ -12,13 +12,14 @@
 //! wallets' numbers, so a wallet's bucket follows from a hash that is keyed by the shard's secret.
 //! Every replica has that secret, and so the same pages.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::{collections::hash_map::Entry, hint::black_box, sync::Arc};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize, Serializer};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Amount, WalletId, table::Table};
+use crate::{ANTICIPATED_MAX, Amount, Places, WalletId, fetch, table::Table};
 
 pub(crate) const BUCKETS: usize = 1024;
 /// Once one in this many of a frozen bucket's wallets has changed, or up to twice as many have, the
@@ -174,9 +175,16 @@ impl Wallets {
         wallets.into_iter().for_each(|(id, wallet)| self.add(id, wallet));
     }
 
+    /// [Fetches](fetch) the places of these wallets. Each is three pointers away, and the processor
+    /// can wait for many wallets at once only if it follows one pointer at a time for them all.
     #[inline]
-    pub fn likely_places(&self, id: WalletId) -> [&Option<WalletId>; 2] {
-        self.buckets[self.bucket_of(id)].table.likely_places(id)
+    pub fn anticipate(&self, ids: impl Iterator<Item = WalletId>) {
+        let mut buckets = SmallVec::<[_; 2 * ANTICIPATED_MAX]>::new();
+        ids.for_each(|id| buckets.push((id, &self.buckets[self.bucket_of(id)])));
+        buckets.iter().for_each(|(_, bucket)| _ = black_box(bucket.table.len()));
+        let mut places = Places::new();
+        buckets.iter().for_each(|(id, bucket)| places.extend(bucket.table.likely_places(*id)));
+        fetch(&places, |id| *id);
     }
 
     pub fn bucket(&self, number: usize) -> &Bucket {

@@ -225,8 +225,9 @@ impl Speculation {
     /// Proposes to open those of `wallets` that never existed, unless the shard would then have
     /// more than `wallets_max`. Says whether it did. With no new wallet among them it always does.
     #[must_use]
-    pub fn open(&mut self, books: &Books, mut wallets: Vec<WalletId>, wallets_max: u64) -> bool {
-        wallets.retain(|&id| books.wallet(id).is_none() && self.opening.insert(id));
+    pub fn open(&mut self, books: &Books, wallets: Vec<WalletId>, wallets_max: u64) -> bool {
+        let is_new = |id: &WalletId| books.wallet(*id).is_none() && self.opening.insert(*id);
+        let wallets: Vec<_> = books.anticipating(&wallets).filter(is_new).collect();
         let count = books.wallet_count() + self.opening.len() as u64;
         if count > wallets_max && !wallets.is_empty() {
             wallets.iter().for_each(|id| _ = self.opening.remove(id));

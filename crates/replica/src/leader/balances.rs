@@ -38,7 +38,7 @@ impl BalancesRead {
         cost: &mut Cost,
     ) -> Option<Reply> {
         let depends_on_max = depends_on_max(self.wallets.len());
-        for &id in self.wallets[self.balances.len()..].iter().take(STEP_WALLETS) {
+        for id in books.anticipating(&self.wallets[self.balances.len()..]).take(STEP_WALLETS) {
             *cost += ITEM_COST;
             self.balances.push(books.wallet(id).map(|wallet| {
                 let view = speculation.view(id, wallet.balance, depends_on_max);
