@@ -23,6 +23,9 @@ pub struct Config {
     pub lazy_feed: Duration,
     /// How long a barrier on a busy shard waits for an append to carry it, before it causes a heartbeat.
     pub read_wait: Duration,
+    /// The least time between two batches of committed entries that a follower hands out, unless
+    /// many are waiting. Nobody waits for a follower to apply, and entries cost less in a batch.
+    pub apply_gap: Duration,
     /// Never trust a disk on the mere absence of evidence against it.
     pub strict: bool,
     /// How long a restarted replica that hears from a majority looks for such evidence. Never less
@@ -44,6 +47,7 @@ impl Config {
             eager_followers: 2,
             lazy_feed: Duration::from_millis(20),
             read_wait: Duration::from_micros(2_500),
+            apply_gap: Duration::ZERO,
             strict: false,
             grace: Duration::from_secs(2),
             has_witnesses: false,

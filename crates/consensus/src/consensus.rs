@@ -97,6 +97,8 @@ pub struct Consensus {
     applied: u64,
     /// How many bytes had been put in the log at the last poll.
     polled_mark: usize,
+    /// Until when a follower lets committed entries gather.
+    gather_until: Instant,
     is_apply_paused: bool,
     /// As of the last poll.
     is_replaying: bool,
@@ -158,6 +160,7 @@ impl Consensus {
             recalled: (0, 0),
             applied: snapshot,
             polled_mark: 0,
+            gather_until: now,
             is_apply_paused: false,
             is_replaying: false,
             is_replay_deferred: false,

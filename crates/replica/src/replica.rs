@@ -1,5 +1,6 @@
 //! The replica: what it holds, and the step that moves it on.
 
+mod apply;
 #[cfg(test)]
 mod full_archive;
 mod joining;
@@ -13,8 +14,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::{self as consensus, Consensus, Entry, Mute, Position};
-use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Books, Cut, Op, Term};
+use tollgate_consensus::{self as consensus, Consensus, Mute, Position};
+use tollgate_ledger::{Archive, Books, Cut, Term};
 use tollgate_wire::{
     Cluster, Counters, Introduction, LeaderStatus, Lot, Node, ReplicaStatus, Role, Settings,
     Trouble,
@@ -129,6 +130,7 @@ impl<A: Archive> Replica<A> {
             eager_followers: settings.eager_followers,
             lazy_feed: Duration::from_millis(settings.lazy_feed_ms),
             read_wait: Duration::from_micros(settings.read_wait_us),
+            apply_gap: Duration::from_millis(settings.lazy_feed_ms),
             strict: settings.strict,
             grace: Duration::from_millis(settings.rejoin_grace_ms),
             has_witnesses: cluster.shard_count() > 1,
@@ -408,7 +410,8 @@ impl<A: Archive> Replica<A> {
             }),
         );
         out.writes.append(&mut work.writes);
-        work.committed.drain(..).for_each(|entry| self.apply(&entry, wall_ms));
+        self.apply(&work.committed, wall_ms);
+        work.committed.clear();
         if self.leader.as_ref().is_some_and(|leader| !self.leads_in(leader.term())) {
             self.end_term();
         }
@@ -423,80 +426,6 @@ impl<A: Archive> Replica<A> {
             self.state.out.peers.push((Node { seat: leader, ..self.node }, compare.into()));
         }
         self.work = work;
-    }
-
-    fn apply(&mut self, entry: &Entry, wall_ms: u64) {
-        if self.unreadable.is_some() || self.has_reached_own_move {
-            return;
-        }
-        if self.leader.as_ref().is_some_and(|leader| leader.term() != entry.position.term) {
-            self.end_term();
-        }
-        let batch = match &mut self.leader {
-            _ if entry.data.is_empty() => Some(Batch::default()),
-            Some(leader) => Some(leader.take_round(self.now, entry.position.index)),
-            None => Batch::decode(&entry.data),
-        };
-        let Some(Batch { at_ms, ops }) = batch else {
-            // Its peers may have applied the entry, so any books built without it could be wrong.
-            self.unreadable = Some(entry.position.index);
-            return self.consensus.stop();
-        };
-        if ops.iter().any(|op| self.is_own_move(op)) {
-            // This replica may be the only one to know that the move has committed, and its peers may
-            // need it in order to find out. So it stays in consensus until one of them tells it to go.
-            self.has_reached_own_move = true;
-            return self.end_term();
-        }
-        self.applied = entry.position;
-        self.snapshots.note_applied(entry.data.len(), &ops);
-        for ops in ops.chunks(ANTICIPATED_MAX) {
-            self.books().anticipate(ops.iter().filter_map(Op::moves), self.archive());
-            ops.iter().for_each(|op| self.apply_op(op, at_ms, wall_ms));
-        }
-    }
-
-    /// Whether `op` gives this replica's seat to a later holder.
-    fn is_own_move(&self, op: &Op) -> bool {
-        let Op::Move(file) = op else { return false };
-        let ours = self.cluster().generation(self.node);
-        postcard::from_bytes::<Cluster>(file).is_ok_and(|next| next.generation(self.node) > ours)
-    }
-
-    fn apply_op(&mut self, op: &Op, at_ms: u64, wall_ms: u64) {
-        let State { books, archive, counters, .. } = &mut self.state;
-        let checkpoint = books.checkpoint();
-        if let Err(breach) = books.apply(op, at_ms, archive) {
-            // The books are unharmed. The leader's picture of them is not, and must not be used.
-            assert!(self.leader.is_none(), "this leader proposed {breach}: {op:?}");
-            return tracing::error!(%breach, ?op, "skipped an op that breaks the books' rules");
-        }
-        match op {
-            Op::Cut(_) => {
-                self.checkpoints.begin(self.now, checkpoint, books, self.leader.is_some())
-            }
-            Op::Revert(..) | Op::Supersede(_) if self.leader.is_some() => {
-                counters.last_revert_ms = wall_ms
-            }
-            Op::Set(changes) => {
-                tracing::info!(?changes, "an operator has changed settings");
-                let settings = self.settings();
-                if let Some(leader) = &mut self.leader {
-                    leader.reconfigure(&mut self.state.at(self.now), settings);
-                }
-            }
-            Op::Begin(term, _) if self.leads_in(*term) => return self.begin_term(*term, wall_ms),
-            _ => {}
-        }
-        if let Some(leader) = &mut self.leader {
-            leader.applied(&mut self.state.at(self.now), op);
-        }
-        if let Op::Move(file) = op {
-            match postcard::from_bytes(file) {
-                Ok(cluster) => _ = self.handle_cluster(self.now, &cluster),
-                Err(error) => tracing::error!(%error, "cannot read a move; peers will tell of it"),
-            }
-        }
     }
 
     /// Whether it answers clients. It may have been deposed without knowing it.

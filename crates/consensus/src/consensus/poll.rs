@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use raft::StateRole;
 
-use super::{Ask, Consensus, Output};
+use super::{Ask, Consensus, Output, Role};
 use crate::message::{Body, Report};
 use crate::outbox::{After, Outbox};
 use crate::{Seat, Standing, forgotten_terms};
@@ -49,12 +49,17 @@ impl Consensus {
 
     fn earliest_timer(&self) -> Instant {
         let timer = match &self.leadership {
-            _ if self.can_apply() && !self.waits_to_replay() => Some(self.now),
+            _ if self.can_apply() && !self.waits_to_replay() && !self.is_gathering() => {
+                Some(self.now)
+            }
             Some(leadership) => leadership.next_wake(&self.node),
             None if self.rejoin.is_under_way() => Some(self.greet_at),
             None => self.election.next_wake(self.may_stand(), !self.node.writer.is_idle()),
         };
-        timer.unwrap_or(self.now + IDLE_WAKE)
+        let timer = timer.unwrap_or(self.now + IDLE_WAKE);
+        // Under load a poll comes soon after the gap in any case, so this timer is a late one.
+        let apply_by = self.gather_until + self.config.apply_gap;
+        if self.can_apply() && self.is_gathering() { timer.min(apply_by) } else { timer }
     }
 
     /// While this is set, no committed entry is handed out and no barrier beyond them passes. All
@@ -73,6 +78,10 @@ impl Consensus {
     /// While this is set, a replica that is replaying only keeps ahead of the entries that arrive.
     pub fn set_replay_deferred(&mut self, is_deferred: bool) {
         self.is_replay_deferred = is_deferred;
+    }
+
+    fn is_gathering(&self) -> bool {
+        self.now < self.gather_until && self.role() == Role::Follower
     }
 
     fn waits_to_replay(&self) -> bool {
@@ -246,7 +255,8 @@ impl Consensus {
         let (log, through) = (self.node.log(), self.node.reached().index);
         let slice = self.limits.apply_bytes;
         let outpacing = log.bytes_put().wrapping_sub(self.polled_mark).saturating_mul(2);
-        if self.can_apply() && self.waits_to_replay() && outpacing <= slice {
+        let can_wait = self.waits_to_replay() || self.is_gathering();
+        if self.can_apply() && can_wait && outpacing <= slice {
             return;
         }
         self.polled_mark = log.bytes_put();
@@ -256,6 +266,8 @@ impl Consensus {
                 self.applied = entry.position.index;
                 out.committed.push(entry.clone());
             }
+            let gap = if self.has_unapplied() { Duration::ZERO } else { self.config.apply_gap };
+            self.gather_until = self.now + gap;
         }
         let near = || log.read(self.applied, through, self.limits.replay_bytes);
         self.is_replaying =

@@ -1,8 +1,8 @@
 //! What a replica does while its archive is full.
 
-use tollgate_consensus::{Disk, Recovered};
+use tollgate_consensus::{Disk, Entry, Recovered};
 use tollgate_ledger::{
-    Acceptance, Amount, Event, Kind, Mark, MemoryArchive, Transfer, TransferId, WalletId,
+    Acceptance, Amount, Batch, Event, Kind, Mark, MemoryArchive, Op, Transfer, TransferId, WalletId,
 };
 use tollgate_wire::{Placement, Shard};
 

@@ -1,7 +1,9 @@
 //! What a replica does with a log that no story can give it.
 
-use tollgate_consensus::{Disk, Record, Recovered};
-use tollgate_ledger::{Amount, Kind, MemoryArchive, Reason, Transfer, TransferId, WalletId};
+use tollgate_consensus::{Disk, Entry, Record, Recovered};
+use tollgate_ledger::{
+    Amount, Batch, Kind, MemoryArchive, Op, Reason, Transfer, TransferId, WalletId,
+};
 use tollgate_wire::{Placement, Shard};
 
 use super::*;

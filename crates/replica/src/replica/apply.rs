@@ -1,0 +1,106 @@
+//! Applying committed entries to the books.
+
+use tollgate_consensus::Entry;
+use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Op};
+use tollgate_wire::Cluster;
+
+use super::{Replica, State};
+
+impl<A: Archive> Replica<A> {
+    pub(super) fn apply(&mut self, mut entries: &[Entry], wall_ms: u64) {
+        // A leader has the ops of its own entries in memory, and any entry may end its term.
+        while self.leader.is_some()
+            && let Some(entry) = entries.split_off(..1)
+        {
+            self.apply_together(entry, wall_ms);
+        }
+        self.apply_together(entries, wall_ms);
+    }
+
+    /// Most entries hold only an op or two, so wallets are prefetched across entries.
+    fn apply_together(&mut self, entries: &[Entry], wall_ms: u64) {
+        if self.unreadable.is_some() || self.has_reached_own_move {
+            return;
+        }
+        let batches: Vec<_> = entries.iter().map_while(|entry| self.read(entry)).collect();
+        let (mut ahead, mut count) = (batches.iter().flat_map(|batch| &batch.ops), 0);
+        for (entry, Batch { at_ms, ops }) in entries.iter().zip(&batches) {
+            if ops.iter().any(|op| self.is_own_move(op)) {
+                // This replica may be the only one to know that the move has committed, and its peers may
+                // need it in order to find out. So it stays in consensus until one of them tells it to go.
+                self.has_reached_own_move = true;
+                return self.end_term();
+            }
+            self.applied = entry.position;
+            self.snapshots.note_applied(entry.data.len(), ops);
+            for op in ops {
+                if count % ANTICIPATED_MAX == 0 {
+                    let transfers = ahead.clone().take(ANTICIPATED_MAX).filter_map(Op::moves);
+                    self.books().anticipate(transfers, self.archive());
+                    ahead.nth(ANTICIPATED_MAX - 1);
+                }
+                count += 1;
+                self.apply_op(op, *at_ms, wall_ms);
+            }
+        }
+        if let Some(entry) = entries.get(batches.len()) {
+            // Its peers may have applied the entry, so any books built without it could be wrong.
+            self.unreadable = Some(entry.position.index);
+            self.consensus.stop();
+        }
+    }
+
+    fn read(&mut self, entry: &Entry) -> Option<Batch> {
+        if self.leader.as_ref().is_some_and(|leader| leader.term() != entry.position.term) {
+            self.end_term();
+        }
+        match &mut self.leader {
+            _ if entry.data.is_empty() => Some(Batch::default()),
+            Some(leader) => Some(leader.take_round(self.now, entry.position.index)),
+            None => Batch::decode(&entry.data),
+        }
+    }
+
+    /// Whether `op` gives this replica's seat to a later holder.
+    fn is_own_move(&self, op: &Op) -> bool {
+        let Op::Move(file) = op else { return false };
+        let ours = self.cluster().generation(self.node);
+        postcard::from_bytes::<Cluster>(file).is_ok_and(|next| next.generation(self.node) > ours)
+    }
+
+    fn apply_op(&mut self, op: &Op, at_ms: u64, wall_ms: u64) {
+        let State { books, archive, counters, .. } = &mut self.state;
+        let checkpoint = books.checkpoint();
+        if let Err(breach) = books.apply(op, at_ms, archive) {
+            // The books are unharmed. The leader's picture of them is not, and must not be used.
+            assert!(self.leader.is_none(), "this leader proposed {breach}: {op:?}");
+            return tracing::error!(%breach, ?op, "skipped an op that breaks the books' rules");
+        }
+        match op {
+            Op::Cut(_) => {
+                self.checkpoints.begin(self.now, checkpoint, books, self.leader.is_some())
+            }
+            Op::Revert(..) | Op::Supersede(_) if self.leader.is_some() => {
+                counters.last_revert_ms = wall_ms
+            }
+            Op::Set(changes) => {
+                tracing::info!(?changes, "an operator has changed settings");
+                let settings = self.settings();
+                if let Some(leader) = &mut self.leader {
+                    leader.reconfigure(&mut self.state.at(self.now), settings);
+                }
+            }
+            Op::Begin(term, _) if self.leads_in(*term) => return self.begin_term(*term, wall_ms),
+            _ => {}
+        }
+        if let Some(leader) = &mut self.leader {
+            leader.applied(&mut self.state.at(self.now), op);
+        }
+        if let Op::Move(file) = op {
+            match postcard::from_bytes(file) {
+                Ok(cluster) => _ = self.handle_cluster(self.now, &cluster),
+                Err(error) => tracing::error!(%error, "cannot read a move; peers will tell of it"),
+            }
+        }
+    }
+}
