@@ -175,6 +175,7 @@ impl Leader {
         let mut out = Output::default();
         self.now += Duration::from_micros(500);
         self.replica.poll(self.now, 0, &mut out);
+        out.books_to_sum.iter().for_each(|books| self.replica.handle_summed(books.cut()));
         self.written = out.writes.last().map_or(self.written, |write| write.number);
         if !self.is_disk_stalled {
             self.replica.handle_synced(self.written);
