@@ -169,10 +169,14 @@ impl Wallets {
 
     /// Adds the wallets of one bucket's page. Growing its table step by step would be most of a start's work.
     pub fn add_bucket(&mut self, number: usize, wallets: Vec<(WalletId, Wallet)>) {
-        if let Some(bucket) = self.buckets.get_mut(number).filter(|it| it.iter().next().is_none()) {
-            bucket.table = Arc::new(Table::with_room_for(wallets.len()));
+        let is_empty = self.buckets.get(number).is_some_and(|it| it.iter().next().is_none());
+        if !is_empty || wallets.iter().any(|(id, _)| self.bucket_of(*id) != number) {
+            return wallets.into_iter().for_each(|(id, wallet)| self.add(id, wallet));
         }
-        wallets.into_iter().for_each(|(id, wallet)| self.add(id, wallet));
+        let mut table = Table::with_room_for(wallets.len());
+        wallets.into_iter().for_each(|(id, wallet)| table.put(id, wallet));
+        self.len += table.len();
+        self.buckets[number].table = Arc::new(table);
     }
 
     /// [Fetches](fetch) the places of these wallets. Each is three pointers away, and the processor
