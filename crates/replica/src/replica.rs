@@ -5,6 +5,7 @@ mod apply;
 mod full_archive;
 mod joining;
 mod receive;
+mod replay;
 mod term;
 #[cfg(test)]
 mod tests;

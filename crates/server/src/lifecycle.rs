@@ -1,7 +1,8 @@
 //! Which replicas a server runs, and all that it does with their folders.
 //!
-//! A replica is loaded on another thread, so the rest serve meanwhile. In a shared server, one that
-//! stops or cannot be loaded is tried again after a pause, as a supervisor would restart a process.
+//! A replica is loaded, and replays its log, on another thread, so the rest serve meanwhile. In a
+//! shared server, one that stops or cannot be loaded is tried again after a pause, as a supervisor
+//! would restart a process.
 //! A server of one replica ends with it.
 
 use std::{
@@ -14,7 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, bail};
 use tollgate_consensus::Position;
 use tollgate_host::{SnapshotOrder, Stop};
 use tollgate_ledger::Books;
@@ -126,6 +127,7 @@ impl Lifecycle {
 
     /// Begins to load the replicas that are due, and lets go of those whose seats have moved away.
     pub fn poll(&mut self, now: Instant, cluster: &Arc<Cluster>, can_start: impl Fn(Node) -> bool) {
+        let mut due = Vec::new();
         self.seats.retain(|&node, seat| {
             if !matches!(seat.state, State::Down(until) if until <= now && can_start(node)) {
                 return true;
@@ -139,16 +141,22 @@ impl Lifecycle {
                 self.server.runs(&self.view, node) && self.view.is_on(node, &self.machine);
             if is_ours {
                 (seat.state, seat.cluster) = (State::Loading, Some(self.view.clone()));
-                let (view, machine) = (self.view.clone(), self.machine.clone());
-                let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
-                self.loaders.run(move || {
-                    let loaded = load(&store, cluster, (&view, &machine), node);
-                    let context = || format!("cannot run replica {node} in {}", dir.display());
-                    Event::Loaded(node, loaded.with_context(context))
-                });
+                due.push(node);
             }
             is_ours
         });
+        // A shard's first seat is to lead it, and must keep up for a while before it may. The rest go
+        // by shard, so that machines which start together give each shard all its replicas together.
+        due.sort_by_key(|node| (node.seat != 0, node.shard));
+        for node in due {
+            let (view, machine) = (self.view.clone(), self.machine.clone());
+            let (store, cluster, dir) = (self.store.clone(), cluster.clone(), self.dir.clone());
+            self.loaders.run(move || {
+                let loaded = load(&store, cluster, (&view, &machine), node);
+                let context = || format!("cannot run replica {node} in {}", dir.display());
+                Event::Loaded(node, loaded.with_context(context))
+            });
+        }
     }
 
     /// Keeps the folder of a replica that has been loaded, and gives the replica.
@@ -249,14 +257,21 @@ fn load(
     let Opened { books, snapshot, recovered, disk, snapshots, archive, folder, .. } =
         store.open_replica(view, node)?;
     let port = view.address(node).map(|(_, port)| port);
-    info!(port, ?disk, snapshot = snapshot.index, "loaded");
     let mut entropy = [0; 32];
     getrandom::fill(&mut entropy).map_err(|error| anyhow!("no random numbers: {error}"))?;
     let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
+    let handle = archive.handle();
     let replica = panic::catch_unwind(AssertUnwindSafe(|| {
-        Replica::on_machine(machine, boot, archive, Instant::now())
+        let mut replica = Replica::on_machine(machine, boot, archive, Instant::now());
+        replica.replay();
+        replica
     }));
-    let replica = replica.map_err(|_| anyhow!("what is on its disk breaks an invariant"))?;
+    let Ok(replica) = replica else {
+        // If the archive has failed, this says why, once any damage has been marked.
+        handle.make_durable(0)?;
+        bail!("what is on its disk breaks an invariant");
+    };
+    info!(port, ?disk, snapshot = snapshot.index, applied = replica.applied().index, "loaded");
     Ok(Box::new(Loaded { replica, snapshots, folder }))
 }
 

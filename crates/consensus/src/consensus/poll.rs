@@ -7,7 +7,7 @@ use raft::StateRole;
 use super::{Ask, Consensus, Output, Role};
 use crate::message::{Body, Report};
 use crate::outbox::{After, Outbox};
-use crate::{Seat, Standing, forgotten_terms};
+use crate::{Entry, Seat, Standing, forgotten_terms};
 
 /// How long to sleep when no timer is running.
 const IDLE_WAKE: Duration = Duration::from_secs(1);
@@ -60,6 +60,14 @@ impl Consensus {
         // Under load a poll comes soon after the gap in any case, so this timer is a late one.
         let apply_by = self.gather_until + self.config.apply_gap;
         if self.can_apply() && self.is_gathering() { timer.min(apply_by) } else { timer }
+    }
+
+    /// Hands out committed entries without a poll, for as long as `apply` takes them.
+    pub fn replay(&mut self, mut apply: impl FnMut(&Entry) -> bool) {
+        if self.has_unapplied() {
+            let entries = self.node.log().read(self.applied, self.node.reached().index, usize::MAX);
+            self.applied += entries.take_while(|entry| apply(entry)).count() as u64;
+        }
     }
 
     /// While this is set, no committed entry is handed out and no barrier beyond them passes. All

@@ -1,7 +1,7 @@
 //! Applying committed entries to the books.
 
 use tollgate_consensus::Entry;
-use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Op};
+use tollgate_ledger::{ANTICIPATED_MAX, Archive, Batch, Breach, Op};
 use tollgate_wire::Cluster;
 
 use super::{Replica, State};
@@ -74,7 +74,7 @@ impl<A: Archive> Replica<A> {
         if let Err(breach) = books.apply(op, at_ms, archive) {
             // The books are unharmed. The leader's picture of them is not, and must not be used.
             assert!(self.leader.is_none(), "this leader proposed {breach}: {op:?}");
-            return tracing::error!(%breach, ?op, "skipped an op that breaks the books' rules");
+            return log_breach(breach, op);
         }
         match op {
             Op::Cut(_) => {
@@ -103,4 +103,8 @@ impl<A: Archive> Replica<A> {
             }
         }
     }
+}
+
+pub(super) fn log_breach(breach: Breach, op: &Op) {
+    tracing::error!(%breach, ?op, "skipped an op that breaks the books' rules");
 }

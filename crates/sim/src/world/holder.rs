@@ -217,7 +217,12 @@ impl World {
         let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
         let run = Run::new(id, &boot, view, opened.snapshots, opened.folder);
         let (archive, now) = (FallibleArchive::new(opened.archive), server.clock.read(self.now));
-        match guarded(|| Replica::on_machine(&server.machine.name, boot, archive, now)) {
+        let load = || {
+            let mut replica = Replica::on_machine(&server.machine.name, boot, archive, now);
+            replica.replay();
+            replica
+        };
+        match guarded(load) {
             Ok(replica) => {
                 process.host.start(replica.with_limits(self.shape.limits));
                 process.runs.insert(node, run);
