@@ -87,6 +87,23 @@ impl Books {
         self.wallets.anticipate(wallets.filter(is_here));
     }
 
+    /// The same for ops that are about to be applied.
+    pub fn anticipate_ops<'a>(
+        &self,
+        ops: impl Iterator<Item = &'a Op> + Clone,
+        archive: &impl Archive,
+    ) {
+        self.anticipate(ops.clone().filter_map(Op::moves), archive);
+        // A settlement goes into the history of each payer.
+        let settled = ops.filter_map(|op| {
+            let Op::Settle(peer, report) = op else { return None };
+            let channel = self.front.channels.get(usize::from(*peer))?;
+            let count = report.through.sequence.saturating_sub(channel.settled());
+            Some(channel.outbox.iter().take(count.min(ANTICIPATED_MAX as u64) as usize))
+        });
+        self.wallets.anticipate(settled.flatten().map(|it| it.receipt.transfer.id.wallet));
+    }
+
     /// Gives back `ids`, and [fetches](crate::fetch) each group of their wallets just before its turn.
     pub fn anticipating<'a>(&'a self, ids: &'a [WalletId]) -> impl Iterator<Item = WalletId> {
         let groups = ids.chunks(ANTICIPATED_MAX);

@@ -35,8 +35,8 @@ impl<A: Archive> Replica<A> {
             self.snapshots.note_applied(entry.data.len(), ops);
             for op in ops {
                 if count % ANTICIPATED_MAX == 0 {
-                    let transfers = ahead.clone().take(ANTICIPATED_MAX).filter_map(Op::moves);
-                    self.books().anticipate(transfers, self.archive());
+                    self.books()
+                        .anticipate_ops(ahead.clone().take(ANTICIPATED_MAX), self.archive());
                     ahead.nth(ANTICIPATED_MAX - 1);
                 }
                 count += 1;

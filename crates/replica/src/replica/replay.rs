@@ -32,7 +32,7 @@ impl<A: Archive> Replica<A> {
                 return false;
             }
             for ops in ops.chunks(ANTICIPATED_MAX) {
-                books.anticipate(ops.iter().filter_map(Op::moves), &archive);
+                books.anticipate_ops(ops.iter(), &archive);
                 for op in ops {
                     archive.seek(books.last_event() + 1);
                     if let Err(breach) = books.apply(op, at_ms, &mut archive) {
