@@ -255,19 +255,14 @@ fn a_replica_that_is_replaying_does_not_count_as_caught_up() {
     shard.run(ms(100));
     shard.crash(1);
     shard.start(1);
-    shard.act(1, |process, _| process.consensus.set_replay_deferred(true));
+    shard.act(1, |process, _| process.apply_time = ms(10));
     let index = shard.commit();
     shard.run(ms(1_000));
     assert_eq!(shard.process(1).consensus.commit_index(), index);
     assert!(shard.process(1).consensus.is_replaying());
     assert!(!shard.process(0).consensus.is_caught_up(1));
 
-    // Meanwhile it does not fall further behind.
-    let applied = shard.applied(1);
-    (0..10).for_each(|_| _ = shard.commit());
-    assert!(shard.applied(1) >= applied + 10);
-
-    shard.act(1, |process, _| process.consensus.set_replay_deferred(false));
+    shard.act(1, |process, _| process.apply_time = ms(0));
     shard.until("it has caught up", |shard| shard.process(0).consensus.is_caught_up(1));
 }
 

@@ -20,6 +20,8 @@ pub struct Process {
     pub late_start: Option<(Instant, Duration)>,
     pub inbox: Vec<(Seat, Message)>,
     pub paused_until: Instant,
+    /// How long a poll takes that applies anything.
+    pub apply_time: Duration,
     pub wake: Instant,
     /// A peer's snapshot, and when it will have arrived.
     pub fetching: Option<(Instant, State)>,
@@ -44,6 +46,7 @@ impl Process {
             last_sync: now..now,
             inbox: Vec::new(),
             paused_until: now,
+            apply_time: Duration::ZERO,
             wake: now,
             fetching: None,
             frozen: None,
@@ -92,6 +95,9 @@ impl Process {
         for entry in &out.committed {
             self.state.apply(entry);
             oracle.applied(self.state);
+        }
+        if !out.committed.is_empty() && !self.apply_time.is_zero() {
+            self.paused_until = now + self.apply_time;
         }
         for &passed in &out.barriers {
             self.barrier_passed = passed;
