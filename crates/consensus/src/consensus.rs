@@ -102,7 +102,6 @@ pub struct Consensus {
     is_apply_paused: bool,
     /// As of the last poll.
     is_replaying: bool,
-    is_replay_deferred: bool,
     /// The index of the caller's last durable snapshot.
     snapshot: u64,
     need_snapshot: Option<Seat>,
@@ -163,7 +162,6 @@ impl Consensus {
             gather_until: now,
             is_apply_paused: false,
             is_replaying: false,
-            is_replay_deferred: false,
             snapshot,
             need_snapshot: None,
             skipping: Skipping::default(),

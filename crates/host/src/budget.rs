@@ -1,4 +1,4 @@
-//! How the replicas of a host share its memory, and take turns at snapshots and at replays.
+//! How the replicas of a host share its memory, and take turns at snapshots.
 //!
 //! Half of each pool is divided evenly, and a replica can always have its share. It may also take
 //! what is free of the other half, but only while it holds less than that. This is the dynamic
@@ -53,8 +53,6 @@ pub(crate) struct Budget {
     needed_loans: usize,
     /// The replicas that want a snapshot. Only the first few may fetch.
     fetchers: Queue,
-    /// Those that have a long log to replay. They share one thread, so only the first goes ahead.
-    replayers: Queue,
 }
 
 impl Budget {
@@ -70,7 +68,6 @@ impl Budget {
             log_share_bytes: share(log_bytes, replicas),
             log_bytes: limit(log_bytes, self.borrowed_log_bytes),
             request_bytes: limit(request_bytes, self.request_bytes),
-            may_replay: self.replayers.first(1).all(|it| it == node),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             loans: copies.saturating_sub(self.loans - own.usage.loans),
@@ -82,8 +79,8 @@ impl Budget {
         self.frozen >= FROZEN_MAX
     }
 
-    /// Replaces a replica's charge. Gives the replicas that may now fetch or replay and could not before, or
-    /// the other way round.
+    /// Replaces a replica's charge. Gives the replicas that may now fetch and could not before,
+    /// or the other way round.
     pub fn charge(
         &mut self,
         node: Node,
@@ -100,14 +97,10 @@ impl Budget {
         update(&mut self.frozen, old.usage.is_frozen.into(), usage.is_frozen.into());
         update(&mut self.loans, old.usage.loans, usage.loans);
         update(&mut self.needed_loans, old.usage.needed_loans, usage.needed_loans);
-        let mut changed = Vec::new();
-        if usage.fetch != old.usage.fetch {
-            changed.extend(self.fetchers.update(node, usage.fetch, self.pools.copies));
+        if usage.fetch == old.usage.fetch {
+            return Vec::new();
         }
-        if usage.replay != old.usage.replay {
-            changed.extend(self.replayers.update(node, usage.replay, 1));
-        }
-        changed
+        self.fetchers.update(node, usage.fetch, self.pools.copies)
     }
 }
 
@@ -137,28 +130,4 @@ impl Queue {
 
 fn share(pool_bytes: usize, replicas: usize) -> usize {
     pool_bytes / 2 / replicas.max(1)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn replays_take_turns_and_that_of_an_elected_replica_goes_first() {
-        let nodes = [0, 1, 2].map(|shard| Node { shard, seat: 0 });
-        let (mut budget, mut charges) = (Budget::default(), [Charge::default(); 3]);
-        // Gives the replicas that are woken, and those that may then replay.
-        let mut report = |index: usize, replay| {
-            let usage = Usage { replay, ..Usage::default() };
-            let woken = budget.charge(nodes[index], &mut charges[index], usage, 3);
-            let may_replay = |it: usize| budget.allowance(nodes[it], &charges[it], 3).may_replay;
-            (Vec::from_iter(woken.iter().map(|node| node.shard)), [0, 1, 2].map(may_replay))
-        };
-        report(1, Some(Urgency::Routine));
-        report(0, Some(Urgency::Routine));
-        assert_eq!(report(2, Some(Urgency::Routine)), (vec![], [false, true, false]));
-        assert_eq!(report(2, Some(Urgency::Needed)), (vec![1, 2], [false, false, true]));
-        assert_eq!(report(2, None), (vec![2, 1], [false, true, false]));
-        assert_eq!(report(1, None), (vec![1, 0], [true, false, false]));
-    }
 }

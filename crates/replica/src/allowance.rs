@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// How much it matters that a replica copies a snapshot, or replays its log.
+/// How much it matters that a replica copies a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Urgency {
     /// Its shard has a majority without it.
@@ -36,8 +36,6 @@ pub struct Allowance {
     pub request_bytes: usize,
     /// Whether it may freeze its books for a snapshot of its own.
     pub may_freeze: bool,
-    /// Whether it may replay a long log at full speed.
-    pub may_replay: bool,
     /// Whether it may fetch a snapshot from a peer.
     pub fetch: FetchTurn,
     /// It sends no further peer a snapshot once it is sending this many.
@@ -53,7 +51,6 @@ impl Allowance {
         log_bytes: usize::MAX,
         request_bytes: usize::MAX,
         may_freeze: true,
-        may_replay: true,
         fetch: FetchTurn::Always,
         loans: usize::MAX,
         needed_loans: usize::MAX,
@@ -69,8 +66,6 @@ pub struct Usage {
     pub request_bytes: usize,
     /// Whether its books are frozen for a snapshot.
     pub is_frozen: bool,
-    /// Set while it has a long log to replay. That is needed once it has been elected.
-    pub replay: Option<Urgency>,
     /// Set while it is fetching a snapshot, or has found a donor and waits to be allowed to.
     pub fetch: Option<Urgency>,
     /// How many peers it is sending a snapshot.

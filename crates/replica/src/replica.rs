@@ -193,7 +193,6 @@ impl<A: Archive> Replica<A> {
         let can_skip = self.is_log_only()
             && allowance.fetch == FetchTurn::NotNow
             && self.urgency() == Urgency::Routine;
-        self.consensus.set_replay_deferred(!allowance.may_replay);
         let own = self.limits;
         // A joiner's copy is of no use unless the log still reaches back to it once it is saved.
         let (kept_entries, kept_bytes) = match self.cluster().joining(self.node.shard) {
@@ -223,10 +222,7 @@ impl<A: Archive> Replica<A> {
 
     /// What it holds of the resources that it shares with the other replicas of its server.
     pub fn usage(&self) -> Usage {
-        let is_elected = self.consensus.role() == consensus::Role::Leader;
-        let replay_urgency = if is_elected { Urgency::Needed } else { Urgency::Routine };
         Usage {
-            replay: self.consensus.is_replaying().then_some(replay_urgency),
             log_bytes: self.consensus.log_bytes(),
             request_bytes: self.leader.as_ref().map_or(0, Leader::held_bytes),
             is_frozen: self.snapshots.is_frozen(),

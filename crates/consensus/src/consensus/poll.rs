@@ -49,9 +49,7 @@ impl Consensus {
 
     fn earliest_timer(&self) -> Instant {
         let timer = match &self.leadership {
-            _ if self.can_apply() && !self.waits_to_replay() && !self.is_gathering() => {
-                Some(self.now)
-            }
+            _ if self.can_apply() && !self.is_gathering() => Some(self.now),
             Some(leadership) => leadership.next_wake(&self.node),
             None if self.rejoin.is_under_way() => Some(self.greet_at),
             None => self.election.next_wake(self.may_stand(), !self.node.writer.is_idle()),
@@ -83,17 +81,8 @@ impl Consensus {
         self.is_replaying
     }
 
-    /// While this is set, a replica that is replaying only keeps ahead of the entries that arrive.
-    pub fn set_replay_deferred(&mut self, is_deferred: bool) {
-        self.is_replay_deferred = is_deferred;
-    }
-
     fn is_gathering(&self) -> bool {
         self.now < self.gather_until && self.role() == Role::Follower
-    }
-
-    fn waits_to_replay(&self) -> bool {
-        self.is_replaying && self.is_replay_deferred
     }
 
     /// Whether it must drop the entries that it is sent, as if they had been lost on the way.
@@ -263,8 +252,7 @@ impl Consensus {
         let (log, through) = (self.node.log(), self.node.reached().index);
         let slice = self.limits.apply_bytes;
         let outpacing = log.bytes_put().wrapping_sub(self.polled_mark).saturating_mul(2);
-        let can_wait = self.waits_to_replay() || self.is_gathering();
-        if self.can_apply() && can_wait && outpacing <= slice {
+        if self.can_apply() && self.is_gathering() && outpacing <= slice {
             return;
         }
         self.polled_mark = log.bytes_put();
