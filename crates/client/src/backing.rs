@@ -73,7 +73,7 @@ fn backs(debit: &InstantDebit, lot: &Lot, credited: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{Amount, Attempt, Books, Kind, Survey, Transfer};
+    use tollgate_ledger::{Amount, Attempt, Books, Kind, Transfer};
 
     use super::*;
 
@@ -84,7 +84,7 @@ mod tests {
     fn check(
         forge: impl FnOnce(&mut [Cut], &mut Lot, &mut InstantDebit),
     ) -> (u128, u128, [usize; 2]) {
-        let cut = |shard| Survey::new(Books::new(shard, 2)).advance(usize::MAX).unwrap();
+        let cut = |shard| Books::new(shard, 2).cut();
         let mut cuts = [cut(0), cut(1)];
         cuts[1].channels[0].outbox = vec![Amount(1_000)];
         let (attempt, payee, amount) =

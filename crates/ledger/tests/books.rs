@@ -2,7 +2,7 @@
 
 use tollgate_ledger::{
     Acceptance, Amount, Archive, Binder, Books, Breach, Cap, Cut, Event, Fact, Kind, MemoryArchive,
-    Op, PAGES, Reason, Receipt, Status, Step, Survey, Torn, Totals, Transfer, TransferId, WalletId,
+    Op, PAGES, Reason, Receipt, Status, Step, Torn, Totals, Transfer, TransferId, WalletId,
 };
 
 /// On shard 0 of two.
@@ -74,7 +74,7 @@ impl Shard {
     }
 
     fn cut(&self) -> Cut {
-        Survey::new(self.books.clone()).advance(usize::MAX).unwrap()
+        self.books.cut()
     }
 }
 

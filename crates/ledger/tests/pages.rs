@@ -1,7 +1,7 @@
 //! Whatever numbers and keys clients pick, the pages of the books stay about equal in size.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Binder, Books, Kind, MemoryArchive, Op, PAGES, Survey, Transfer, WalletId,
+    Acceptance, Amount, Binder, Books, Kind, MemoryArchive, Op, PAGES, Transfer, WalletId,
 };
 
 const WALLETS: usize = 100_000;
@@ -85,7 +85,7 @@ fn the_digest_covers_the_receipts() {
         *page.last_mut().unwrap() |= u8::from(number == PAGES - 1);
         page
     });
-    let digest = |books| Survey::new(books).advance(usize::MAX).unwrap().digest;
+    let digest = |books: Books| books.cut().digest;
     assert_ne!(digest(ours), digest(theirs));
 }
 

@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use tollgate_consensus::Position;
 use tollgate_ledger::{
     Amount, Archive, Attempt, Batch, Books, Cap, Cut, Fact, Head, MemoryArchive, Op, Reason,
-    ShardId, Status, Step, Survey, Term, Totals, Transfer, TransferId, Wallet, WalletId,
+    ShardId, Status, Step, Term, Totals, Transfer, TransferId, Wallet, WalletId,
 };
 
 use super::{Check, Oracle, Tick, ensure};
@@ -339,7 +339,7 @@ impl Oracle {
                 if *number > cuts.last().map_or(0, |cut| cut.number) + 1 {
                     self.paths.hit(Path::CheckpointSkipped);
                 }
-                cuts.extend(Survey::new(books.clone()).advance(usize::MAX));
+                cuts.push(books.cut());
                 return self.check_checkpoints();
             }
             _ => {}
