@@ -25,7 +25,7 @@ pub use export::Exported;
 pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
 use tollgate_client::Checkpoint;
-use tollgate_ledger::{Binder, Books, Event, ShardId, Survey};
+use tollgate_ledger::{Binder, Books, Event, ShardId};
 
 use crate::file::{Part, Reader};
 
@@ -56,7 +56,7 @@ impl Backup {
     pub fn verify(&self) -> Result<Checkpoint> {
         let mut cuts = Vec::new();
         for (shard, listed) in (0..).zip(&self.manifest.shards) {
-            let cut = Survey::new(self.books(shard)?).advance(usize::MAX).expect("it saw them all");
+            let cut = self.books(shard)?.cut();
             ensure!(cut.digest == listed.digest, "shard {shard}'s books are not those it cut");
             let events =
                 self.events(shard)?.try_fold(0, |count, event| event.map(|_| count + 1))?;

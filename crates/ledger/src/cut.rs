@@ -45,72 +45,34 @@ pub struct ChannelCut {
 impl Books {
     /// Adds up books that have just been cut. It reads every wallet.
     pub fn cut(&self) -> Cut {
-        Survey::new(self.clone()).advance(usize::MAX).expect("it saw them all")
-    }
-}
-
-/// Adds up frozen books a little at a time, so that the shard never waits for it.
-#[derive(Debug)]
-pub struct Survey {
-    books: Books,
-    wallets: usize,
-    buckets_done: usize,
-    balances: u128,
-    digest: u64,
-}
-
-impl Survey {
-    /// Starts on books that have just been cut.
-    pub fn new(books: Books) -> Self {
-        Self { wallets: books.wallets.len(), books, buckets_done: 0, balances: 0, digest: 0 }
-    }
-
-    /// The frozen books.
-    pub fn books(&self) -> &Books {
-        &self.books
-    }
-
-    /// How many wallets they have.
-    pub fn wallets(&self) -> usize {
-        self.wallets
-    }
-
-    /// Goes through about this many more wallets, and gives the cut once there are none left.
-    pub fn advance(&mut self, wallets: usize) -> Option<Cut> {
-        let mut seen = 0;
-        while self.buckets_done < BUCKETS {
-            if seen >= wallets {
-                return None;
-            }
-            for (id, wallet) in self.books.wallets.bucket(self.buckets_done).iter() {
+        let (mut balances, mut digest, mut receipts) = (0, 0u64, Vec::new());
+        for bucket in 0..BUCKETS {
+            self.wallets.bucket(bucket).iter().for_each(|(id, wallet)| {
                 let words = [id.get(), wallet.balance.0, wallet.last_event, wallet.closed.into()];
-                let hash = xxh3_64(words.map(u64::to_le_bytes).as_flattened());
-                self.digest = self.digest.wrapping_add(hash);
-                self.balances += u128::from(wallet.balance.0);
-                seen += 1;
-            }
-            let mut receipts = Vec::new();
-            self.books.encode_receipts(self.buckets_done, &mut receipts);
-            self.digest = xxh3_64_with_seed(&receipts, self.digest);
-            self.buckets_done += 1;
+                digest = digest.wrapping_add(xxh3_64(words.map(u64::to_le_bytes).as_flattened()));
+                balances += u128::from(wallet.balance.0);
+            });
+            receipts.clear();
+            self.encode_receipts(bucket, &mut receipts);
+            digest = xxh3_64_with_seed(&receipts, digest);
         }
-        let front = &self.books.front;
+        let front = &self.front;
         let channels = front.channels.iter().map(|channel| ChannelCut {
             settled: channel.settled(),
             outbox: channel.amounts().collect(),
             received: channel.received.sequence,
         });
-        Some(Cut {
+        Cut {
             number: front.checkpoint,
             at_ms: front.clock_ms,
             issued: front.issued,
-            balances: self.balances,
+            balances,
             last_event: front.last_event,
             forgotten: front.horizon.forgotten(),
             term: front.term,
             channels: channels.collect(),
-            digest: self.digest ^ xxh3_64(&self.books.page(0)),
-        })
+            digest: digest ^ xxh3_64(&self.page(0)),
+        }
     }
 }
 

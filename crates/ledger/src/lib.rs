@@ -31,7 +31,7 @@ pub use archive::{Archive, Mark, MemoryArchive, PendingRead, Query};
 pub use books::{Books, Breach};
 pub use cap::Cap;
 pub use channel::{Channel, Escrowed, Head, Receipt, Refund, Report};
-pub use cut::{ChannelCut, Cut, Survey, Torn, Totals};
+pub use cut::{ChannelCut, Cut, Torn, Totals};
 pub use encode::encode;
 pub use event::{Event, Fact, Step};
 pub use horizon::Horizon;
