@@ -1,10 +1,10 @@
 //! How much one poll hands out to be applied.
 
-use std::time::Instant;
+use std::{collections::BTreeSet, time::Instant};
 
 use tollgate_consensus::{Config, Consensus, Disk, Output, Position, Recovered, Role};
 
-use crate::ms;
+use crate::{ms, shard::Shard};
 
 /// Its caller may sync between any two polls, and then polls far less often than entries arrive.
 #[test]
@@ -25,4 +25,21 @@ fn a_replica_that_is_seldom_polled_does_not_fall_ever_further_behind() {
     }
     assert_eq!(consensus.role(), Role::Leader);
     assert!(applied > 5_000);
+}
+
+#[test]
+fn a_follower_applies_in_batches_and_needs_no_message_to_apply_the_last() {
+    let (heartbeat, election_timeout) = (ms(500), ms(2_500));
+    let config = Config { apply_gap: ms(25), heartbeat, election_timeout, ..Config::new(0, 3) };
+    let mut shard = Shard::found(1, config);
+    let mut seen = BTreeSet::new();
+    for _ in 0..200 {
+        shard.propose(0);
+        shard.run(ms(1));
+        seen.insert(shard.applied(1));
+        assert_eq!(shard.applied(0), shard.process(0).consensus.commit_index());
+    }
+    assert!((5..=10).contains(&seen.len()), "it applied {seen:?}");
+    shard.run(ms(100));
+    assert_eq!(shard.applied(1), shard.process(1).consensus.commit_index());
 }

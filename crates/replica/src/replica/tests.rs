@@ -8,7 +8,7 @@ use tollgate_wire::{Placement, Shard};
 
 use super::*;
 
-fn cluster(seats: usize) -> Cluster {
+pub(super) fn cluster(seats: usize) -> Cluster {
     let seat = Placement::first("m", 1);
     Cluster {
         id: "ours".into(),
@@ -142,4 +142,28 @@ fn the_last_entry_is_kept_in_a_share_too_small_to_count_one() {
     replica.set_allowance(Allowance { log_share_bytes, ..Allowance::UNLIMITED });
     replica.poll(replica.now + Duration::from_millis(10), 0, &mut Output::default());
     assert!((1..=log_share_bytes).contains(&replica.usage().log_bytes));
+}
+
+#[test]
+fn only_the_sum_of_the_books_that_were_handed_out_is_taken() {
+    let now = Instant::now();
+    let mut replica = start_from_snapshot(now, 0, 1, "kept");
+    let [first, second] = [1, 2].map(|number| {
+        let mut books = replica.books().clone();
+        books.apply(&Op::Cut(number), 0, &mut MemoryArchive::default()).unwrap();
+        replica.checkpoints.begin(now, number - 1, &books, false);
+        books
+    });
+    let mut poll_after = |summed: Option<&Books>| {
+        summed.into_iter().for_each(|books| replica.handle_summed(books.cut()));
+        let mut out = Output::default();
+        replica.poll(now, 0, &mut out);
+        let is_summing = [1, 2].map(|number| replica.checkpoints.is_summing(number));
+        (out.books_to_sum.map(|books| books.checkpoint()), is_summing)
+    };
+    assert_eq!(poll_after(None), (Some(1), [true, true]));
+    // An earlier start of this replica may have handed these out.
+    assert_eq!(poll_after(Some(&second)), (None, [true, true]));
+    assert_eq!(poll_after(Some(&first)), (Some(2), [false, true]));
+    assert_eq!(poll_after(Some(&second)), (None, [false, false]));
 }
