@@ -25,6 +25,14 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
         of.applied_index
     }),
     ("wallets", "Wallets ever opened on its shard", |of| of.wallets),
+    ("exposure_peak", "Its highest exposure since it started", |of| of.counters.exposure_peak.0),
+    ("exposure_transfers_peak", "The most transfers in its exposure since it started", |of| {
+        of.counters.exposure_count_peak.into()
+    }),
+    ("incoming_peak", "Its most incoming value since it started", |of| of.counters.incoming_peak.0),
+    ("leading_since_milliseconds", "The Unix time of its first commit when it last led", |of| {
+        of.counters.leading_since_ms
+    }),
 ];
 
 const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
