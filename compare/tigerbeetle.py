@@ -25,11 +25,12 @@ SIDES = ("Tollgate", "TigerBeetle")
 PEAK = 50_000
 CLUSTER = "--cluster=1"
 CACHES = "--cache-grid=4GiB --experimental --cache-accounts=1GiB"
-DISK_GIB = 35
+DISK_GIB = 50
+WAITS = ("p50_ms", "p99_ms", "p999_ms")
 
 
 def tigerbeetle(stage, args):
-    """Runs a fresh cluster at the peak, and then with full batches from each number of clients."""
+    """Runs a fresh cluster at the peak with each pacing, and then with full batches."""
     binary, files = args.binary.resolve(), [stage.dir / f"{n}.tigerbeetle" for n in range(REPLICAS)]
     addresses = "--addresses=" + ",".join(f"127.0.0.1:{port}" for port in free_ports(REPLICAS))
 
@@ -44,9 +45,17 @@ def tigerbeetle(stage, args):
     command = [args.driver, "--library", args.library.resolve(), CLUSTER, addresses]
     command += ["--accounts", args.accounts, "--warmup", WARMUP_S, "--seconds", args.seconds]
     command += ["--rate", PEAK, "--clients", *args.clients]
+    command += ["--gather-us", *args.gather_us]
+    phases = len(args.gather_us) + len(args.clients)
     # Its client never gives up.
-    said = run(*command, timeout=300 + 10 * args.seconds)
+    said = run(*command, timeout=300 + 5 * phases * args.seconds)
     return [json.loads(line) for line in said.splitlines()]
+
+
+def best_of(pacings):
+    """Each figure from the pacing that was best for it, though no one pacing may give them all."""
+    waits = {column: min(result[column] for result in pacings) for column in WAITS}
+    return {"per_s": max(result["per_s"] for result in pacings), **waits}
 
 
 def main():
@@ -55,6 +64,13 @@ def main():
     parser.add_argument("binary", type=Path, help="tigerbeetle, release 0.17")
     parser.add_argument("library", type=Path, help="libtb_client.so of the same release")
     parser.add_argument("--clients", type=int, nargs="+", default=[3], help="of full batches")
+    parser.add_argument(
+        "--gather-us",
+        type=int,
+        nargs="+",
+        default=[100, 10_000, 40_000, 80_000],
+        help="how long transfers gather at the peak. The best for each figure counts",
+    )
     parser.add_argument("--flags", default=CACHES, help="for `tigerbeetle start`")
     args, table = parser.parse_args(), Table()
     if shutil.disk_usage(args.dir).free < DISK_GIB << 30:
@@ -65,14 +81,17 @@ def main():
     rate = args.rate or highest_rate(args)
     for _ in range(args.runs):
         with Stage(args.dir) as stage:
-            at_peak, *flat_out = tigerbeetle(stage, args)
-        table.add("TigerBeetle, 50,000/s", at_peak)
+            phases = tigerbeetle(stage, args)
+        pacings, flat_out = phases[: len(args.gather_us)], phases[len(args.gather_us) :]
+        for result in pacings:
+            table.add(f"TigerBeetle, gathering for {result.pop('gather_us') / 1000:g} ms", result)
+        table.add("TigerBeetle, 50,000/s", best_of(pacings))
         table.add("TigerBeetle, best", max(flat_out, key=lambda result: result["per_s"]))
         with Tollgate(args) as tollgate:
             table.add("Tollgate, 50,000/s", sustain(tollgate, PEAK, args.seconds))
             table.add("Tollgate, best", sustain(tollgate, rate, args.seconds))
 
-    table.summarize("per_s", "p50_ms", "p99_ms", "p999_ms")
+    table.summarize("per_s", *WAITS)
     for load, column in ("best", "per_s"), ("50,000/s", "p99_ms"):
         ours, its = (table.median(f"{side}, {load}", column) for side in SIDES)
         print(f"{load}: Tollgate's {column} is {ours / its:.3g} times TigerBeetle's")

@@ -1,5 +1,8 @@
 //! Drives TigerBeetle as its authors advise: IDs that rise with time, and either full batches or
 //! one shared client that batches by itself.
+//!
+//! No one pacing is best for every figure, so a run has a phase for each. The replicas may be on
+//! any machines.
 
 mod client;
 
@@ -17,9 +20,6 @@ use tollgate_compare::{Expected, FUNDS, Payment, Score, Workload, gap};
 
 use self::client::{Account, BATCH_MAX, Client, NO_OVERDRAFT, Transfer, Verdict};
 
-/// The least sleep of the open loop, as in `tollgate bench`.
-const TICK: Duration = Duration::from_micros(100);
-
 #[derive(Parser)]
 struct Args {
     /// The path of libtb_client.so
@@ -27,14 +27,18 @@ struct Args {
     library: PathBuf,
     #[arg(long)]
     cluster: u128,
+    /// The replicas, as `tigerbeetle start` was given them: IP:PORT,...
     #[arg(long)]
     addresses: String,
     #[command(flatten)]
     workload: Workload,
-    /// Transfers a second for the first phase, through one client
+    /// Transfers a second for the open-loop phases, through one client
     #[arg(long)]
     rate: f64,
-    /// How many clients send full batches in the second. Each further number is a further phase
+    /// How long transfers gather before they are submitted. Each number is an open-loop phase
+    #[arg(long, num_args = 1.., default_values_t = [100, 10_000, 40_000, 80_000])]
+    gather_us: Vec<u64>,
+    /// How many clients send full batches. Each number is a closed-loop phase
     #[arg(long, num_args = 1..)]
     clients: Vec<usize>,
 }
@@ -57,15 +61,24 @@ struct Run {
 
 /// Sets up a fresh cluster, prints a line for each phase, and fails unless every balance is right.
 fn main() -> Result<()> {
-    let Args { library, cluster, addresses, workload, rate, clients: counts } = Args::parse();
+    let Args { library, cluster, addresses, workload, rate, gather_us, clients: counts } =
+        Args::parse();
     let most = counts.iter().copied().max().unwrap_or(1);
     let clients = (0..most).map(|_| Client::connect(&library, cluster, &addresses));
     let mut run = Run { workload, clients: clients.collect::<Result<_>>()?, last_id: 0 };
     run.set_up()?;
     let expected = Expected::new(vec![FUNDS; workload.last_account() as usize]);
-    println!("{}", run.offer(rate, &expected)?.report_open());
+    eprintln!("the accounts are funded");
+    for gather_us in gather_us {
+        let mut report =
+            run.offer(rate, Duration::from_micros(gather_us), &expected)?.report_open();
+        report["gather_us"] = gather_us.into();
+        println!("{report}");
+    }
     for count in counts {
-        println!("{}", run.batches(count, &expected)?.report_closed());
+        let mut report = run.batches(count, &expected)?.report_closed();
+        report["clients"] = count.into();
+        println!("{report}");
     }
     expected.check(&run.balances()?)
 }
@@ -137,20 +150,20 @@ impl Run {
         Ok(score)
     }
 
-    /// An open loop: each transfer is timed from when it was due.
-    fn offer(&mut self, rate: f64, expected: &Expected) -> Result<Score> {
+    /// An open loop: each transfer is timed from when it was due, so gathering counts as waiting.
+    fn offer(&mut self, rate: f64, gather: Duration, expected: &Expected) -> Result<Score> {
         let (scored, (done, answers)) = (self.workload.scored(), mpsc::channel());
         let mut score = Score::new(scored.clone());
         let arrivals = iter::successors(Some(Instant::now()), |&due| Some(due + gap(rate)));
         let mut arrivals = arrivals.take_while(|&due| due < scored.end).peekable();
         while arrivals.peek().is_some() {
-            thread::sleep(TICK);
+            thread::sleep(gather);
             let now = Instant::now();
-            let due_by_now = iter::from_fn(|| arrivals.next_if(|&due| due <= now));
-            let dues: Vec<_> = due_by_now.take(BATCH_MAX).collect();
-            if !dues.is_empty() {
+            let due_by_now: Vec<_> =
+                iter::from_fn(|| arrivals.next_if(|&due| due <= now)).collect();
+            for dues in due_by_now.chunks(BATCH_MAX) {
                 let transfers = self.draw(dues.len());
-                self.submit(0, transfers, dues, done.clone());
+                self.submit(0, transfers, dues.to_vec(), done.clone());
             }
             answers.try_iter().try_for_each(|answered| answered.settle(expected, &mut score))?;
         }
