@@ -97,3 +97,23 @@ The generator offered 25,000 transfers a second for 9 s, from one seed, to 8 sha
 | `wallet`, with its read, on two threads | 3 | 27.8 µs (27.4 to 29.6) | 0.043 ms | 0.21 ms (0.18 to 0.24) |
 
 The difference for `brief` is well within the noise. The default number of threads counts reads and the payroll's peak as well as transfers.
+
+## Scenes for real machines
+
+**The problem.** The first cascade on real machines reached a quarter of its size. One machine could not send all its chains on time, and each hop
+left after a fixed 20 ms, so half of them overtook their funding. Now every spend names its funding in `after`, and the replay runs in parts.
+
+| choice | why |
+|---|---|
+| The roots come without a pause, under the default settings | A real network cannot be cut to the millisecond. Widening the caps, as the drill does, would measure settings that nobody runs |
+| The leader is cut from all its followers, where it was three of four | The fourth would get every root, and might win the election |
+| Only the first hop avoids the shards that those followers lead | On ten machines that leaves 32 shards for the first hop. Later hops reach 57, and the aim needs 40 |
+| Each load machine writes the folder for itself, and no wallet is in two trees | The history of 252,000 transfers took 215 MB. Each part can check its own trees before anything is copied |
+
+On one busy machine, with 64 shards on ten servers, a dev cluster's fault reverted 3,506 roots and 28,048 dependents on 58 shards, and the last client knew
+114 ms after the new leader's first commit. With a firewall cutting off a whole server while the machine was overloaded, it was 3,059 and 19,793, in 607 ms.
+Neither run had a violation.
+
+**A peer's pacing.** Our driver used to hand TigerBeetle its transfers every 0.1 ms. In one run on one machine at 50,000/s, gathering them for
+0.1, 10, 40 and 80 ms gave it a p50 of 29, 11, 32 and 61 ms, and a p99 of 217, 120, 92 and 108 ms. No one pacing was best for both,
+so the comparison tries all four and credits the best for each figure.
