@@ -21,7 +21,8 @@ pub struct Config {
     pub eager_followers: u8,
     /// How often the others get theirs, in one batch. Never less often than `heartbeat`.
     pub lazy_feed: Duration,
-    /// How long a barrier on a busy shard waits for an append to carry it, before it causes a heartbeat.
+    /// The longest that a barrier on a busy shard waits for an append to carry it, before it causes
+    /// a heartbeat. That happens on a tick with this period.
     pub read_wait: Duration,
     /// The least time between two batches of committed entries that a follower hands out, unless
     /// many are waiting. Nobody waits for a follower to apply, and entries cost less in a batch.
@@ -46,8 +47,8 @@ impl Config {
             election_timeout: Duration::from_millis(250),
             eager_followers: 2,
             lazy_feed: Duration::from_millis(20),
-            read_wait: Duration::from_micros(2_500),
             apply_gap: Duration::ZERO,
+            read_wait: Duration::from_micros(3_500),
             strict: false,
             grace: Duration::from_secs(2),
             has_witnesses: false,

@@ -62,6 +62,7 @@ pub struct Consensus {
     /// The latest time that the caller has told us.
     now: Instant,
     unix_time_s: u64,
+    tick_origin: Instant,
     node: Node,
     roster: Roster,
     rejoin: Rejoin,
@@ -136,6 +137,7 @@ impl Consensus {
             limits: Limits::default(),
             now,
             unix_time_s: 0,
+            tick_origin: now,
             roster,
             rejoin: Rejoin::new(doubt),
             election: Election::new(&config, incarnation, now),
@@ -202,6 +204,11 @@ impl Consensus {
         self.unix_time_s = since_epoch.as_secs();
     }
 
+    /// Gives the past time from which to count the ticks of [`Config::read_wait`].
+    pub fn set_tick_origin(&mut self, origin: Instant) {
+        self.tick_origin = origin;
+    }
+
     /// What this replica is to its shard. A leader may have been deposed without knowing it.
     pub fn role(&self) -> Role {
         match self.node.state() {
@@ -265,7 +272,7 @@ impl Consensus {
     /// committed before this call. Numbers must increase. Dropped if this replica stops leading.
     pub fn barrier(&mut self, number: u64) {
         if let Some(leadership) = &mut self.leadership
-            && leadership.barrier(self.now, &self.node, number)
+            && leadership.barrier(self.now, self.tick_origin, &self.node, number)
         {
             self.unsettle();
         }

@@ -6,7 +6,8 @@
 //!
 //! A barrier is Raft's ReadIndex. Every append carries a round number that its answer echoes, so
 //! a barrier needs no message of its own if an append leaves after it. While reads are frequent, a
-//! barrier waits a little for one, and then causes a heartbeat. Under loss the heartbeats retry it.
+//! barrier waits for one until the next tick, and then causes a heartbeat. The leaders of a server
+//! share that tick, so their heartbeats and the answers share packets. Under loss the heartbeats retry it.
 //! The clock decides only when a message leaves, and never whether a barrier passes.
 //!
 //! A leader that is held up cannot tell whether another would do better, for it knows nothing of
@@ -175,9 +176,10 @@ impl Leadership {
 
     /// Adds a barrier. It takes the place of the last one if no append has carried that yet.
     /// Returns whether it did not, so that there is something new to do or to wait for.
-    pub fn barrier(&mut self, now: Instant, node: &Node, number: u64) -> bool {
-        let due = if now < self.reading_until { now + self.config.read_wait } else { now };
-        self.reading_until = now + self.config.read_wait;
+    pub fn barrier(&mut self, now: Instant, origin: Instant, node: &Node, number: u64) -> bool {
+        let period = self.config.read_wait;
+        let due = if now < self.reading_until { next_tick(now, origin, period) } else { now };
+        self.reading_until = now + period;
         let is_unsent = |last: &Barrier| {
             !self.followers.iter().any(|it| it.eager && it.sent_round >= last.round)
         };
@@ -430,6 +432,12 @@ impl Leadership {
         let timers = [self.handover.as_ref().map(|it| it.until), self.next_barrier_due()];
         Some(timers.into_iter().flatten().fold(wake, Instant::min))
     }
+}
+
+/// The first time after `now` that is a whole number of periods after `origin`.
+fn next_tick(now: Instant, origin: Instant, period: Duration) -> Instant {
+    let since_last = ((now - origin).as_nanos() as u64).checked_rem(period.as_nanos() as u64);
+    now + period - Duration::from_nanos(since_last.unwrap_or(0))
 }
 
 /// The highest value that `count` of the seats' values reach, or the default for a count of 0.

@@ -92,7 +92,8 @@ impl<A: Archive> Host<A> {
     }
 
     /// Adds a replica. It must have been made with this host's cluster file, or an earlier state of it.
-    pub fn start(&mut self, replica: Replica<A>) {
+    pub fn start(&mut self, mut replica: Replica<A>) {
+        replica.share_tick(self.tick.origin);
         let node = replica.node();
         assert!(self.can_start(node), "the last start of replica {node} is not over");
         let span = if self.has_spans { error_span!("replica", %node) } else { Span::none() };

@@ -185,6 +185,12 @@ impl<A: Archive> Replica<A> {
         Self { consensus: self.consensus.with_limits(limits), limits, ..self }
     }
 
+    /// Makes it count ticks from the same past time as the other replicas of its server, so that the
+    /// heartbeats which their reads cause leave together.
+    pub fn share_tick(&mut self, origin: Instant) {
+        self.consensus.set_tick_origin(origin);
+    }
+
     /// Lowers its limits until the next call. What it already holds beyond them drains by itself.
     pub fn set_allowance(&mut self, allowance: Allowance) {
         (self.allowance, self.snapshots.turn) = (allowance, allowance.fetch);

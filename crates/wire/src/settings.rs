@@ -42,7 +42,7 @@ pub struct Settings {
     pub round_gap_us: u64,
     /// The least time between two log entries that no client is waiting for.
     pub lazy_round_us: u64,
-    /// How long a read on a busy shard may wait for a log entry to carry its proof of leadership.
+    /// The longest that a read on a busy shard waits for a log entry to carry its proof of leadership.
     pub read_wait_us: u64,
     /// How many followers get each entry at once. It is raised to what a majority needs.
     pub eager_followers: u8,
@@ -82,7 +82,7 @@ impl Default for Settings {
             rounds_in_flight: 8,
             round_gap_us: 1_600,
             lazy_round_us: 10_000,
-            read_wait_us: 2_500,
+            read_wait_us: 3_500,
             eager_followers: 3,
             lazy_feed_ms: 25,
             offer_frames_per_s: 600,

@@ -62,3 +62,19 @@ fn a_read_that_an_append_carries_does_not_wait_for_slow_disks() {
     let (_, longest) = read_for_a_second(&mut shard, Some(16));
     assert!(longest <= ms(15), "{longest:?}");
 }
+
+#[test]
+fn the_heartbeats_for_reads_leave_on_the_tick_that_was_given() {
+    let mut shard = five(ms(5));
+    let origin = shard.now - ms(1);
+    shard.act(0, |process, _| process.consensus.set_tick_origin(origin));
+    // The first finds the shard quiet.
+    shard.barrier(0);
+    shard.run(ms(3));
+    let sent = shard.machines[0].sent;
+    shard.barrier(0);
+    shard.run(ms(1) - STEP);
+    assert_eq!(shard.machines[0].sent, sent);
+    shard.run(2 * STEP);
+    assert_eq!(shard.machines[0].sent, sent + 2);
+}
