@@ -50,8 +50,22 @@ fn frequent_reads_share_a_heartbeat_and_wait_no_longer_than_they_may() {
 }
 
 #[test]
-fn reads_cause_no_message_while_appends_leave_often_enough() {
-    let (sent, _) = read_for_a_second(&mut five(ms(5)), Some(16));
+fn reads_cause_no_message_if_an_append_leaves_before_the_tick() {
+    let mut shard = five(ms(4));
+    let (origin, before) = (shard.now, shard.machines[0].sent);
+    shard.act(0, |process, _| process.consensus.set_tick_origin(origin));
+    for _ in 0..250 {
+        for _ in 0..3 {
+            // It goes by the time of its last poll.
+            shard.act(0, |_, _| ());
+            shard.run(Duration::ZERO);
+            shard.barrier(0);
+            shard.run(ms(1));
+        }
+        shard.propose(0);
+        shard.run(ms(1));
+    }
+    let sent = shard.machines[0].sent - before;
     assert!(sent <= 2 * 250 + 2 * 50 + 10, "{sent}");
 }
 
