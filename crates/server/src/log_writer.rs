@@ -24,6 +24,8 @@ use crate::{
 
 /// For how long after a slow sync the disk is expected to be slow again.
 const SLOW_SPELL: Duration = Duration::from_secs(60);
+/// Every shard on the server waits for a sync, so one that takes this long may explain a stall.
+const SYNC_WORTH_LOGGING: Duration = Duration::from_millis(25);
 /// A follower waits for its first slow sync on the main thread, and must get round to hearing `Heal`.
 const SLOWNESS_MAX: Duration = Duration::from_secs(10);
 
@@ -81,6 +83,9 @@ impl LogWriter {
 
     pub fn note_synced(&mut self, result: io::Result<()>) -> io::Result<()> {
         let (start, end) = (self.busy_since.take().expect("there was a batch"), Instant::now());
+        if end - start > SYNC_WORTH_LOGGING {
+            tracing::info!(took_ms = (end - start).as_millis(), "a slow sync");
+        }
         let spell_end = if end - start < self.slow_sync { start } else { end + SLOW_SPELL };
         self.quick_from = self.quick_from.max(Some(spell_end));
         result
