@@ -402,7 +402,8 @@ impl Leader {
             } else if waits {
                 self.desk.attach(id, true, Some(watcher));
             }
-        } else if let Some(file) = self.desk.files.get(&id) {
+        } else if let Some(file) = self.desk.files.get(&id).filter(|file| !file.debited) {
+            // A debit that the books do not know is past the retention, and has lost its details.
             let waits = file.tentative.as_deref().is_none_or(|(transfer, depends_on)| {
                 watcher.tell(cx, transfer, &self.tentative(transfer, depends_on.clone()))
             });

@@ -55,6 +55,24 @@ fn a_shortfall_that_has_no_room_to_wait_is_refused_and_not_rejected() {
 }
 
 #[test]
+fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_the_credit() {
+    lead(&Op::Forget(1), |leader, cx| {
+        let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
+        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let sender = desk::Watcher::new(cx.now, caller(0), Tier::Safe, desk::Claim::Sender);
+        leader.desk.open_posted(transfer.clone(), sender);
+        leader.desk.tell(cx, &transfer, tollgate_ledger::Status::Debited);
+
+        // If it waited too, it would be told the outcome without the downgrade, which is forgotten.
+        let claim = desk::Claim::Resender(Box::new(transfer.clone()), true, Box::default());
+        let resender = desk::Watcher::new(cx.now, caller(1), Tier::Instant, claim);
+        leader.answer_inquiry(cx, transfer.id, resender);
+        let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
+        assert_eq!(answers, [&Err(Refusal::UndatedKey)]);
+    });
+}
+
+#[test]
 fn a_new_transfer_is_refused_while_200_000_are_under_way() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         for number in 1..200_000 {
