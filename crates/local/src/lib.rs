@@ -30,5 +30,5 @@ pub use ports::listen_ip;
 pub use process::{Process, State};
 pub use remote::Remote;
 pub use reshape::{Pace, Reshaper};
-pub use spawner::{allow_huge_pages, die_with_supervisor, raise_open_files_limit};
+pub use spawner::{die_with_supervisor, raise_open_files_limit};
 pub use supervisor::{Launch, Supervisor};

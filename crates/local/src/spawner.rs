@@ -97,10 +97,3 @@ pub fn raise_open_files_limit() {
         tracing::debug!(%error, "cannot raise the limit on open files");
     }
 }
-
-/// Says whether the kernel may back this process with transparent huge pages, which the allocator
-/// asks for. They make gigabytes of wallets cheaper to reach, and cost a small process about 50 MiB.
-pub fn allow_huge_pages(is_allowed: bool) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(!is_allowed);
-}

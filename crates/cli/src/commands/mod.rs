@@ -104,7 +104,6 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> Result<Exit> {
-        tollgate_local::allow_huge_pages(matches!(&self, Self::Server(it) if it.huge_pages));
         // `dev` is a person's own command, and ends with their terminal as any other does.
         if matches!(self, Self::Up(_) | Self::Server(_) | Self::Replica(_) | Self::Gateway(_)) {
             crate::signals::outlive_hangups()?;

@@ -17,9 +17,6 @@ pub struct ServerArgs {
     machine: String,
     #[command(flatten)]
     memory: Memory,
-    /// Use transparent huge pages. That saves CPU, unless a hypervisor backs memory only when it is touched
-    #[arg(long, env = "TOLLGATE_HUGE_PAGES")]
-    pub huge_pages: bool,
     #[command(flatten)]
     common: Common,
 }
@@ -57,7 +54,7 @@ struct Common {
     logging: Logging,
 }
 
-pub fn run_server(ServerArgs { machine, memory, common, .. }: ServerArgs) -> Result<Exit> {
+pub fn run_server(ServerArgs { machine, memory, common }: ServerArgs) -> Result<Exit> {
     run(ServerId::Machine(machine), None, memory.bytes(), common)
 }
 
