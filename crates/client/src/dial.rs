@@ -93,7 +93,7 @@ impl Dialer {
     }
 }
 
-pub(crate) fn connector(ca_pem: &[u8]) -> Result<TlsConnector, Error> {
+fn connector(ca_pem: &[u8]) -> Result<TlsConnector, Error> {
     tls::client_config(ca_pem).map(TlsConnector::from).map_err(Error::config)
 }
 

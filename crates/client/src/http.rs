@@ -1,15 +1,17 @@
 //! Requests to a gateway: for the cluster file, and for what only a gateway offers.
 
+use std::sync::Arc;
+
 use http_body_util::{BodyExt, Limited};
 use hyper::{
     HeaderMap, Method, Request, Uri,
     body::Bytes,
-    client::conn::http1::{self, SendRequest},
+    client::conn::{http1, http2},
     header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue},
 };
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio_rustls::{TlsConnector, rustls::pki_types::ServerName};
-use tollgate_wire::{Cluster, Hint, frame::FRAME_BYTES_MAX};
+use tollgate_wire::{Cluster, Hint, frame::FRAME_BYTES_MAX, tls};
 
 use crate::{Effect, Error, ErrorKind, Options, dial, router::Loss};
 
@@ -20,13 +22,29 @@ pub struct GatewayUrl {
     port: u16,
     /// For https: the connector, and the name that the certificate must bear.
     tls: Option<(TlsConnector, ServerName<'static>)>,
-    /// What goes before every path.
+    version: HttpVersion,
+    /// What goes before every path. For HTTP/2 it begins with the scheme and the authority.
     prefix: String,
     headers: HeaderMap,
 }
 
-/// A connection to a gateway, which takes one request at a time.
-pub struct GatewayConnection(SendRequest<String>);
+/// The version of HTTP to speak to a gateway.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HttpVersion {
+    /// HTTP/1.1.
+    Http1,
+    /// HTTP/2, by ALPN with TLS, and by prior knowledge without.
+    Http2,
+}
+
+/// A connection to a gateway, which takes one request at a time unless it is
+/// [shared](Self::share).
+pub struct GatewayConnection(Sender);
+
+enum Sender {
+    Http1(http1::SendRequest<String>),
+    Http2(http2::SendRequest<String>),
+}
 
 /// What a gateway answered.
 #[derive(Clone, Debug)]
@@ -40,7 +58,7 @@ pub struct HttpAnswer {
 
 impl GatewayUrl {
     /// Fails unless `url` is http, or https and `options` has the cluster's CA.
-    pub fn parse(url: &str, options: &Options) -> Result<Self, Error> {
+    pub fn parse(url: &str, version: HttpVersion, options: &Options) -> Result<Self, Error> {
         let bad_url = || Error::config(format!("{url:?} is not a URL like http://127.0.0.1:7400"));
         let uri: Uri = url.parse().map_err(|_| bad_url())?;
         let authority = uri.authority().ok_or_else(bad_url)?;
@@ -48,13 +66,22 @@ impl GatewayUrl {
             (Some("http"), _) => (None, 80),
             (Some("https"), Some(ca_pem)) => {
                 let name = bare(authority.host()).to_owned().try_into().map_err(|_| bad_url())?;
-                (Some((dial::connector(ca_pem)?, name)), 443)
+                (Some((connector(ca_pem, version)?, name)), 443)
             }
             (Some("https"), None) => return Err(Error::config("https needs the cluster's ca.pem")),
             _ => return Err(bad_url()),
         };
         let mut headers = HeaderMap::new();
-        headers.insert(HOST, authority.as_str().try_into().map_err(|_| bad_url())?);
+        let path = uri.path().trim_end_matches('/');
+        let prefix = match version {
+            HttpVersion::Http1 => {
+                headers.insert(HOST, authority.as_str().try_into().map_err(|_| bad_url())?);
+                path.into()
+            }
+            HttpVersion::Http2 => {
+                format!("{}://{authority}{path}", uri.scheme_str().ok_or_else(bad_url)?)
+            }
+        };
         headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(token) = &options.token {
             let bearer = format!("Bearer {}", token.expose());
@@ -64,7 +91,8 @@ impl GatewayUrl {
             host: authority.host().into(),
             port: authority.port_u16().unwrap_or(usual_port),
             tls,
-            prefix: uri.path().trim_end_matches('/').into(),
+            version,
+            prefix,
             headers,
         })
     }
@@ -77,9 +105,21 @@ impl GatewayUrl {
     /// Opens a connection, tuned like those to replicas.
     pub async fn connect(&self) -> Result<GatewayConnection, Loss> {
         let stream = dial::open(bare(&self.host), self.port, self.tls.clone()).await?;
-        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await.map_err(broken)?;
-        // It ends when the sender is dropped.
-        tokio::spawn(connection);
+        let stream = TokioIo::new(stream);
+        // The connection's task ends when its senders have been dropped.
+        let sender = match self.version {
+            HttpVersion::Http1 => {
+                let (sender, connection) = http1::handshake(stream).await.map_err(broken)?;
+                tokio::spawn(connection);
+                Sender::Http1(sender)
+            }
+            HttpVersion::Http2 => {
+                let handshake = http2::handshake(TokioExecutor::new(), stream);
+                let (sender, connection) = handshake.await.map_err(broken)?;
+                tokio::spawn(connection);
+                Sender::Http2(sender)
+            }
+        };
         Ok(GatewayConnection(sender))
     }
 }
@@ -87,7 +127,18 @@ impl GatewayUrl {
 impl GatewayConnection {
     /// Whether it can take a request, as it cannot once the gateway has closed it.
     pub async fn is_usable(&mut self) -> bool {
-        self.0.ready().await.is_ok()
+        match &mut self.0 {
+            Sender::Http1(sender) => sender.ready().await.is_ok(),
+            Sender::Http2(sender) => sender.ready().await.is_ok(),
+        }
+    }
+
+    /// With HTTP/2, a handle for one more request at a time on the same socket.
+    pub fn share(&self) -> Option<Self> {
+        match &self.0 {
+            Sender::Http1(_) => None,
+            Sender::Http2(sender) => Some(Self(Sender::Http2(sender.clone()))),
+        }
     }
 
     /// Sends a POST of `json`, or else a GET, to the `url` that it was opened to.
@@ -101,7 +152,11 @@ impl GatewayConnection {
         let request = Request::builder().method(method).uri(url.prefix.clone() + path);
         let mut request = request.body(json.unwrap_or_default()).map_err(broken)?;
         request.headers_mut().clone_from(&url.headers);
-        let (mut head, body) = self.0.send_request(request).await.map_err(broken)?.into_parts();
+        let response = match &mut self.0 {
+            Sender::Http1(sender) => sender.send_request(request).await,
+            Sender::Http2(sender) => sender.send_request(request).await,
+        };
+        let (mut head, body) = response.map_err(broken)?.into_parts();
         let body = Limited::new(body, FRAME_BYTES_MAX).collect().await.map_err(broken)?.to_bytes();
         Ok(HttpAnswer {
             status: head.status.as_u16(),
@@ -137,7 +192,8 @@ pub async fn ask_gateway(
     json: Option<String>,
     options: &Options,
 ) -> Result<HttpAnswer, Error> {
-    let (gateway, mut effect) = (GatewayUrl::parse(url, options)?, Effect::None);
+    let (gateway, mut effect) =
+        (GatewayUrl::parse(url, HttpVersion::Http1, options)?, Effect::None);
     let fetch = async {
         let mut connection = gateway.connect().await?;
         effect = if json.is_some() { Effect::Unknown } else { Effect::None };
@@ -150,6 +206,14 @@ pub async fn ask_gateway(
         Err(_) => ErrorKind::Unreachable(format!("{url} did not answer before the deadline")),
     };
     Err(Error { kind, effect })
+}
+
+fn connector(ca_pem: &[u8], version: HttpVersion) -> Result<TlsConnector, Error> {
+    let mut config = tls::client_config(ca_pem).map_err(Error::config)?;
+    if version == HttpVersion::Http2 {
+        Arc::make_mut(&mut config).alpn_protocols = vec![b"h2".into()];
+    }
+    Ok(config.into())
 }
 
 fn bare(host: &str) -> &str {

@@ -64,7 +64,7 @@ pub use checkpoint::{Checkpoint, Missing};
 pub use client::{Client, Options, new_key};
 pub use error::{Effect, Error, ErrorKind};
 pub use handle::Handle;
-pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, ask_gateway};
+pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};
 pub use outcome::{Outcome, Progress};
 pub use pending::PendingTracker;
 pub use wallets::History;

@@ -1,7 +1,7 @@
 //! The memory that large requests and answers may hold, all together.
 //!
-//! A connection has one request in flight, so the limit on connections bounds the small ones. They
-//! are not charged, and so no flood of large ones can keep a single transfer out. Callers
+//! The limits on connections and on HTTP/2's streams bound the small ones. They are
+//! not charged, and so no flood of large ones can keep a single transfer out. Callers
 //! with different rights have different budgets, so that nobody can use up what is meant for others.
 
 use std::sync::Arc;

@@ -30,9 +30,10 @@ enum Usage {
     Authenticated {
         last_success: Instant,
     },
-    /// It carries an event stream. Those have a limit of their own.
+    /// It carries event streams, so many of them. Those have a limit of their own.
     Streaming {
         since: Instant,
+        count: usize,
     },
 }
 
@@ -50,11 +51,32 @@ impl Slot {
 
     /// Notes that a request on this connection has succeeded.
     pub fn note_success(&self, now: Instant, route: RouteClass) {
-        match route {
-            RouteClass::Public => {}
-            RouteClass::Protected => *self.usage() = Usage::Authenticated { last_success: now },
-            RouteClass::Stream => *self.usage() = Usage::Streaming { since: now },
+        let mut usage = self.usage();
+        match (route, &mut *usage) {
+            (RouteClass::Public, _) | (RouteClass::Protected, Usage::Streaming { .. }) => {}
+            (RouteClass::Protected, _) => *usage = Usage::Authenticated { last_success: now },
+            (RouteClass::Stream, Usage::Streaming { count, .. }) => *count += 1,
+            (RouteClass::Stream, _) => *usage = Usage::Streaming { since: now, count: 1 },
         }
+    }
+
+    /// Notes that one of its event streams has ended. Only with HTTP/2 does it outlive that.
+    pub fn note_end_of_event_stream(&self, now: Instant) {
+        let mut usage = self.usage();
+        match &mut *usage {
+            Usage::Streaming { count: count @ 2.., .. } => *count -= 1,
+            _ => *usage = Usage::Authenticated { last_success: now },
+        }
+    }
+
+    /// Whether a request that needs a token has succeeded on it.
+    pub fn is_authenticated(&self) -> bool {
+        !matches!(*self.usage(), Usage::Unauthenticated { .. })
+    }
+
+    #[cfg(test)]
+    pub fn is_streaming(&self) -> bool {
+        matches!(*self.usage(), Usage::Streaming { .. })
     }
 
     fn usage(&self) -> MutexGuard<'_, Usage> {
@@ -95,7 +117,7 @@ impl<Id: Copy + Eq + Hash> Connections<Id> {
             Usage::Unauthenticated { accepted } if over_their_share => (0, accepted),
             Usage::Unauthenticated { accepted } => (1, accepted),
             Usage::Authenticated { last_success } => (1, last_success),
-            Usage::Streaming { since } => (2, since),
+            Usage::Streaming { since, .. } => (2, since),
         };
         let count = self.capacity.div_ceil(EVICTED_ONE_IN);
         all.select_nth_unstable_by_key(count - 1, rank);

@@ -21,6 +21,7 @@ use crate::{
     api::{Code, Effect, Problem},
     budget::{Budget, Charge},
     extract::turned_away,
+    listener::Handler,
     origin,
     routes::RouteClass,
 };
@@ -51,16 +52,17 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
     }
 }
 
-impl Door {
-    /// Answers one request.
-    pub async fn handle(&self, request: Request<Incoming>) -> Response {
+impl Handler for Door {
+    async fn handle(&self, request: Request<Incoming>) -> Response {
         let response = self.answer(request).await.unwrap_or_else(Problem::into_response);
         if let Some(&code) = response.extensions().get() {
             self.gateway.meters.count_problem(code);
         }
         response
     }
+}
 
+impl Door {
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, Problem> {
         let (parts, body) = request.into_parts();
         let body = self.admit(&parts, body).await.map_err(|why| turned_away(&parts.method, why))?;
@@ -120,7 +122,7 @@ impl Door {
     fn check_origin(&self, parts: &Parts) -> Result<(), Problem> {
         let detail = if self.gateway.is_open && origin::is_foreign(parts) {
             "a cluster without tokens takes no request from a page of another origin"
-        } else if self.gateway.is_dev && !origin::names_loopback(&parts.headers) {
+        } else if self.gateway.is_dev && !origin::names_loopback(parts) {
             "a dev cluster must be addressed as 127.0.0.1 or localhost"
         } else {
             return Ok(());

@@ -15,6 +15,7 @@ mod feed;
 #[cfg(test)]
 mod fuzz;
 mod hint;
+mod http2;
 mod idempotency;
 mod listener;
 mod long_poll;
@@ -116,7 +117,7 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         stopping: CancellationToken::new(),
     });
     let router = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
-    let door = Arc::new(Door { gateway: gateway.clone(), router });
+    let door = Door { gateway: gateway.clone(), router };
     let listener = listener::bind(listen)
         .with_context(|| format!("the gateway cannot listen on {listen}; choose another port"))?;
     tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");
@@ -173,6 +174,8 @@ impl Options {
             self.secrets.as_ref().context("this cluster has TLS; pass its --secrets folder")?;
         let secrets = SecretsDir::new(dir);
         let machine = self.machine.as_ref().unwrap_or(&self.cluster.machines[0].name);
-        Ok(Some((Arc::new(secrets.gateway(machine)?).into(), secrets.ca_pem()?)))
+        let mut config = secrets.gateway(machine)?;
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Some((Arc::new(config).into(), secrets.ca_pem()?)))
     }
 }

@@ -1,7 +1,6 @@
 //! Connections: accepting them, bounding them, and letting them finish.
 
 use std::{
-    convert::Infallible,
     io,
     net::SocketAddr,
     num::NonZeroU32,
@@ -10,8 +9,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hyper::{Request, body::Incoming, server::conn::http1, service::service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use axum::response::Response;
+use hyper::{Request, Version, body::Incoming, service::service_fn};
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo, TokioTimer},
+    server::conn::auto,
+};
 use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -25,23 +28,39 @@ use tollgate_wire::tcp;
 
 use crate::{
     connections::{Connections, Slot},
-    door::Door,
+    http2::{self, AnswerBody, AnswerKind, Stream, StreamPlaces, Streams},
     routes::RouteClass,
 };
 
 const BACKLOG: u32 = 4_096;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
-/// From the end of one request until the next one's head is whole, so also the idle time.
-const HEAD_TIME_MAX: Duration = Duration::from_secs(60);
+/// From the end of one request until the next one's head is whole.
+pub const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
 /// Drops a caller that has vanished, or has read nothing for this long.
-#[cfg(target_os = "linux")]
-const UNREAD_TIME_MAX: Duration = Duration::from_secs(30);
+pub const UNREAD_TIME_MAX: Duration = Duration::from_secs(30);
 /// Bounds a request's head, and what is queued for a reader that is slow.
 const BUFFER_BYTES_MAX: usize = 64 << 10;
+/// How much of a body HTTP/2 accepts before we have read it. One stream that is waiting for its
+/// token to be checked leaves half of the connection's window to the others.
+const STREAM_WINDOW_BYTES: u32 = 128 << 10;
+const CONNECTION_WINDOW_BYTES: u32 = 2 * STREAM_WINDOW_BYTES;
 /// Longer than a transfer's deadline, so that none that was accepted goes unanswered.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(6);
 /// How long a connection that is evicted may take to finish its request.
 const EVICTION_GRACE: Duration = Duration::from_secs(1);
+
+/// What answers requests.
+pub trait Handler: Send + Sync + 'static {
+    fn handle(&self, request: Request<Incoming>) -> impl Future<Output = Response> + Send;
+}
+
+/// What all connections share.
+pub struct Endpoint<H> {
+    pub handler: H,
+    stream_places: StreamPlaces,
+    protocols: auto::Builder<TokioExecutor>,
+    stopping: CancellationToken,
+}
 
 /// How many connections there are descriptors for, up to `wanted`. Raises the process's limit as
 /// far as it must and may.
@@ -69,9 +88,10 @@ pub async fn serve(
     listener: TcpListener,
     connections_max: usize,
     tls: Option<TlsAcceptor>,
-    door: Arc<Door>,
+    handler: impl Handler,
     stopping: &CancellationToken,
 ) {
+    let endpoint = Endpoint::new(handler, connections_max, stopping.clone());
     let (mut tasks, mut connections) = (JoinSet::new(), Connections::new(connections_max));
     // The rest is room for those that were evicted and are finishing a request.
     let tasks_max = connections_max + connections_max.div_ceil(4);
@@ -84,7 +104,7 @@ pub async fn serve(
             accepted = listener.accept(), if tasks.len() < tasks_max => match accepted {
                 Ok((stream, _)) => {
                     let slot = Slot::new(Instant::now(), stopping.child_token());
-                    let task = connection(stream, tls.clone(), door.clone(), slot.clone());
+                    let task = connection(stream, tls.clone(), endpoint.clone(), slot.clone());
                     connections.insert(tasks.spawn(task).id(), slot);
                 }
                 Err(error) => {
@@ -102,14 +122,19 @@ pub async fn serve(
     }
 }
 
-async fn connection(stream: TcpStream, tls: Option<TlsAcceptor>, door: Arc<Door>, slot: Arc<Slot>) {
+async fn connection(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    endpoint: Arc<Endpoint<impl Handler>>,
+    slot: Arc<Slot>,
+) {
     if let Err(error) = tune(&stream) {
         return tracing::debug!(%error, "a connection was lost at once");
     }
-    let Some(tls) = tls else { return converse(stream, &door, &slot).await };
+    let Some(tls) = tls else { return endpoint.converse(stream, slot).await };
     let handshake = timeout(HANDSHAKE_TIME_MAX, tls.accept(stream));
     if let Some(Ok(Ok(stream))) = slot.closing.run_until_cancelled(handshake).await {
-        converse(stream, &door, &slot).await;
+        endpoint.converse(stream, slot).await;
     }
 }
 
@@ -119,28 +144,74 @@ fn tune(socket: &impl AsFd) -> io::Result<()> {
     let socket = SockRef::from(socket);
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNREAD_TIME_MAX))?;
-    // Thousands may be idle, and `HEAD_TIME_MAX` ends those whose callers have vanished.
+    // Thousands may be idle, and `IDLE_TIME_MAX` ends those whose callers have vanished.
     socket.set_keepalive(false)
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, door: &Door, slot: &Slot) {
-    let service = service_fn(|request: Request<Incoming>| async {
+impl<H: Handler> Endpoint<H> {
+    pub fn new(handler: H, connections_max: usize, stopping: CancellationToken) -> Arc<Self> {
+        let mut protocols = auto::Builder::new(TokioExecutor::new());
+        protocols
+            .http1()
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIME_MAX)
+            .max_buf_size(BUFFER_BYTES_MAX);
+        protocols
+            .http2()
+            .max_concurrent_streams(http2::STREAMS_MAX)
+            .max_header_list_size(BUFFER_BYTES_MAX as u32)
+            .max_send_buf_size(BUFFER_BYTES_MAX)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+        let stream_places = StreamPlaces::new(connections_max);
+        Arc::new(Self { handler, stream_places, protocols, stopping })
+    }
+
+    /// Serves one connection, in whichever version of HTTP its first bytes are.
+    pub async fn converse(
+        self: Arc<Self>,
+        socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
+        slot: Arc<Slot>,
+    ) {
+        let streams = Streams::new(slot.clone());
+        let service = service_fn(|request: Request<Incoming>| {
+            let stream = if request.version() == Version::HTTP_2 {
+                streams.open(&self.stream_places).map(Some)
+            } else {
+                streams.note_http1();
+                Ok(None)
+            };
+            let (endpoint, slot) = (self.clone(), slot.clone());
+            async move { Ok::<_, h2::Error>(endpoint.answer(request, &slot, stream?).await) }
+        });
+        let connection = self.protocols.serve_connection(TokioIo::new(socket), service);
+        let mut connection = std::pin::pin!(connection);
+        tokio::select! {
+            biased;
+            () = slot.closing.cancelled() => {}
+            () = streams.timed_out() => {}
+            _ = connection.as_mut() => return,
+        }
+        connection.as_mut().graceful_shutdown();
+        let grace = if self.stopping.is_cancelled() { DRAIN_TIME_MAX } else { EVICTION_GRACE };
+        _ = timeout(grace, connection).await;
+    }
+
+    async fn answer(
+        &self,
+        request: Request<Incoming>,
+        slot: &Slot,
+        stream: Option<Stream>,
+    ) -> Response<AnswerBody> {
         let route = RouteClass::of(request.uri().path());
-        let response = door.handle(request).await;
+        let response = self.handler.handle(request).await;
+        let mut kind = AnswerKind::Finite;
         if response.status().is_success() {
             slot.note_success(Instant::now(), route);
+            if route == RouteClass::Stream {
+                kind = AnswerKind::EventStream;
+            }
         }
-        Ok::<_, Infallible>(response)
-    });
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(HEAD_TIME_MAX)
-        .max_buf_size(BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), service);
-    let mut connection = std::pin::pin!(connection);
-    if slot.closing.run_until_cancelled(connection.as_mut()).await.is_none() {
-        connection.as_mut().graceful_shutdown();
-        let is_stopping = door.gateway.stopping.is_cancelled();
-        _ = timeout(if is_stopping { DRAIN_TIME_MAX } else { EVICTION_GRACE }, connection).await;
+        response.map(|body| AnswerBody::new(body, kind, stream))
     }
 }

@@ -107,6 +107,7 @@ pub async fn events(
         // Proxies that buffer would hold a revert back.
         (header::HeaderName::from_static("x-accel-buffering"), "no"),
         // A stream's connection is the last to be evicted, so it must not outlive the stream.
+        // HTTP/2 drops this header, and counts its streams instead.
         (header::CONNECTION, "close"),
     ];
     Ok((headers, Sse::new(messages)))

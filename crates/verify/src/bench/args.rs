@@ -27,6 +27,9 @@ pub struct Args {
     /// The gateways for --via http [default: --url, or all that --cluster names]
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     pub(super) gateways: Vec<String>,
+    /// With --via http, speak HTTP/2 and not HTTP/1.1
+    #[arg(long)]
+    pub(super) http2: bool,
     /// Use the gateways in turn, and not the one on the machine of each payer's leader
     #[arg(long)]
     pub(super) ignore_hints: bool,

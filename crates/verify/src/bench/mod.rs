@@ -16,7 +16,7 @@ use std::{
 
 use anyhow::{Result, bail, ensure};
 pub use args::Args;
-use tollgate_client::{Client, Options};
+use tollgate_client::{Client, HttpVersion, Options};
 use tollgate_ledger::WalletId;
 use tollgate_wire::{Balance, Reply, Request, Settings};
 
@@ -73,6 +73,7 @@ async fn connect(args: &Args) -> Result<(Rig, Recording)> {
         bail!("--apart names shard {shard}, and the last is {}", cluster.shard_count() - 1);
     }
     ensure!(args.gateways.is_empty() || args.via == Via::Http, "--gateways needs --via http");
+    ensure!(!args.http2 || args.via == Via::Http, "--http2 needs --via http");
     // A replay is in memory already, so its history can be too.
     let (path, checks) = (args.history.as_deref(), args.replay.is_some());
     let (recorder, recording) = Recorder::start_keeping(path, checks, args.is_part_of_replay())?;
@@ -80,7 +81,9 @@ async fn connect(args: &Args) -> Result<(Rig, Recording)> {
     recorder.record(|| Record::Header(Header::new(cluster.shard_count(), &settings, false)));
     let gateways = if args.via == Via::Http { plan::gateways(args, &cluster) } else { Vec::new() };
     let (follows_hints, tick_us) = (!args.ignore_hints, args.tick_us);
-    Ok((Rig { gateways, follows_hints, tick_us, ..Rig::new(client, options, recorder) }, recording))
+    let http_version = if args.http2 { HttpVersion::Http2 } else { HttpVersion::Http1 };
+    let rig = Rig::new(client, options, recorder);
+    Ok((Rig { gateways, http_version, follows_hints, tick_us, ..rig }, recording))
 }
 
 /// Of the settings that the leaders go by, those that excuse the most, or the cluster file's if

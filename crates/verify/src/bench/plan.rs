@@ -129,7 +129,12 @@ fn describe(
         cluster: cluster.id.clone(),
         shards: cluster.shard_count(),
         replicas: cluster.seat_count(),
-        via: if args.via == Via::Http { "http" } else { "native" }.into(),
+        via: match args.via {
+            Via::Native => "native",
+            Via::Http if args.http2 => "http2",
+            Via::Http => "http",
+        }
+        .into(),
         mix: mix.into(),
         replay_hash: None,
         scoring: Scoring { network: args.network, warmup_us, apart, dependents_apart },

@@ -43,7 +43,10 @@ pub struct Answered {
 
 impl Gateways {
     pub fn new(rig: &Rig) -> Result<Self> {
-        let pools = rig.gateways.iter().map(|url| Pool::new(url, &rig.options).map(Arc::new));
+        let pools = rig
+            .gateways
+            .iter()
+            .map(|url| Pool::new(url, rig.http_version, &rig.options).map(Arc::new));
         Ok(Self {
             pools: pools.collect::<Result<_>>()?,
             follows_hints: rig.follows_hints,

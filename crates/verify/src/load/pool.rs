@@ -1,4 +1,6 @@
 //! Requests to one gateway, over a pool of keep-alive connections.
+//!
+//! A connection of HTTP/2 is in the pool many times, once for each request that it may carry.
 
 use std::{
     sync::{Arc, Mutex},
@@ -11,7 +13,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
-use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer, Options};
+use tollgate_client::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, Options};
 
 /// The most connections, and so the most requests under way. Others wait, and are late.
 const CONNECTIONS_MAX: usize = 2_048;
@@ -20,6 +22,9 @@ const CONNECTIONS_MAX: usize = 2_048;
 /// opened before the load starts, and more whenever fewer than `IDLE_MIN` are idle.
 const CONNECTIONS_AT_START: usize = 6;
 const IDLE_MIN: usize = 2;
+
+/// How many requests share a connection of HTTP/2. A gateway takes twice as many.
+const STREAMS_PER_CONNECTION: usize = 128;
 
 /// The most connections being made at once.
 const DIALS_MAX: usize = 4;
@@ -52,8 +57,8 @@ pub struct Pool {
 }
 
 impl Pool {
-    pub fn new(url: &str, options: &Options) -> Result<Self> {
-        let url = GatewayUrl::parse(url, options)?;
+    pub fn new(url: &str, version: HttpVersion, options: &Options) -> Result<Self> {
+        let url = GatewayUrl::parse(url, version, options)?;
         Ok(Self {
             address: url.address(),
             url: url.into(),
@@ -112,7 +117,12 @@ impl Pool {
 
     async fn dial(&self, place: OwnedSemaphorePermit) {
         let dialled = timeout(self.deadline, self.url.connect()).await;
-        self.put(dialled.ok().and_then(Result::ok).map(|connection| (connection, place)));
+        let Ok(Ok(connection)) = dialled else { return self.put(None) };
+        let share = || Some((connection.share()?, self.room.clone().try_acquire_owned().ok()?));
+        for shared in std::iter::from_fn(share).take(STREAMS_PER_CONNECTION - 1) {
+            self.put(Some(shared));
+        }
+        self.put(Some((connection, place)));
     }
 
     /// A dial that failed is put among the idle too, if there is nothing better, and fails one request.

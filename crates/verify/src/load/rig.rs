@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
 use tokio::{runtime, sync::oneshot};
-use tollgate_client::{Audit, Client, Options};
+use tollgate_client::{Audit, Client, HttpVersion, Options};
 
 use crate::history::{self, Record, Recorder};
 
@@ -38,6 +38,7 @@ pub struct Rig {
     pub options: Options,
     /// The URLs to send transfers to. With none, they go straight to the leaders.
     pub gateways: Vec<String>,
+    pub http_version: HttpVersion,
     /// Whether to prefer the gateway that is hinted for a shard.
     pub follows_hints: bool,
     /// The least time between two wake-ups of a lane's timer.
@@ -56,6 +57,7 @@ impl Rig {
             client,
             options,
             gateways: Vec::new(),
+            http_version: HttpVersion::Http1,
             follows_hints: true,
             tick_us: Self::TICK_US,
             clock,

@@ -4,6 +4,7 @@ mod access;
 mod bad_input;
 mod events;
 mod funding;
+mod http2;
 mod keys;
 mod operations;
 mod outage;

@@ -1,0 +1,265 @@
+//! Holds the streams of HTTP/2 to the limits that connections impose on HTTP/1.1.
+//!
+//! With HTTP/1.1 each request takes a connection. That bounds the requests in flight, makes a caller
+//! pay for abandoning one, and lets TCP notice a caller that reads nothing. HTTP/2 has none of this,
+//! and `hyper` limits only the streams of each single connection. So here:
+//!
+//! - A connection always has a place for one stream. Each further one takes a place that all
+//!   connections share, until its answer has been written. Without one it is refused.
+//! - A connection that abandons many more requests than it waits for is closed ("rapid reset").
+//! - So is one that is idle, or that uses flow control to read nothing.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    pin::Pin,
+    sync::{Arc, Mutex, MutexGuard},
+    task::{Context, Poll},
+};
+
+use axum::body::{Body, HttpBody};
+use bytes::{Buf, Bytes};
+use hyper::body::{Frame, SizeHint};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    connections::Slot,
+    listener::{IDLE_TIME_MAX, UNREAD_TIME_MAX},
+};
+
+/// The most streams that one connection may have open.
+pub const STREAMS_MAX: u32 = 256;
+/// How far the requests that a caller abandons may outnumber those that are answered. It is enough
+/// for a caller that gives up on all its streams at once.
+const ABANDONED_MAX: u32 = STREAMS_MAX;
+
+/// The places for streams beyond each connection's first.
+pub struct StreamPlaces {
+    authenticated: Arc<Semaphore>,
+    /// Kept apart, so that callers without a token cannot use up the others.
+    unauthenticated: Arc<Semaphore>,
+}
+
+impl StreamPlaces {
+    pub fn new(connections_max: usize) -> Self {
+        Self {
+            authenticated: Semaphore::new(connections_max).into(),
+            unauthenticated: Semaphore::new(connections_max / 4).into(),
+        }
+    }
+
+    fn take(&self, slot: &Slot) -> Option<OwnedSemaphorePermit> {
+        let places =
+            if slot.is_authenticated() { &self.authenticated } else { &self.unauthenticated };
+        places.clone().try_acquire_owned().ok()
+    }
+}
+
+/// The streams of one connection.
+pub struct Streams {
+    slot: Arc<Slot>,
+    state: Mutex<State>,
+}
+
+struct State {
+    is_http1: bool,
+    is_own_place_taken: bool,
+    open: usize,
+    /// When the last stream ended.
+    idle_since: Instant,
+    /// How many chunks of answers are waiting to be written.
+    unwritten: usize,
+    /// When some of them was last written, or the first began to wait.
+    progress_at: Instant,
+    /// Rises with each request that is abandoned, and falls with each that is answered.
+    abandoned: u32,
+}
+
+impl Streams {
+    pub fn new(slot: Arc<Slot>) -> Arc<Self> {
+        let now = Instant::now();
+        let state = State {
+            is_http1: false,
+            is_own_place_taken: false,
+            open: 0,
+            idle_since: now,
+            unwritten: 0,
+            progress_at: now,
+            abandoned: 0,
+        };
+        Arc::new(Self { slot, state: state.into() })
+    }
+
+    /// Notes that the connection speaks HTTP/1.1, and so needs none of this.
+    pub fn note_http1(&self) {
+        self.state().is_http1 = true;
+    }
+
+    /// Admits a new stream, or gives the error with which to reset it. That error tells any client
+    /// that the request had no effect, and unlike an answer it cannot be left unread.
+    pub fn open(self: &Arc<Self>, places: &StreamPlaces) -> Result<Stream, h2::Error> {
+        let mut state = self.state();
+        if state.abandoned > ABANDONED_MAX {
+            return Err(h2::Reason::REFUSED_STREAM.into());
+        }
+        let shared_place = if state.is_own_place_taken {
+            Some(places.take(&self.slot).ok_or(h2::Reason::REFUSED_STREAM)?)
+        } else {
+            state.is_own_place_taken = true;
+            None
+        };
+        state.open += 1;
+        Ok(Stream { streams: self.clone(), shared_place, answer: None })
+    }
+
+    /// Ends when the connection has been idle, or has read nothing, for too long.
+    pub async fn timed_out(&self) {
+        loop {
+            let (now, deadline) = (Instant::now(), self.state().deadline());
+            if deadline.is_some_and(|deadline| deadline <= now) {
+                return;
+            }
+            // No deadline that arises meanwhile can be sooner than this.
+            let next_look = now + UNREAD_TIME_MAX.min(IDLE_TIME_MAX);
+            sleep_until(deadline.map_or(next_look, |deadline| deadline.min(next_look))).await;
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics with it")
+    }
+}
+
+impl State {
+    fn deadline(&self) -> Option<Instant> {
+        if self.unwritten > 0 {
+            Some(self.progress_at + UNREAD_TIME_MAX)
+        } else if self.open == 0 && !self.is_http1 {
+            Some(self.idle_since + IDLE_TIME_MAX)
+        } else {
+            None
+        }
+    }
+}
+
+/// One request's place, which it keeps until its answer has been written or it is reset.
+pub struct Stream {
+    streams: Arc<Streams>,
+    /// With none, it has its connection's own place.
+    shared_place: Option<OwnedSemaphorePermit>,
+    answer: Option<AnswerKind>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum AnswerKind {
+    Finite,
+    EventStream,
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        let (now, slot) = (Instant::now(), &self.streams.slot);
+        if self.answer == Some(AnswerKind::EventStream) {
+            slot.note_end_of_event_stream(now.into_std());
+        }
+        let mut state = self.streams.state();
+        state.open -= 1;
+        state.idle_since = now;
+        if self.shared_place.is_none() {
+            state.is_own_place_taken = false;
+        }
+        if self.answer.is_none() {
+            state.abandoned += 1;
+        }
+        if state.abandoned > ABANDONED_MAX {
+            slot.closing.cancel();
+        } else if self.answer.is_some() {
+            state.abandoned = state.abandoned.saturating_sub(1);
+        }
+    }
+}
+
+/// The body of an answer. With HTTP/2, it and each of its chunks keep the stream's place.
+pub struct AnswerBody {
+    body: Body,
+    stream: Option<Arc<Stream>>,
+}
+
+impl AnswerBody {
+    pub fn new(body: Body, kind: AnswerKind, mut stream: Option<Stream>) -> Self {
+        if let Some(stream) = &mut stream {
+            stream.answer = Some(kind);
+        }
+        Self { body, stream: stream.map(Arc::new) }
+    }
+}
+
+impl HttpBody for AnswerBody {
+    type Data = Chunk;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Chunk>, Self::Error>>> {
+        let frame = Pin::new(&mut self.body).poll_frame(cx);
+        frame.map_ok(|frame| frame.map_data(|bytes| Chunk::new(bytes, self.stream.clone())))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+/// Part of an answer. `hyper` takes it before the caller has room for it, so only its reading and
+/// its drop show what has been written.
+pub struct Chunk {
+    bytes: Bytes,
+    stream: Option<Arc<Stream>>,
+}
+
+impl Chunk {
+    fn new(bytes: Bytes, stream: Option<Arc<Stream>>) -> Self {
+        if let Some(stream) = &stream {
+            let mut state = stream.streams.state();
+            if state.unwritten == 0 {
+                state.progress_at = Instant::now();
+            }
+            state.unwritten += 1;
+        }
+        Self { bytes, stream }
+    }
+}
+
+impl Buf for Chunk {
+    fn remaining(&self) -> usize {
+        self.bytes.remaining()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        self.bytes.chunk()
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+        if let Some(stream) = &self.stream {
+            stream.streams.state().progress_at = Instant::now();
+        }
+    }
+}
+
+impl Drop for Chunk {
+    fn drop(&mut self) {
+        if let Some(stream) = &self.stream {
+            stream.streams.state().unwritten -= 1;
+        }
+    }
+}
