@@ -127,10 +127,6 @@ impl Peer {
         }
     }
 
-    pub fn owe_strain(&mut self) {
-        self.strain_owed = true;
-    }
-
     pub fn awaits_first_contact(&self) -> bool {
         self.first_contact_by.is_some()
     }
@@ -159,6 +155,17 @@ impl Leader {
     /// The leader of another shard, if there is a live link to it.
     pub fn neighbour(&self, shard: ShardId) -> Option<Node> {
         self.is_live(shard).then(|| Node { shard, seat: self.links.link(shard).seat })
+    }
+
+    /// Lets a new measurement of our strain ride on the next frame to each peer. A busy leader makes
+    /// a frame for it if the last one found no ride.
+    pub(super) fn share_strain(&mut self, now: Instant) {
+        let is_busy = self.strain().is_some();
+        for peer in self.links.peers() {
+            if std::mem::replace(&mut self.peer(peer).strain_owed, true) && is_busy {
+                self.links.send(now, peer, Priority::Bookkeeping, []);
+            }
+        }
     }
 
     /// The strain that a neighbour has told of.

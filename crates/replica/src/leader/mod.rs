@@ -493,7 +493,7 @@ impl Leader {
         self.roll.review(cx.now);
         self.tend_horizon(cx);
         if self.rounds.strain.poll(cx.now) {
-            self.peers.iter_mut().for_each(Peer::owe_strain);
+            self.share_strain(cx.now);
         }
         // The other shards follow as they hear of it.
         let interval = Duration::from_millis(self.settings.checkpoint_interval_ms);
