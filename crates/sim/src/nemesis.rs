@@ -128,6 +128,12 @@ impl Nemesis {
         self.truce.is_some_and(|id| world.housemates(id).into_iter().any(is_doubtful))
     }
 
+    /// Makes a fault within the next few messages of a delicate moment.
+    pub fn pounce_soon(&mut self, world: &World, moment: Moment, holder: HolderId) {
+        let wait = self.dice.scale(1..8 * (world.shape.latency + world.shape.sync_time));
+        self.agenda.add(world.now + wait, Step::Pounce(moment, holder));
+    }
+
     /// Does what is due, and looks out for delicate moments.
     pub fn act(&mut self, world: &mut World, workload: &mut Workload) {
         for (moment, holder) in std::mem::take(&mut world.moments) {
@@ -137,8 +143,7 @@ impl Nemesis {
             }
             let common = matches!(moment, Moment::Snapshot | Moment::Checkpoint | Moment::Rejoin);
             if self.dice.chance(self.pouncing / if common { 8.0 } else { 1.0 }) {
-                let wait = self.dice.scale(1..8 * (world.shape.latency + world.shape.sync_time));
-                self.agenda.add(world.now + wait, Step::Pounce(moment, holder));
+                self.pounce_soon(world, moment, holder);
             }
         }
         while let Some((_, step)) = self.agenda.pop(world.now) {

@@ -73,6 +73,8 @@ pub enum Path {
     CoreHadSlowestSyncs,
     DoubtedOutsiderHadLongestLog,
     GentleRun,
+    LeftSlowMachine,
+    LeftSlowSharedServer,
     RestoredWithEscrow,
     ResendExpired,
     TicketExpired,

@@ -82,6 +82,42 @@ impl Plan {
         };
         plan
     }
+
+    /// A plan for a busy cluster. Only there do leaders compare their machines, which takes four
+    /// shards with 30 rounds a second each, and only there do offers gather.
+    pub fn draw_busy(dice: &mut Dice, layout: Option<Layout>) -> Self {
+        let usual = Self::draw(dice, layout);
+        let settings = Settings {
+            offer_frames_per_s: dice.pick(&[5, 30, Settings::default().offer_frames_per_s]),
+            ..Settings::default()
+        };
+        let layout = match usual.shape.layout {
+            // It has no machine to spare.
+            Layout::Crowded => Layout::Groups,
+            layout => layout,
+        };
+        let shape = Shape {
+            shards: 4,
+            seats: usual.shape.seats.max(3),
+            layout,
+            settings,
+            limits: Limits::default(),
+            latency: dice.scale(50..500),
+            sync_time: dice.scale(50..500),
+            loss: 0.0,
+            ..usual.shape
+        };
+        let mix = Mix {
+            acts: vec![(Act::Pay, 20), (Act::PayAndSpend, 2), (Act::Resend, 1), (Act::Read, 1)],
+            wallets_per_shard: 4,
+            gap: 4 * MS,
+            burst: 1,
+            onward: 0.1,
+            transfers_max: 4_000,
+            ..usual.mix
+        };
+        Self { shape, mix, duration: SECOND, checks_liveness: false, restores: false, ..usual }
+    }
 }
 
 fn shape(dice: &mut Dice, gentle: bool) -> Shape {
@@ -176,6 +212,7 @@ fn mix(dice: &mut Dice, duration: Micros) -> Mix {
         downgrade: dice.pick(&[0.3, 0.9, 1.0]),
         deadline: dice.pick(&[300 * MS, SECOND, 3 * SECOND]),
         follows_feeds: dice.chance(0.4),
+        transfers_max: 1_000,
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
     paths::{Counted, Path},
     plan::Plan,
     workload::Workload,
-    world::{Breakdown, Layout, Stop, World, trace},
+    world::{Breakdown, Layout, Moment, Stop, World, trace},
 };
 
 /// How long after a majority's return everything must have been resolved.
@@ -27,6 +27,11 @@ const GLANCE: Micros = 20 * MS;
 
 /// The share of seeds that go on to a life with a retention.
 const RETAINING: f64 = 0.2;
+
+/// The share of seeds that go on to a busy cluster with a slow machine.
+const BALANCING: f64 = 0.03;
+/// How soon a leader must begin to leave a slow machine, if its followers' machines are free.
+const BALANCING_TIME_MAX: Micros = 8 * SECOND;
 
 /// How to run a seed.
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,16 +67,7 @@ pub struct Report {
 pub fn run(seed: u64, mode: Mode) -> Report {
     let mut dice = Dice::new(seed);
     let plan = Plan::draw(&mut dice, mode.layout);
-    let mut run = Run {
-        world: World::new(plan.shape.clone(), dice.fork()),
-        workload: Workload::new(plan.mix.clone(), plan.shape.shards, dice.fork()),
-        nemesis: None,
-    };
-    run.world.tracing = mode.trace;
-    (run.world.oracle.gentle, run.world.oracle.lenient) = (plan.gentle, mode.fuzz);
-    run.world.oracle.misled = plan.shape.drift > 0;
-    run.world.oracle.paths.hit(Counted::Layout(plan.shape.layout));
-    trace!(run.world, "{plan:#?}");
+    let mut run = Run::new(&plan, mode, &mut dice);
 
     let mut checker = None;
     if mode.fuzz {
@@ -95,16 +91,15 @@ pub fn run(seed: u64, mode: Mode) -> Report {
             run.live(&plan, &mut dice);
         }
     }
-    let Run { world, .. } = run;
-    Report {
-        seed,
-        oracle: world.oracle.violation,
-        checker,
-        paths: world.oracle.paths,
-        digest: world.digest,
-        events: world.events,
-        simulated_ms: world.now / MS,
+    let mut report = run.report(seed, checker);
+    if !mode.fuzz && !report.failed() && dice.chance(BALANCING) {
+        let plan = Plan::draw_busy(&mut dice, mode.layout);
+        let mut run = Run::new(&plan, mode, &mut dice);
+        run.live_with_slow_machine(&plan, &mut dice);
+        let checker = run.check_history(&plan);
+        report = run.report(seed, checker).following(&report);
     }
+    report
 }
 
 struct Run {
@@ -114,6 +109,30 @@ struct Run {
 }
 
 impl Run {
+    fn new(plan: &Plan, mode: Mode, dice: &mut Dice) -> Self {
+        let mut world = World::new(plan.shape.clone(), dice.fork());
+        let workload = Workload::new(plan.mix.clone(), plan.shape.shards, dice.fork());
+        world.tracing = mode.trace;
+        (world.oracle.gentle, world.oracle.lenient) = (plan.gentle, mode.fuzz);
+        world.oracle.misled = plan.shape.drift > 0;
+        world.oracle.paths.hit(Counted::Layout(plan.shape.layout));
+        trace!(world, "{plan:#?}");
+        Self { world, workload, nemesis: None }
+    }
+
+    fn report(self, seed: u64, checker: Option<Violation>) -> Report {
+        let Self { world, .. } = self;
+        Report {
+            seed,
+            oracle: world.oracle.violation,
+            checker,
+            paths: world.oracle.paths,
+            digest: world.digest,
+            events: world.events,
+            simulated_ms: world.now / MS,
+        }
+    }
+
     fn live(&mut self, plan: &Plan, dice: &mut Dice) {
         self.start();
         let nemesis = self.make_trouble(plan, dice.fork());
@@ -136,6 +155,45 @@ impl Run {
         self.workload.wind_down();
         self.world.set_retention(dice.scale(100 * MS..2 * SECOND));
         self.live(plan, dice);
+    }
+
+    /// Slows one leader's machine until the leader leaves it. Half of the time a fault then strikes
+    /// in the middle of that handover. Otherwise nothing does, and nothing may be reverted.
+    fn live_with_slow_machine(&mut self, plan: &Plan, dice: &mut Dice) {
+        self.start();
+        let shard = dice.below(plan.shape.shards.into()) as u16;
+        let Some(leader) = self.world.leader(shard) else { return };
+        self.world.oracle.gentle = true;
+        self.world.slow_machine(leader, dice.within(8 * MS..16 * MS));
+        self.workload.begin(&mut self.world);
+        let deadline = self.world.now + BALANCING_TIME_MAX;
+        while self.world.flights(leader) == 0 && self.world.now < deadline {
+            self.pass(MS);
+        }
+        let has_fled = self.world.flights(leader) > 0;
+        if has_fled && !plan.gentle && dice.chance(0.5) {
+            self.world.oracle.gentle = false;
+            let mut nemesis = Nemesis::new(plan, self.world.now, dice.fork());
+            nemesis.pounce_soon(&self.world, Moment::Balancing, leader);
+            self.nemesis = Some(nemesis);
+        }
+        self.pass(plan.duration);
+        self.world.correct_mistakes();
+
+        let is_alone = plan.shape.layout == Layout::Separate;
+        let (is_undisturbed, has_left) =
+            (self.nemesis.take().is_none(), self.world.leader(shard) != Some(leader));
+        if is_undisturbed && has_left {
+            let path = if is_alone { Path::LeftSlowMachine } else { Path::LeftSlowSharedServer };
+            self.world.oracle.paths.hit(path);
+        } else if is_undisturbed && (is_alone || has_fled) {
+            let detail = format!("{} still leads on a slow machine", self.world.holders[leader]);
+            self.world.oracle.fail("balancing", detail);
+        }
+        self.workload.wind_down();
+        let heals_bare_majority = plan.heals_bare_majority && !is_undisturbed;
+        self.recover(&Plan { heals_bare_majority, ..plan.clone() }, dice);
+        self.world.oracle.finish();
     }
 
     fn endure_lies(&mut self, plan: &Plan, dice: &mut Dice) {
@@ -251,6 +309,15 @@ impl Run {
 }
 
 impl Report {
+    /// Adds what an earlier run of the same seed, which passed, has reached.
+    fn following(mut self, earlier: &Self) -> Self {
+        self.paths.include(&earlier.paths);
+        self.digest ^= earlier.digest;
+        self.events += earlier.events;
+        self.simulated_ms += earlier.simulated_ms;
+        self
+    }
+
     /// Whether either of the two judges found fault.
     pub fn failed(&self) -> bool {
         self.oracle.is_some() || self.checker.is_some()

@@ -25,8 +25,6 @@ use crate::{
 const FUNDING_MAX: u64 = 200;
 /// How far back a resend, a conflict or a lookup reaches, so that most meet a transfer under way.
 const RECENT: usize = 12;
-/// The most that one run sends, however its chains of onward payments grow.
-const TRANSFERS_MAX: usize = 1_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, EnumIter)]
 pub enum Act {
@@ -78,6 +76,8 @@ pub struct Mix {
     pub downgrade: f64,
     pub deadline: Micros,
     pub follows_feeds: bool,
+    /// The most that one run sends, however its chains of onward payments grow.
+    pub transfers_max: usize,
 }
 
 enum Chore {
@@ -200,7 +200,7 @@ impl Workload {
     fn attend_to(&mut self, world: &mut World, chore: Chore) {
         match chore {
             Chore::FollowUp(tag) => self.follow_up(world, tag),
-            _ if !self.busy || self.sent.len() >= TRANSFERS_MAX => {}
+            _ if !self.busy || self.sent.len() >= self.mix.transfers_max => {}
             Chore::Act => {
                 self.agenda.add(world.now + self.dice.within(0..2 * self.mix.gap), Chore::Act);
                 for _ in 0..self.mix.burst {

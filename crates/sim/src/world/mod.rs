@@ -90,6 +90,8 @@ pub enum Moment {
     Checkpoint,
     Cascade,
     Handover,
+    /// A leader begins to leave a slow machine.
+    Balancing,
     Rejoin,
     Copy,
     Move,
@@ -253,6 +255,11 @@ impl World {
     pub fn status(&self, id: HolderId) -> Option<ReplicaStatus> {
         let clock = &self.servers[self.holders[id].server].clock;
         self.replica(id).map(|replica| replica.status(clock.read(self.now)))
+    }
+
+    /// How often a holder has begun to leave a slow machine since it started.
+    pub fn flights(&self, id: HolderId) -> u64 {
+        self.status(id).map_or(0, |status| status.counters.flights)
     }
 
     /// What keeps the cluster from being at rest: escrow, or a leader's speculation or links.

@@ -276,6 +276,9 @@ impl World {
         process.hasty_turns = 0;
         if process.inbox.len() > 1 {
             // Its turn is coming.
+        } else if let Some(wait_max) = self.servers[index].crowding {
+            let wait = self.dice.within(0..wait_max);
+            self.set_alarm(index, self.now + wait);
         } else if self.dice.chance(self.shape.batching) {
             let wait = self.dice.scale(TURN_TIME..50 * TURN_TIME);
             self.set_alarm(index, self.now + wait);

@@ -55,6 +55,8 @@ pub(super) struct Server {
     /// Until when its disk is full, and until when and by how much it is slow.
     pub full_until: Micros,
     pub slow: (Micros, Micros),
+    /// The longest that input waits for its process to get a core, if its host is crowded.
+    pub crowding: Option<Micros>,
     /// Whether its disk is about to fail.
     pub failing: bool,
     pub clock: Clock,
@@ -154,6 +156,7 @@ impl World {
             backups: VecDeque::new(),
             full_until: 0,
             slow: (0, 0),
+            crowding: None,
             failing: false,
             clock: Clock { origin: self.origin, pace, leapt: 0, wall_leapt_ms: 0 },
             process: None,

@@ -184,6 +184,11 @@ impl World {
         self.server_of(id).slow = (self.now + lasting, by);
     }
 
+    /// Makes a holder's process wait up to this long for each turn, until all is healed.
+    pub fn slow_machine(&mut self, id: HolderId, wait_max: Micros) {
+        self.server_of(id).crowding = Some(wait_max);
+    }
+
     /// Keeps a replica from getting a peer's snapshot, as if the history were very long.
     pub fn stall_copy(&mut self, id: HolderId, lasting: Micros) {
         self.holders[id].copy_stalled_until = self.now + lasting;
@@ -327,6 +332,7 @@ impl World {
         for index in 0..self.servers.len() {
             let server = &mut self.servers[index];
             (server.full_until, server.slow, server.failing) = (0, (0, 0), false);
+            server.crowding = None;
             server.disk.heal();
             match &mut server.process {
                 Some(process) => {

@@ -8,6 +8,7 @@ macro_rules! stories {
 }
 
 mod audits;
+mod balancing;
 mod caps;
 mod cascade;
 mod closing;
@@ -17,6 +18,7 @@ mod handover;
 mod joiners;
 mod loss;
 mod moves;
+mod offers;
 mod order;
 mod overdrafts;
 mod refunds;

@@ -1,0 +1,60 @@
+//! Leader balancing: a leader whose machine is slower than the others hands over.
+
+stories! {
+    a_leader_leaves_a_slow_machine_reverts_nothing_and_stays_away: "
+        fund alice 2000
+        fund bob 2000
+        fund carol 2000
+        fund dave 2000
+        slow the machine of seat 0 of alice by 10ms
+        stream alice to bob, bob to carol, carol to dave, dave to alice for 2000ms
+        leader of alice                 => seat 0
+        stream alice to bob, bob to carol, carol to dave, dave to alice for 4000ms
+        leader of alice                 => seat 1
+        leader of bob                   => seat 0
+        wait 20000ms                    # After any other handover it would be back in 5 s.
+        leader of alice                 => seat 1
+    "
+    a_slow_follower_is_no_refuge: "
+        five seats
+        fund alice 2000
+        fund bob 2000
+        fund carol 2000
+        fund dave 2000
+        slow the machine of seat 0 of alice by 10ms
+        slow the machine of seat 1 of alice by 10ms
+        slow the machine of seat 2 of alice by 10ms
+        slow the machine of seat 4 of alice by 10ms
+        stream alice to bob, bob to carol, carol to dave, dave to alice for 6000ms
+        leader of alice                 => seat 3
+    "
+    nobody_moves_when_every_leader_is_slow: "
+        fund alice 2000
+        fund bob 2000
+        fund carol 2000
+        fund dave 2000
+        slow the machine of seat 0 of alice by 10ms
+        slow the machine of seat 0 of bob by 10ms
+        slow the machine of seat 0 of carol by 10ms
+        slow the machine of seat 0 of dave by 10ms
+        stream alice to bob, bob to carol, carol to dave, dave to alice for 6000ms
+        leader of alice                 => seat 0
+        leader of bob                   => seat 0
+        leader of carol                 => seat 0
+        leader of dave                  => seat 0
+    "
+    a_leader_goes_back_to_a_shared_server_two_minutes_after_it_left: "
+        machines in groups
+        fund alice 2000
+        fund bob 2000
+        fund carol 2000
+        fund dave 2000
+        slow the machine of seat 0 of alice by 10ms
+        stream alice to bob, bob to carol, carol to dave, dave to alice for 6000ms
+        heal
+        wait 110000ms
+        leader of alice                 => seat 1
+        wait 15000ms
+        leader of alice                 => seat 0
+    "
+}
