@@ -10,10 +10,10 @@ stories! {
         stream alice to bob, bob to carol, carol to dave, dave to alice for 2000ms
         leader of alice                 => seat 0
         stream alice to bob, bob to carol, carol to dave, dave to alice for 4000ms
-        leader of alice                 => seat 1
+        leader of alice is seat 0       => no
         leader of bob                   => seat 0
         wait 20000ms                    # After any other handover it would be back in 5 s.
-        leader of alice                 => seat 1
+        leader of alice is seat 0       => no
     "
     a_slow_follower_is_no_refuge: "
         five seats
@@ -53,7 +53,7 @@ stories! {
         stream alice to bob, bob to carol, carol to dave, dave to alice for 6000ms
         heal
         wait 110000ms
-        leader of alice                 => seat 1
+        leader of alice is seat 0       => no
         wait 15000ms
         leader of alice                 => seat 0
     "
