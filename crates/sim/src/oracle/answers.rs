@@ -44,7 +44,11 @@ impl Oracle {
         let caller = (session, response.request);
         let Some(question) = self.questions.remove(&caller) else { return Ok(()) };
         let (shard, asked) = (holder.node.shard, question.asked);
+        if let Request::CopyAndMove(_) = question.request {
+            self.check_answer_about_joiner(caller, &response.result)?;
+        }
         match (&question.request, &response.result) {
+            (&Request::HandOver(to), result) => self.check_handover(holder, to, result),
             (
                 request,
                 Err(refusal @ (Refusal::Expired | Refusal::UndatedKey | Refusal::Forgotten(_))),
@@ -102,17 +106,6 @@ impl Oracle {
 
     fn check_refusal(&mut self, question: &Question, refusal: &Refusal) -> Check {
         question.submission().inspect(|(transfer, _)| self.funding.refused(&transfer.id));
-        if let (Refusal::Invalid(_) | Refusal::NotLeader(_), Request::CopyAndMove(_)) =
-            (refusal, &question.request)
-        {
-            // It was never proposed, so it excuses no entry.
-            ensure!(
-                self.seats.joiner_orders > 0,
-                "seats",
-                "an entry moved no seat, and had no order"
-            );
-            self.seats.joiner_orders -= 1;
-        }
         match (refusal, &question.request) {
             (Refusal::Conflict, Request::Submit { transfer, .. }) => {
                 let taken =

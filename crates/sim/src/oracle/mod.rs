@@ -31,8 +31,14 @@ use tollgate_storage::Opened;
 use tollgate_wire::{Cluster, Node, Request, Settings};
 
 use self::{
-    answers::Question, downgrades::Submissions, funding::Funding, log::Log, replicas::Observed,
-    seats::Seats, speculation::Attempts, truth::Truth,
+    answers::Question,
+    downgrades::Submissions,
+    funding::Funding,
+    log::Log,
+    replicas::Observed,
+    seats::{JoinerOrder, Seats},
+    speculation::Attempts,
+    truth::Truth,
 };
 use crate::{
     agenda::Micros,
@@ -151,14 +157,16 @@ impl Oracle {
         self.logs[usize::from(node.shard)].synced(node.seat, write);
     }
 
-    /// A replica is about to be given a request.
-    pub fn asked(&mut self, caller: (Session, u64), request: &Request) {
+    /// A replica of `shard` is about to be given a request.
+    pub fn asked(&mut self, shard: ShardId, caller: (Session, u64), request: &Request) {
         self.tick += 1;
         if let Request::Submit { transfer, tier, downgrade, after } = request {
             self.submissions.note(transfer, (*tier, *downgrade));
             self.note_submission(transfer, after);
         }
-        self.seats.joiner_orders += usize::from(matches!(request, Request::CopyAndMove(_)));
+        if let Request::CopyAndMove(order) = request {
+            self.seats.joiner_orders.push(JoinerOrder { caller, shard, order: order.clone() });
+        }
         if !matches!(request, Request::Ping) {
             self.questions.insert(caller, Question::new(self.tick, request));
         }

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use tollgate_ledger::ShardId;
-use tollgate_replica::Output;
-use tollgate_wire::{Cluster, Node};
+use tollgate_replica::{Output, Session};
+use tollgate_wire::{Cluster, Move, Node, Refusal, Reply};
 
 use super::{Check, Oracle, ensure};
 use crate::world::Running;
@@ -17,8 +17,26 @@ pub struct Seats {
     moves: BTreeMap<Node, Vec<String>>,
     /// The cluster files of the moves that have committed, until the world has acted on them.
     pub fresh: Vec<Cluster>,
-    /// How many orders about joiners have yet to be committed. Only such an entry moves no seat.
-    pub joiner_orders: usize,
+    /// The orders about joiners that may yet commit, oldest first. Only such an entry moves no seat.
+    pub joiner_orders: Vec<JoinerOrder>,
+}
+
+pub struct JoinerOrder {
+    pub caller: (Session, u64),
+    pub shard: ShardId,
+    pub order: Move,
+}
+
+impl JoinerOrder {
+    /// Whether `file` has the joiner that it asks for, or none if it calls one off.
+    fn is_carried_out_by(&self, file: &Cluster) -> bool {
+        let Move { seat, machine, port, .. } = &self.order;
+        let node = Node { shard: self.shard, seat: *seat };
+        match file.joining(self.shard) {
+            Some((of, joiner)) => (of, &joiner.machine, joiner.port) == (node, machine, *port),
+            None => file.is_on(node, machine),
+        }
+    }
 }
 
 impl Oracle {
@@ -34,15 +52,31 @@ impl Oracle {
                 moved += 1;
             }
         }
-        let is_about_joiner = moved == 0 && self.seats.joiner_orders > 0;
-        self.seats.joiner_orders -= usize::from(is_about_joiner);
+        let orders = &mut self.seats.joiner_orders;
+        let ordered = orders.iter().position(|it| it.shard == shard && it.is_carried_out_by(&file));
+        let order = ordered.filter(|_| moved == 0).map(|place| orders.remove(place));
         ensure!(
-            moved == 1 || is_about_joiner,
+            moved == 1 || order.is_some(),
             "seats",
             "a move on shard {shard} gave out {moved} new generations"
         );
         self.check_generations("a move", &file)?;
         self.seats.fresh.push(file);
+        Ok(())
+    }
+
+    /// An order that is done, or that was never proposed, excuses no later entry.
+    pub(super) fn check_answer_about_joiner(
+        &mut self,
+        caller: (Session, u64),
+        result: &Result<Reply, Refusal>,
+    ) -> Check {
+        let was_refused = matches!(result, Err(Refusal::Invalid(_) | Refusal::NotLeader(_)));
+        if was_refused || result.is_ok() {
+            let orders = &mut self.seats.joiner_orders;
+            let was_unused = orders.extract_if(.., |it| it.caller == caller).count() > 0;
+            ensure!(was_unused || !was_refused, "seats", "a refused order was committed");
+        }
         Ok(())
     }
 

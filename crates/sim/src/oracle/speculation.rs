@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use foldhash::{HashMap, HashSet};
 use tollgate_client::Checkpoint;
 use tollgate_ledger::{Amount, Attempt, Reason, ShardId, Status, Term, Transfer, TransferId};
-use tollgate_wire::{Answer, Caps, Lot, Settings};
+use tollgate_wire::{Answer, Caps, Lot, Refusal, Reply, Seat, Settings};
 
 use super::{Check, Oracle, ensure};
 use crate::{paths::Path, world::Running};
@@ -36,6 +36,8 @@ pub struct Tenure {
     timeout: Duration,
     /// What it has acknowledged and not seen committed; and when, if nothing held it back.
     exposed: Vec<(Transfer, Option<Instant>)>,
+    /// What was exposed when it last agreed to hand over, and must commit first.
+    draining: Vec<TransferId>,
     /// The lots that it shows, and since when.
     lots: Vec<(Lot, Instant)>,
 }
@@ -120,7 +122,9 @@ impl Oracle {
         let (caps, replica) = (self.caps(holder), holder.replica);
         ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
         let (attempts, observed) = (&self.attempts, self.holders.get_mut(&holder.id));
-        let Some(Tenure { exposed, lots, .. }) = observed.and_then(|it| it.tenure.as_mut()) else {
+        let Some(Tenure { exposed, draining, lots, .. }) =
+            observed.and_then(|it| it.tenure.as_mut())
+        else {
             return Ok(());
         };
         // A lot that is gone by the end of the turn may have been promoted before it was spent.
@@ -136,6 +140,9 @@ impl Oracle {
         let (books, archive) = (replica.books(), replica.archive());
         exposed.retain(|(it, _)| !books.knows(&it.id, archive) && !books.horizon().bars(&it.id));
 
+        let undrained = exposed.iter().find(|(it, _)| draining.contains(&it.id));
+        ensure!(undrained.is_none(), "handover", "{holder} is handing over, and took {new:?}");
+
         let total: Amount = exposed.iter().map(|(transfer, _)| transfer.amount).sum();
         let oldest = exposed.iter().find_map(|(_, proposed_at)| *proposed_at);
         let (count, age) = (exposed.len(), now - oldest.unwrap_or(now));
@@ -143,6 +150,34 @@ impl Oracle {
             && count <= caps.count as usize
             && age <= Duration::from_millis(caps.age_ms);
         ensure!(capped, "P9", "{holder} has {count} exposed, worth {total}, for up to {age:?}");
+        Ok(())
+    }
+
+    /// Only a leader agrees to hand over, and only to a seat that exists. From then on it calls
+    /// nothing more tentative, at least until all that it has called so is committed.
+    pub(super) fn check_handover(
+        &mut self,
+        holder: Running,
+        to: Option<Seat>,
+        result: &Result<Reply, Refusal>,
+    ) -> Check {
+        let replica = holder.replica;
+        let is_seat = to.is_none_or(|seat| seat < replica.cluster().seat_count());
+        // Its term may have begun or ended during this turn.
+        let tenure = self.observed(holder).tenure.as_mut();
+        let led_at_all = tenure.is_some() || replica.is_leader();
+        let led_throughout = replica.is_leader()
+            && tenure.as_ref().is_some_and(|tenure| tenure.term == replica.applied().term);
+        let is_right = match result {
+            Ok(Reply::Done) => led_at_all && is_seat,
+            Err(Refusal::NotLeader(_)) => !led_throughout,
+            Err(Refusal::Invalid(_)) => !is_seat,
+            Ok(_) | Err(_) => false,
+        };
+        ensure!(is_right, "handover", "{holder} was asked to hand over to {to:?}: {result:?}");
+        if let Some(tenure) = tenure.filter(|_| result.is_ok() && to != Some(holder.node.seat)) {
+            tenure.draining = tenure.exposed.iter().map(|(it, _)| it.id.clone()).collect();
+        }
         Ok(())
     }
 
@@ -166,7 +201,14 @@ impl Oracle {
             }
         }
         let Some(term) = term else { return Ok(()) };
-        let new = || Tenure { term, caps, timeout, exposed: Vec::new(), lots: Vec::new() };
+        let new = || Tenure {
+            term,
+            caps,
+            timeout,
+            exposed: Vec::new(),
+            draining: Vec::new(),
+            lots: Vec::new(),
+        };
         let mut tenure = tenure.filter(|tenure| tenure.term == term).unwrap_or_else(new);
 
         self.funding.showed((holder.node.shard, term), &shown, self.tick);

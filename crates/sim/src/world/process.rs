@@ -373,15 +373,15 @@ impl World {
                 _ => trace!(self, "{server} takes {input:?}"),
             }
             match input {
-                Input::Call(to, _, Call::Request(_, Request::HandOver(_))) => {
-                    self.moments.push((Moment::Handover, *to));
-                }
                 Input::Drain => {
                     let running = server.holders.iter().filter(|&&id| self.holders[id].is_running);
                     self.moments.extend(running.map(|&id| (Moment::Handover, id)));
                 }
-                Input::Call(_, session, Call::Request(number, request)) => {
-                    self.oracle.asked((*session, *number), request);
+                Input::Call(to, session, Call::Request(number, request)) => {
+                    if let Request::HandOver(_) = request {
+                        self.moments.push((Moment::Handover, *to));
+                    }
+                    self.oracle.asked(self.holders[*to].node.shard, (*session, *number), request);
                 }
                 _ => {}
             }

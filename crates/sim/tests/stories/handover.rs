@@ -16,6 +16,11 @@ stories! {
         leader of bob                  => seat 1
         balances                       => alice 20, bob 49, carol 51
     "
+    a_handover_to_a_seat_that_does_not_exist_is_refused: "
+        fund alice 100
+        hand over leader of alice to seat 7     # The oracle judges the answer.
+        pay alice bob 1 instant only   => tentative
+    "
     leadership_returns_to_the_preferred_seat: "
         hand over leader of alice to seat 1
         leader of alice                => seat 1
