@@ -29,12 +29,16 @@ impl Handover {
     pub fn new(seat: Seat, seats: u8) -> Self {
         Self { seat, seats, stage: Stage::Staying }
     }
+
+    pub fn has_seat(&self, seat: Seat) -> bool {
+        seat < self.seats
+    }
 }
 
 impl Leader {
     pub fn hand_over(&mut self, now: Instant, to: Option<Seat>) {
-        let Handover { seat, seats, stage, .. } = &mut self.handover;
-        if *stage == Stage::Staying && to.is_none_or(|to| to != *seat && to < *seats) {
+        let Handover { seat, stage, .. } = &mut self.handover;
+        if *stage == Stage::Staying && to != Some(*seat) {
             *stage = Stage::Draining(to);
             self.speculation.set_willing(false);
             self.rounds.hurry();

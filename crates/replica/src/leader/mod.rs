@@ -336,6 +336,9 @@ impl Leader {
                 self.speculation.effects.notices.get_or_insert_default();
                 Ok(())
             }
+            Request::HandOver(Some(to)) if !self.handover.has_seat(to) => {
+                Err(Refusal::Invalid(format!("there is no seat {to}")))
+            }
             Request::HandOver(to) => {
                 self.hand_over(cx.now, to);
                 cx.out.answer(caller, Ok(Reply::Done));
