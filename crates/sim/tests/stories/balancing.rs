@@ -52,6 +52,7 @@ stories! {
         slow the machine of seat 0 of alice by 10ms
         stream alice to bob, bob to carol, carol to dave, dave to alice for 6000ms
         heal
+        stream alice to bob for 3000ms  # Only appends show that seat 0 is steady again.
         wait 110000ms
         leader of alice is seat 0       => no
         wait 15000ms
