@@ -143,3 +143,35 @@ token, and a yes is remembered for a minute. Single transfers are never charged,
 **Stalled readers.** Cutting a page down in the gateway would waste the leader's work, and a page that arrives for a reader who is not being polled
 is held whole. So a request for the feed now has a limit, which covers notices too, and the open feeds share 131,072 items. The same 512 stalled
 streams held 484-485 MB before and 130-147 after, in three runs each. A lone reader caught up at 78-154 MB/s before and 92-172 after, which is the machine's noise.
+
+## HTTP/2
+
+With HTTP/1.1 each request in flight takes a connection, so a short stall makes a caller open more, and their handshakes lengthen the stall. `hyper` can serve
+both versions on one port. The work was in the limits, because four of the gateway's defences had rested on a request being a connection.
+
+| what HTTP/1.1 gave | what HTTP/2 does | what we do |
+|---|---|---|
+| Connections bound the small requests, which no budget counts | `hyper` limits each connection alone: 10,000 of 256 streams each | Streams beyond a connection's first take shared places. Connections that have shown no token have their own |
+| TCP drops a caller that reads nothing | A caller can acknowledge every packet and grant no window. `hyper` takes a whole answer as soon as one byte fits, and forgets the request | Each chunk of an answer keeps its stream's place until it is written, and shows whether the connection makes progress |
+| Abandoning a request costs a connection | A reset costs 13 bytes. `h2` counts only the resets that arrive before a request is accepted | A connection is closed once it has abandoned 256 more requests than it has waited for |
+| A web page cannot hide its name from `Host` | There is no `Host`, and a request without one passed for a local program's | The check reads the authority |
+
+Beyond the limit a stream is reset, and gets no 429: an answer can be left unread, and would need a place itself. Evicting connections by their number of streams was
+the other option. It would end the healthy requests on a connection together with the stuck ones, and streams would still be unbounded during the second of grace.
+A lifetime count of resets would sooner or later close every honest connection, and its event streams with it.
+
+These are runs of 6 s in turns, with `bench --mix brief`, TLS, 4 shards of 3 on three shared servers, and data in memory. **Others kept the 32-core machine at a load of 34 to 68**,
+so the tails are mostly waits for a core. Times are of instant transfers, in ms, and CPU is the gateway's for each request. Ranges are over two runs with one thread, and four or five with two.
+
+| threads, rate | native: median; p99 | HTTP/1.1: median; p99; CPU | HTTP/2: median; p99; CPU |
+|---|---|---|---|
+| one, 1,250/s | 0.2; 1.3-1.9 | 0.4; 2.2-3.5; 104-112 µs | 0.4-0.5; 1.8-4.0; 128-130 µs |
+| one, 5,000/s | 0.2-0.3; 2.2-3.5 | 0.9-1.0; 6.0-7.1; 57-60 µs | 0.5-1.2; 5.4-6.9; 65-77 µs |
+| one, 12,500/s | 0.2-0.5; 1.3-4.8 | 0.3-0.6; 2.0-6.0; 44-51 µs | 0.6-1.3; 3.6-4.9; 41-50 µs |
+| two, 1,250/s | 0.1-0.2; 0.7-2.2 | 0.4-0.6; 2.6-4.4; 140-164 µs | 0.5-0.7; 3.5-4.7; 149-169 µs |
+| two, 12,500/s | 0.2-0.5; 2.0-6.0 | 1.3-3.5; 13-160; 43-59 µs | 1.2-3.9; 7-29; 44-72 µs |
+
+We had expected HTTP/2 to be cheaper. At low rates it costs up to a quarter more, and at 12,500/s about the same. What it gains is the tail on a starved machine, where it was
+better in four runs of five. With one thread either version adds under 1 ms to the median, and up to 3.8 ms to p99, so **these runs do not show HTTP within 2 ms of native at p99**.
+The profile of HTTP/2 is flat: a third is in the kernel, and no function of ours is above 1.2%. So nothing was tuned. One thread looks better than two at these rates,
+but the machine was also quieter during those runs, and the default stays.
