@@ -34,5 +34,6 @@ runs, against 98.8-99.2% for all instant transfers.
 ## What it costs
 
 At the target's peak a leader has about 220 offers a second, and none waits. Beyond 600, pending value shows up to 100 ms later.
+The story `gathered_offers_wait_four_rides_at_most` holds that deadline, and is the only story that fails without it.
 A spend that its client cannot hurry then waits 20 ms for the roll call: one that goes through another process or gateway than its
 funding did, or that needs money from two shards. `offer_frames_per_s` buys that back with packets, and `tollgate dev` keeps it at 2,500.

@@ -156,7 +156,7 @@ With `b014cce` reverted, 16 of the run's 18 failing seeds pass. Seeds 20,015,084
 | `1f2de65`, `8a49680` | Two tests and a story cut the holder off after the greetings, so that its log cannot be copied | Justified: each is about waiting for a log that cannot be had. The assertions and their times are the same | The schedule that they gave up is now `a_commit_survives_if_a_holder_that_does_not_know_of_it_is_heard_for_part_of_the_grace`, which demands more |
 | `c6446ed` | A full log is sized from the size of an entry | As strict: the log is still seven eighths full, and the deadline is the same | Reading alone |
 | `15e4e79` | The interrupted `replace` passes `--at-once` | Justified, and as strict: nothing else moves a seat to a replica that is down | The test of growth interrupts a move that copies first |
-| `542edbb` | The oracle accepts an entry that moves no seat for each order about a joiner, and skips the log-only rule for joiners | Justified, but **too loose**: a refused order also excused an entry. It no longer does. The count is still one for all shards, and an order that changed nothing still counts. Joiners got a rule of their own | 1,500 seeds pass with the tighter rule |
+| `542edbb` | The oracle accepts an entry that moves no seat for each order about a joiner, and skips the log-only rule for joiners | Justified, but **too loose**: a refused order also excused an entry. It no longer does. Each such entry must now match an order for its own shard that has not been answered. Joiners got a rule of their own | 1,500 seeds pass with the tighter rule |
 | `15d6157` | The outside check excuses a damaged server's exit by code 1 and its last words | Justified: it is as narrow as code 74 was, and has a forgery | Reading alone |
 | `3eb24d9` | A test of idle leaders' wake-ups replaces that of the tick | Justified, but **too loose**: leaders that never woke would have passed. It now has a lower bound too | It passes with that bound |
 | `177e35a` | The test of a lost cluster file loses the files themselves | Stricter: the digests now get through, and two files must have been lost | Reading alone |

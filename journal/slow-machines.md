@@ -55,3 +55,16 @@ A flight downgrades the shard's instant transfers for some tens of milliseconds:
 flees about five times, ever more slowly, before it stays. Leaders go back after two minutes at the soonest, and hosts get well and ill by the minute, so a crowded
 cluster sees a few flights a minute. When a fifth of the machines are slow, the rest have two or three leaders each, and are strained by that.
 It needs four shards, and 30 rounds a second in each.
+
+## In the simulator
+
+No seed had ever made a leader leave, because a seed's few hundred transfers give no shard 30 rounds a second. Making every seed that busy would multiply the cost of all of them.
+So 3% of seeds go on to a new, busy cluster, in which one leader's process waits up to 8 to 16 ms for each turn. Half of those get a fault in the middle of the handover.
+In 2,000 seeds, 31 leaders left undisturbed and 22 were struck while leaving. What each seed did before is unchanged.
+
+The first story found a defect. Its four shards paid each other in a ring, and a leader with a strain of 7.6 ms stayed where it was, though the others had 0.2 ms.
+Strain only rode on other frames, so that of the shard across the ring waited 5 to 8.5 s for a probe, and two others are too few to compare with.
+A busy leader now makes a frame for a peer that has had none for a second. That is at most one frame a second for each pair that is otherwise silent.
+
+Two expectations in those stories were wrong. Between two healthy followers only noise decides, so they cannot name the successor. And an idle leader does not go back after two minutes,
+because it measures a follower's jitter on appends and so still remembers the slow machine. It goes back once there has been some load, or when the flight is forgotten.
