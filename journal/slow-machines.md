@@ -68,3 +68,6 @@ A busy leader now makes a frame for a peer that has had none for a second. That 
 
 Two expectations in those stories were wrong. Between two healthy followers only noise decides, so they cannot name the successor. And an idle leader does not go back after two minutes,
 because it measures a follower's jitter on appends and so still remembers the slow machine. It goes back once there has been some load, or when the flight is forgotten.
+
+A test of real processes then failed on a busy machine. Seat 0 had lost its archive, seat 1 stood in and fled to seat 2, and the shard then kept seat 0 waiting as if that had been the slow one.
+Only a flight from the preferred seat now delays the return to it.

@@ -18,7 +18,7 @@ use tollgate_wire::{Cluster, Node, Seat};
 const PREFERRED_SEAT: Seat = 0;
 /// How often it all is looked at.
 const REVIEW_GAP: Duration = Duration::from_millis(250);
-/// How long the preferred seat must have kept up. After a flight it is longer, and doubles.
+/// How long the preferred seat must have kept up. After a flight from it, that is longer, and doubles.
 const PROBATION: Duration = Duration::from_secs(5);
 const PROBATION_AFTER_FLIGHT: Duration = Duration::from_secs(120);
 /// Each return that fails doubles the probation, up to this many times. The preferred seat may keep
@@ -63,6 +63,8 @@ pub(crate) struct Seating {
     review_at: Instant,
     /// The shard's recent flights, and when the last was.
     flights: (u32, Instant),
+    /// Whether one of them was from the preferred seat. No other says anything against that seat.
+    has_fled_preferred_seat: bool,
     /// By seat: its jitter over the last few seconds.
     jitters: Vec<Option<Duration>>,
     strained_from: Instant,
@@ -77,6 +79,7 @@ impl Seating {
             node,
             review_at: now,
             flights: (0, now),
+            has_fled_preferred_seat: false,
             jitters: vec![None; seats.into()],
             strained_from: now,
             probation_from: now,
@@ -86,12 +89,18 @@ impl Seating {
 
     /// This replica has begun to lead.
     pub fn begin(&mut self, now: Instant) {
-        *self =
-            Self { flights: self.flights, ..Self::new(now, self.node, self.jitters.len() as u8) };
+        let Self { flights, has_fled_preferred_seat, .. } = *self;
+        *self = Self {
+            flights,
+            has_fled_preferred_seat,
+            ..Self::new(now, self.node, self.jitters.len() as u8)
+        };
     }
 
-    /// The shard's leader is making its flight with this number.
-    pub fn note_flight(&mut self, now: Instant, count: u32) {
+    /// The shard's leader, in the seat `from`, is making its flight with this number.
+    pub fn note_flight(&mut self, now: Instant, from: Seat, count: u32) {
+        self.has_fled_preferred_seat =
+            from == PREFERRED_SEAT || (count > 1 && self.has_fled_preferred_seat);
         self.flights = (count.min(FLIGHTS_MAX), now);
     }
 
@@ -113,7 +122,7 @@ impl Seating {
             .or_else(|| self.homecoming(now, view, flights))?;
         (self.strained_from, self.probation_from) = (now, now);
         match chosen {
-            Move::Flee(_, count) => self.note_flight(now, count),
+            Move::Flee(_, count) => self.note_flight(now, self.node.seat, count),
             Move::Return(_) | Move::Leave(_) => {
                 self.returns = (self.returns + 1).min(FAILED_RETURNS_MAX)
             }
@@ -161,6 +170,7 @@ impl Seating {
 
     fn homecoming(&mut self, now: Instant, view: &View, flights: u32) -> Option<Move> {
         let home = Node { seat: PREFERRED_SEAT, ..self.node };
+        let flights = if self.has_fled_preferred_seat { flights } else { 0 };
         let (is_fit, probation) = match flights {
             0 => (self.jitters[usize::from(PREFERRED_SEAT)].is_some(), PROBATION),
             _ => (
@@ -317,7 +327,7 @@ mod tests {
         assert_eq!(Scene::new(1).next_move(), Some((Move::Return(0), 5)));
         for (jitter, expected) in [(1, Some((Move::Return(0), 120))), (3, None)] {
             let mut scene = Scene { jitters: [jitter, 1, 1], ..Scene::new(1) };
-            scene.seating.note_flight(scene.now, 1);
+            scene.seating.note_flight(scene.now, PREFERRED_SEAT, 1);
             assert_eq!(scene.next_move(), expected);
         }
     }

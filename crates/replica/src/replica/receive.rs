@@ -30,7 +30,7 @@ impl<A: Archive> Replica<A> {
             (Body::Digest { checkpoint, digest }, true) => {
                 self.checkpoints.handle_digest(from.seat, checkpoint, digest);
             }
-            (Body::Fleeing(count), true) => self.seating.note_flight(now, count),
+            (Body::Fleeing(count), true) => self.seating.note_flight(now, from.seat, count),
             (Body::Link(message), false) => self.handle_link(now, from, message),
             (Body::Routing(message), _) => self.handle_routing(now, from, message),
             (Body::Summons, false) => {

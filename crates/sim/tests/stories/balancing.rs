@@ -58,4 +58,19 @@ stories! {
         wait 15000ms
         leader of alice                 => seat 0
     "
+    a_stand_in_that_leaves_a_slow_machine_does_not_delay_the_preferred_seat: "
+        fund alice 2000
+        fund bob 2000
+        fund carol 2000
+        fund dave 2000
+        stop seat 0 of alice
+        wait 2000ms
+        leader of alice                 => seat 1
+        slow the machine of seat 1 of alice by 10ms
+        stream alice to bob, bob to carol, carol to dave, dave to alice for 6000ms
+        leader of alice                 => seat 2
+        heal
+        wait 8000ms
+        leader of alice                 => seat 0
+    "
 }
