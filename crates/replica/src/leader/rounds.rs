@@ -30,9 +30,9 @@ const BACKLOG_MAX: usize = 65_536;
 /// A round that took longer says more about a stall than about the path.
 const LATENCY_MAX: Duration = Duration::from_millis(100);
 
-/// How many safe debits make a bulk round, and how many times `round_gap_us` its gap is.
+/// How many safe debits make a bulk round, and its gap as a share of `round_gap_us`.
 const BULK_DEBITS: usize = 8;
-const BULK_GAPS: u32 = 2;
+const BULK_GAP_PERCENT: u32 = 150;
 
 pub(super) struct Rounds {
     in_flight_max: usize,
@@ -155,7 +155,7 @@ impl Rounds {
         } else {
             // Rounds that leave together come back together, so they are spread over the wait.
             let is_bulk = !self.awaited && self.safe_debits >= BULK_DEBITS;
-            let gap = if is_bulk { self.gap_min * BULK_GAPS } else { self.gap_min };
+            let gap = if is_bulk { self.gap_min * BULK_GAP_PERCENT / 100 } else { self.gap_min };
             Some(self.last_at + gap.max(self.latency / self.in_flight_max as u32))
         }
     }
@@ -178,15 +178,15 @@ mod tests {
     #[test]
     fn only_a_round_of_many_safe_debits_and_nothing_quicker_keeps_the_longer_gap() {
         let (now, settings) = (Instant::now(), Settings::default());
-        let gaps_after = |tiers: &[Tier]| {
+        let gap_percent = |tiers: &[Tier]| {
             let mut rounds = Rounds::new(now, &settings);
             rounds.in_flight.push_back((1, now));
             tiers.iter().for_each(|&tier| rounds.hurry_for(tier));
             let wait = rounds.next_wake(&[Op::Cut(1)]).unwrap() - now;
-            wait.as_micros() as u64 / settings.round_gap_us
+            wait.as_micros() as u64 * 100 / settings.round_gap_us
         };
-        assert_eq!(gaps_after(&[Tier::Safe]), 1);
-        assert_eq!(gaps_after(&[Tier::Safe; 30]), 2);
-        assert_eq!(gaps_after(&[&[Tier::Safe; 30][..], &[Tier::Fast]].concat()), 1);
+        assert_eq!(gap_percent(&[Tier::Safe]), 100);
+        assert_eq!(gap_percent(&[Tier::Safe; 30]), 150);
+        assert_eq!(gap_percent(&[&[Tier::Safe; 30][..], &[Tier::Fast]].concat()), 100);
     }
 }
