@@ -44,6 +44,7 @@ in the repository.
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
 | [shared-server](shared-server.md) | One server runs all of a machine's replicas on one thread, with no gap between its turns; what else was tried to save CPU |
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
+| [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and a payroll's rounds and reports gather |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [declines-on-a-tick](declines-on-a-tick.md) | On a few shared servers the roll is called on a tick of 5 ms, so that declines are on time. Elsewhere payments need the packets |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |
