@@ -15,15 +15,12 @@ fn five(read_wait: Duration) -> Shard {
     shard
 }
 
-/// Asks for a barrier in each step of one second, and proposes an entry in every so many steps.
+/// Asks for a barrier in each step of one second.
 /// Gives the messages that the leader sent, and the longest that a barrier took.
-fn read_for_a_second(shard: &mut Shard, steps_per_entry: Option<u32>) -> (u64, Duration) {
+fn read_for_a_second(shard: &mut Shard) -> (u64, Duration) {
     let (sent, mut most_waiting) = (shard.machines[0].sent, 0);
-    for step in 0..4_000 {
+    for _ in 0..4_000 {
         shard.barrier(0);
-        if steps_per_entry.is_some_and(|steps| step % steps == 0) {
-            shard.propose(0);
-        }
         shard.run(STEP);
         let leader = shard.process(0);
         most_waiting = most_waiting.max(leader.barriers_set - leader.barrier_passed);
@@ -44,7 +41,7 @@ fn a_read_on_a_quiet_shard_does_not_wait_for_an_append() {
 
 #[test]
 fn frequent_reads_share_a_heartbeat_and_wait_no_longer_than_they_may() {
-    let (sent, longest) = read_for_a_second(&mut five(ms(5)), None);
+    let (sent, longest) = read_for_a_second(&mut five(ms(5)));
     assert!(sent <= 2 * 200 + 2 * 50, "{sent}");
     assert!(longest <= ms(5 + 3), "{longest:?}");
 }
@@ -73,8 +70,16 @@ fn reads_cause_no_message_if_an_append_leaves_before_the_tick() {
 fn a_read_that_an_append_carries_does_not_wait_for_slow_disks() {
     let mut shard = five(ms(5));
     shard.machines[1..].iter_mut().for_each(|machine| machine.sync_time = ms(40));
-    let (_, longest) = read_for_a_second(&mut shard, Some(16));
-    assert!(longest <= ms(15), "{longest:?}");
+    // The followers learn that their disks are slow.
+    shard.commit();
+    shard.run(ms(100));
+    let start = shard.now;
+    shard.barrier(0);
+    shard.propose(0);
+    shard.until("it passes", |shard| {
+        shard.process(0).barrier_passed == shard.process(0).barriers_set
+    });
+    assert!(shard.now - start < ms(4), "{:?}", shard.now - start);
 }
 
 #[test]
