@@ -31,7 +31,6 @@ pub struct Grid {
     pub customers: u64,
     /// The key for funding the hot payer. Parts that agree on it fund it only once.
     pub shared_key: Key,
-    key: Key,
 }
 
 impl Grid {
@@ -50,7 +49,6 @@ impl Grid {
             // A payer needs somebody else on its shard to pay.
             customers: own(customers.div_ceil(shards).max(2 * parts)),
             shared_key: new_key(),
-            key: new_key(),
         })
     }
 
@@ -111,18 +109,20 @@ impl Population for Grid {
     }
 
     fn provision(&self, wallet: WalletId, balance: Amount) -> Provision {
-        let fund = |key: &Key, kind, amount| {
-            Provision::Fund(Transfer { id: TransferId { wallet, key: key.clone() }, kind, amount })
+        // Each funding has a new key, as a payment does. One UUIDv7 for millions of wallets is soon
+        // older than the archive's filter of recent keys, and each is then looked for on the disk.
+        let fund = |key, kind, amount| {
+            Provision::Fund(Transfer { id: TransferId { wallet, key }, kind, amount })
         };
         let is_low = |funds: Amount| balance.0 < funds.0 / 2;
         match self.row(wallet).checked_sub(SHARED_ROWS) {
             None if wallet == self.hot_payer() && is_low(HOT_PAYER_FUNDS) => {
-                fund(&self.shared_key, Kind::Issue, HOT_PAYER_FUNDS)
+                fund(self.shared_key.clone(), Kind::Issue, HOT_PAYER_FUNDS)
             }
             // What an earlier run left in a relay would be spent in place of pending value.
-            Some(..RELAY_ROWS) if !balance.is_zero() => fund(&self.key, Kind::Redemption, balance),
+            Some(..RELAY_ROWS) if !balance.is_zero() => fund(new_key(), Kind::Redemption, balance),
             Some(RELAY_ROWS..) if is_low(CUSTOMER_FUNDS) => {
-                fund(&self.key, Kind::Issue, CUSTOMER_FUNDS)
+                fund(new_key(), Kind::Issue, CUSTOMER_FUNDS)
             }
             _ => Provision::Open,
         }
