@@ -67,4 +67,4 @@ and no run was on a quiet machine. Snapshots of 9 MB should now come about two o
 ## On real machines
 
 We cut the power of forty machines under the target's load. The last shard had a leader 3.3 s after the processes were started, where it had taken 18 s, and after 1.9 s with shared servers.
-Both audits balanced. The bound is for each replica, though, so [a server with 64 of them](shared-server.md#a-replay-on-a-shared-thread) can still miss the 10 s.
+Both audits balanced. The bound is for each replica, though, so [a server with 64 of them](shared-server.md#a-replay-on-a-shared-thread) can still miss the 10 s. A replay has since [moved to the thread that loads the replica](many-books.md#the-start).

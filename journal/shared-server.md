@@ -95,7 +95,7 @@ A replica now says that it is willing to lead only when it has under 1 MiB left 
 The same kill then stalled no shard for more than 315 ms. After a power cut of all ten machines every shard had a leader within 6.4 s, and on five machines within 11.0 s, of which 7 s was reading the folders.
 
 Sizing each table of wallets once took a local start from 1.7-2.0 s to 1.2, and five real machines then read their folders in 2.8 s. **Their last shard still took 17.9 s to have a leader.** That cut came just
-after the wallets were opened, so the logs were probably long, and 64 replays share one thread. Replaying on several threads is the remedy that we have not built.
+after the wallets were opened, so the logs were probably long, and 64 replays share one thread. Replays have since [moved to several threads](many-books.md#the-start), and the queue is gone.
 
 ## What a set of one pays
 
