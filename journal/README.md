@@ -37,7 +37,7 @@ in the repository.
 | [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB |
 | [shared-archives](shared-archives.md) | The archives of a server share threads and memory, never make it wait, and fail one at a time |
 | [archive-cost](archive-cost.md) | What the archive costs the replicas' thread, and how reads of the disk left it |
-| [random-keys](random-keys.md) | One Bloom filter over all keys that are not UUIDv7, and compaction in tiers behind it |
+| [random-keys](random-keys.md) | One Bloom filter over all keys that are not UUIDv7, and sorted files of their fingerprints behind it |
 | [memory-budget](memory-budget.md) | A server has one memory budget, copies a few snapshots at a time, and sends the cluster file once to each other server |
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | **Speed** | |

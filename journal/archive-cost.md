@@ -20,3 +20,23 @@ Readers used to hold a read lock on the list of tables while they read the disk.
 held up the replica's next lookup. So a reader now takes a reference to the list, and the job that replaces it waits for the last reader.
 
 The simulator's archive keeps 16 events in memory, and its other reads take 200 µs, or as long as a slow disk's syncs. In `replica/tests/floods.rs` the disk answers only when the test says so, and a turn that reads it panics.
+
+## Appending and looking up
+
+**The problem.** A shared server's thread is busy, and the archive was a suspect. We profiled one of five servers that each held 64 shards, for a minute of the `wallet` mix at 50,000 transfers a second.
+The archive had 5% of that thread, or 0.9 µs a transfer, and made almost no reads of the disk. So it is not what makes a young cluster late. What it costs once the history is long is [another story](random-keys.md).
+
+Nearly all of that 5% was waiting for memory, since each of 64 archives is cold by the time that it gets its next few events.
+
+| cause | what we did |
+|---|---|
+| An event was written to five places: its bytes, its end, its spelled key, that key's hash, and a slot | A batch keeps no keys. A slot leads to the event, and the job that writes the batch spells the keys. The same memory now holds 1.7 times the events, so there are fewer batches to sync |
+| Each undated key looked into the table of remembered misses, to remove itself | A miss is valid only until the next write, and the batches in memory are asked first |
+| A key was spelled and hashed twice, and a hit took the lock twice | One hash, taken before the lock |
+| A job that built a filter hashed the whole open batch under the lock, at low priority | It copies their hashes |
+| The block of events that a snapshot had cut short was written again under the same key, so tables overlapped and were merged | A block's key is its last event. Tables never overlap, and are moved six at a time |
+
+**A wrong guess.** Dropping the keys alone left appending as dear as before. The table of misses, which looked harmless, was a fifth of it.
+
+**What is left.** Releasing the archive's lock waits for the stores before it, which was about 0.8% of the thread. Without the lock, a snapshot's thread could not seal the open batch.
+A batch still takes about twenty syncs, of which fourteen are `lsm-tree`'s for its two tables and manifests. Sealing clears the next batch's slots on the replicas' thread, which is 220 KB on such a server.

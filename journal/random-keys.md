@@ -8,68 +8,40 @@ every run of the index twice, once to admit the transfer and once to apply it. T
 
 The aim was half the ordered rate with 100 million random keys, within 256 MiB.
 
+A first design kept all keys in the LSM tree, behind one Bloom filter of up to 113 MiB, and compacted it in tiers. It missed the aim. A whole shard peaked at 311 MiB,
+and its thread took 3.3 to 4.4 µs for each of the last ten million transfers, against about 2.1 with ordered keys. Each mistake of the filter cost 60 to 130 µs, so the filter had to be large.
+
+It was worse on a shared server, where 64 archives have a filter of 1.3 MiB each. At the target's rate that is full within two hours, and from then on nearly every random key is looked for on disk, by every replica.
+No filter fits a long history. So the search behind it must be cheap.
+
 ## The design
 
-- **One Bloom filter holds every undated key.** It is Parquet's split block filter, from `sbbf-rs-safe`, so a lookup touches one cache line. A key enters it when it is appended,
-  which is nearly free, because the lookup has just fetched that line.
-- **The filter grows by being built again**, eight times larger, from a scan of the index in the background. The same job builds it after a start, once the first batch since then has been written
-  and an undated key has been appended. So a start reads nothing more, and an idle archive has no filter. Until then lookups go to the disk. `archive/undated.rs` says why the job misses no key.
-- **The last 4,096 misses on disk are remembered**, as whole keys, so applying does not search again. Appending a key removes it.
-- **Behind a filter of 64 MiB or more, the index is compacted in tiers**: 10 to 14 batches are merged, then 16 of the results, and then 16 of those. One more thread for the whole pool does the long merges and builds the filters.
-  An index of UUIDv7 keys alone stays leveled.
-- **The memory comes from the archive's share of its pool.** Up to 96 MiB a share is divided as before, except that three quarters of the part for filters now go to this one.
-  Whatever a share has beyond that, up to 224 MiB, goes to the filters too, and is allocated only as keys need it. The largest filter has 113 MiB.
-
-## Figures
-
-These are of the archive alone, and not of a whole shard. The machine had 32 cores and a load of 30 to 65 from other work, so rates are noisy and CPU time is the steadier figure. All files were in the page cache.
-
-```text
-cargo run --release -p tollgate-storage --example bench -- archive --keys random --transfers 100000100 [--memory-mib 64]
-cargo run --release -p tollgate-storage --example bench -- pool --keys random --archives 4 --memory-mib 64 --transfers 5000000
-```
-
-| 100 million keys | ordered, one run | random, three runs | share of the ordered rate |
-|---|---|---|---|
-| thousand transfers/s, whole run | 1,712 | 940, 987, 1,160 | 55, 58, 68% |
-| the same, last ten million | 1,677 | 737, 619, 665 | 44, 37, 40% |
-| CPU for each, all threads, µs | 1.22 | 2.09, 2.25, 2.15 | |
-| peak memory of the process, MiB | 90 | 253, 253, 261 | |
-| finding and reading an old transfer, µs | 26 | 78, 61, 64 | |
-| opening, ms | 354 | 559, 388, 392 | |
-
-So the aim is met over the whole run, and **missed at its end**, where the filter is down to 9.5 bits a key and each of its mistakes searches every run. One run also went 5 MiB beyond the memory.
-
-| | before | after |
-|---|---|---|
-| 20 million ordered keys, in turns: thousand transfers/s | 723, 1,296, 1,295 | 861, 1,749, 1,344 |
-| CPU for each, µs | 1.41, 1.19, 1.16 | 1.16, 1.14, 1.19 |
-| 20 million random keys in 64 MiB, one run: thousand transfers/s | 109 | 190 |
-| peak memory of the process, MiB | 85 | 95 |
-| 4 archives of 5 million random keys in 64 MiB, one run: thousand transfers/s | 207 | 888 |
-| 16 archives of one million in 256 MiB, which the old filter covered: thousand transfers/s | 2,339, 2,167, 2,298 | 1,808, 2,583, 2,875 |
-
-**With 64 MiB the aim is far off.** Such a share has a filter of 5 MiB. One run took 519,000 transfers a second over its first ten million keys, 168,000 over the next,
-and 76,000 between 50 and 60 million, which is 4.5% of the ordered rate. It was stopped before 100 million.
+- **Undated keys have files of their own**, called runs. An entry is a 48-bit fingerprint and an event's number, sorted by fingerprint. A match is confirmed by reading its event. The hash is keyed by a secret, which every run carries.
+- **A run is searched with one read of 160 bytes.** A key's bucket follows from its fingerprint, and the bucket's record holds a Bloom filter of about 80 keys, with a checksum. Only one absent key in 300 goes on to the entries.
+  The smallest runs keep their records in memory.
+- **Runs are merged when one is no larger than all the newer ones together.** A run is named for the writes that it holds, so there is no manifest. Each block of events counts those writes, which shows if a run has been lost.
+- **One Bloom filter in memory holds every undated key**, and has 64 MiB at most. It grows by being built again, eight times larger, from a scan of the runs. The same job builds it after a start, once the first batch since then has been written
+  and an undated key has been appended. `archive/undated.rs` says why the job misses no key.
+- **The last 4,096 misses on disk are remembered** until the next batch is written, so applying does not search again.
 
 ## Other options, and wrong guesses
 
-- **Tiers for every archive** was the first version. But a search of tiers took 61 to 132 µs at 100 million keys, and one of levels 25 to 30 µs at 20 million. A small share's filter is soon full,
-  and then every new key pays for a search, so small shares stay leveled. The threshold of 64 MiB is reasoned, and not measured.
-- **A share of 240 MiB** gave 852 and 1,187 thousand transfers a second, and peaks of 261 and 264 MiB.
-- **`fastbloom`** can be shared among threads, but its current version spreads a key's bits over the whole filter. It was not measured.
-- **Our own sorted files** of hashes and event numbers kept 58% of the ordered rate in a prototype, where tiers kept 49%, and its filter was rebuilt in 2 s and not 25. They need a secret seed, checksums,
-  a manifest, retention, and each hit confirmed by its event. That is a second storage engine for nine points, so it was not built.
-- **Saving the filter** would spare the scan. But a stale or damaged copy would call a known key absent, and the hash's seed would have to be stored.
+- **That sorted files were not worth a second engine.** We first weighed them at nine points of rate, behind a filter that held every key, and built tiers. Their worth is that the filter may be small.
+- **Runs without a filter in each bucket** would need one read too, but of the entries. The page cache would then have to hold 12 bytes a key and not 2.
+- **A filter in memory for each run, and none for all**, needs no rebuilding. But every new key would wait for memory once for each run, also while the history is short.
+- **Parquet's filter**, from `sbbf-rs-safe`, sets eight bits for a key. At 100 million keys in 64 MiB that is too many: the shard's thread took 3.0 to 3.5 µs a transfer, and 2.4 to 2.7 with four bits. The machine was busier during the first.
+- **Followers could skip the search**, since the leader has made it. But that check is what stops a leader's bug from paying twice.
+- **Searching on another thread** would keep a cold disk from the replicas. But a wake-up costs about as much as the search, and both admitting and applying would have to learn to wait. It was not built.
+- **Saving the filter** would spare the scan. But a stale copy would call a known key absent.
 
 ## How it is tested
 
-`archive/tests/undated.rs` holds an archive against a model through growth, rebuilding, both kinds of compaction, closing in mid-work, skips, retention and changes of budget. Each of these changes makes a test fail:
-dropping the backlog, keeping a miss after its key is appended, leaving out one table, one sealed batch or one unsealed key from a new filter, and taking an old index for an empty one.
-The rule that an index with tiers never becomes leveled too early has only a unit test: removing it lost no key in the model.
+`archive/tests/undated.rs` holds an archive against a model through growth, rebuilding, merging, closing in mid-work, skips, retention and changes of budget. `archive/tests/runs.rs` damages and loses files.
+Tests have fingerprints of 24 bits, so that keys often share one. Twelve mistakes were planted by hand, and each made a test fail. They included trusting a fingerprint, keeping a miss after a write, dropping the backlog,
+ignoring either checksum, accepting a gap between runs, and merging one run twice. With random keys, 76 [power cuts of a real ext4](../outside/README.md#power-cuts) lost nothing.
 
 ## What is left
 
-- The time to rebuild the filter was not measured here. The scan takes no rests, and the archives of a server take turns at it.
-- Merging a tier needs as much free disk again as that tier, and retention drops no index file meanwhile.
-- One undated key is enough to turn a large share's index to tiers. After a start, its filter is then sized by all the keys in the tables that hold any undated one.
+- The search is on the replicas' thread, and waits for the disk if the page cache has lost a run's records. That was not measured.
+- The filter's scan takes no rests, and the archives of a server take turns at it and at long merges.
+- A merged run is deleted in one piece, however large.

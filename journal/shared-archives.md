@@ -43,7 +43,7 @@ One archive alone is as it was. These are three runs of each, taken by turns (`b
 
 ## Memory and files
 
-A server's `Store` has one `ArchivePool`, of an eighth of its [memory budget](memory-budget.md) (1 GiB when this was measured), or of 96 MiB if it runs one replica (224 since [random keys](random-keys.md) got their own filter). The pool divides its memory evenly. When more replicas are moved in, each share shrinks with its next batch.
+A server's `Store` has one `ArchivePool`, of an eighth of its [memory budget](memory-budget.md) (1 GiB when this was measured), or of 96 MiB if it runs one replica (136 since [random keys](random-keys.md) got their own filter and files). The pool divides its memory evenly. When more replicas are moved in, each share shrinks with its next batch.
 
 | for each archive | alone | 64 in 1 GiB | 256 in 1 GiB |
 |---|---|---|---|

@@ -113,7 +113,7 @@ fn fill_archive<E: From<Error>>(
 /// Locks a server's folder, creating it if need be, and reads its log.
 ///
 /// The archives of all its replicas share `memory_bytes`, also those that are moved here later. One
-/// needs 1 MiB at least under load, and 16 is ample. A server of one replica takes 96 at most.
+/// needs 1 MiB at least under load, and 16 is ample. A server of one replica takes 136 at most.
 pub fn open(
     dir: &Path,
     cluster: &Cluster,

@@ -1,31 +1,28 @@
-//! A run of consecutive events in memory, encoded, with their index. Its few allocations are
+//! Consecutive events in memory, encoded, with a hash table of their keys. Its few allocations are
 //! used again and again, so that appending meets no allocator and no fresh page.
+//!
+//! The keys themselves are only in the events. Spelling and sorting them is left to the job that writes.
 
-use std::{hash::BuildHasher, hint::black_box, iter, ops::Range};
+use std::{hash::BuildHasher, ops::Range};
 
 use tollgate_ledger::Event;
 
-use super::{
-    key::{HighWater, IndexKey},
-    store::BLOCK_EVENTS,
-};
+use super::{key::IndexKey, store::BLOCK_EVENTS};
 
 /// The least and the most that a pool makes its batches hold.
 pub(super) const EVENTS_MIN: usize = 1 << 10;
 pub(super) const EVENTS_MAX: usize = 1 << 16;
-/// A batch is also full once its events and their keys take this much for each that it could hold.
-const BYTES_PER_EVENT: usize = 96;
-/// With the event's end, its hash, and two slots.
-pub(super) const MEMORY_PER_EVENT: usize = BYTES_PER_EVENT + 4 + 8 + 2 * 4;
+/// A batch is also full once its events take this much for each that it could hold.
+const BYTES_PER_EVENT: usize = 52;
+/// With the event's end, two slots, and a share of the fingerprints that wait for a new filter.
+pub(super) const MEMORY_PER_EVENT: usize = BYTES_PER_EVENT + 4 + 2 * 4 + 4;
+/// Room for the rest of the block in which it gets full.
+const SPARE_BYTES: usize = BLOCK_EVENTS as usize * 256;
 
-/// Every so many events, about as much memory is made ready as they will fill.
-const PRIMED_EVENTS: usize = 32;
-const PRIMED_BYTES: usize = 48 * PRIMED_EVENTS;
-
-/// The bits of a slot that hold an offset into `entries`. The others come from the key's hash.
-const OFFSET: u32 = (1 << 23) - 1;
+/// The bits of a slot that hold a place in `ends`. The others come from the key's hash.
+const PLACE: u32 = (1 << 17) - 1;
 const FREE: u32 = u32::MAX;
-const _: () = assert!(EVENTS_MAX * BYTES_PER_EVENT + (1 << 20) < OFFSET as usize);
+const _: () = assert!(EVENTS_MAX + (BLOCK_EVENTS as usize) < PLACE as usize);
 
 pub(super) struct Batch {
     first: u64,
@@ -37,22 +34,19 @@ pub(super) struct Batch {
     encoded: Vec<u8>,
     /// Where each event ends in `encoded`.
     ends: Vec<u32>,
-    /// For each marked event: its key's length (1 byte), the key, and its place in `ends` (4).
-    entries: Vec<u8>,
-    /// The hash of each key in `entries`.
-    hashes: Vec<u64>,
-    /// A hash table of `entries`, probed linearly, so that it is known beforehand what to fetch.
+    /// A hash table of the marked events, probed linearly, so that it is known beforehand what to fetch.
     /// It is empty until the first event, so that an idle archive takes no memory.
     slots: Box<[u32]>,
-    high: HighWater,
+    /// The highest date of any key.
+    high: Option<u128>,
 }
 
 impl Batch {
     /// An empty batch that will start with event number `first`.
     pub fn new(first: u64, capacity: usize) -> Self {
-        let (encoded, ends, entries, hashes, slots, high) = Default::default();
+        let (encoded, ends, slots, high) = Default::default();
         let events_max = events_max(first, capacity);
-        Self { first, capacity, events_max, encoded, ends, entries, hashes, slots, high }
+        Self { first, capacity, events_max, encoded, ends, slots, high }
     }
 
     /// As [`new`](Self::new), in this batch's memory if that has the right size.
@@ -62,18 +56,8 @@ impl Batch {
         }
         self.encoded.clear();
         self.ends.clear();
-        self.entries.clear();
-        self.hashes.clear();
         self.slots.fill(FREE);
-        Self { first, events_max: events_max(first, capacity), high: HighWater::default(), ..self }
-    }
-
-    pub fn high_water(&self) -> &HighWater {
-        &self.high
-    }
-
-    pub fn hashes(&self) -> &[u64] {
-        &self.hashes
+        Self { first, events_max: events_max(first, capacity), high: None, ..self }
     }
 
     pub fn numbers(&self) -> Range<u64> {
@@ -82,49 +66,44 @@ impl Batch {
 
     /// Only ever at the end of a block, so that the store need not rewrite one.
     pub fn is_full(&self) -> bool {
-        let bytes = self.encoded.len() + self.entries.len();
-        (self.ends.len() >= self.events_max || bytes >= self.capacity * BYTES_PER_EVENT)
+        (self.ends.len() >= self.events_max
+            || self.encoded.len() >= self.events_max * BYTES_PER_EVENT)
             && (self.numbers().end - 1).is_multiple_of(BLOCK_EVENTS)
     }
 
-    /// Adds an event, and gives its key in the index if it has one.
-    pub fn push(&mut self, event: &Event) -> Option<&[u8]> {
-        if self.ends.len().is_multiple_of(PRIMED_EVENTS) {
-            if self.slots.is_empty() {
-                self.allocate();
-            }
-            prime(&mut self.encoded);
-            prime(&mut self.entries);
+    /// Adds an event, with its key if it has one.
+    pub fn push(&mut self, event: &Event, key: Option<&IndexKey>) {
+        if self.slots.is_empty() {
+            self.allocate();
         }
-        let offset = self.entries.len() as u32;
-        if let Some((mark, id)) = event.mark() {
-            let key = IndexKey::new(mark, id);
-            self.entries.push(key.len() as u8);
-            self.entries.extend_from_slice(&key);
-            self.entries.extend_from_slice(&(self.ends.len() as u32).to_le_bytes());
-            let free = self.probes(key.hash).find(|&place| self.slots[place] == FREE);
-            self.slots[free.expect("about half are free")] = tag(key.hash) | offset;
-            self.hashes.push(key.hash);
-            self.high.raise(&key);
+        if let Some(key) = key {
+            let free = self.probes(key.hash()).find(|&place| self.slots[place] == FREE);
+            self.slots[free.expect("about half are free")] =
+                tag(key.hash()) | self.ends.len() as u32;
+            self.high = self.high.max(key.date);
         }
         tollgate_ledger::encode(event, &mut self.encoded);
         self.ends.push(self.encoded.len() as u32);
-        (self.entries.len() > offset as usize).then(|| entry(&self.entries, offset).0)
     }
 
     pub fn find(&self, key: &IndexKey) -> Option<u64> {
-        if !self.high.covers(key) {
+        if key.date > self.high {
             return None;
         }
-        (self.probes(key.hash).map(|place| self.slots[place]).take_while(|&slot| slot != FREE))
-            .filter(|slot| slot & !OFFSET == tag(key.hash))
-            .map(|slot| entry(&self.entries, slot & OFFSET))
-            .find_map(|(found, place)| (found == &**key).then_some(self.first + place))
+        (self.probes(key.hash()).map(|place| self.slots[place]).take_while(|&slot| slot != FREE))
+            .filter(|slot| slot & !PLACE == tag(key.hash()))
+            .map(|slot| self.first + u64::from(slot & PLACE))
+            .find(|&number| key.leads_to(&self.decode(number)))
     }
 
     /// The slot at which the search for a key with this hash starts.
     pub fn home(&self, hash: u64) -> Option<&u32> {
         self.probes(hash).next().map(|place| &self.slots[place])
+    }
+
+    /// The memory just before that of the next event.
+    pub fn tail(&self) -> (Option<&u8>, Option<&u32>) {
+        (self.encoded.last(), self.ends.last())
     }
 
     /// The encoding of the event with this number.
@@ -134,24 +113,15 @@ impl Batch {
         &self.encoded[start as usize..self.ends[place] as usize]
     }
 
-    /// Each key with its event's number, in the order of the events.
-    pub fn index(&self) -> impl Iterator<Item = (&[u8], u64)> {
-        let mut offset = 0;
-        iter::from_fn(move || {
-            let (key, place) =
-                (offset < self.entries.len()).then(|| entry(&self.entries, offset as u32))?;
-            offset += 1 + key.len() + 4;
-            Some((key, self.first + place))
-        })
+    pub fn decode(&self, number: u64) -> Event {
+        postcard::from_bytes(self.event(number)).expect("it was encoded here")
     }
 
     /// Growing would stall the caller, and room that is never touched costs nothing.
     #[cold]
     fn allocate(&mut self) {
-        self.encoded.reserve_exact(self.capacity * BYTES_PER_EVENT);
-        self.entries.reserve_exact(self.capacity * BYTES_PER_EVENT);
+        self.encoded.reserve_exact(self.capacity * BYTES_PER_EVENT + SPARE_BYTES);
         self.ends.reserve_exact(self.capacity + BLOCK_EVENTS as usize);
-        self.hashes.reserve_exact(self.capacity + BLOCK_EVENTS as usize);
         self.slots = vec![FREE; 2 * self.capacity].into();
     }
 
@@ -166,20 +136,6 @@ fn events_max(first: u64, capacity: usize) -> usize {
     capacity - std::hash::RandomState::new().hash_one(first) as usize % (capacity / 2)
 }
 
-/// Brings the room at the end of `bytes` into the cache in one sweep. Otherwise every other event
-/// would wait for a line of it, when the archive's lock is let go.
-fn prime(bytes: &mut Vec<u8>) {
-    let len = bytes.len();
-    bytes.resize((len + PRIMED_BYTES).min(bytes.capacity()), 0);
-    black_box(bytes).truncate(len);
-}
-
 fn tag(hash: u64) -> u32 {
-    hash as u32 & !OFFSET
-}
-
-fn entry(entries: &[u8], offset: u32) -> (&[u8], u64) {
-    let offset = offset as usize;
-    let (key, rest) = entries[offset + 1..].split_at(entries[offset].into());
-    (key, u32::from_le_bytes(*rest.first_chunk().expect("a place follows each key")).into())
+    hash as u32 & !PLACE
 }

@@ -4,13 +4,12 @@ use std::time::Duration;
 
 use super::batch;
 
-/// This much gives an archive 18 MiB of cache, 8 of filters, and nine full batches.
-pub(super) const BASE_BYTES_MAX: u64 = 96 << 20;
-/// The rest is for the filters. It is taken only as undated keys need it, and suits 100 million.
-pub(super) const SHARE_BYTES_MAX: u64 = BASE_BYTES_MAX + (128 << 20);
+/// This much gives an archive 12 MiB of cache, 8 of filters, and ten full batches.
+pub(super) const BASE_BYTES_MAX: u64 = 64 << 20;
+/// The rest is for the filters, and is taken only as undated keys need it. The largest has 64 MiB,
+/// which rules out eleven in twelve new keys after 100 million.
+pub(super) const SHARE_BYTES_MAX: u64 = BASE_BYTES_MAX + (72 << 20);
 const FILTER_BYTES_MAX: u64 = 8 << 20;
-/// Tiers are cheap to write and slow to search, so they pay only behind a filter this large.
-const TIERED_FILTER_BYTES_MIN: usize = if cfg!(test) { 32 << 10 } else { 64 << 20 };
 /// One batch takes events while the other is written.
 const BATCHES_MIN: usize = 2;
 
@@ -25,7 +24,7 @@ const OPENING_TIME: Duration = Duration::from_millis(300);
 
 /// The part of so much memory that goes to the block cache, which all archives use alike.
 pub(super) fn cache_bytes(memory_bytes: u64, archives: usize) -> u64 {
-    memory_bytes.min(BASE_BYTES_MAX * archives as u64) / 16 * 3
+    (memory_bytes / archives as u64).min(BASE_BYTES_MAX) / 16 * 3 * archives as u64
 }
 
 /// What each archive of a pool is sure to get.
@@ -61,19 +60,19 @@ impl Share {
         }
     }
 
-    /// The part of `filter_bytes` for the filter of the newest keys.
+    /// The part of `filter_bytes` for the filter of the newest dated keys.
     pub fn newest_filter_bytes(&self) -> usize {
-        (self.filter_bytes / 4).min(FILTER_BYTES_MAX as usize)
+        (self.filter_bytes / 8).min(FILTER_BYTES_MAX as usize / 2)
     }
 
-    /// The part of `filter_bytes` for the filter of all undated keys.
+    /// As much again is for the filters of the smallest runs of undated keys.
+    pub fn run_filter_bytes(&self) -> usize {
+        self.newest_filter_bytes()
+    }
+
+    /// The rest is for the filter of all undated keys.
     pub fn undated_filter_bytes(&self) -> usize {
-        self.filter_bytes - self.newest_filter_bytes()
-    }
-
-    /// Whether an index with undated keys should be compacted in tiers.
-    pub fn suits_tiers(&self) -> bool {
-        self.undated_filter_bytes() >= TIERED_FILTER_BYTES_MIN
+        self.filter_bytes - self.newest_filter_bytes() - self.run_filter_bytes()
     }
 }
 

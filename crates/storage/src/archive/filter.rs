@@ -1,9 +1,9 @@
-//! Rules out keys that are not on disk, without asking the disk.
+//! Rules out dated keys that are not on disk, without asking the disk.
 //!
-//! A new key that sorts above all others needs no more than a comparison. For one that is late, or
-//! does not grow with time at all, the last few million keys are kept in Bloom filters. Every key
-//! on disk is in one of those, or else at or below `unfiltered`, so none is ever ruled out wrongly.
-//! Undated keys also have [a filter of their own](super::undated), which is asked first.
+//! A new key that sorts above all others needs no more than a comparison. For one that is late, the
+//! last few million keys are kept in Bloom filters. Every dated key on disk is in one of those, or
+//! else at or below `unfiltered`, so none is ever ruled out wrongly.
+//! Undated keys have [a filter of their own](super::undated).
 
 use std::{
     collections::VecDeque,
@@ -14,10 +14,7 @@ use std::{
     },
 };
 
-use super::{
-    batch::Batch,
-    key::{HighWater, IndexKey},
-};
+use super::key::IndexKey;
 
 /// The most in one generation. At 16 bits a key that is 2 MiB, and about one new key in 250 passes
 /// for a known one.
@@ -31,41 +28,39 @@ const GENERATIONS_MAX: usize = 4;
 pub(super) struct Filter {
     /// Oldest first.
     generations: VecDeque<Generation>,
-    unfiltered: HighWater,
+    unfiltered: Option<u128>,
 }
 
 #[derive(Clone)]
 struct Generation {
     words: Arc<[AtomicU64]>,
     keys: usize,
-    high: HighWater,
+    high: Option<u128>,
 }
 
 impl Filter {
     /// For a disk that holds no key above `high`.
-    pub fn new(high: HighWater) -> Self {
+    pub fn new(high: Option<u128>) -> Self {
         Self { generations: VecDeque::new(), unfiltered: high }
     }
 
-    /// Adds the keys of `batch`, and forgets the oldest if all would take more than `bytes_max`.
-    pub fn add(&mut self, batch: &Batch, bytes_max: usize) {
+    /// Adds a dated key, and forgets the oldest if all would take more than `bytes_max`.
+    pub fn add(&mut self, key: &IndexKey, bytes_max: usize) {
         if self.generations.back().is_none_or(|it| it.keys >= it.words.len() * KEYS_PER_WORD) {
             if self.generations.len() == GENERATIONS_MAX {
                 let oldest = self.generations.pop_front().expect("there are several");
-                self.unfiltered.merge(&oldest.high);
+                self.unfiltered = self.unfiltered.max(oldest.high);
             }
             let words = bytes_max / GENERATIONS_MAX / size_of::<AtomicU64>();
             let words = words.clamp(1, GENERATION_KEYS / KEYS_PER_WORD);
             let words = iter::repeat_with(AtomicU64::default).take(words).collect();
-            self.generations.push_back(Generation { words, keys: 0, high: HighWater::default() });
+            self.generations.push_back(Generation { words, keys: 0, high: None });
         }
         let newest = self.generations.back_mut().expect("one has room");
-        newest.high.merge(batch.high_water());
-        newest.keys += batch.hashes().len();
-        for &hash in batch.hashes() {
-            let word = newest.word(hash);
-            word.store(word.load(Relaxed) | bits(hash), Relaxed);
-        }
+        newest.high = newest.high.max(key.date);
+        newest.keys += 1;
+        let word = newest.word(key.hash());
+        word.store(word.load(Relaxed) | bits(key.hash()), Relaxed);
     }
 
     #[cfg(test)]
@@ -75,14 +70,9 @@ impl Filter {
 
     pub fn may_hold(&self, key: &IndexKey) -> bool {
         let may_hold = |it: &Generation| {
-            it.high.covers(key) && !it.word(key.hash).load(Relaxed) & bits(key.hash) == 0
+            key.date <= it.high && !it.word(key.hash()).load(Relaxed) & bits(key.hash()) == 0
         };
-        self.unfiltered.covers(key) || self.generations.iter().any(may_hold)
-    }
-
-    /// The words that speak for a key with this hash.
-    pub fn words(&self, hash: u64) -> impl Iterator<Item = &AtomicU64> {
-        self.generations.iter().map(move |generation| generation.word(hash))
+        key.date <= self.unfiltered || self.generations.iter().any(may_hold)
     }
 }
 
@@ -100,35 +90,39 @@ fn bits(hash: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{Amount, Event, Fact, Kind, Mark, Step, Transfer, TransferId};
+    use tollgate_ledger::{Mark, TransferId};
+    use uuid::Builder;
 
     use super::*;
+    use crate::archive::key::Secret;
 
     /// Keys in no order, so that comparing them rules nothing out.
     fn id(number: usize) -> TransferId {
-        format!("7:{}", number.reverse_bits()).parse().unwrap()
+        let at_ms = (number as u64).reverse_bits() >> 16;
+        format!("7:{}", Builder::from_unix_timestamp_millis(at_ms, &[0; 10]).into_uuid())
+            .parse()
+            .unwrap()
+    }
+
+    fn secret() -> Secret {
+        std::array::from_fn(|place| (place * place * 167 + place * 13) as u8)
     }
 
     fn add(filter: &mut Filter, numbers: std::ops::Range<usize>) {
-        let mut batch = Batch::new(1, GENERATION_KEYS);
         for id in numbers.map(id) {
-            let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
-            let (step, payer_earlier, payee_earlier) = (Step::Completed, 0, 0);
-            let fact =
-                Fact::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None };
-            batch.push(&Event { at_ms: 0, fact });
+            filter.add(&IndexKey::new(Mark::Decision, &id, &secret()), usize::MAX);
         }
-        filter.add(&batch, usize::MAX);
     }
 
     #[test]
     fn it_never_rules_out_a_key_that_it_was_given_and_rules_out_most_others_while_it_can() {
-        let mut filter = Filter::new(HighWater::default());
+        let mut filter = Filter::new(None);
         for generations in 1..=GENERATIONS_MAX + 2 {
             let end = generations * GENERATION_KEYS;
             add(&mut filter, end - GENERATION_KEYS..end);
-            let may_hold =
-                |&number: &usize| filter.may_hold(&IndexKey::new(Mark::Decision, &id(number)));
+            let may_hold = |&number: &usize| {
+                filter.may_hold(&IndexKey::new(Mark::Decision, &id(number), &secret()))
+            };
             assert_eq!((0..end).filter(may_hold).count(), end);
             let mistaken = (end..end + 10_000).filter(may_hold).count();
             assert!(generations > GENERATIONS_MAX || mistaken < 500, "{mistaken}");

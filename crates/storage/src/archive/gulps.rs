@@ -32,7 +32,7 @@ const SIP_BYTES: usize = GULP_BYTES / 32;
 const NAP_MIN: Duration = Duration::from_micros(500);
 /// How many times longer a compaction rests, at first: it comes only once in so many batches. That
 /// halves with each batch that fills meanwhile.
-const COMPACTION_LEISURE: u32 = 8;
+pub(super) const COMPACTION_LEISURE: u32 = 8;
 /// So many of the newest tables may have a number and no file yet: one for each thread that writes.
 const UNMADE_MAX: TableId = 3;
 
@@ -66,17 +66,74 @@ impl Tempo {
     }
 }
 
+/// What decides the rests of those who write one set of files.
+#[derive(Clone)]
+pub(super) struct Pacing {
+    pub pool: Arc<Pool>,
+    /// Set when the archive has failed or been dropped. Its writing then ends at the next gulp.
+    pub is_stopped: Arc<AtomicBool>,
+    /// Whether compaction is falling behind, and must take no rests.
+    pub is_pressed: Arc<AtomicBool>,
+}
+
+impl Pacing {
+    /// For one job, whose rests are `leisure` times the usual.
+    pub fn rests(&self, leisure: u32) -> Rests {
+        let first_batch = self.pool.tempo.lock().batches;
+        Rests { pacing: self.clone(), bytes: 0, leisure, first_batch, owed: Duration::ZERO }
+    }
+}
+
+pub(super) struct Rests {
+    pacing: Pacing,
+    /// Since the last gulp ended.
+    bytes: usize,
+    leisure: u32,
+    first_batch: u32,
+    owed: Duration,
+}
+
+impl Rests {
+    /// So many bytes are being written. Says whether that ends a gulp, which the caller must sync.
+    pub fn take(&mut self, bytes: usize) -> io::Result<bool> {
+        let sips = (self.bytes + bytes) / SIP_BYTES - self.bytes / SIP_BYTES;
+        self.bytes += bytes;
+        if sips > 0 {
+            self.nap(sips as u32);
+        }
+        if self.bytes < GULP_BYTES {
+            return Ok(false);
+        }
+        if self.pacing.is_stopped.load(Relaxed) {
+            return Err(io::Error::other(JOB_CANCELLED));
+        }
+        self.bytes = 0;
+        Ok(true)
+    }
+
+    fn nap(&mut self, sips: u32) {
+        let Pacing { pool, is_stopped, is_pressed } = &self.pacing;
+        let Beat { batches, rest, .. } = *pool.tempo.lock();
+        let leisure = self.leisure.unbounded_shr(batches.wrapping_sub(self.first_batch));
+        if !is_pressed.load(Relaxed) {
+            self.owed += rest * leisure * sips / (GULP_BYTES / SIP_BYTES) as u32;
+        }
+        if self.owed >= NAP_MIN {
+            let rest = std::mem::take(&mut self.owed);
+            if !is_stopped.load(Relaxed) && !pool.has_backlog() {
+                thread::sleep(rest);
+            }
+        }
+    }
+}
+
 /// Where one tree's tables appear.
 #[derive(Clone)]
 pub(super) struct Tables {
     pub dir: PathBuf,
     /// The number of the next. The tree has one only once it is open.
     pub next_id: Arc<OnceLock<SequenceNumberCounter>>,
-    pub pool: Arc<Pool>,
-    /// Set when the archive has failed or been dropped. Its writing then ends at the next gulp.
-    pub is_stopped: Arc<AtomicBool>,
-    /// Whether compaction is falling behind, and must take no rests.
-    pub is_pressed: Arc<AtomicBool>,
+    pub pacing: Pacing,
 }
 
 impl Tables {
@@ -87,10 +144,7 @@ impl Tables {
             tables: self.clone(),
             first_id: self.next_id().saturating_sub(1),
             synced: BTreeMap::new(),
-            bytes: 0,
-            leisure,
-            first_batch: self.pool.tempo.lock().batches,
-            rest_owed: Duration::ZERO,
+            rests: self.pacing.rests(leisure),
         }
     }
 
@@ -105,41 +159,13 @@ pub(super) struct Gulps {
     first_id: TableId,
     /// The length of each table when it was last synced.
     synced: BTreeMap<TableId, u64>,
-    /// Since the last sync.
-    bytes: usize,
-    leisure: u32,
-    first_batch: u32,
-    rest_owed: Duration,
+    rests: Rests,
 }
 
 impl Gulps {
     /// An entry of so many bytes is being written.
     pub fn take(&mut self, bytes: usize) -> io::Result<()> {
-        let sips = (self.bytes + bytes) / SIP_BYTES - self.bytes / SIP_BYTES;
-        self.bytes += bytes;
-        if self.bytes >= GULP_BYTES {
-            if self.tables.is_stopped.load(Relaxed) {
-                return Err(io::Error::other(JOB_CANCELLED));
-            }
-            self.bytes = 0;
-            self.sync_grown()?;
-        }
-        (0..sips).for_each(|_| self.nap());
-        Ok(())
-    }
-
-    fn nap(&mut self) {
-        let Beat { batches, rest, .. } = *self.tables.pool.tempo.lock();
-        let leisure = self.leisure.unbounded_shr(batches.wrapping_sub(self.first_batch));
-        if !self.tables.is_pressed.load(Relaxed) {
-            self.rest_owed += rest * leisure / (GULP_BYTES / SIP_BYTES) as u32;
-        }
-        if self.rest_owed >= NAP_MIN {
-            let rest = std::mem::take(&mut self.rest_owed);
-            if !self.tables.is_stopped.load(Relaxed) && !self.tables.pool.has_backlog() {
-                thread::sleep(rest);
-            }
-        }
+        if self.rests.take(bytes)? { self.sync_grown() } else { Ok(()) }
     }
 
     /// Thousands of tables come and go during a long merge, so those that have gone are forgotten.

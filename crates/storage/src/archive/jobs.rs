@@ -15,7 +15,7 @@ pub(super) enum Kind {
     Read,
     Write,
     Compact,
-    MergeTiers,
+    LongMerge,
     BuildFilter,
     Scrub,
     MarkDamaged,

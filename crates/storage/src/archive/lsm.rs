@@ -4,17 +4,12 @@
 //! and that is all that fjall would add. Readers keep their own list of the tables, because the
 //! engine holds the lock on its list across several syncs whenever that changes.
 //!
-//! Compaction is leveled, which hardly rewrites keys that rise with time. Undated keys it would
-//! rewrite a dozen times, so an index that holds any is compacted in tiers, if it can afford the
-//! filter that spares it most lookups. The runs of a level are then merged into one, which joins
-//! the runs two levels down. The engine takes no strategy of ours, and can only merge a level with
-//! all of another. So each odd level is kept empty to receive a merge, and the result is then moved
-//! on. Newer entries always stay above older ones.
+//! Compaction is leveled, which hardly rewrites keys that rise with time.
 //!
 //! Making a tree takes seven syncs, so that waits for its first entries.
 
 use std::{
-    array, fs,
+    fs,
     hash::{BuildHasher, RandomState},
     io::{self, ErrorKind, Read},
     path::{Path, PathBuf},
@@ -26,15 +21,15 @@ use std::{
 
 use lsm_tree::{
     AbstractTree, AnyTree, Config, DescriptorTable, Guard, SeqNo, SequenceNumberCounter, Table,
-    compaction::{Leveled, MoveDown, PullDown},
+    compaction::Leveled,
     config::{BloomConstructionPolicy, FilterPolicy, FilterPolicyEntry, PinningPolicy},
     table::filter::standard_bloom,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{
-    gulps::Tables,
-    key, manifest,
+    gulps::{Pacing, Tables},
+    manifest,
     pool::Pool,
     published::Published,
     tree::{Sink, Tree, Usage},
@@ -50,20 +45,21 @@ pub(super) const TABLE_BYTES: u64 = 4 << 20;
 const RUNS_MAX: usize = 24;
 /// With this many, compaction is falling behind, and takes no more rests.
 const RUNS_PRESSED: usize = 16;
-/// A tier below the first is merged when it has this many runs.
-const TIER_RUNS: usize = if cfg!(test) { 3 } else { 16 };
-/// With this many in one tier, its merges have fallen so far behind that ingesting must wait.
-const TIER_RUNS_MAX: usize = 64;
-const LAST_LEVEL: u8 = 6;
 /// Nothing is ever read as of an earlier time.
 const NOW: SeqNo = SeqNo::MAX;
 
-/// What the two trees of an archive have in common.
+/// What the files of an archive have in common.
 #[derive(Clone)]
 pub(super) struct Resources {
     pub pool: Arc<Pool>,
     pub open_files: Arc<DescriptorTable>,
     pub is_stopped: Arc<AtomicBool>,
+}
+
+impl Resources {
+    pub fn pacing(self) -> Pacing {
+        Pacing { pool: self.pool, is_stopped: self.is_stopped, is_pressed: Arc::default() }
+    }
 }
 
 pub(super) struct Lsm {
@@ -75,79 +71,34 @@ pub(super) struct Lsm {
     /// Whether the names of the folders that lead to it are known to be durable.
     is_named: AtomicBool,
     tables: Tables,
-    /// Whether undated keys make it change to tiers.
-    suits_tiers: bool,
     strategy: Arc<Leveled>,
-    /// The runs of the first level that start a compaction.
-    merged_at_once: u8,
-    /// Held for a long merge. Whatever would wait for that or disturb it is put off instead.
-    merging: Mutex<()>,
-    shape: Mutex<Shape>,
     /// Runs of tables that do not overlap, newest first.
     runs: Published<Vec<Vec<Table>>>,
     /// Keeps an older list from replacing a newer one.
     publishing: Mutex<()>,
 }
 
-/// What decides how a tree is compacted.
-#[derive(Clone, Copy, Default)]
-struct Shape {
-    /// How many runs each level has.
-    runs: [usize; LAST_LEVEL as usize + 1],
-    is_tiered: bool,
-}
-
-impl Shape {
-    /// Leveled compaction takes each lower level for one run, so tiers may outlast the wish for them.
-    fn new(runs: [usize; LAST_LEVEL as usize + 1], wants_tiers: bool) -> Self {
-        Self { runs, is_tiered: wants_tiers || runs[1..].iter().any(|&count| count > 1) }
-    }
-
-    /// The runs that [`Tree::tidy`] must keep few.
-    fn runs_to_tidy(&self) -> usize {
-        if self.is_tiered { self.runs[0] } else { self.runs.iter().sum() }
-    }
-
-    fn full_tier(&self) -> Option<u8> {
-        [4, 2].into_iter().find(|&level| self.runs[usize::from(level)] >= TIER_RUNS)
-    }
-}
-
 impl Lsm {
     pub fn open(dir: &Path, usage: Usage, resources: Resources) -> Result<Self> {
         manifest::check(dir)?;
         let (filter, merged_at_once) = match usage {
-            Usage::Events => (FilterPolicyEntry::None, 2),
+            // Its tables never overlap, so compacting only moves them, for five syncs each time.
+            Usage::Events => (FilterPolicyEntry::None, 6),
             Usage::Index => {
                 let filter = FilterPolicyEntry::Bloom(BloomConstructionPolicy::BitsPerKey(10.0));
                 // Replicas that share a machine must not all compact in the same seconds.
                 (filter, 6 + (RandomState::new().hash_one(dir) % 5) as u8)
             }
         };
-        let Resources { pool, open_files, is_stopped } = resources;
-        let suits_tiers = usage == Usage::Index && pool.share().suits_tiers();
-        let (next_id, is_pressed) = Default::default();
-        let tables = Tables { dir: dir.join("tables"), next_id, pool, is_stopped, is_pressed };
+        let (open_files, pacing) = (resources.open_files.clone(), resources.pacing());
+        let tables = Tables { dir: dir.join("tables"), next_id: Arc::default(), pacing };
         let strategy = Leveled::default()
             .with_l0_threshold(merged_at_once)
             .with_table_target_size(TABLE_BYTES);
-        let (tree, is_named, runs, publishing, merging, shape) = Default::default();
+        let (tree, is_named, runs, publishing) = Default::default();
         let (dir, strategy) = (dir.to_owned(), Arc::new(strategy));
-        let lsm = Self {
-            dir,
-            filter,
-            open_files,
-            tree,
-            is_named,
-            tables,
-            suits_tiers,
-            strategy,
-            merged_at_once,
-            merging,
-            shape,
-            runs,
-            publishing,
-        };
+        let lsm =
+            Self { dir, filter, open_files, tree, is_named, tables, strategy, runs, publishing };
         if lsm.dir.join(manifest::CURRENT).try_exists()? {
             lsm.publish(lsm.engine()?);
         }
@@ -162,7 +113,7 @@ impl Lsm {
         let clock = SequenceNumberCounter::default();
         // Whole filters and block indexes would either grow in memory or be read again for each key.
         let tree = Config::new(&self.dir, clock.clone(), SequenceNumberCounter::default())
-            .use_cache(self.tables.pool.cache.clone())
+            .use_cache(self.tables.pacing.pool.cache.clone())
             .use_descriptor_table(Some(self.open_files.clone()))
             .filter_policy(FilterPolicy::all(self.filter))
             .filter_block_partitioning_policy(PinningPolicy::all(true))
@@ -191,39 +142,8 @@ impl Lsm {
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
         let runs: Vec<_> = runs.collect();
-        let counts = array::from_fn(|level| version.level(level).map_or(0, |it| it.run_count()));
-        let wants_tiers = self.suits_tiers && runs.iter().any(|run| has_undated(&run[0]));
-        let shape = Shape::new(counts, wants_tiers);
-        *self.shape.lock().expect("no holder panics") = shape;
-        self.tables.is_pressed.store(shape.runs_to_tidy() >= RUNS_PRESSED, Relaxed);
+        self.tables.pacing.is_pressed.store(runs.len() >= RUNS_PRESSED, Relaxed);
         self.runs.replace(runs);
-    }
-
-    fn shape(&self) -> Shape {
-        *self.shape.lock().expect("no holder panics")
-    }
-
-    /// Merges the runs of an even `level` into one run of the next tier.
-    fn merge_tier(&self, tree: &AnyTree, level: u8) -> Result<()> {
-        let (between, next) = (level + 1, level + 2);
-        tree.compact(Arc::new(PullDown(level, between)), NOW)?;
-        let version = tree.current_version();
-        let runs = |level: u8| version.level(level.into()).map_or(0, |it| it.run_count());
-        // A move takes a level for one run. If its tables overlapped, keys would be lost.
-        assert!(runs(between) <= 1, "a merge leaves one run");
-        let is_last_full = next == LAST_LEVEL && runs(next) >= TIER_RUNS;
-        drop(version);
-        if is_last_full {
-            tree.compact(Arc::new(PullDown(between, next)), NOW)?;
-        } else {
-            tree.compact(Arc::new(MoveDown(between, next)), NOW)?;
-        }
-        self.publish(tree);
-        Ok(())
-    }
-
-    fn undated_tables(&self) -> Vec<Table> {
-        self.runs.get().iter().flatten().filter(|table| has_undated(table)).cloned().collect()
     }
 }
 
@@ -242,8 +162,8 @@ impl Tree for Lsm {
         Ok(None)
     }
 
-    fn last_key(&self, prefix: &[u8]) -> Result<Option<Vec<u8>>> {
-        let last = self.tree.get().and_then(|tree| tree.prefix(prefix, NOW, None).next_back());
+    fn last_key(&self) -> Result<Option<Vec<u8>>> {
+        let last = self.tree.get().and_then(|tree| tree.iter(NOW, None).next_back());
         Ok(last.map(Guard::key).transpose()?.map(|key| key.to_vec()))
     }
 
@@ -263,14 +183,6 @@ impl Tree for Lsm {
 
     fn tidy(&self) -> Result<bool> {
         let Some(tree) = self.tree.get() else { return Ok(false) };
-        // In this order, because a long merge changes the shape.
-        let (turn, shape) = (self.merging.try_lock().ok(), self.shape());
-        if shape.is_tiered {
-            drop(turn);
-            let is_due = shape.runs[0] >= usize::from(self.merged_at_once) + TIER_RUNS / 4;
-            return if is_due { self.merge_tier(tree, 0).map(|()| true) } else { Ok(false) };
-        }
-        let Some(_turn) = turn else { return Ok(false) };
         let before = tree.current_version().id();
         tree.compact(self.strategy.clone(), NOW)?;
         let changed = tree.current_version().id() != before;
@@ -280,37 +192,10 @@ impl Tree for Lsm {
         Ok(changed)
     }
 
-    fn has_full_tier(&self) -> bool {
-        self.shape().full_tier().is_some()
-    }
-
-    fn merge_tiers(&self) -> Result<()> {
-        let _turn = self.merging.lock().expect("no job follows one that panics");
-        self.shape().full_tier().map_or(Ok(()), |level| self.merge_tier(self.engine()?, level))
-    }
-
-    fn undated_keys_max(&self) -> usize {
-        self.undated_tables().iter().map(|table| table.metadata.item_count as usize).sum()
-    }
-
-    fn scan_undated(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        // A table's file stays for as long as it is held here, even if compaction replaces it.
-        for table in self.undated_tables() {
-            for entry in table.scan()? {
-                let key = entry?.key.user_key;
-                if !key::is_undated(&key) {
-                    break;
-                }
-                visit(&key)?;
-            }
-        }
-        Ok(())
-    }
-
     fn drop_below(&self, key: &[u8]) -> Result<()> {
         let is_below = |table: &Table| &**table.metadata.key_range.max() < key;
         let has_any = self.runs.get().iter().flatten().any(is_below);
-        if has_any && let Ok(_turn) = self.merging.try_lock() {
+        if has_any {
             // The engine unlinks them with its next compaction.
             let tree = self.engine()?;
             tree.drop_range(..key)?;
@@ -327,8 +212,7 @@ impl Tree for Lsm {
     }
 
     fn is_cluttered(&self) -> bool {
-        let shape = self.shape();
-        shape.runs_to_tidy() >= RUNS_MAX || shape.runs.iter().any(|&runs| runs >= TIER_RUNS_MAX)
+        self.runs.get().len() >= RUNS_MAX
     }
 
     fn verify(&self, below: u64) -> Result<Option<(u64, u64)>> {
@@ -342,10 +226,6 @@ impl Tree for Lsm {
         }
         Ok(Some((table.id(), bytes)))
     }
-}
-
-fn has_undated(table: &Table) -> bool {
-    key::is_undated(table.metadata.key_range.min())
 }
 
 fn hash_file(path: &Path) -> io::Result<(u128, u64)> {
@@ -375,17 +255,5 @@ impl From<lsm_tree::Error> for Error {
             lsm_tree::Error::Io(error) => classify(error),
             other => Self::Damaged(format!("the archive is unreadable ({other:?})")),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn compaction_is_leveled_only_while_each_lower_level_has_one_run_at_most() {
-        assert!(!Shape::new([9, 1, 1, 0, 1, 1, 1], false).is_tiered);
-        assert!(Shape::new([0, 0, 2, 0, 0, 0, 0], false).is_tiered);
-        assert!(Shape::new([0, 0, 0, 0, 0, 0, 2], false).is_tiered);
     }
 }

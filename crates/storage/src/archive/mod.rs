@@ -20,6 +20,8 @@ mod pool;
 mod published;
 mod reads;
 mod recent;
+mod run;
+mod runs;
 mod scrub;
 mod shared;
 mod store;
@@ -127,9 +129,10 @@ impl Archive for DiskArchive {
 
     fn append(&mut self, event: Event) {
         let shared = &self.handle.shared;
+        let key = IndexKey::of(&event, shared.store.secret());
         let mut recent = shared.recent();
         self.last += 1;
-        if recent.push(&event) {
+        if recent.push(&event, key.as_ref()) {
             shared.member.pool.tempo.note_full(recent.unwritten() + 1);
             shared.seal(&mut recent);
         }
@@ -142,26 +145,26 @@ impl Archive for DiskArchive {
     }
 
     fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
-        let (shared, key) = (&self.handle.shared, IndexKey::new(mark, id));
+        let shared = &self.handle.shared;
+        let key = IndexKey::new(mark, id, shared.store.secret());
         let lookup = shared.recent().find(&key);
-        let number = match lookup {
+        match lookup {
             Lookup::Found(number) => Some(number),
             Lookup::Absent => None,
             Lookup::Unknown => {
-                let found = shared.or_unwind(shared.store.find(&key));
+                let found = shared.find_on_disk(&key);
                 // Nothing has been appended since the look in memory, for that takes `&mut self`.
-                if found.is_none() && key::is_undated(&key) {
+                if found.is_none() && key.date.is_none() {
                     shared.recent().undated.note_miss(&key);
                 }
-                // After a crash the index may be ahead of the events.
-                found.filter(|&it| it <= self.last)
+                found
             }
-        };
-        number.filter(|&number| number > shared.recent().floor.dropped)
+        }
     }
 
     fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
-        self.handle.shared.recent().anticipate(ids);
+        let shared = &self.handle.shared;
+        shared.recent().anticipate(ids, shared.store.secret());
     }
 
     fn read(&self, from: u64, limit: usize) -> Vec<Event> {
@@ -180,7 +183,8 @@ impl Archive for DiskArchive {
     }
 
     fn read_from_memory(&self, query: &Query) -> Option<Vec<Event>> {
-        self.handle.shared.recent().answer(query)
+        let shared = &self.handle.shared;
+        shared.recent().answer(query, shared.store.secret())
     }
 
     fn read_in_background(&self, queries: Vec<Query>) -> PendingRead {

@@ -93,8 +93,7 @@ impl ArchivePool {
         Self { shared, threads }
     }
 
-    /// A pool for filling one archive. It has too little for tiers, which the server that will
-    /// open the archive may not be able to afford.
+    /// A pool for filling one archive, which looks no key up and so needs no large filter.
     pub fn for_one() -> Self {
         Self::new(BASE_BYTES_MAX, 1)
     }
@@ -147,7 +146,7 @@ impl Pool {
             Kind::Read => &self.reads,
             Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
             Kind::Compact | Kind::Scrub => &self.upkeep,
-            Kind::MergeTiers | Kind::BuildFilter => &self.long_jobs,
+            Kind::LongMerge | Kind::BuildFilter => &self.long_jobs,
         };
         queue.submit(Job { archive, kind, due, run: Box::new(run) });
     }

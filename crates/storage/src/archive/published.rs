@@ -16,6 +16,10 @@ const PAUSE: Duration = Duration::from_micros(200);
 pub(super) struct Published<T>(Mutex<Arc<T>>);
 
 impl<T> Published<T> {
+    pub fn new(value: T) -> Self {
+        Self(Mutex::new(Arc::new(value)))
+    }
+
     /// The current value, which must be dropped before the caller replaces it.
     pub fn get(&self) -> Arc<T> {
         self.0.lock().expect("no holder panics").clone()

@@ -8,14 +8,13 @@ use std::{
 use tollgate_ledger::{Event, Mark, PendingRead, Query};
 
 use super::{jobs::Kind, key::IndexKey, shared::Shared};
-use crate::error::Result;
 
 impl Shared {
     pub fn read_in_background(self: &Arc<Self>, queries: Vec<Query>) -> PendingRead {
         let (results, pending) = mpsc::channel();
         self.spawn(Kind::Read, Instant::now(), move |shared| {
             let events = queries.iter().map(|query| shared.answer(query));
-            if results.send(events.collect::<Result<_>>()?).is_ok() {
+            if results.send(events.collect()).is_ok() {
                 shared.wake();
             }
             Ok(())
@@ -24,7 +23,7 @@ impl Shared {
     }
 
     /// Reads the store alone, which has whatever has left memory, and all that came before it.
-    fn answer(self: &Arc<Self>, query: &Query) -> Result<Vec<Event>> {
+    fn answer(self: &Arc<Self>, query: &Query) -> Vec<Event> {
         let recent = self.recent();
         let stored = recent.floor.dropped + 1..=recent.durable();
         drop(recent);
@@ -38,10 +37,10 @@ impl Shared {
         };
         if let Query::Transfer(id) = query {
             for mark in [Mark::Decision, Mark::Refund] {
-                let found = self.store.find(&IndexKey::new(mark, id))?;
+                let found = self.find_on_disk(&IndexKey::new(mark, id, self.store.secret()));
                 found.into_iter().for_each(|number| drop(read(number, 1)));
             }
         }
-        Ok(query.run(read))
+        query.run(read)
     }
 }

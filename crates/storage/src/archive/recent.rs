@@ -2,12 +2,7 @@
 //! written, since the newest events are the most read. That last is kept only within the archive's
 //! own share of memory.
 
-use std::{
-    collections::VecDeque,
-    iter, mem,
-    ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::VecDeque, hint::black_box, iter, mem, ops::Range, sync::Arc};
 
 use tollgate_ledger::{Event, Mark, Places, Query, TransferId, fetch};
 
@@ -15,7 +10,7 @@ use super::{
     batch::Batch,
     budget::Share,
     filter::Filter,
-    key::{self, IndexKey},
+    key::{IndexKey, Secret},
     store::Floor,
     undated::Undated,
 };
@@ -27,7 +22,7 @@ pub(super) struct Recent {
     written: Option<Arc<Batch>>,
     /// Kept only for its memory.
     retired: Option<Batch>,
-    /// Of the keys on disk.
+    /// Of the dated keys on disk.
     pub filter: Filter,
     pub undated: Undated,
     /// What is no longer needed, and as much of that as the disk says too.
@@ -89,8 +84,9 @@ impl Recent {
     }
 
     /// Adds an event, and says whether it is time to seal.
-    pub fn push(&mut self, event: &Event) -> bool {
-        if let Some(key) = self.open.push(event).filter(|key| key::is_undated(key)) {
+    pub fn push(&mut self, event: &Event, key: Option<&IndexKey>) -> bool {
+        self.open.push(event, key);
+        if let Some(key) = key.filter(|key| key.date.is_none()) {
             self.undated.add(key);
         }
         self.open.is_full()
@@ -106,6 +102,7 @@ impl Recent {
             None => Batch::new(first, capacity),
         };
         self.unwritten.push_back(Arc::new(mem::replace(&mut self.open, next)));
+        self.undated.note_sealed();
     }
 
     /// Gives up all events before number `first`, which is the next.
@@ -129,6 +126,7 @@ impl Recent {
         filter: Filter,
         share: Share,
     ) -> (Vec<Batch>, Filter) {
+        self.undated.note_written();
         let mut needless = Vec::new();
         for batch in self.unwritten.drain(..count) {
             needless.extend(self.written.replace(batch).and_then(Arc::into_inner));
@@ -142,40 +140,31 @@ impl Recent {
         (needless, mem::replace(&mut self.filter, filter))
     }
 
-    /// The keys that are not yet in a sealed batch.
-    pub fn unsealed_keys(&self) -> impl Iterator<Item = &[u8]> {
-        self.open.index().map(|(key, _)| key)
-    }
-
     pub fn find(&self, key: &IndexKey) -> Lookup {
-        if key::is_undated(key) && self.undated.rules_out(key) {
+        if key.date.is_none() && self.undated.rules_out(key) {
             return Lookup::Absent;
         }
         match self.batches().find_map(|batch| batch.find(key)) {
-            Some(number) => Lookup::Found(number),
-            None if self.filter.may_hold(key) => Lookup::Unknown,
-            None => Lookup::Absent,
+            Some(number) if number > self.floor.dropped => Lookup::Found(number),
+            None if self.may_be_on_disk(key) => Lookup::Unknown,
+            Some(_) | None => Lookup::Absent,
         }
     }
 
-    pub fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>) {
-        let (mut slots, mut words, mut blocks) = (Places::new(), Places::new(), Places::new());
-        for id in ids {
-            let hash = key::hash(id);
-            // A key with a date is nearly always above all that have left the open batch.
-            if id.key.date_ms() > 0 {
-                slots.extend(self.open.home(hash));
-            } else if let Some(block) = self.undated.block(&IndexKey::new(Mark::Decision, id)) {
-                slots.extend(self.open.home(hash));
-                blocks.push(block);
-            } else {
-                slots.extend(self.batches().filter_map(|batch| batch.home(hash)));
-                words.extend(self.filter.words(hash));
+    pub fn anticipate<'a>(&self, ids: impl Iterator<Item = &'a TransferId>, secret: &Secret) {
+        let (mut slots, mut blocks) = (Places::new(), Places::new());
+        // Nearly every new key is ruled out before any batch but the open one is asked.
+        for key in ids.map(|id| IndexKey::new(Mark::Decision, id, secret)) {
+            slots.extend(self.open.home(key.hash()));
+            if key.date.is_none() {
+                blocks.extend(self.undated.block(&key));
             }
         }
+        let (last_byte, last_end) = self.open.tail();
+        slots.extend(last_end);
         fetch(&slots, |slot| *slot);
-        fetch(&words, |word| word.load(Relaxed));
-        fetch(&blocks, |byte| *byte);
+        fetch(&blocks, |block| block[0] | block[3]);
+        black_box(last_byte.copied());
     }
 
     /// Adds the first of `wanted` to `events`, and perhaps more, unless it is only on disk.
@@ -183,16 +172,15 @@ impl Recent {
         let Some(batch) = self.batches().find(|it| it.numbers().contains(&wanted.start)) else {
             return false;
         };
-        for number in wanted.start..wanted.end.min(batch.numbers().end) {
-            events.push(postcard::from_bytes(batch.event(number)).expect("it was encoded here"));
-        }
+        events
+            .extend((wanted.start..wanted.end.min(batch.numbers().end)).map(|it| batch.decode(it)));
         true
     }
 
     /// As much of the answer as is in memory, unless it begins on disk.
-    pub fn answer(&self, query: &Query) -> Option<Vec<Event>> {
+    pub fn answer(&self, query: &Query, secret: &Secret) -> Option<Vec<Event>> {
         if let Query::Transfer(id) = query
-            && let Lookup::Unknown = self.find(&IndexKey::new(Mark::Decision, id))
+            && let Lookup::Unknown = self.find(&IndexKey::new(Mark::Decision, id, secret))
         {
             return None;
         }
@@ -207,6 +195,10 @@ impl Recent {
         });
         let is_on_disk = events.is_empty() && query.first().is_some_and(|it| kept.contains(&it));
         (!is_on_disk).then_some(events)
+    }
+
+    fn may_be_on_disk(&self, key: &IndexKey) -> bool {
+        if key.date.is_some() { self.filter.may_hold(key) } else { !self.undated.has_missed(key) }
     }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {

@@ -2,15 +2,20 @@
 
 use std::time::{Duration, Instant};
 
-use super::{budget::Verified, lsm::TABLE_BYTES, pool::Pool, store::Store};
+use super::{
+    budget::Verified,
+    lsm::TABLE_BYTES,
+    pool::Pool,
+    store::{PARTS, Store},
+};
 use crate::error::Result;
 
 /// Between the end of one pass over the files and the start of the next.
 const PAUSE: Duration = Duration::from_secs(3_600);
 
 pub(super) struct Scrub {
-    /// For each tree, the number of the file last verified.
-    below: [u64; 2],
+    /// For each part of the store, the number of the file or the piece last verified.
+    below: [u64; PARTS],
     /// When to take the next step.
     pub due: Instant,
 }
@@ -18,7 +23,7 @@ pub(super) struct Scrub {
 impl Scrub {
     /// Verifies as much as the pool allows an archive that is being opened.
     pub fn start(store: &Store, pool: &Pool) -> Result<Self> {
-        let mut scrub = Self { below: [u64::MAX; 2], due: Instant::now() };
+        let mut scrub = Self { below: [u64::MAX; PARTS], due: Instant::now() };
         let mut own = Verified::default();
         while pool.may_verify(own) {
             let began = Instant::now();
@@ -41,18 +46,18 @@ impl Scrub {
         Ok(())
     }
 
-    /// Verifies the next file of each tree, and gives their size. At the end of a pass that is 0,
+    /// Verifies the next file or piece of each part, and gives their size. At the end of a pass that is 0,
     /// and the next pass is due after a pause.
     fn verify_next(&mut self, store: &Store) -> Result<u64> {
         let mut total = 0;
-        for (tree, below) in store.trees().into_iter().zip(&mut self.below) {
-            let (number, bytes) = tree.verify(*below)?.unwrap_or_default();
+        for (part, below) in self.below.iter_mut().enumerate() {
+            let (number, bytes) = store.verify(part, *below)?.unwrap_or_default();
             (*below, total) = (number, total + bytes);
         }
         if total == 0 {
             // At random in the last tenth, for archives whose passes end together.
             let pause = PAUSE.mul_f64(rand::random_range(0.9..1.0));
-            (self.below, self.due) = ([u64::MAX; 2], Instant::now() + pause);
+            (self.below, self.due) = ([u64::MAX; PARTS], Instant::now() + pause);
         }
         Ok(total)
     }

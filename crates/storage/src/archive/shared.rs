@@ -21,13 +21,13 @@ use super::{
     JOB_CANCELLED,
     filter::Filter,
     jobs::Kind,
-    key,
+    key::{self, IndexKey},
     lsm::Resources,
     pool::Member,
     recent::Recent,
     scrub::Scrub,
     store::{Store, Writer},
-    undated::{self, Bloom, Undated},
+    undated::{Bloom, Undated},
 };
 use crate::{Error, Folder, error::Result};
 
@@ -35,8 +35,6 @@ use crate::{Error, Folder, error::Result};
 const UNWRITTEN_BEHIND: usize = 4;
 /// With this many the archive is full, whatever its pool could lend.
 const UNWRITTEN_MAX: usize = 6;
-/// A filter that is being built catches up with new keys each time that it has read this many.
-const KEYS_PER_STEP: usize = 1 << 12;
 const PANICKED: &str = "it broke an invariant";
 
 pub(super) struct Shared {
@@ -63,8 +61,8 @@ impl Shared {
         let is_stopped = Arc::<AtomicBool>::default();
         let resources = Resources { pool, open_files, is_stopped: is_stopped.clone() };
         let (store, writer) = Store::open(member.dir(), resources)?;
-        let filter = Filter::new(store.high_water()?);
-        let undated = Undated::new(store.index().undated_keys_max(), share.undated_filter_bytes());
+        let filter = Filter::new(store.highest_date()?);
+        let undated = Undated::new(store.undated.len(), share.undated_filter_bytes());
         let scrub = Scrub::start(&store, &member.pool)?;
         store.trees().iter().for_each(|tree| tree.close_files());
         let recent = Mutex::new(Recent::new(writer.last(), writer.floor(), filter, undated, share));
@@ -141,6 +139,23 @@ impl Shared {
         let mut recent = self.recent();
         recent.skip_to(first, self.member.pool.share());
         self.note_sealed(&recent);
+    }
+
+    /// The number of the event with this key, if the store keeps it.
+    pub fn find_on_disk(self: &Arc<Self>, key: &IndexKey) -> Option<u64> {
+        let is_kept = |&number: &u64| {
+            let recent = self.recent();
+            // After a crash the index may be ahead of the events.
+            (recent.floor.dropped + 1..=recent.durable()).contains(&number)
+        };
+        if let Some(dated) = key.dated() {
+            return self.or_unwind(self.store.find_dated(&dated)).filter(is_kept);
+        }
+        let candidates = self.or_unwind(self.store.undated.find(key.fingerprint));
+        candidates.into_iter().filter(is_kept).find(|&number| {
+            let mut events = Vec::new();
+            self.read_block(number..number + 1, &mut events) && key.leads_to(&events[0])
+        })
     }
 
     /// Adds the first of `wanted` from the store to `events`, and any more that are in its block.
@@ -230,7 +245,7 @@ impl Shared {
 
     fn write(self: &Arc<Self>) -> Result<()> {
         // Each step of compaction starts this job again.
-        if self.store.trees().iter().any(|tree| tree.is_cluttered()) {
+        if self.store.is_cluttered() {
             return Ok(());
         }
         let recent = self.recent();
@@ -240,9 +255,10 @@ impl Shared {
         if count == 0 {
             return Ok(());
         }
-        batches.iter().for_each(|batch| filter.add(batch, share.newest_filter_bytes()));
         let mut writer = self.writer.lock().expect("no job follows one that panics");
-        writer.write(&self.store, batches, floor)?;
+        writer.write(&self.store, batches, floor, |key| {
+            filter.add(key, share.newest_filter_bytes())
+        })?;
 
         let mut recent = self.recent();
         recent.durable_floor = writer.floor();
@@ -264,15 +280,15 @@ impl Shared {
     fn compact(self: &Arc<Self>) -> Result<()> {
         let floor = self.recent().durable_floor;
         self.store.drop_below(floor)?;
-        let mut has_more = false;
+        let mut has_more = self.store.undated.tidy()?;
         for tree in self.store.trees() {
             has_more |= tree.tidy()?;
         }
         if has_more {
             self.spawn(Kind::Compact, Instant::now(), Self::compact);
         }
-        if self.store.index().has_full_tier() {
-            self.spawn(Kind::MergeTiers, Instant::now(), Self::merge_tiers);
+        if self.store.undated.needs_long_merge() {
+            self.spawn(Kind::LongMerge, Instant::now(), Self::merge);
         }
         if self.recent().unwritten() > 0 {
             self.spawn(Kind::Write, Instant::now(), Self::write);
@@ -280,40 +296,43 @@ impl Shared {
         Ok(())
     }
 
-    fn merge_tiers(self: &Arc<Self>) -> Result<()> {
-        self.store.index().merge_tiers()?;
+    fn merge(self: &Arc<Self>) -> Result<()> {
+        self.store.undated.merge(u64::MAX)?;
         self.spawn(Kind::Compact, Instant::now(), Self::compact);
         Ok(())
     }
 
-    /// Replaces the filter of undated keys. [`undated`] says why this order misses none.
+    /// Replaces the filter of undated keys. [`undated`](super::undated) says why this order misses none.
     pub fn build_filter(self: &Arc<Self>) -> Result<()> {
         let mut recent = self.recent();
         if !recent.undated.wants_filter() {
             return Ok(());
         }
-        let hash = |key: &[u8]| key::is_undated(key).then(|| undated::hash(key));
         let (bytes, batches) = (recent.undated.begin_filter(), recent.to_write());
-        let mut hashes: Vec<_> = recent.unsealed_keys().filter_map(hash).collect();
         drop(recent);
-        for batch in batches {
-            hashes.extend(batch.index().filter_map(|(key, _)| hash(key)));
-        }
         let mut filter = Bloom::new(bytes);
-        self.store.index().scan_undated(&mut |key| {
-            hashes.push(undated::hash(key));
-            if hashes.len() >= KEYS_PER_STEP {
-                if self.is_stopped.load(Relaxed) {
-                    return Err(io::Error::other(JOB_CANCELLED).into());
-                }
-                let backlog = self.recent().undated.take_backlog();
-                filter.add(&backlog);
-                filter.add(&hashes);
-                hashes.clear();
+        for batch in batches {
+            let hashes = batch.numbers().filter_map(|number| {
+                let event = batch.decode(number);
+                let key = IndexKey::of(&event, self.store.secret())?;
+                key.date.is_none().then(|| key.hash())
+            });
+            filter.add(&hashes.collect::<Vec<_>>());
+        }
+        let catch_up = |filter: &mut Bloom| {
+            let backlog = self.recent().undated.take_backlog();
+            filter.add(&backlog);
+        };
+        self.store.undated.scan(|entries| {
+            if self.is_stopped.load(Relaxed) {
+                return Err(io::Error::other(JOB_CANCELLED).into());
             }
+            filter.add(&entries.iter().map(|it| key::spread(it.fingerprint())).collect::<Vec<_>>());
+            catch_up(&mut filter);
             Ok(())
         })?;
-        filter.add(&hashes);
+        // So that little is left to do under the lock.
+        catch_up(&mut filter);
         let _old = self.recent().undated.finish_filter(filter);
         Ok(())
     }

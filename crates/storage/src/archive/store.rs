@@ -1,22 +1,36 @@
-//! The archive's two trees: blocks of events by number, and event numbers by key.
+//! The archive's files: a tree of blocks of events, and an index in two parts. Dated keys are in a
+//! second tree, and undated ones in [runs](super::runs).
 //!
 //! A batch goes into the index first and into the events second, so after a crash the index may be
 //! ahead, and is never behind. Being ahead is harmless: the events were committed, and will be
 //! appended again under the same numbers. Being behind would forget IDs, and a backup taken while
-//! running can cause it. So each block names an *anchor*, the last indexed event of its batch, and
-//! an index that does not know the last block's anchor is damaged.
+//! running can cause it. So each block names an *anchor*, the last event with a dated key, and counts
+//! the writes of undated keys. An index that lacks what the last block says is damaged.
+//!
+//! A block is stored under the number of its last event. One that is not full is written again with
+//! the next batch, under a higher number, so tables never overlap and none is ever rewritten.
 //!
 //! Each block also carries the [`Floor`], and no file is deleted before the last block says that it
 //! may be. So what was dropped is never mistaken for what was lost.
 
-use std::{iter, ops::Range, path::Path, sync::Arc};
+use std::{
+    iter,
+    ops::Range,
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
 
 use tollgate_ledger::Event;
 
 use super::{
     batch::Batch,
-    key::{self, HighWater, IndexKey, KINDS},
+    key::{self, DatedKey, IndexKey, Secret},
     lsm::{Lsm, Resources},
+    run::Entry,
+    runs::Runs,
     tree::{Sink, Tree, Usage},
 };
 use crate::{
@@ -27,9 +41,15 @@ use crate::{
 /// Enough that the engine's cost for each key vanishes, and few enough to read one event cheaply.
 pub(super) const BLOCK_EVENTS: u64 = 64;
 
+/// The two trees and the runs.
+pub(super) const PARTS: usize = 3;
+
 pub(super) struct Store {
     events: Box<dyn Tree>,
-    index: Box<dyn Tree>,
+    /// The number of the last event in there.
+    last: AtomicU64,
+    dated: Box<dyn Tree>,
+    pub undated: Runs,
 }
 
 /// What the store need no longer hold.
@@ -41,11 +61,19 @@ pub(super) struct Floor {
     pub keys_before_ms: u64,
 }
 
+impl Floor {
+    /// An undated key counts as older than all others.
+    fn keeps_undated(self) -> bool {
+        self.keys_before_ms == 0
+    }
+}
+
 /// What the one thread that writes to the store remembers.
 #[derive(Default)]
 pub(super) struct Writer {
     last: u64,
     anchor: u64,
+    undated_writes: u64,
     floor: Floor,
     /// The events of the last block, if that is not full. The next batch writes it again.
     partial: Vec<u8>,
@@ -54,64 +82,61 @@ pub(super) struct Writer {
 impl Store {
     pub fn open(dir: &Path, resources: Resources) -> Result<(Self, Writer)> {
         let events = Box::new(Lsm::open(&dir.join("events"), Usage::Events, resources.clone())?);
-        let index = Box::new(Lsm::open(&dir.join("index"), Usage::Index, resources)?);
-        let store = Self { events, index };
-        let writer = store.resume()?;
+        let dated = Box::new(Lsm::open(&dir.join("index"), Usage::Index, resources.clone())?);
+        let writer = Writer::resume(&*events)?;
+        let writes = writer.floor.keeps_undated().then_some(writer.undated_writes);
+        let undated = Runs::open(&dir.join("undated"), writes, resources)?;
+        let store = Self { events, last: writer.last.into(), dated, undated };
         store.check_anchor(&writer)?;
         Ok((store, writer))
     }
 
     pub fn trees(&self) -> [&dyn Tree; 2] {
-        [&*self.index, &*self.events]
+        [&*self.dated, &*self.events]
     }
 
-    pub fn index(&self) -> &dyn Tree {
-        &*self.index
+    pub fn secret(&self) -> &Secret {
+        &self.undated.secret
     }
 
-    pub fn high_water(&self) -> Result<HighWater> {
-        let mut high = HighWater::default();
-        for kind in 0..KINDS as u8 {
-            self.index.last_key(&[kind])?.inspect(|key| high.raise(key));
-        }
-        Ok(high)
+    pub fn highest_date(&self) -> Result<Option<u128>> {
+        Ok(self.dated.last_key()?.and_then(|key| key::date_of(&key)))
+    }
+
+    /// Whether writing should wait for compaction.
+    pub fn is_cluttered(&self) -> bool {
+        self.trees().iter().any(|tree| tree.is_cluttered()) || self.undated.is_cluttered()
+    }
+
+    /// As [`Tree::verify`], for one of the [`PARTS`].
+    pub fn verify(&self, part: usize, below: u64) -> Result<Option<(u64, u64)>> {
+        self.trees().get(part).map_or_else(|| self.undated.verify(below), |tree| tree.verify(below))
     }
 
     /// Deletes the files that are wholly below `floor`. Both trees are in the order of time.
     pub fn drop_below(&self, floor: Floor) -> Result<()> {
-        self.events.drop_below(&place(floor.dropped + 1).0.to_be_bytes())?;
-        self.index.drop_below(&key::boundary(floor.keys_before_ms))
+        if !floor.keeps_undated() {
+            self.undated.clear();
+        }
+        self.events.drop_below(&(floor.dropped + 1).to_be_bytes())?;
+        self.dated.drop_below(&key::boundary(floor.keys_before_ms))
     }
 
-    pub fn find(&self, key: &[u8]) -> Result<Option<u64>> {
-        let value = self.index.get(key)?;
+    pub fn find_dated(&self, key: &DatedKey) -> Result<Option<u64>> {
+        let value = self.dated.get(key)?;
         value.map(|value| postcard::from_bytes(&value).map_err(unreadable)).transpose()
     }
 
     /// Adds the first of `wanted` to `events`, and any more that are in its block.
     pub fn read(&self, wanted: Range<u64>, events: &mut Vec<Event>) -> Result<()> {
         let (number, skipped) = place(wanted.start);
-        let (block, before) = (self.block(number)?, events.len());
+        let last = ((number + 1) * BLOCK_EVENTS).min(self.last.load(SeqCst));
+        let (block, before) = (block(&*self.events, last)?, events.len());
         let encoded = split(&block)?.1.skip(skipped).take((wanted.end - wanted.start) as usize);
         for event in encoded {
             events.push(postcard::from_bytes(event).map_err(unreadable)?);
         }
         if events.len() > before { Ok(()) } else { damaged("a block of events is short") }
-    }
-
-    fn block(&self, number: u64) -> Result<Vec<u8>> {
-        self.events.get(&number.to_be_bytes())?.map_or_else(|| damaged("events are missing"), Ok)
-    }
-
-    fn resume(&self) -> Result<Writer> {
-        let Some(key) = self.events.last_key(&[])? else { return Ok(Writer::default()) };
-        let number = u64::from_be_bytes(key.try_into().map_err(unreadable)?);
-        let block = self.block(number)?;
-        let ([anchor, dropped, keys_before_ms], events) = split(&block)?;
-        let floor = Floor { dropped, keys_before_ms };
-        let count = events.clone().count() as u64;
-        let partial = if count < BLOCK_EVENTS { events.0.to_vec() } else { Vec::new() };
-        Ok(Writer { last: number * BLOCK_EVENTS + count, anchor, floor, partial })
     }
 
     fn check_anchor(&self, &Writer { anchor, floor, .. }: &Writer) -> Result<()> {
@@ -120,15 +145,26 @@ impl Store {
         }
         let mut events = Vec::new();
         self.read(anchor..anchor + 1, &mut events)?;
-        match events[0].mark() {
-            Some((_, id)) if id.key.date_ms() < floor.keys_before_ms => Ok(()),
-            Some((mark, id)) if self.find(&IndexKey::new(mark, id))? == Some(anchor) => Ok(()),
-            _ => damaged("the archive's index is behind its events"),
+        let key = IndexKey::of(&events[0], self.secret()).ok_or_else(|| unreadable(()))?;
+        let dated = key.dated().ok_or_else(|| unreadable(()))?;
+        if key.id.key.date_ms() < floor.keys_before_ms || self.find_dated(&dated)? == Some(anchor) {
+            return Ok(());
         }
+        damaged("the archive's index is behind its events")
     }
 }
 
 impl Writer {
+    fn resume(events: &dyn Tree) -> Result<Self> {
+        let Some(key) = events.last_key()? else { return Ok(Self::default()) };
+        let last = u64::from_be_bytes(key.try_into().map_err(unreadable)?);
+        let block = block(events, last)?;
+        let ([anchor, undated_writes, dropped, keys_before_ms], events) = split(&block)?;
+        let partial =
+            if last.is_multiple_of(BLOCK_EVENTS) { Vec::new() } else { events.0.to_vec() };
+        Ok(Self { last, anchor, undated_writes, floor: Floor { dropped, keys_before_ms }, partial })
+    }
+
     pub fn last(&self) -> u64 {
         self.last
     }
@@ -138,22 +174,50 @@ impl Writer {
     }
 
     /// Adds the next batches to `store`, durably. Any number of them take the same syncs.
-    pub fn write(&mut self, store: &Store, batches: Vec<Arc<Batch>>, floor: Floor) -> Result<()> {
+    pub fn write(
+        &mut self,
+        store: &Store,
+        batches: Vec<Arc<Batch>>,
+        floor: Floor,
+        note_dated: impl FnMut(&IndexKey),
+    ) -> Result<()> {
         // The last block says where the archive ends, so it always stays.
         let last = batches.last().expect("there is one to write").numbers().end - 1;
         self.floor = Floor { dropped: floor.dropped.min(last - 1), ..floor };
-        self.write_index(store, &batches)?;
-        self.write_events(store, &batches)
+        self.write_index(store, &batches, note_dated)?;
+        self.write_events(store, &batches)?;
+        store.last.store(self.last, SeqCst);
+        Ok(())
     }
 
-    fn write_index(&mut self, store: &Store, batches: &[Arc<Batch>]) -> Result<()> {
-        let mut entries: Vec<_> = batches.iter().flat_map(|batch| batch.index()).collect();
-        let Some(&(_, anchor)) = entries.last() else { return Ok(()) };
+    fn write_index(
+        &mut self,
+        store: &Store,
+        batches: &[Arc<Batch>],
+        mut note_dated: impl FnMut(&IndexKey),
+    ) -> Result<()> {
+        let events = batches.iter().map(|batch| batch.numbers().count()).sum();
+        let (mut dated, mut undated) = (Vec::with_capacity(events), Vec::with_capacity(events));
+        for (number, batch) in batches.iter().flat_map(|it| it.numbers().zip(iter::repeat(it))) {
+            let event = batch.decode(number);
+            let Some(key) = IndexKey::of(&event, store.secret()) else { continue };
+            match key.dated() {
+                Some(spelled) => {
+                    note_dated(&key);
+                    dated.push((spelled, number));
+                }
+                None => undated.push(Entry::new(key.fingerprint, number)),
+            }
+        }
+        if !undated.is_empty() && self.floor.keeps_undated() {
+            self.undated_writes = store.undated.add(undated)?;
+        }
+        let Some(&(_, anchor)) = dated.last() else { return Ok(()) };
         self.anchor = anchor;
-        entries.sort_unstable_by(|(a, _), (b, _)| key::compare(a, b));
-        store.index.ingest(&mut |sink| {
+        dated.sort_unstable_by(|(a, _), (b, _)| a.compare(b));
+        store.dated.ingest(&mut |sink| {
             let mut value = [0; 10];
-            entries.iter().try_for_each(|(key, number)| {
+            dated.iter().try_for_each(|(key, number)| {
                 sink(key, postcard::to_slice(number, &mut value).expect("any number fits"))
             })
         })
@@ -190,9 +254,10 @@ impl Writer {
     }
 
     fn write_block(&self, sink: Sink) -> Result<()> {
-        let header: Header = [self.anchor, self.floor.dropped, self.floor.keys_before_ms];
+        let Floor { dropped, keys_before_ms } = self.floor;
+        let header: Header = [self.anchor, self.undated_writes, dropped, keys_before_ms];
         let block = [header.map(u64::to_le_bytes).as_flattened(), &self.partial].concat();
-        sink(&place(self.last).0.to_be_bytes(), &block)
+        sink(&self.last.to_be_bytes(), &block)
     }
 }
 
@@ -201,8 +266,13 @@ fn place(number: u64) -> (u64, usize) {
     ((number - 1) / BLOCK_EVENTS, ((number - 1) % BLOCK_EVENTS) as usize)
 }
 
-/// The anchor and the floor.
-type Header = [u64; 3];
+/// The block that ends with this event.
+fn block(events: &dyn Tree, last: u64) -> Result<Vec<u8>> {
+    events.get(&last.to_be_bytes())?.map_or_else(|| damaged("events are missing"), Ok)
+}
+
+/// The anchor, the writes of undated keys, and the floor.
+type Header = [u64; 4];
 
 /// A block is its header, then each event behind its length (2 bytes).
 fn split(block: &[u8]) -> Result<(Header, Encoded<'_>)> {

@@ -7,38 +7,24 @@ use crate::error::Result;
 pub(super) enum Usage {
     /// Large values under rising keys; whatever is asked for is there.
     Events,
-    /// Tiny values under any keys; most of what is asked for is not there.
+    /// Tiny values under keys that nearly rise; most of what is asked for is not there.
     Index,
 }
 
 /// Takes entries in the order of their keys.
 pub(super) type Sink<'a> = &'a mut dyn FnMut(&[u8], &[u8]) -> Result<()>;
 
-/// A sorted map on disk that is written in bulk. One thread ingests, one tidies, one merges tiers,
-/// and any may read.
+/// A sorted map on disk that is written in bulk. One thread ingests, one tidies, and any may read.
 pub(super) trait Tree: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>>;
 
-    /// The highest key that starts with `prefix`.
-    fn last_key(&self, prefix: &[u8]) -> Result<Option<Vec<u8>>>;
+    fn last_key(&self) -> Result<Option<Vec<u8>>>;
 
     /// Adds all that `fill` gives to its sink, durably, or nothing.
     fn ingest(&self, fill: &mut dyn FnMut(Sink) -> Result<()>) -> Result<()>;
 
     /// Does one step of compaction, and says whether there may be more to do.
     fn tidy(&self) -> Result<bool>;
-
-    /// Whether [`merge_tiers`](Self::merge_tiers) has work.
-    fn has_full_tier(&self) -> bool;
-
-    /// Does one of the long steps of compaction that undated keys need.
-    fn merge_tiers(&self) -> Result<()>;
-
-    /// No fewer than the undated keys that it holds.
-    fn undated_keys_max(&self) -> usize;
-
-    /// Shows `visit` every undated key that it held when called, in no order.
-    fn scan_undated(&self, visit: &mut dyn FnMut(&[u8]) -> Result<()>) -> Result<()>;
 
     /// Deletes the files that hold nothing but keys below `key`.
     fn drop_below(&self, key: &[u8]) -> Result<()>;

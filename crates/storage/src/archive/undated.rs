@@ -1,28 +1,30 @@
 //! Rules out undated keys, which are all but UUIDv7, however long the history is.
 //!
 //! Such keys arrive in no order, so comparing a new one with the highest on disk tells nothing.
-//! Instead one split block Bloom filter holds every undated key of the archive, in memory or on
+//! Instead one blocked Bloom filter holds every undated key of the archive, in memory or on
 //! disk. A key enters it as it is appended, when the lookup just before has fetched its block.
 //!
 //! The filter is never saved. After a start, and when it gets crowded, a background job builds a
-//! new one. That job first has [`Undated`] keep a backlog of what is appended, then reads the
-//! batches in memory, and then the disk. A key only ever moves in that same direction, so the job
-//! misses none. The old filter, or the lack of one, answers until the new one is complete.
+//! new one. That job first has [`Undated`] keep a backlog of the open batch's keys and all later ones,
+//! then reads the sealed batches, and then the disk. A key only ever moves in that same direction, so
+//! the job misses none. The old filter, or the lack of one, answers until the new one is complete.
 
-use std::{hash::BuildHasher, iter, mem, sync::LazyLock};
+use std::iter;
 
-use foldhash::quality::RandomState;
-use tollgate_ledger::{Places, fetch};
+use tollgate_ledger::{Mark, TransferId};
 
-/// A filter is replaced when it has less than this for each key. That is one mistake in 750.
+use super::key::IndexKey;
+
+/// A filter is replaced when it has less than this for each key. That is one mistake in 300.
 const BYTES_PER_KEY: usize = 2;
 /// Each filter is this many times larger than the last, so growing reads few keys twice.
 const GROWTH: usize = 8;
-const BLOCK_BYTES: usize = 32;
 /// More than a busy leader admits before it applies the first of them.
 const MISSES_MAX: usize = 1 << 12;
-/// At most, with its key.
-const MISS_BYTES: usize = 128;
+const MISS_BYTES: usize = size_of::<Miss>();
+
+/// A key, and how many writes there had been when the disk did not have it.
+type Miss = Option<(u64, Mark, TransferId)>;
 
 pub(super) struct Undated {
     /// Unset while there is no key, and after a start until it has been built.
@@ -31,56 +33,89 @@ pub(super) struct Undated {
     keys: usize,
     /// Whether a key has been appended since the start. An idle archive builds nothing.
     is_used: bool,
-    /// Set while a filter is being built: the hashes that it has yet to be given.
-    backlog: Option<Vec<u64>>,
+    /// The hashes of the open batch's keys.
+    unsealed: Vec<u64>,
+    /// Set while a filter is being built.
+    backlog: Option<Backlog>,
     /// Keys that the disk lately did not have, each in the slot that its hash picks. A leader looks
     /// for a key when it admits a transfer and again when it applies it.
-    misses: Vec<Option<Box<[u8]>>>,
+    misses: Vec<Miss>,
+    writes: u64,
     bytes_max: usize,
+}
+
+/// What a new filter has yet to be given.
+#[derive(Default)]
+struct Backlog {
+    sealed: Vec<u64>,
+    /// It lacks the unsealed keys from this place on.
+    unsealed_from: usize,
 }
 
 impl Undated {
     /// For a disk with at most so many undated `keys`. It will never take more than `bytes_max`.
     pub fn new(keys: usize, bytes_max: usize) -> Self {
-        Self { filter: None, keys, is_used: false, backlog: None, misses: Vec::new(), bytes_max }
+        let (unsealed, misses) = Default::default();
+        Self {
+            filter: None,
+            keys,
+            is_used: false,
+            unsealed,
+            backlog: None,
+            misses,
+            writes: 0,
+            bytes_max,
+        }
     }
 
-    pub fn add(&mut self, key: &[u8]) {
-        let hash = hash(key);
+    pub fn add(&mut self, key: &IndexKey) {
         if self.keys == 0 {
             self.filter = Some(Bloom::new(self.filter_bytes_for(super::batch::EVENTS_MIN)));
         }
         self.keys += 1;
         self.is_used = true;
         if let Some(filter) = &mut self.filter {
-            filter.0.insert_hash(hash);
+            filter.insert(key.hash());
         }
-        if let Some(backlog) = &mut self.backlog {
-            backlog.push(hash);
+        self.unsealed.push(key.hash());
+    }
+
+    pub fn note_sealed(&mut self) {
+        if self.backlog.is_some() {
+            self.backlog = Some(Backlog { sealed: self.take_backlog(), unsealed_from: 0 });
         }
-        if let Some(slot) = self.slot(hash) {
-            self.misses[slot].take_if(|miss| **miss == *key);
-        }
+        self.unsealed.clear();
+    }
+
+    /// A batch has reached the disk, which may now have keys that it did not.
+    pub fn note_written(&mut self) {
+        self.writes += 1;
     }
 
     /// Whether the key is surely neither in memory nor on disk.
-    pub fn rules_out(&self, key: &[u8]) -> bool {
-        let hash = hash(key);
-        self.filter.as_ref().is_some_and(|filter| !filter.0.contains_hash(hash))
-            || self.slot(hash).is_some_and(|slot| self.misses[slot].as_deref() == Some(key))
+    pub fn rules_out(&self, key: &IndexKey) -> bool {
+        self.filter.as_ref().is_some_and(|filter| !filter.contains(key.hash()))
+    }
+
+    /// Whether the key is surely not on disk, unless it is in memory too.
+    pub fn has_missed(&self, key: &IndexKey) -> bool {
+        let miss = self.slot(key).and_then(|slot| self.misses[slot].as_ref());
+        miss.is_some_and(|(writes, mark, id)| {
+            (*writes, *mark, id) == (self.writes, key.mark, key.id)
+        })
     }
 
     /// Notes a key that is neither in memory nor on disk.
-    pub fn note_miss(&mut self, key: &[u8]) {
+    pub fn note_miss(&mut self, key: &IndexKey) {
         self.misses.resize(self.misses_max(), None);
-        if let Some(slot) = self.slot(hash(key)) {
-            self.misses[slot] = Some(key.into());
+        if let Some(slot) = self.slot(key) {
+            self.misses[slot] = Some((self.writes, key.mark, key.id.clone()));
         }
     }
 
     /// The memory that speaks for a key.
-    pub fn block(&self, key: &[u8]) -> Option<&u8> {
-        self.filter.as_ref().map(|filter| filter.block(hash(key)))
+    pub fn block(&self, key: &IndexKey) -> Option<&Block> {
+        self.filter.as_ref().map(|filter| filter.block(key.hash()))
     }
 
     /// Whether there is no filter, or there is room for a larger one and need of it.
@@ -89,20 +124,25 @@ impl Undated {
         self.is_used && self.backlog.is_none() && self.filter.as_ref().is_none_or(is_small)
     }
 
-    /// Starts the backlog, and says how large the new filter should be.
+    /// Starts the backlog with the open batch, and says how large the new filter should be.
     pub fn begin_filter(&mut self) -> usize {
-        self.backlog = Some(Vec::new());
+        self.backlog = Some(Backlog::default());
         self.filter_bytes_for(self.keys)
     }
 
     pub fn take_backlog(&mut self) -> Vec<u64> {
-        mem::take(self.backlog.as_mut().expect("a filter is being built"))
+        let empty = Backlog { sealed: Vec::new(), unsealed_from: self.unsealed.len() };
+        let Backlog { mut sealed, unsealed_from } =
+            self.backlog.replace(empty).expect("a filter is being built");
+        sealed.extend_from_slice(&self.unsealed[unsealed_from..]);
+        sealed
     }
 
     /// Takes a filter that lacks nothing but the backlog. Returns the old one, so that the caller
     /// can free it outside the lock.
     pub fn finish_filter(&mut self, mut filter: Bloom) -> Option<Bloom> {
-        filter.add(&self.backlog.take().expect("a filter is being built"));
+        filter.add(&self.take_backlog());
+        self.backlog = None;
         self.filter.replace(filter)
     }
 
@@ -123,41 +163,48 @@ impl Undated {
         (self.bytes_max / 16 / MISS_BYTES).min(MISSES_MAX)
     }
 
-    fn slot(&self, hash: u64) -> Option<usize> {
-        (hash as usize).checked_rem(self.misses.len())
+    fn slot(&self, key: &IndexKey) -> Option<usize> {
+        (key.fingerprint as usize).checked_rem(self.misses.len())
     }
 }
 
-pub(super) struct Bloom(sbbf_rs_safe::Filter);
+/// A key sets one bit in each word of one block. Parquet's filters set eight, and so make twice the
+/// mistakes once they are down to five bits for each key.
+pub(super) struct Bloom(Vec<Block>);
+
+pub(super) type Block = [u64; 4];
 
 impl Bloom {
     pub fn new(bytes: usize) -> Self {
-        Self(sbbf_rs_safe::Filter::new(u8::BITS as usize, bytes))
+        Self(vec![Block::default(); bytes.div_ceil(size_of::<Block>())])
     }
 
     pub fn add(&mut self, hashes: &[u64]) {
-        for hashes in hashes.chunks(64) {
-            let blocks: Places<_> = hashes.iter().map(|&hash| self.block(hash)).collect();
-            fetch(&blocks, |byte| *byte);
-            drop(blocks);
-            hashes.iter().for_each(|&hash| _ = self.0.insert_hash(hash));
-        }
+        hashes.iter().for_each(|&hash| self.insert(hash));
+    }
+
+    fn insert(&mut self, hash: u64) {
+        let place = self.place(hash);
+        self.0[place].iter_mut().zip(bits(hash)).for_each(|(word, bit)| *word |= bit);
+    }
+
+    fn contains(&self, hash: u64) -> bool {
+        self.block(hash).iter().zip(bits(hash)).all(|(word, bit)| word & bit != 0)
     }
 
     fn bytes(&self) -> usize {
-        self.0.as_bytes().len()
+        size_of_val(&*self.0)
     }
 
-    /// Where Parquet's format for these filters puts a hash. Only prefetching relies on this.
-    fn block(&self, hash: u64) -> &u8 {
-        let block = ((hash >> 32) * (self.bytes() / BLOCK_BYTES) as u64) >> 32;
-        &self.0.as_bytes()[block as usize * BLOCK_BYTES]
+    fn block(&self, hash: u64) -> &Block {
+        &self.0[self.place(hash)]
+    }
+
+    fn place(&self, hash: u64) -> usize {
+        (((hash >> 32) * self.0.len() as u64) >> 32) as usize
     }
 }
 
-/// Of a key as the index spells it. Seeded anew by each process, so that clients cannot pick keys
-/// that collide.
-pub(super) fn hash(key: &[u8]) -> u64 {
-    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
-    HASHER.hash_one(key)
+fn bits(hash: u64) -> Block {
+    [0, 6, 12, 18].map(|shift| 1 << (hash >> shift & 63))
 }
