@@ -1,5 +1,6 @@
 //! Archives that share a pool. One archive alone is tested in `crate::tests`.
 
+mod runs;
 mod undated;
 
 use std::{
@@ -129,13 +130,13 @@ fn one_archive_has_all_it_can_use_and_many_stay_within_their_budget() {
     let alone = Share {
         filter_bytes: 8 << 20,
         batch_events: 1 << 16,
-        batches: 9,
+        batches: 10,
         spare_batches: 0,
         open_files: 256,
     };
     assert_eq!(ArchivePool::for_one().shared.share(), alone);
-    assert_eq!(ArchivePool::for_one().shared.cache.capacity(), 18 * MIB);
-    assert_eq!(Share::new(1_024 * MIB, 1), Share { filter_bytes: 136 << 20, ..alone });
+    assert_eq!(ArchivePool::for_one().shared.cache.capacity(), 12 * MIB);
+    assert_eq!(Share::new(1_024 * MIB, 1), Share { filter_bytes: 80 << 20, ..alone });
     for (memory, archives) in (1..=256).flat_map(|count| [(256 * MIB, count), (1_024 * MIB, count)])
     {
         let share = Share::new(memory, archives);
@@ -219,7 +220,7 @@ fn archives_under_the_same_load_fill_their_batches_at_different_times() {
     let fills_at = |_| {
         let mut batch = Batch::new(1, capacity);
         events.iter().position(|event| {
-            batch.push(event);
+            batch.push(event, None);
             batch.is_full()
         })
     };

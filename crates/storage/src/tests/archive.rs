@@ -120,9 +120,11 @@ fn an_index_ahead_of_the_events_is_what_a_crash_leaves() {
 
 #[test]
 fn an_index_behind_the_events_is_damage() {
-    let root = with_old_tree("index");
-    let opened = open(root.path());
-    assert!(opened.damage.unwrap().contains("index is behind") && opened.archive.last() == 0);
+    for part in ["index", "undated"] {
+        let root = with_old_tree(part);
+        let opened = open(root.path());
+        assert!(opened.damage.unwrap().contains("index is behind") && opened.archive.last() == 0);
+    }
 }
 
 fn files_under(dir: &Path) -> Vec<PathBuf> {

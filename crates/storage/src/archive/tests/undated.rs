@@ -5,7 +5,7 @@ use tollgate_ledger::{Key, WalletId};
 use uuid::Builder;
 
 use super::*;
-use crate::archive::undated::{Bloom, Undated, hash};
+use crate::archive::undated::{Bloom, Undated};
 
 /// From this number on every key is a UUIDv7, as it is once a cluster has a retention.
 const DATED_FROM: u64 = 1 << 40;
@@ -79,21 +79,17 @@ impl Model {
 }
 
 #[test]
-fn no_key_is_lost_from_tiers_through_growth_crashes_skips_and_retention() {
-    let server = Server::new(MIB / 4, 1);
-    assert!(server.share().suits_tiers());
-    compare_with_model(server);
+fn no_key_is_lost_through_growth_crashes_skips_and_retention() {
+    compare_with_model(Server::new(MIB / 4, 1));
 }
 
 #[test]
-fn no_key_is_lost_from_levels_through_growth_crashes_skips_and_retention() {
-    let server = Server::new(MIB / 8, 1);
-    assert!(!server.share().suits_tiers());
-    compare_with_model(server);
+fn no_key_is_lost_behind_a_filter_that_is_full() {
+    compare_with_model(Server::new(MIB / 8, 1));
 }
 
 /// For a server with little memory, so that the filter grows, fills up, and leaves many misses to
-/// remember. The first part has enough batches to fill the last tier.
+/// remember. The first part has enough batches for long merges.
 fn compare_with_model(server: Server) {
     let mut rng = SmallRng::seed_from_u64(1);
     let mut model = Model { archive: server.open(0), dropped: 0 };
@@ -148,8 +144,10 @@ fn a_filter_grows_with_its_keys_and_is_built_again_only_for_an_archive_in_use() 
     model.check_all();
     let recent = model.archive.handle.shared.lock();
     let new = (1 << 30..).step_by(4).take(10_000);
-    let keys = new.map(|number| IndexKey::new(Mark::Decision, &mixed_id(number)));
-    assert!(keys.filter(|key| !recent.undated.rules_out(key)).count() < 100);
+    let secret = model.archive.handle.shared.store.secret();
+    let is_ruled_out =
+        |id: &TransferId| recent.undated.rules_out(&IndexKey::new(Mark::Decision, id, secret));
+    assert!(new.map(mixed_id).filter(|id| !is_ruled_out(id)).count() < 100);
 }
 
 #[test]
@@ -171,18 +169,29 @@ fn a_new_filter_holds_the_keys_that_have_not_reached_the_disk() {
 
 #[test]
 fn a_key_that_is_appended_while_a_filter_is_built_is_never_ruled_out() {
+    let (ids, secret) =
+        ([0, 1, 2, 4, 5].map(mixed_id), std::array::from_fn(|place| (place * 167) as u8));
+    let [early, on_disk, sealed, late, new] =
+        ids.each_ref().map(|id| IndexKey::new(Mark::Decision, id, &secret));
     let mut undated = Undated::new(1_000, 1 << 20);
     let mut filter = Bloom::new(undated.begin_filter());
-    undated.note_miss(b"early");
-    assert!(undated.rules_out(b"early") && !undated.rules_out(b"on disk"));
-    undated.add(b"early");
+    undated.note_miss(&early);
+    assert!(undated.has_missed(&early) && !undated.has_missed(&on_disk));
+    undated.add(&early);
     filter.add(&undated.take_backlog());
-    filter.add(&[hash(b"on disk")]);
-    undated.add(b"late");
-    let keys: [&[u8]; 3] = [b"early", b"on disk", b"late"];
+    filter.add(&[on_disk.hash()]);
+    undated.add(&sealed);
+    undated.note_sealed();
+    undated.add(&late);
+    let keys = [&early, &on_disk, &sealed, &late];
     assert!(!keys.iter().any(|key| undated.rules_out(key)));
     undated.finish_filter(filter);
-    assert!(!keys.iter().any(|key| undated.rules_out(key)) && undated.rules_out(b"new"));
+    assert!(!keys.iter().any(|key| undated.rules_out(key)) && undated.rules_out(&new));
+
+    // The next filter gets the open batch's keys again.
+    let filter = Bloom::new(undated.begin_filter());
+    undated.finish_filter(filter);
+    assert!(!undated.rules_out(&late));
 }
 
 #[test]
