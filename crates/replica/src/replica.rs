@@ -131,7 +131,8 @@ impl<A: Archive> Replica<A> {
             eager_followers: settings.eager_followers,
             lazy_feed: Duration::from_millis(settings.lazy_feed_ms),
             read_wait: Duration::from_micros(settings.read_wait_us),
-            apply_gap: Duration::from_millis(settings.lazy_feed_ms),
+            // A shard does wait for its followers to apply when its leader's own seat has moved.
+            apply_gap: Duration::from_millis(settings.lazy_feed_ms.min(settings.heartbeat_ms)),
             strict: settings.strict,
             grace: Duration::from_millis(settings.rejoin_grace_ms),
             has_witnesses: cluster.shard_count() > 1,

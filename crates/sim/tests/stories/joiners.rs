@@ -105,6 +105,22 @@ stories! {
         generations of alice           => 0 1 0
         pay alice bob 10 safe          => completed
     "
+    a_leader_that_commits_its_own_move_is_soon_told_however_lazily_followers_are_fed: "
+        set lazy_feed_ms 60000
+        fund alice 100
+        copy and move seat 1 of alice; withhold history from the joiner of alice
+        wait 600ms
+        slow disks of alice by 400ms
+        give history to the joiner of alice
+        wait for an entry at seat 1 of alice
+        # Seat 1 inherits the move, and its shard serves nobody until a follower has applied that.
+        stop seat 0 of alice
+        wait for an entry at seat 2 of alice
+        heal
+        wait 3000ms
+        generations of alice           => 0 1 0
+        pay alice bob 10 safe          => completed
+    "
     a_joiner_that_restarts_goes_on_and_a_dead_holder_does_not_stop_it: "
         five seats
         fund alice 100
