@@ -11,9 +11,11 @@ stories! {
         leader of alice                 => seat 0
         stream alice to bob, bob to carol, carol to dave, dave to alice for 4000ms
         leader of alice is seat 0       => no
+        term of alice                   => 2
         leader of bob                   => seat 0
         wait 20000ms                    # After any other handover it would be back in 5 s.
         leader of alice is seat 0       => no
+        term of alice                   => 2
     "
     a_slow_follower_is_no_refuge: "
         five seats
@@ -55,7 +57,21 @@ stories! {
         stream alice to bob for 3000ms  # Only appends show that seat 0 is steady again.
         wait 110000ms
         leader of alice is seat 0       => no
-        wait 15000ms
+        term of alice                   => 2
+        wait 12000ms
+        leader of alice                 => seat 0
+    "
+    an_idle_leader_goes_back_when_its_flight_is_forgotten_after_ten_minutes: "
+        machines in groups
+        fund alice 2000
+        fund bob 2000
+        fund carol 2000
+        fund dave 2000
+        slow the machine of seat 0 of alice by 10ms
+        stream alice to bob, bob to carol, carol to dave, dave to alice for 6000ms
+        leader of alice is seat 0       => no
+        heal
+        wait 605000ms
         leader of alice                 => seat 0
     "
     a_stand_in_that_leaves_a_slow_machine_does_not_delay_the_preferred_seat: "
