@@ -67,6 +67,21 @@ fn reads_cause_no_message_if_an_append_leaves_before_the_tick() {
 }
 
 #[test]
+fn reads_between_appends_cause_at_most_one_heartbeat_for_each_tick() {
+    let mut shard = five(ms(5));
+    let before = shard.machines[0].sent;
+    for step in 0..4_000 {
+        shard.barrier(0);
+        if step % 16 == 0 {
+            shard.propose(0);
+        }
+        shard.run(STEP);
+    }
+    let sent = shard.machines[0].sent - before;
+    assert!(sent <= 2 * 250 + 2 * 200 + 2 * 50 + 10, "{sent}");
+}
+
+#[test]
 fn a_read_that_an_append_carries_does_not_wait_for_slow_disks() {
     let mut shard = five(ms(5));
     shard.machines[1..].iter_mut().for_each(|machine| machine.sync_time = ms(40));
