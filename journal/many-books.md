@@ -56,7 +56,7 @@ Before, the p99 rose to 15 to 49 ms in every fifth second. Afterwards it had no 
 
 A wallet is three pointers away, and at this size each of them misses the cache and the TLB. We prefetched a group of ops, but an entry of a shared server holds only one or two.
 
-- A follower now applies at most once in `lazy_feed_ms`, unless 8 KiB have arrived, and prefetches across the entries. Nobody waits for a follower to apply, and a candidate stops waiting at once.
+- A follower now applies at most once in `lazy_feed_ms`, or in `heartbeat_ms` if that is shorter, unless 8 KiB have arrived, and prefetches across the entries. Nobody waits for a follower to apply, except a leader that has committed the move of its own seat. A candidate stops waiting at once.
 - Prefetching follows one pointer at a time for the whole group. It also covers settlements, openings and reads of many balances, which had none.
 
 We ran both builds in one cluster, so that they met the same noise, and sampled the main threads. The functions of the books and the archive took 2.24, 2.17 and 2.12 µs for a transfer before, and 1.53, 1.46 and 1.60 after.
