@@ -240,7 +240,6 @@ impl<A: Archive> Host<A> {
             let mut allowance = self.budget.allowance(node, &member.charge, replicas);
             allowance.may_freeze &= member.replica.is_snapshot_due(began);
             member.replica.set_allowance(allowance);
-            member.replica.set_tick_origin((replicas > 1).then_some(self.tick.origin));
             // Only a few snapshots are made or sent at a time, so the next must see its charge.
             let is_last = allowance.may_freeze || member.is_asked_for_snapshot();
             wave.push(Turn {

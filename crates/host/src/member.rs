@@ -150,7 +150,7 @@ impl<A: Archive> Member<A> {
     pub fn set_wake(&mut self, now: Instant, tick: Tick) {
         let due = self.replica.next_wake();
         let can_wait = self.replica.is_leader() && self.busy_until <= now && now < due;
-        self.wake = if can_wait { tick.after(due) } else { due };
+        self.wake = if can_wait && !self.replica.is_awaited() { tick.after(due) } else { due };
     }
 
     /// Whether the cluster file has taken the replica's seat or address away since its last turn.

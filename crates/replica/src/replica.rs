@@ -218,13 +218,10 @@ impl<A: Archive> Replica<A> {
         }
     }
 
-    /// Gives the time from which all replicas of its server count ticks, or none if it is alone
-    /// there. A leader makes its roll calls on those ticks, so that they share packets.
-    pub fn set_tick_origin(&mut self, origin: Option<Instant>) {
-        let machines = self.cluster().machines.len();
-        if let Some(leader) = &mut self.leader {
-            leader.set_tick_origin(origin, machines);
-        }
+    /// Whether other shards are waiting for its timer, which must then be punctual even if its own
+    /// shard is idle.
+    pub fn is_awaited(&self) -> bool {
+        self.leader.as_ref().is_some_and(Leader::is_busy_hub)
     }
 
     /// What it holds of the resources that it shares with the other replicas of its server.

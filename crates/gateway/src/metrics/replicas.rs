@@ -72,6 +72,7 @@ const COUNTERS: Table<Counters, u64> = &[
     ("lots_withdrawn", "Lots withdrawn", |of| of.lots_withdrawn),
     ("flights", "Handovers because its machine was slow", |of| of.flights),
     ("elections_won", "Terms in which it led", |of| of.elections_won),
+    ("link_frames", "Frames sent to other shards' leaders", |of| of.link_frames),
     ("rounds", "Log entries proposed", |of| of.rounds),
     ("snapshots_fetched", "Snapshots fetched from a peer", |of| of.snapshots_fetched),
 ];

@@ -135,10 +135,12 @@ impl Leader {
 
     /// Tries again the waiting transfers that are due, and asks other shards what they need to know.
     pub(super) fn review_waiting(&mut self, cx: &mut Context) {
-        if self.waiting.next_wake().is_none_or(|due| cx.now < due) {
+        let timers = [self.waiting.next_wake(), self.roll.next_wake()];
+        if timers.into_iter().flatten().all(|due| cx.now < due) {
             return;
         }
         self.roll.review(cx.now);
+        self.roll.poll_covered().for_each(|wallet| self.waiting.wake(cx.now, wallet));
         let mut visited = 0;
         while visited < REVIEW_STEP_MAX
             && let Some(wallet) = self.waiting.begin_step(cx.now)
@@ -155,12 +157,11 @@ impl Leader {
                 self.waiting.hurry_lots(cx.now, wallet, self.speculation.lots_of(wallet));
             }
             self.waiting.end_step(cx.now, wallet);
+            if !self.waiting.has_line(wallet) {
+                self.roll.forget(wallet);
+            }
         }
         self.send_queries(cx);
-        let links = &self.links;
-        for peer in self.roll.poll(cx.now, |peer| links.link(peer).is_open()) {
-            self.call_roll(cx.now, peer);
-        }
     }
 
     /// Tries a waiting transfer again if it is due. If it then has to wait on, says for what.

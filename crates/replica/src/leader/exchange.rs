@@ -7,6 +7,7 @@
 
 use std::{
     collections::VecDeque,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -23,7 +24,7 @@ use super::{
     links::Priority,
     queries::{FundingQuery, Unconfirmed},
     reads::Read,
-    roll::RollCall,
+    roll::{Poll, PollReply, PollRequest, PollResult, RollCall},
 };
 use crate::{Context, message::Body, newcomers::seal_key};
 
@@ -37,6 +38,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const ASK_PAUSE: Duration = Duration::from_millis(20);
 /// The most reports that wait for their refunds to commit. A later one covers the earlier.
 const REPORTS_MAX: usize = 64;
+/// How many offers and receipts are searched for a polled wallet. A direct answer costs less than more.
+const POLL_SEARCH_MAX: usize = 512;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Item {
@@ -58,6 +61,11 @@ pub(super) enum Item {
     /// The roll call, and its answer: all that I had acknowledged when I heard it has gone before.
     RollCall(RollCall),
     Present(RollCall),
+    /// A roll call by way of a hub. The hub polls every leader, and gives the result.
+    PollRequest(PollRequest),
+    Poll(Arc<Poll>),
+    PollReply(PollReply),
+    PollResult(PollResult),
     /// A query about one transfer, and its reply. If the transfer may still arrive, the reply has
     /// the part of its amount that no offer has announced.
     FundingQuery(FundingQuery),
@@ -259,6 +267,76 @@ impl Leader {
         self.links.send(now, peer, Priority::Awaited, [Item::RollCall(call)]);
     }
 
+    /// Shows `peer` that it has all that we have acknowledged, unless we may have been replaced.
+    fn answer_roll(&mut self, now: Instant, peer: ShardId, call: RollCall) {
+        if self.speculation.has_tenure(now) {
+            self.queue_news(now);
+            self.links.send(now, peer, Priority::Awaited, [Item::Present(call)]);
+        }
+    }
+
+    /// Makes the roll calls that are due, and does a hub's work for those who have asked for it.
+    pub(super) fn tend_roll(&mut self, cx: &Context) {
+        let (now, own, links) = (cx.now, cx.books.shard(), &self.links);
+        let calls = self.roll.poll(now, |peer| links.link(peer).is_open());
+        calls.direct.into_iter().for_each(|peer| self.call_roll(now, peer));
+        match calls.to_hub {
+            Some((hub, request)) if hub == own => self.hub.request(own, request),
+            Some((hub, request)) => {
+                self.links.send(now, hub, Priority::Awaited, [Item::PollRequest(request)]);
+            }
+            None => {}
+        }
+
+        let links = &self.links;
+        if let Some(poll) = self.hub.begin(now, |peer| links.link(peer).is_open()) {
+            for peer in self.links.peers().filter(|&peer| poll.concerns(peer)) {
+                self.links.send(now, peer, Priority::Awaited, [Item::Poll(poll.clone())]);
+            }
+        }
+        for (caller, result) in self.hub.finish(now) {
+            if caller == own {
+                self.take_poll_result(now, result);
+            } else {
+                // The hub has a frame for the caller anyway, so it gives its own word directly.
+                self.answer_roll(now, caller, result.call);
+                self.links.send(now, caller, Priority::Awaited, [Item::PollResult(result)]);
+            }
+        }
+    }
+
+    /// Tells `hub` that nothing of ours is on its way to the polled wallets. A caller for which that
+    /// is not so is answered directly, which also sends it the offers that were gathering.
+    fn answer_poll(&mut self, cx: &Context, hub: ShardId, poll: &Poll) {
+        if !self.speculation.has_tenure(cx.now) {
+            return;
+        }
+        let mut except = Vec::new();
+        for &(caller, call) in &poll.calls {
+            if caller < cx.books.shards() && self.may_be_paying(cx.books, caller, poll) {
+                self.answer_roll(cx.now, caller, call);
+                except.push(caller);
+            }
+        }
+        let reply = PollReply { number: poll.number, except };
+        self.links.send(cx.now, hub, Priority::Awaited, [Item::PollReply(reply)]);
+    }
+
+    /// Whether money that we have acknowledged, and `peer` has not credited, may be for a polled wallet.
+    fn may_be_paying(&self, books: &Books, peer: ShardId, poll: &Poll) -> bool {
+        let outlet = self.speculation.outlet(peer);
+        let offered = outlet.live_offers().map(|offer| offer.transfer.payee());
+        let escrowed = books.channel(peer).after(outlet.reported());
+        let mut payees = offered.chain(escrowed.map(|each| each.receipt.beneficiary()));
+        payees.by_ref().take(POLL_SEARCH_MAX).flatten().any(|payee| poll.names(payee))
+            || payees.next().is_some()
+    }
+
+    fn take_poll_result(&mut self, now: Instant, result: PollResult) {
+        let links = &self.links;
+        self.roll.take_result(now, result, |peer| links.link(peer).peer_term());
+    }
+
     /// Tells `peer` how far we have got, and its allowance.
     pub(super) fn answer_probe(&mut self, now: Instant, peer: ShardId) {
         self.peer(peer).report_owed = true;
@@ -371,11 +449,12 @@ impl Leader {
                     self.answer_probe(now, peer);
                 }
                 Item::Probe => self.answer_probe(now, peer),
-                Item::RollCall(call) if self.speculation.has_tenure(now) => {
-                    self.links.send(now, peer, Priority::Awaited, [Item::Present(call)]);
-                }
-                Item::RollCall(_) => {}
+                Item::RollCall(call) => self.answer_roll(now, peer, call),
                 Item::Present(call) => self.roll.take_answer(now, peer, call),
+                Item::PollRequest(request) => self.hub.request(peer, request),
+                Item::Poll(poll) => self.answer_poll(cx, peer, &poll),
+                Item::PollReply(reply) => self.hub.take_reply((peer, frame.term), reply),
+                Item::PollResult(result) => self.take_poll_result(now, result),
                 Item::FundingQuery(query) => self.answer_query(cx, peer, query, false),
                 Item::FundingReply(query, coming) => {
                     // It may have brought along a receipt that somebody is waiting for.

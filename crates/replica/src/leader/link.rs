@@ -93,6 +93,10 @@ impl Link {
         matches!(self.state, State::Open { .. })
     }
 
+    pub fn peer_term(&self) -> Term {
+        self.peer_term
+    }
+
     /// The number of the peer's latest link.
     pub fn incoming(&self) -> Option<u64> {
         self.incoming.map(|(number, _)| number)

@@ -5,7 +5,7 @@
 //! | `desk` | transfers under way, and who is waiting to hear of each |
 //! | `admission` | the way of a new transfer, until it is accepted, rejected or refused |
 //! | `waiting` | transfers that cannot be decided yet, in order within each wallet |
-//! | `roll` | evidence that no money is on its way to one that lacks it |
+//! | `roll` | evidence that no money is on its way to one that lacks it, gathered through a hub |
 //! | `queries` | the same evidence about one transfer that is named in `after` |
 //! | `rounds` | when proposed ops become a log entry |
 //! | `strain` | how unevenly those rounds go, which shows a slow machine |
@@ -73,7 +73,7 @@ use self::{
     reads::{Read, Reads},
     reporters::Reporters,
     retention::Retention,
-    roll::Roll,
+    roll::{Hub, Roll},
     rounds::Rounds,
     scheduler::{Scheduler, Task},
     waiting::Waiting,
@@ -105,6 +105,7 @@ pub(crate) struct Leader {
     desk: Desk,
     waiting: Waiting,
     roll: Roll,
+    hub: Hub,
     rounds: Rounds,
     links: Links,
     /// By shard.
@@ -157,7 +158,8 @@ impl Leader {
             speculation,
             desk: Desk::default(),
             waiting: Waiting::new(now, books.shards()),
-            roll: Roll::new(now, (books.shard(), books.shards()), absent_after(settings)),
+            roll: Roll::new(now, term, (books.shard(), books.shards()), absent_after(settings)),
+            hub: Hub::new(now, books.shards()),
             rounds: Rounds::new(now, settings),
             links: Links::new(now, term, seats, books, settings),
             peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),
@@ -214,9 +216,9 @@ impl Leader {
             + self.feeds.notice_count() * NOTICE_BYTES
     }
 
-    /// Takes the origin of its server's tick, if that is shared, and the size of the cluster.
-    pub fn set_tick_origin(&mut self, origin: Option<Instant>, machines: usize) {
-        self.roll.set_tick_origin(origin, machines);
+    /// Whether other leaders are waiting for it to poll the cluster on their behalf.
+    pub fn is_busy_hub(&self) -> bool {
+        self.hub.next_wake().is_some()
     }
 
     /// A client says that money which it has sent to `peer` is being spent.
@@ -478,6 +480,7 @@ impl Leader {
         if cx.now >= self.tick_at {
             self.tick(cx);
         }
+        self.tend_roll(cx);
         self.serve_reads(cx, checkpoints);
         self.flush_links(cx);
 
@@ -510,6 +513,8 @@ impl Leader {
             self.stirred,
             self.speculation.next_unwind(self.clock.0),
             self.waiting.next_wake(),
+            self.roll.next_wake(),
+            self.hub.next_wake(),
             self.rounds.next_wake(&self.speculation.effects.ops),
             self.links.next_wake(),
             self.reporters.next_wake(),

@@ -115,6 +115,100 @@ stories! {
     "
 }
 
+// The second shard is the hub, so in these stories Bob's leader polls on behalf of the others.
+stories! {
+    a_late_receipt_is_waited_for_when_another_shard_is_the_hub: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        stall alice towards carol for 400ms
+        pay alice carol 80 fast        => debited
+        pay carol bob 50 safe          => completed
+    "
+    and_so_is_a_late_offer: "
+        set lazy_round_us 900000
+        fund dave 1
+        fund bob 1
+        fund carol 1
+        fund alice 100
+        stall alice towards carol for 400ms
+        pay alice carol 80 instant     => tentative
+        send carol bob 50 instant
+        status carol:1                 => completed
+    "
+    and_the_hubs_own_money: "
+        fund alice 1
+        fund bob 100
+        fund carol 1
+        stall bob towards carol for 400ms
+        pay bob carol 80 fast          => debited
+        pay carol alice 50 safe        => completed
+    "
+    late_money_for_one_wallet_does_not_slow_the_rejection_of_another: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        open erin beside carol
+        stall alice towards carol for 400ms
+        pay alice carol 80 fast        => debited
+        send erin bob 50 safe
+        heard erin:1                   => rejected, insufficient_funds
+    "
+    a_shard_that_the_hub_cannot_hear_is_asked_directly: "
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        stall carol towards bob for 900ms
+        send alice bob 2 safe
+        wait 30ms
+        heard alice:1                  => rejected, insufficient_funds
+        send alice bob 2 safe
+        heard alice:2                  => rejected, insufficient_funds
+    "
+    a_hub_that_is_down_delays_rejections_no_more_than_any_other_shard: "
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        stop shard of bob
+        send alice carol 2 safe
+        wait 1000ms
+        heard alice:1                  => rejected, insufficient_funds
+        send alice carol 2 safe
+        heard alice:2                  => rejected, insufficient_funds
+    "
+    an_idle_hub_on_a_shared_server_polls_on_time: "
+        machines in groups
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        wait 3000ms
+        stall alice towards bob for 32ms    # so that Alice's call comes just after Carol's
+        send alice carol 2 safe
+        send carol alice 2 safe
+        heard alice:1                  => rejected, insufficient_funds
+    "
+}
+
+/// The first payments use up the frames that may leave at once, so the last offer would wait 4 s.
+#[test]
+fn a_roll_call_releases_an_offer_that_is_gathering() {
+    let busy = "pay alice dave 1 instant => tentative\n".repeat(20);
+    tollgate_sim::tell(&format!(
+        "
+        set offer_frames_per_s 1
+        set ride_along_ms 1000
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        {busy}
+        pay alice carol 80 instant => tentative
+        balance carol              => final 1
+        send carol bob 50 instant
+        heard carol:1              => completed
+        "
+    ));
+}
+
 /// Bob's shard has given up on Alice's, whose new leader tries two dead seats before it finds his.
 #[test]
 fn the_first_payment_of_a_shard_that_is_back_can_be_spent_at_once() {

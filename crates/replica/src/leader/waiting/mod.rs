@@ -92,6 +92,8 @@ pub(super) struct Waiter {
     retry_at: Instant,
     /// Whether it names a funding whose shard has not answered yet, which may bring any amount.
     unanswered: bool,
+    /// The number of the roll call that it needs, once it has asked for one.
+    roll_call: Option<u64>,
 }
 
 /// What to do about a transfer that was tried in vain.
@@ -157,7 +159,13 @@ impl Waiting {
         let (wallet, unanswered) = (submission.transfer.id.wallet, !submission.after.is_empty());
         let line = self.lines.entry(wallet).or_insert_with(|| Line::new(now));
         line.fundings.name(&submission.after);
-        line.push(Waiter { submission, _permit: permit, retry_at: now, unanswered });
+        line.push(Waiter {
+            submission,
+            _permit: permit,
+            retry_at: now,
+            unanswered,
+            roll_call: None,
+        });
         self.schedule(wallet, now);
     }
 
@@ -286,7 +294,7 @@ impl Waiting {
     }
 
     /// Has everyone in `wallet`'s line tried again soon.
-    fn wake(&mut self, now: Instant, wallet: WalletId) {
+    pub fn wake(&mut self, now: Instant, wallet: WalletId) {
         self.line(wallet).has_news = true;
         self.schedule(wallet, now);
     }
@@ -323,7 +331,12 @@ impl Waiter {
         roll: &mut Roll,
     ) -> Course {
         let since = self.submission.sender.since;
-        let heard_all = roll.covers(since) || roll.patience().is_zero();
+        if short || now >= since + wait {
+            let wallet = self.submission.transfer.id.wallet;
+            self.roll_call.get_or_insert_with(|| roll.want(now, wallet));
+        }
+        let heard_all =
+            self.roll_call.is_some_and(|call| roll.covers(call)) || roll.patience().is_zero();
         let pending = Course::Refuse(Refusal::FundsPending);
         match prospect {
             Prospect::Nothing if short && heard_all => return Course::Reject,
@@ -336,12 +349,9 @@ impl Waiter {
         if now >= since + LIMIT_MIN.max(2 * wait + roll.patience()) {
             return pending;
         }
-        let call_from = if short { roll.call_time(since).min(since + wait) } else { since + wait };
-        if now >= call_from && !heard_all {
-            roll.want(since);
-        } else if short && prospect == Prospect::Nothing {
-            // Most of these are overdrafts, and news of money wakes the others.
-            self.retry_at = call_from;
+        if short && prospect == Prospect::Nothing {
+            // The end of the roll call wakes it, and so does news of money.
+            self.retry_at = now + RETRY_MAX;
         }
         Course::Wait
     }

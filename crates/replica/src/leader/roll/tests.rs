@@ -1,0 +1,187 @@
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(1);
+const MS: Duration = Duration::from_millis(1);
+
+fn wallet(number: u64) -> WalletId {
+    (number + 1).to_string().parse().unwrap()
+}
+
+/// The roll of shard 0 in term 1, when every other shard has just answered.
+fn roll(now: Instant, shards: u16) -> Roll {
+    let mut roll = Roll::new(now, 1, (0, shards), PATIENCE);
+    for peer in 1..shards {
+        let call = roll.call(now, peer);
+        roll.take_answer(now, peer, call);
+    }
+    roll
+}
+
+fn call_hub(roll: &mut Roll, now: Instant) -> (ShardId, PollRequest) {
+    roll.poll(now, |_| true).to_hub.expect("a call is due")
+}
+
+fn covers(roll: &mut Roll, now: Instant, number: u64) -> bool {
+    roll.review(now);
+    roll.covers(number)
+}
+
+#[test]
+fn a_shard_is_not_absent_until_the_search_for_it_has_had_its_time() {
+    let start = Instant::now();
+    let (mut roll, late) = (Roll::new(start, 1, (0, 3), PATIENCE), start + 2 * PATIENCE);
+    roll.want(start, wallet(0));
+    roll.review(start + SEARCH_AFTER);
+    assert_eq!(roll.poll_search(start + SEARCH_AFTER), Some(1));
+    assert!(roll.is_absent(start + PATIENCE, 1) && !roll.is_absent(late, 2));
+
+    roll.review(late);
+    assert_eq!([roll.poll_search(late), roll.poll_search(late)], [Some(2), None]);
+    assert!(!roll.is_absent(late, 2) && roll.is_absent(late + SEARCH_TIME_MIN, 2));
+}
+
+#[test]
+fn an_absent_shard_is_waited_for_again_before_its_new_leader_has_answered() {
+    let start = Instant::now();
+    let (mut roll, now) = (Roll::new(start, 1, (0, 2), PATIENCE), start + 2 * PATIENCE);
+    assert!(covers(&mut roll, now, 1));
+    roll.expect_back(now, 1);
+    assert!(!covers(&mut roll, now, 1));
+    assert!(covers(&mut roll, now + PATIENCE, 1));
+}
+
+#[test]
+fn a_result_covers_only_the_transfers_that_arrived_before_its_call() {
+    let now = Instant::now();
+    let mut roll = roll(now, 3);
+    let first = roll.want(now, wallet(0));
+    let call = call_hub(&mut roll, now).1.call;
+    let second = roll.want(now, wallet(0));
+    roll.take_result(now, PollResult { call, clear: vec![Some(1); 3] }, |_| 1);
+    assert!(covers(&mut roll, now, first) && !covers(&mut roll, now, second));
+}
+
+#[test]
+fn a_call_names_the_wallets_of_the_earlier_calls_that_its_answer_would_cover() {
+    let now = Instant::now();
+    let mut roll = roll(now, 3);
+    roll.want(now, wallet(0));
+    call_hub(&mut roll, now);
+    roll.want(now, wallet(3));
+    assert_eq!(call_hub(&mut roll, now + MS).1.wallets, [wallet(0), wallet(3)]);
+}
+
+#[test]
+fn an_answer_to_an_earlier_leader_of_the_same_shard_is_ignored() {
+    let now = Instant::now();
+    let mut roll = roll(now, 2);
+    let number = roll.want(now, wallet(0));
+    let call = RollCall { term: 0, ..call_hub(&mut roll, now).1.call };
+    roll.take_result(now, PollResult { call, clear: vec![Some(1); 2] }, |_| 1);
+    roll.take_answer(now, 1, call);
+    assert!(!covers(&mut roll, now, number));
+}
+
+#[test]
+fn a_shard_is_called_directly_if_the_hub_has_no_word_from_its_latest_leader() {
+    let now = Instant::now();
+    let mut roll = roll(now, 4);
+    let number = roll.want(now, wallet(0));
+    let call = call_hub(&mut roll, now).1.call;
+    roll.take_result(now, PollResult { call, clear: vec![None, Some(2), Some(1), None] }, |_| 2);
+    assert!(!covers(&mut roll, now, number));
+    assert_eq!(roll.poll(now, |_| true).direct, [2, 3]);
+}
+
+#[test]
+fn a_silent_hub_is_done_without_and_the_next_call_goes_to_another() {
+    let start = Instant::now();
+    let (mut roll, now) = (roll(start, 4), start + HUB_TIMEOUT);
+    roll.want(start, wallet(0));
+    assert_eq!(call_hub(&mut roll, start).0, 1);
+    assert_eq!(roll.poll(now, |_| true).direct, [1, 2, 3]);
+    roll.want(now, wallet(0));
+    assert_eq!(call_hub(&mut roll, now).0, 2);
+}
+
+#[test]
+fn a_flood_of_overdrafts_costs_a_thousand_calls_a_second_at_most() {
+    for wallets in [1, 64, 10_000] {
+        let start = Instant::now();
+        let (mut roll, mut cost) = (roll(start, 64), 0);
+        for step in 1..=100_000 {
+            let now = start + Duration::from_micros(100) * step;
+            roll.review(now);
+            roll.want(now, wallet(u64::from(step) % wallets));
+            let calls = roll.poll(now, |_| true);
+            if let Some((hub, PollRequest { call, wallets, .. })) = calls.to_hub {
+                roll.take_answer(now, hub, call);
+                roll.take_result(now, PollResult { call, clear: vec![Some(1); 64] }, |_| 1);
+                cost += wallets.len();
+            }
+            for peer in calls.direct {
+                let call = roll.call(now, peer);
+                roll.take_answer(now, peer, call);
+                cost += 1;
+            }
+        }
+        assert!((9_000..=10_000 + 2 * 64).contains(&cost), "{cost} in 10 s for {wallets} wallets");
+    }
+}
+
+fn request(number: u64) -> PollRequest {
+    let call = RollCall { term: 1, number: 1 };
+    PollRequest { call, wallets: vec![wallet(number)], absent: Vec::new() }
+}
+
+fn reply(hub: &mut Hub, shard: ShardId, poll: &Poll, except: &[ShardId]) {
+    hub.take_reply((shard, 1), PollReply { number: poll.number, except: except.to_vec() });
+}
+
+/// For each result: its caller, and the shards that are clear.
+fn finish(hub: &mut Hub, now: Instant) -> Vec<(ShardId, Vec<ShardId>)> {
+    let clear =
+        |it: PollResult| (0..).zip(it.clear).filter_map(|(shard, term)| term.and(Some(shard)));
+    hub.finish(now).into_iter().map(|(caller, it)| (caller, clear(it).collect())).collect()
+}
+
+#[test]
+fn one_poll_serves_all_who_asked_before_it_began_and_nobody_who_asked_later() {
+    let now = Instant::now();
+    let mut hub = Hub::new(now, 3);
+    hub.request(0, request(2));
+    hub.request(1, request(0));
+    let poll = hub.begin(now, |_| true).unwrap();
+    hub.request(2, request(1));
+    assert!(hub.begin(now + MS, |_| true).is_none());
+    assert_eq!([0, 1, 2].map(|it| poll.names(wallet(it))), [true, false, true]);
+
+    reply(&mut hub, 0, &poll, &[]);
+    reply(&mut hub, 1, &poll, &[]);
+    assert_eq!(finish(&mut hub, now), []);
+    reply(&mut hub, 2, &poll, &[1]);
+    assert_eq!(finish(&mut hub, now), [(0, vec![0, 1, 2]), (1, vec![0, 1])]);
+}
+
+#[test]
+fn a_hub_waits_only_once_for_a_shard_that_does_not_reply() {
+    let start = Instant::now();
+    let (mut hub, now) = (Hub::new(start, 3), start + REPLY_TIMEOUT);
+    let poll_at = |hub: &mut Hub, now| {
+        hub.request(0, request(2));
+        let poll = hub.begin(now, |_| true).unwrap();
+        reply(hub, 1, &poll, &[]);
+        poll
+    };
+    let first = poll_at(&mut hub, start);
+    assert_eq!([finish(&mut hub, start), finish(&mut hub, now)], [vec![], vec![(0, vec![1])]]);
+    poll_at(&mut hub, now);
+    assert_eq!(finish(&mut hub, now), [(0, vec![1])]);
+
+    // Its late reply counts for no later poll, but it is waited for again.
+    poll_at(&mut hub, now + REPLY_TIMEOUT);
+    reply(&mut hub, 2, &first, &[]);
+    assert_eq!(finish(&mut hub, now + REPLY_TIMEOUT), [(0, vec![1])]);
+    poll_at(&mut hub, now + 2 * REPLY_TIMEOUT);
+    assert_eq!(finish(&mut hub, now + 2 * REPLY_TIMEOUT), []);
+}
