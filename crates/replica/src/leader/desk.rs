@@ -331,7 +331,14 @@ impl Leader {
             None => Claim::None,
         };
         let mut watcher = Watcher::new(cx.now, permit.caller, wait, claim);
-        if !tell_if_terminal(cx, &id, &mut watcher) {
+        // If there is nothing to tell a ticket yet, its answer will follow a commit, and needs no
+        // barrier. While it waited for one, a resend could be rejected and take the ID.
+        if matches!(watcher.claim, Claim::Ticket(_))
+            && self.desk.files.get(&id).is_none_or(|file| file.tentative.is_none())
+            && cx.books.outcome(&id, cx.archive).is_none()
+        {
+            self.answer_inquiry(cx, id, watcher.with_permit(permit));
+        } else if !tell_if_terminal(cx, &id, &mut watcher) {
             self.reads.defer(cx.now, Read::Client(permit, Task::Inquiry(id, watcher)));
         }
         Ok(())
