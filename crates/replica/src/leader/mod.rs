@@ -226,6 +226,11 @@ impl Leader {
         self.links.hurry(now, peer);
     }
 
+    /// Whether a rejection for lack of funds would now be made without the word of `shard`.
+    pub fn passes_over(&self, now: Instant, shard: ShardId) -> bool {
+        self.roll.patience().is_zero() || self.roll.is_absent(now, shard)
+    }
+
     /// A shard that will soon count as absent, unless a route to it is found.
     pub fn poll_silent_shard(&mut self, now: Instant) -> Option<ShardId> {
         self.roll.poll_search(now)

@@ -3,6 +3,7 @@
 //! | rule | judged in |
 //! |---|---|
 //! | It counts every debit to its wallet that was acknowledged before it was sent | gentle runs |
+//! | It does so for every shard that its leader did not give up on meanwhile | all runs, unless a replaced leader was misled about its lease |
 //! | It counts the pending value that its leader showed all the while | all runs |
 //! | It comes after the credit of every live funding that it named | all runs |
 //! | A payment that was covered when it arrived, after all earlier ones, is not rejected | gentle runs |
@@ -12,7 +13,7 @@ use tollgate_ledger::{Attempt, ShardId, Term, Transfer, TransferId, WalletId};
 use tollgate_wire::{Lot, Settings};
 
 use super::{Check, Oracle, Tick, ensure};
-use crate::paths::Path;
+use crate::{paths::Path, world::Running};
 
 #[derive(Default)]
 pub struct Funding {
@@ -25,6 +26,10 @@ pub struct Funding {
     shown: HashMap<(ShardId, Term), Vec<Shown>>,
     /// The payments that their wallets covered on arrival, and in which term.
     covered: HashMap<TransferId, Term>,
+    /// By a shard and a source: when a leader of the first was last seen not to wait for the second.
+    absent: HashMap<(ShardId, ShardId), Tick>,
+    /// By shard: when a leader of it was last seen that already had a successor.
+    replaced: HashMap<ShardId, Tick>,
     /// By a funding that had not been credited: the rejected transfers that named it.
     passed_over: HashMap<TransferId, Vec<Transfer>>,
 }
@@ -102,6 +107,18 @@ impl Oracle {
         }
     }
 
+    /// A replica has taken a turn.
+    pub(super) fn note_absences(&mut self, holder: Running) {
+        let (shard, replica) = (holder.node.shard, holder.replica);
+        if replica.is_leader() && replica.applied().term < self.logs[usize::from(shard)].last().term
+        {
+            self.funding.replaced.insert(shard, self.tick);
+        }
+        for source in (0..self.logs.len() as ShardId).filter(|&it| replica.passes_over(it)) {
+            self.funding.absent.insert((shard, source), self.tick);
+        }
+    }
+
     /// The leader of this shard and term has committed a rejection for lack of funds.
     pub(super) fn check_shortfall(
         &mut self,
@@ -129,13 +146,19 @@ impl Oracle {
         self.check_roll_call(shard, transfer, sent)
     }
 
-    /// A shard that is long silent is rightly passed over, so only a gentle run is judged.
+    /// A shard that is long silent is rightly passed over, but in a gentle run none is.
     fn check_roll_call(&self, shard: ShardId, transfer: &Transfer, sent: Tick) -> Check {
-        if !self.gentle || self.settings.funds_wait_ms < Settings::default().funds_wait_ms {
-            return Ok(());
-        }
+        let none_may_be_absent =
+            self.gentle && self.settings.funds_wait_ms >= Settings::default().funds_wait_ms;
+        let was_absent =
+            |source| self.funding.absent.get(&(shard, source)).is_some_and(|&seen| seen >= sent);
+        // A replaced leader that trusts its lease vouches for a shard that has acknowledged more.
+        let was_misled = |source| {
+            self.misled && self.funding.replaced.get(&source).is_some_and(|&seen| seen >= sent)
+        };
+        let is_judged = |&it: &_| none_may_be_absent || !(was_absent(it) || was_misled(it));
         let books = self.truth.books(shard);
-        for source in 0..books.shards() {
+        for source in (0..books.shards()).filter(is_judged) {
             let received = books.channel(source).received.sequence;
             for escrowed in self.truth.books(source).channel(shard).after(received) {
                 let funding = &escrowed.receipt.transfer;
