@@ -57,7 +57,7 @@ stories! {
         send alice bob 2 safe
         heard alice:2                  => rejected, insufficient_funds
     "
-    on_shared_servers_the_roll_is_called_at_the_next_tick: "
+    the_roll_is_called_at_once: "
         machines in groups
         fund alice 1
         slow disks of alice by 12ms    # too slow to commit within the step after a wait of 20 ms
@@ -176,17 +176,26 @@ stories! {
         send alice carol 2 safe
         heard alice:2                  => rejected, insufficient_funds
     "
-    an_idle_hub_on_a_shared_server_polls_on_time: "
-        machines in groups
-        fund alice 1
-        fund bob 1
-        fund carol 1
-        wait 3000ms
-        stall alice towards bob for 32ms    # so that Alice's call comes just after Carol's
-        send alice carol 2 safe
-        send carol alice 2 safe
-        heard alice:1                  => rejected, insufficient_funds
-    "
+}
+
+/// An idle leader's timers wait for its server's next tick, but a hub's must not.
+#[test]
+fn an_idle_hub_gives_up_on_a_silent_shard_in_time() {
+    for idle_ms in (3_000..3_030).step_by(5) {
+        tollgate_sim::tell(&format!(
+            "
+            set checkpoint_interval_ms 60000
+            fund alice 1
+            fund bob 1
+            fund carol 1
+            wait {idle_ms}ms
+            stall carol towards bob for 900ms
+            send alice bob 2 safe
+            wait 0ms
+            heard alice:1              => rejected, insufficient_funds
+            "
+        ));
+    }
 }
 
 /// The first payments use up the frames that may leave at once, so the last offer would wait 4 s.
