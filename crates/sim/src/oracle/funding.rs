@@ -10,7 +10,7 @@
 
 use foldhash::HashMap;
 use tollgate_ledger::{Attempt, ShardId, Term, Transfer, TransferId, WalletId};
-use tollgate_wire::{Lot, Settings};
+use tollgate_wire::{Lot, Node, Settings};
 
 use super::{Check, Oracle, Tick, ensure};
 use crate::{paths::Path, world::Running};
@@ -26,8 +26,10 @@ pub struct Funding {
     shown: HashMap<(ShardId, Term), Vec<Shown>>,
     /// The payments that their wallets covered on arrival, and in which term.
     covered: HashMap<TransferId, Term>,
-    /// By a shard and a source: when a leader of the first was last seen not to wait for the second.
-    absent: HashMap<(ShardId, ShardId), Tick>,
+    /// The term in which each replica led after its last turn.
+    leading: HashMap<Node, Term>,
+    /// By a shard's leader and a source: when the first was last seen not to wait for the second.
+    absent: HashMap<((ShardId, Term), ShardId), Tick>,
     /// By shard: when a leader of it was last seen that already had a successor.
     replaced: HashMap<ShardId, Tick>,
     /// By a funding that had not been credited: the rejected transfers that named it.
@@ -114,8 +116,14 @@ impl Oracle {
         {
             self.funding.replaced.insert(shard, self.tick);
         }
-        for source in (0..self.logs.len() as ShardId).filter(|&it| replica.passes_over(it)) {
-            self.funding.absent.insert((shard, source), self.tick);
+        let term = replica.is_leader().then(|| replica.applied().term);
+        // A leader that is deposed in the turn in which it rejects can no longer be asked.
+        let ended = self.funding.leading.remove(&holder.node).filter(|&it| Some(it) != term);
+        self.funding.leading.extend(term.map(|term| (holder.node, term)));
+        for source in 0..self.logs.len() as ShardId {
+            for term in ended.into_iter().chain(term.filter(|_| replica.passes_over(source))) {
+                self.funding.absent.insert(((shard, term), source), self.tick);
+            }
         }
     }
 
@@ -143,20 +151,21 @@ impl Oracle {
                 self.funding.passed_over.entry(funding).or_default().push(transfer.clone());
             }
         }
-        self.check_roll_call(shard, transfer, sent)
+        self.check_roll_call(leader, transfer, sent)
     }
 
     /// A shard that is long silent is rightly passed over, but in a gentle run none is.
-    fn check_roll_call(&self, shard: ShardId, transfer: &Transfer, sent: Tick) -> Check {
+    fn check_roll_call(&self, leader: (ShardId, Term), transfer: &Transfer, sent: Tick) -> Check {
         let none_may_be_absent =
             self.gentle && self.settings.funds_wait_ms >= Settings::default().funds_wait_ms;
         let was_absent =
-            |source| self.funding.absent.get(&(shard, source)).is_some_and(|&seen| seen >= sent);
+            |source| self.funding.absent.get(&(leader, source)).is_some_and(|&seen| seen >= sent);
         // A replaced leader that trusts its lease vouches for a shard that has acknowledged more.
         let was_misled = |source| {
             self.misled && self.funding.replaced.get(&source).is_some_and(|&seen| seen >= sent)
         };
         let is_judged = |&it: &_| none_may_be_absent || !(was_absent(it) || was_misled(it));
+        let (shard, _) = leader;
         let books = self.truth.books(shard);
         for source in (0..books.shards()).filter(is_judged) {
             let received = books.channel(source).received.sequence;
