@@ -81,6 +81,31 @@ fn reads_between_appends_cause_at_most_one_heartbeat_for_each_tick() {
     assert!(sent <= 2 * 250 + 2 * 200 + 2 * 50 + 10, "{sent}");
 }
 
+/// The followers may have elected another leader since they answered those.
+#[test]
+fn no_barrier_passes_on_the_answers_to_messages_that_left_before_it() {
+    for steps_per_read in [1, 100] {
+        for steps in 0..200 {
+            let mut shard = five(ms(5));
+            for step in 0..steps {
+                if step % steps_per_read == 0 {
+                    shard.barrier(0);
+                }
+                if step % 50 == 0 {
+                    shard.propose(0);
+                }
+                shard.run(STEP);
+            }
+            // The answers that are on their way still arrive.
+            shard.cuts.extend((1..5).map(|follower| (0, follower)));
+            shard.barrier(0);
+            shard.run(ms(20));
+            let leader = shard.process(0);
+            assert!(leader.barrier_passed < leader.barriers_set, "after {steps} steps");
+        }
+    }
+}
+
 #[test]
 fn a_read_that_an_append_carries_does_not_wait_for_slow_disks() {
     let mut shard = five(ms(5));
