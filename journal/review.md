@@ -123,6 +123,31 @@ A test that is changed after it has failed may have been bent to fit a defect. S
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
 
+### Reads, waves and the cures of outages, from `6415790`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `e4778aa` | The test that reads ride on appends now sends them only just before an append | **A weaker claim, because the product changed.** Since `a276344` a read between an append and the tick costs a heartbeat, however often appends leave. `41e2062` brought the old workload back, with the bound that now holds | The old test counts 1,000 messages where it allowed 610. The new one fails if reads never wait |
+| `a84051f` | The test of reads beside slow disks makes one read, in place of a stream | Stricter | It fails without the early answer |
+| `2759ee9` | The story of a leader's return got some load after the healing | **A loosening after a failure**, though the journal disclosed it. The idle leader lost its story, and the deadline moved by 3 s. `b35b0a8` restored the deadline, and demands that an idle leader is back after ten minutes | The old story still fails, for an idle leader is not back in two minutes. `limits.md` allows that. The new one fails if the wait is 105 s or 130 s |
+| `b398453` | Two stories accept any leader but seat 0, where they named seat 1 | Justified, but **too loose**: a second handover would have passed. `b35b0a8` demands that the term stays the same | The old stories fail only because seat 2 leads |
+| `2c71211`, `cb49191` | A story replaces the test of a leader's last cluster file | Stricter: it loses those messages, and demands that the shard recover | It fails if a replica applies its own move |
+| `9368625` | Four stories strike their joiner as it starts | Justified, and as strict | The old ones fail on the present code. All four new ones fail if the seat moves before the copy is done, and the one about seeding fails if the old holder may lend |
+| `40cc022`, `4c2e1fb` | A replica is held in its replay by slow polls. The tests of deferred and queued replays went with those mechanisms | As strict | It fails if a replaying replica counts as caught up. The check that it lost is in `a_replica_that_is_seldom_polled_does_not_fall_ever_further_behind`, which fails if a replay does not outpace what arrives |
+| `012c406`, `77c3b4f`, `f2aeb7d` | Three planted bugs were refreshed, and a seal's test derives its key | As strict | The oracle catches the bugs at seeds 37, 25 and 1. The new story fails if other shards' seals are ignored |
+| `63535e9`, `555e68b` | The archive's tests follow its files of fingerprints | As strict: the models keep their workload and seed | Five tests fail if a miss is remembered too long, six if a fingerprint is not confirmed, and two if a new filter misses a sealed batch |
+| `c710190`, `8d2cf59` | The oracle's rules on downgrades and on orders about joiners were rewritten | Stricter: each old condition follows from the new ones | Reading alone |
+| `3ce286e`, `448994f`, `8274ffa`, `632cf28`, `dd7acd3` | Tests follow new calls, fields and one constant | As strict: no other assertion changed | Reading alone |
+| `d687526` | A few seeds go on to a busy cluster | It only adds. What each seed did before keeps its limit of 1,000 transfers | Reading alone |
+| `20ac015` | `tollgate bench` got `--http2` | Neither mix changed, and without the option it connects as before | Reading alone |
+
+The same reading of the product's code found one defect and one guard that no test noticed:
+
+- **A long `lazy_feed_ms` could stop a shard.** Followers had begun to apply only that often, and a leader that has committed its own move serves nobody until one of them has.
+  They now apply at least once in each heartbeat: `a_leader_that_commits_its_own_move_is_soon_told_however_lazily_followers_are_fed`.
+- **A barrier could have counted answers to earlier messages**, and so given a stale read. The code was right, but with its round one too low, all the tests of consensus, all stories and 1,500 seeds passed.
+  `no_barrier_passes_on_the_answers_to_messages_that_left_before_it` fails.
+
 ### The failures of the long run, after `b492e67`
 
 | commit | what it changed | verdict | evidence |
