@@ -21,6 +21,23 @@ held up the replica's next lookup. So a reader now takes a reference to the list
 
 The simulator's archive keeps 16 events in memory, and its other reads take 200 µs, or as long as a slow disk's syncs. In `replica/tests/floods.rs` the disk answers only when the test says so, and a turn that reads it panics.
 
+## A slow disk looked like a dead donor
+
+**The problem.** A replica gave up a donor that had been silent for 1 s, and each new request discarded the read that the last had begun. So if a read took 1 s,
+no piece was ever sent, and a shard that needed the replica stalled. The simulator found it with seed 74002656. While reads were made in the turn, they had taken no simulated time.
+
+| option | why not, or why |
+|---|---|
+| A longer timeout, or one that doubles | A fixed one only moves the limit, and both are slow to leave a dead donor |
+| The donor keeps its read until the asker comes round again | The asker loses its server's turn at fetching each time, and may come back after the donor has dropped the transfer |
+| The donor says every 250 ms that it is still reading | Alone, it ties the asker for ever to a donor whose disk hangs |
+| **That, and a limit on the wait for one piece, which starts at 1 s and doubles each time it is reached** | Chosen. Silence still ends a stream after 1 s |
+
+The asker answers each notice, which keeps the transfer alive at the donor. A new stream from the same event takes over the read that is under way. The stories are in `sim/tests/stories/slow_disks.rs`.
+
+A leader's other reads of the disk have no timeout: a feed whose time is up still answers with what it has read, and a backup reads feeds. Only the caller's own deadline, 10 s by default, bounds them.
+A page of history takes several reads in a row, so it is the first to miss that deadline.
+
 ## Appending and looking up
 
 **The problem.** A shared server's thread is busy, and the archive was a suspect. We profiled one of five servers that each held 64 shards, for a minute of the `wallet` mix at 50,000 transfers a second.

@@ -12,6 +12,9 @@
 //!
 //! The donor runs a window of pieces ahead of what we have taken, so that a long path does not limit
 //! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
+//!
+//! A donor that waits for its disk says so, and we answer. So silence means that one side is gone,
+//! however slow the disk is.
 
 use std::time::{Duration, Instant};
 
@@ -24,7 +27,7 @@ use tollgate_wire::Seat;
 use crate::{Snapshot, Urgency};
 
 /// How long a stream may be silent before it is given up.
-const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to let the archive write before fetching more.
 const ARCHIVE_PAUSE: Duration = Duration::from_millis(10);
 
@@ -90,6 +93,8 @@ pub(crate) enum Content {
     },
     /// The donor is rejoining, is not far enough, or has dropped what the asker needs.
     Nothing,
+    /// The piece with this number is still being read from the disk, and will follow.
+    Reading,
 }
 
 /// An event that two replicas should both have, with its number, unless it has been dropped.
@@ -128,13 +133,15 @@ pub(crate) struct Fetch {
     is_paused: bool,
     binder: Option<(Position, Binder)>,
     donor_last_event: Option<u64>,
+    /// When the donor first said that it is reading the piece that we wait for.
+    reading_since: Option<Instant>,
 }
 
 struct Stream {
     least_index: u64,
-    /// How many pieces we have taken, and how many of them the donor has been told of.
+    /// How many pieces we have taken, and whether the donor is yet to hear from us since its last.
     taken: u32,
-    told: u32,
+    owes_answer: bool,
 }
 
 impl Fetch {
@@ -149,6 +156,7 @@ impl Fetch {
             is_paused: false,
             binder: None,
             donor_last_event: None,
+            reading_since: None,
         }
     }
 
@@ -164,6 +172,11 @@ impl Fetch {
     pub fn progress(&self) -> Option<(u64, usize)> {
         let pages = self.binder.as_ref().map_or(0, |(_, binder)| binder.next_page());
         Some((self.donor_last_event?, pages))
+    }
+
+    /// How long the next piece has been waiting for the donor's disk.
+    pub fn disk_wait(&self, now: Instant) -> Duration {
+        self.reading_since.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// What to send the donor, if anything.
@@ -186,8 +199,8 @@ impl Fetch {
         }
         self.due = now + PIECE_TIMEOUT;
         match &mut self.stream {
-            Some(stream) if stream.told < stream.taken || was_paused => {
-                stream.told = stream.taken;
+            Some(stream) if stream.owes_answer || was_paused => {
+                stream.owes_answer = false;
                 Ok(Some(CatchUp::Taken {
                     stream: self.streams,
                     count: stream.taken,
@@ -201,7 +214,7 @@ impl Fetch {
 
     fn open_stream(&mut self, least_index: u64, archive: &dyn Archive) -> CatchUp {
         self.streams += 1;
-        self.stream = Some(Stream { least_index, taken: 0, told: 0 });
+        self.stream = Some(Stream { least_index, taken: 0, owes_answer: false });
         let bound = self.binder.as_ref().map(|(at, binder)| (*at, binder.next_page() as u32));
         CatchUp::Ask(Ask {
             stream: self.streams,
@@ -222,7 +235,13 @@ impl Fetch {
         let is_news = |it: &&mut Stream| piece.stream == self.streams && piece.number >= it.taken;
         let Some(stream) = self.stream.as_mut().filter(is_news) else { return Ok(None) };
         let is_next = piece.number == stream.taken;
-        stream.taken += 1;
+        stream.owes_answer = true;
+        if matches!(piece.content, Content::Reading) {
+            self.reading_since.get_or_insert(now);
+        } else {
+            stream.taken += 1;
+            self.reading_since = None;
+        }
         self.due = now;
         self.donor_last_event = Some(piece.last_event);
         if !(is_next && self.add(piece.content, archive)?) {
@@ -262,6 +281,7 @@ impl Fetch {
                 pages.iter().try_for_each(|page| binder.add(page)).map_err(|_| GiveUp)?;
             }
             Content::Nothing => return Err(GiveUp),
+            Content::Reading => {}
         }
         Ok(true)
     }

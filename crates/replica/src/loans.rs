@@ -32,6 +32,8 @@ const PACED_PIECE_BYTES: usize = 32 << 10;
 const WINDOW_PIECES: u32 = 8;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
 const LOAN_LIFE: Duration = Duration::from_secs(5);
+/// How often a donor that waits for its disk says so. It is well within the asker's timeout.
+const READING_NOTICE_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Loans {
     slice_bytes: usize,
@@ -46,6 +48,8 @@ struct Loan {
     sent: u32,
     taken: u32,
     heard_at: Instant,
+    /// When the asker was last sent anything, or else when the stream was opened.
+    sent_at: Instant,
     /// If it is paced, the time that a slice takes up. And when the next may be made.
     slice_time: Option<Duration>,
     slice_at: Instant,
@@ -100,27 +104,31 @@ impl Loans {
         (asker, ask): (Seat, Ask),
         books: Option<(Position, &Books)>,
     ) -> Option<CatchUp> {
-        let earlier = self.by_asker.remove(&asker).map(|loan| loan.lent);
+        let mut earlier = self.by_asker.remove(&asker);
         let Some((position, books)) = books.filter(|(at, _)| at.index >= ask.least_index) else {
             let (stream, seam, content) = (ask.stream, Seam::default(), Content::Nothing);
             return Some(CatchUp::Piece(Piece { stream, number: 0, seam, last_event: 0, content }));
         };
+        let draft = earlier.as_mut().and_then(|loan| loan.take_draft_for(&ask));
         // An asker that has some pages of the earlier books goes on with those.
         let is_begun = |lent: &Snapshot| {
             lent.position.index >= ask.least_index
                 && ask.bound.is_some_and(|(bound, _)| bound == lent.position)
         };
-        let lent =
-            earlier.filter(is_begun).unwrap_or_else(|| Snapshot { position, books: books.clone() });
+        let lent = earlier
+            .map(|loan| loan.lent)
+            .filter(is_begun)
+            .unwrap_or_else(|| Snapshot { position, books: books.clone() });
         let loan = Loan {
             lent,
             rest: Some(ask),
             sent: 0,
             taken: 0,
             heard_at: now,
+            sent_at: now,
             slice_time: None,
             slice_at: now,
-            draft: None,
+            draft,
         };
         self.by_asker.insert(asker, loan);
         None
@@ -146,6 +154,7 @@ impl Loans {
     }
 
     /// Adds a slice to each stream that has room, and sends the pieces that this completes.
+    /// Tells the askers whose pieces wait for the disk.
     pub fn poll(
         &mut self,
         now: Instant,
@@ -162,20 +171,49 @@ impl Loans {
             let slice_time = loan.slice_time.unwrap_or_default();
             loan.slice_at = (loan.slice_at + slice_time).max(now);
             if let Some(piece) = loan.advance(books, archive, self.slice_bytes) {
+                loan.sent_at = now;
                 send(asker, CatchUp::Piece(piece));
+            }
+        }
+        for (&asker, loan) in &mut self.by_asker {
+            if loan.notice_at().is_some_and(|at| at <= now)
+                && let Some(Draft { piece, .. }) = &loan.draft
+            {
+                loan.sent_at = now;
+                let notice = Piece { seam: Seam::default(), content: Content::Reading, ..*piece };
+                send(asker, CatchUp::Piece(notice));
             }
         }
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        self.by_asker.values().filter(|loan| loan.can_advance()).map(|loan| loan.slice_at).min()
+        let wake =
+            |loan: &Loan| if loan.can_advance() { Some(loan.slice_at) } else { loan.notice_at() };
+        self.by_asker.values().filter_map(wake).min()
     }
 }
 
 impl Loan {
+    fn is_reading(&self) -> bool {
+        self.draft.as_ref().is_some_and(|draft| draft.reading.is_some())
+    }
+
+    /// When to tell the asker that its next piece is still being read.
+    fn notice_at(&self) -> Option<Instant> {
+        self.is_reading().then(|| self.sent_at + READING_NOTICE_GAP)
+    }
+
+    /// Gives the piece that is being read, if a new stream begins with it. Otherwise an asker that
+    /// opens streams more often than the disk answers would get nothing.
+    fn take_draft_for(&mut self, ask: &Ask) -> Option<Draft> {
+        let is_wanted = self.is_reading() && self.rest.as_ref()?.last_event == ask.last_event;
+        let mut draft = self.draft.take().filter(|_| is_wanted)?;
+        (draft.piece.stream, draft.piece.number) = (ask.stream, 0);
+        Some(draft)
+    }
+
     fn can_advance(&self) -> bool {
-        let is_reading = self.draft.as_ref().is_some_and(|draft| draft.reading.is_some());
-        self.rest.is_some() && self.sent - self.taken < WINDOW_PIECES && !is_reading
+        self.rest.is_some() && self.sent - self.taken < WINDOW_PIECES && !self.is_reading()
     }
 
     /// Makes one slice, and gives the piece if that completes it.
@@ -207,6 +245,7 @@ impl Loan {
                 rest.bound = Some((position, next as u32));
             }
             Content::Pages { .. } | Content::Nothing => self.rest = None,
+            Content::Reading => unreachable!("a notice is never drafted"),
         }
         self.sent += 1;
         Some(piece)
@@ -274,7 +313,7 @@ impl Draft {
                 pages.extend(more);
                 self.next < PAGES as u64
             }
-            Content::Nothing => false,
+            Content::Nothing | Content::Reading => false,
         };
         self.slices += 1;
         has_more && self.slices < self.slices_max
@@ -325,6 +364,36 @@ mod tests {
         let bytes: usize = sizes.iter().sum();
         assert!((900 << 10..1_200 << 10).contains(&bytes), "{bytes}");
         assert!(sizes.iter().all(|&size| size < 2 * PACED_PIECE_BYTES), "{sizes:?}");
+    }
+
+    /// An asker opens a new stream whenever its log skips ahead.
+    #[test]
+    fn a_new_stream_keeps_the_read_that_the_old_one_was_waiting_for() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        books.apply(&Op::Begin(1, [0; 32]), 0, &mut archive).unwrap();
+        let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
+        let (mut loans, lent) = (Loans::new(PIECE_BYTES), Some((position, &books)));
+        let ask = |stream| Ask {
+            stream,
+            least_index: 1,
+            last_event: 0,
+            bound: None,
+            urgency: Urgency::Needed,
+        };
+        loans.lend(now, (1, ask(1)), lent);
+        let (disk, pending) = std::sync::mpsc::channel();
+        let loan = loans.by_asker.get_mut(&1).unwrap();
+        let draft = Draft::new(&loan.lent, &archive, &ask(1), 0);
+        loan.draft = Some(Draft { reading: Some(pending), ..draft });
+
+        loans.lend(now, (1, ask(2)), lent);
+        disk.send(vec![archive.read(1, 10)]).expect("the read is still awaited");
+        let mut sent = Vec::new();
+        loans.poll(now, lent, &MemoryArchive::default(), |_, piece| sent.push(piece));
+        let [CatchUp::Piece(Piece { stream: 2, number: 0, content, .. })] = &sent[..] else {
+            panic!("{sent:?}")
+        };
+        assert!(matches!(content, Content::Events { first: 1, .. }), "{content:?}");
     }
 
     /// Sixteen pages of a very large shard would not fit in a frame.

@@ -12,7 +12,7 @@ use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 use self::{schedule::Schedule, search::Search};
 use crate::{
     FetchTurn, Output, Snapshot, Urgency,
-    fetch::{CatchUp, Fetch, GiveUp, Piece},
+    fetch::{CatchUp, Fetch, GiveUp, PIECE_TIMEOUT, Piece},
     message::Body,
 };
 
@@ -34,6 +34,9 @@ pub(crate) struct Snapshots {
     /// How many were begun, and when the last was. Each goes to the next donor.
     fetches: usize,
     fetch_begun_at: Option<Instant>,
+    /// How long a donor's disk may take over one piece. It doubles each time that a donor is left
+    /// for this, so a disk that hangs holds nobody up, and any disk that answers is waited for in the end.
+    disk_patience: Duration,
     fetched: Option<Snapshot>,
 }
 
@@ -58,6 +61,7 @@ impl Snapshots {
             fetch: None,
             fetches: 0,
             fetch_begun_at: None,
+            disk_patience: PIECE_TIMEOUT,
             fetched: None,
         }
     }
@@ -66,6 +70,7 @@ impl Snapshots {
     pub fn note_applied(&mut self, bytes: usize, ops: &[Op]) {
         self.schedule.note_applied(bytes, ops.iter().map(Op::work).sum());
         (self.search, self.fetch) = (None, None);
+        self.disk_patience = PIECE_TIMEOUT;
     }
 
     /// A snapshot is durable. If it was fetched, here it is.
@@ -143,6 +148,10 @@ impl Snapshots {
             return Err(Fork);
         }
         match fetch.take(now, piece, archive) {
+            Ok(None) if fetch.disk_wait(now) > self.disk_patience => {
+                self.disk_patience *= 2;
+                self.fetch = None;
+            }
             Ok(None) => {}
             Ok(Some(snapshot)) => {
                 let sound = snapshot.books.shard() == books.shard()

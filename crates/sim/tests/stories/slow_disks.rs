@@ -1,4 +1,4 @@
-//! Which slow disks cost a leader its place.
+//! Which slow disks cost a leader its place, and how a replica copies the history from one.
 
 stories! {
     a_quick_replica_that_keeps_crashing_does_not_depose_a_leader_whose_majority_is_slow_too: "
@@ -25,5 +25,42 @@ stories! {
         send alice shop 1 safe
         status alice:2                 => completed
         term of alice                  => 2
+    "
+    the_history_is_copied_however_slowly_the_only_donor_reads: "
+        keep a short log
+        fund alice 100
+        stop seat 2 of alice
+        keep busy alice for 30 payments
+        withhold history from seat 2 of alice
+        start seat 2 of alice
+        wait 500ms
+        stop seat 1 of alice
+        slow disks 0 of alice by 7000ms
+        give history to seat 2 of alice
+        wait 60000ms
+        snapshots fetched by seat 2 of alice   => 1
+    "
+    a_donor_that_dies_while_it_reads_is_soon_given_up: "
+        keep a short log
+        fund alice 100
+        stop seat 2 of alice
+        keep busy alice for 30 payments
+        slow disks 1 of alice by 30000ms
+        start seat 2 of alice
+        wait 700ms
+        snapshots fetched by seat 2 of alice   => 0
+        stop seat 1 of alice
+        wait 1500ms
+        snapshots fetched by seat 2 of alice   => 1
+    "
+    a_donor_whose_disk_hangs_is_left_for_another: "
+        keep a short log
+        fund alice 100
+        stop seat 2 of alice
+        keep busy alice for 30 payments
+        slow disks 1 of alice by 30000ms       # followers are asked first
+        start seat 2 of alice
+        wait 2500ms
+        snapshots fetched by seat 2 of alice   => 1
     "
 }
