@@ -42,7 +42,8 @@ in the repository.
 | [backup](backup.md) | A backup is one checkpoint, fetched as a client would, and a restore is a new cluster |
 | **Speed** | |
 | [threads](threads.md) | One thread serves a replica, and only a leader syncs on a second |
-| [shared-server](shared-server.md) | One server runs all of a machine's replicas on one thread, with no gap between its turns; what else was tried to save CPU |
+| [shared-server](shared-server.md) | One server runs all of a machine's replicas, with no gap between its turns; what else was tried to save CPU |
+| [workers](workers.md) | The main thread calls on other cores only for turns that it cannot finish soon; why it had been blamed wrongly |
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
 | [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and a payroll's rounds and reports gather |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |

@@ -78,7 +78,7 @@ every hand-over between threads would compete with the tunnel. Yet that thread i
 of over a millisecond. Its profile is flat: a fifth is applying entries, a fifth is writing to sockets, and no function has a tenth.
 
 We tried giving leaders their turns first and ending a poll after 250 µs, and running at real-time priority. In both cases late instant payments stayed at about 1.75 times the
-late echoes, on hosts too crowded to show less. Neither is kept. Workers are the next thing to try, and five machines and higher rates will need them.
+late echoes, on hosts too crowded to show less. Neither is kept. [Workers](workers.md) came next, and showed that we had blamed this thread wrongly.
 
 ## Idle shards
 
