@@ -72,6 +72,9 @@ The table has forty machines, and one payer that sends 20,000 salaries a second.
 At first both waits applied to every safe transfer, which cost those 1.4 ms at p99 for next to no saving. Now they apply only while eight or more safe debits share a round. A fast payment still starts a round after the usual gap.
 The trade is a fifth of that machine's packets for 0.8 ms of a salary's 20. It pays only if [packets are what the machine runs out of](packets-and-rounds.md#what-the-machines-allow), which the model cannot show.
 
+**Real machines did not show that gain, so both waits are gone** (they are `afbdc19` and `dd7acd3`). On ten machines, safe payments were 90% and 91% on time with them, and 86% and 88% without.
+On forty, with 20,000 salaries a second, their median was 26 ms with the waits, and 23 ms without them and with rounds half as far apart. Those were single runs on crowded hosts, and neither difference is beyond the noise.
+
 **A mistake.** A leader logs how far a peer has committed whenever that peer's frame makes it propose anything. A report that was put off proposed nothing at that moment, so the witness's record was lost.
 The story of a payer's shard that must recognise an old disk caught it.
 

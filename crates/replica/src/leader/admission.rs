@@ -113,7 +113,7 @@ impl Leader {
         match decision {
             Decision::Tentative(depends_on) => self.acknowledge(cx, submission, depends_on),
             Decision::Posted => {
-                self.rounds.hurry_for(submission.sender.wait);
+                self.rounds.hurry();
                 self.desk.open_posted(submission.transfer, submission.sender);
             }
             Decision::Rejected => {

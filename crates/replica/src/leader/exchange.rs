@@ -208,7 +208,7 @@ impl Leader {
             let proposed = self.speculation.effects.ops.len();
             self.take_frame(cx, peer, frame);
             // Our books will rest on the peer's word, so they keep what it must never forget.
-            if self.speculation.effects.ops.len() > proposed || self.has_new_report(peer) {
+            if self.speculation.effects.ops.len() > proposed {
                 self.propose(witness);
             }
         }
@@ -436,7 +436,7 @@ impl Leader {
                     self.inlets.resize(peer, Amount::ZERO);
                     self.answer_probe(now, peer);
                 }
-                Item::Report(report) => self.take_report(peer, report),
+                Item::Report(report) => self.take_report(cx, peer, report),
                 Item::Allowance(link, allowance) if link == self.links.link(peer).number => {
                     let state = self.peer(peer);
                     (state.answered, state.heard_at, state.probed_at) = (link, now, None);
@@ -507,24 +507,11 @@ impl Leader {
         }
     }
 
-    fn take_report(&mut self, peer: ShardId, report: Report) {
+    fn take_report(&mut self, cx: &mut Context, peer: ShardId, report: Report) {
         let reports = &mut self.peer(peer).reports;
         reports.truncate(REPORTS_MAX - 1);
         reports.push_back(report);
-        self.reporters.push(peer);
-    }
-
-    /// Whether a report of `peer` that has yet to be honoured will settle any receipt.
-    fn has_new_report(&self, peer: ShardId) -> bool {
-        let latest = self.peers[usize::from(peer)].reports.back();
-        latest.is_some_and(|it| it.through.sequence > self.speculation.outlet(peer).reported())
-    }
-
-    /// Honours the reports that have arrived, unless they are to gather.
-    pub(super) fn review_reports(&mut self, cx: &mut Context) {
-        while let Some(peer) = self.reporters.pop_due(cx.now, self.rounds.was_bulk()) {
-            self.honour_reports(cx, peer);
-        }
+        self.honour_reports(cx, peer);
     }
 
     /// Completes the transfers that `peer` has reported, once any refunds among them are committed.

@@ -11,7 +11,6 @@
 //! | `strain` | how unevenly those rounds go, which shows a slow machine |
 //! | `link`, `links` | an ordered stream to each other leader, and when it is flushed |
 //! | `exchange` | what travels on those streams: receipts, offers and reports |
-//! | `reporters` | when reports are honoured, so that the answers share packets |
 //! | `budgets` | the memory that each class of request may hold |
 //! | `reads` | answers that must first prove that this is still the leader |
 //! | `scheduler` | how much reading a turn may do, and whose |
@@ -35,7 +34,6 @@ mod links;
 mod pending_cuts;
 mod queries;
 mod reads;
-mod reporters;
 mod retention;
 mod roll;
 mod rounds;
@@ -71,7 +69,6 @@ use self::{
     links::Links,
     pending_cuts::PendingCuts,
     reads::{Read, Reads},
-    reporters::Reporters,
     retention::Retention,
     roll::{Hub, Roll},
     rounds::Rounds,
@@ -110,7 +107,6 @@ pub(crate) struct Leader {
     links: Links,
     /// By shard.
     peers: Vec<Peer>,
-    reporters: Reporters,
     inlets: Inlets,
     budgets: Budgets,
     reads: Reads,
@@ -163,7 +159,6 @@ impl Leader {
             rounds: Rounds::new(now, settings),
             links: Links::new(now, term, seats, books, settings),
             peers: (0..books.shards()).map(|peer| Peer::new(now, books.channel(peer))).collect(),
-            reporters: Reporters::new(now),
             inlets: Inlets::new(settings.caps.incoming, books.shards()),
             budgets: Budgets::default(),
             reads: Reads::default(),
@@ -479,7 +474,6 @@ impl Leader {
         checkpoints: &Checkpoints,
     ) -> bool {
         (self.clock, self.stirred) = ((cx.now, wall_ms), None);
-        self.review_reports(cx);
         self.unwind(cx);
         self.review_waiting(cx);
         if cx.now >= self.tick_at {
@@ -522,7 +516,6 @@ impl Leader {
             self.hub.next_wake(),
             self.rounds.next_wake(&self.speculation.effects.ops),
             self.links.next_wake(),
-            self.reporters.next_wake(),
             (!self.scheduler.is_idle()).then_some(self.clock.0),
             self.feeds.next_wake(),
         ];

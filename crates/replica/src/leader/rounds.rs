@@ -3,10 +3,6 @@
 //! A round costs packets and syncs on every replica, and the ops in it cost next to nothing. So a
 //! round starts at once only if somebody is waiting for it. Instant debits, credits and
 //! settlements wait for one of those, or for a pause since the last.
-//!
-//! A round with many safe debits, as in a payroll, sends a packet to almost every machine and starts
-//! a round on almost every shard. The safe tier has time to spare, so such *bulk* rounds are further
-//! apart, unless a quicker tier is waiting too.
 
 use std::{
     collections::VecDeque,
@@ -14,7 +10,7 @@ use std::{
 };
 
 use tollgate_consensus::Consensus;
-use tollgate_ledger::{Batch, Op, Tier};
+use tollgate_ledger::{Batch, Op};
 use tollgate_wire::Settings;
 
 use super::strain::Strain;
@@ -30,10 +26,6 @@ const BACKLOG_MAX: usize = 65_536;
 /// A round that took longer says more about a stall than about the path.
 const LATENCY_MAX: Duration = Duration::from_millis(100);
 
-/// How many safe debits make a bulk round, and its gap as a share of `round_gap_us`.
-const BULK_DEBITS: usize = 8;
-const BULK_GAP_PERCENT: u32 = 150;
-
 pub(super) struct Rounds {
     in_flight_max: usize,
     gap_min: Duration,
@@ -47,10 +39,7 @@ pub(super) struct Rounds {
     entries: VecDeque<(u64, Batch)>,
     backlog: usize,
     last_at: Instant,
-    /// How many of the queued ops are safe debits, and whether anybody is waiting for another.
-    safe_debits: usize,
     awaited: bool,
-    was_bulk: bool,
     /// Consensus takes no proposals during a handover.
     blocked: bool,
 }
@@ -67,9 +56,7 @@ impl Rounds {
             entries: VecDeque::new(),
             backlog: 0,
             last_at: now,
-            safe_debits: 0,
             awaited: false,
-            was_bulk: false,
             blocked: false,
         }
     }
@@ -77,19 +64,6 @@ impl Rounds {
     /// Somebody is waiting for an op that has been queued.
     pub fn hurry(&mut self) {
         self.awaited = true;
-    }
-
-    /// A client is waiting at this tier for a debit that has been queued.
-    pub fn hurry_for(&mut self, tier: Tier) {
-        match tier {
-            Tier::Instant | Tier::Fast => self.hurry(),
-            Tier::Safe => self.safe_debits += 1,
-        }
-    }
-
-    /// Whether the last round was a bulk one.
-    pub fn was_bulk(&self) -> bool {
-        self.was_bulk
     }
 
     pub fn is_full(&self, queued: &[Op]) -> bool {
@@ -131,12 +105,9 @@ impl Rounds {
             }
             self.in_flight.push_back((consensus.last_index(), cx.now));
             self.last_at = cx.now;
-            self.was_bulk = self.safe_debits >= BULK_DEBITS;
             cx.counters.rounds += 1;
         }
-        if queued.is_empty() {
-            (self.awaited, self.safe_debits) = (false, 0);
-        }
+        self.awaited &= !queued.is_empty();
         self.in_flight.len() > before
     }
 
@@ -148,15 +119,13 @@ impl Rounds {
             Some(self.last_at)
         } else if self.in_flight.len() >= self.in_flight_max {
             None
-        } else if !self.awaited && self.safe_debits == 0 {
+        } else if !self.awaited {
             Some(self.last_at + self.lazy_pause)
         } else if self.in_flight.is_empty() {
             Some(self.last_at)
         } else {
             // Rounds that leave together come back together, so they are spread over the wait.
-            let is_bulk = !self.awaited && self.safe_debits >= BULK_DEBITS;
-            let gap = if is_bulk { self.gap_min * BULK_GAP_PERCENT / 100 } else { self.gap_min };
-            Some(self.last_at + gap.max(self.latency / self.in_flight_max as u32))
+            Some(self.last_at + self.gap_min.max(self.latency / self.in_flight_max as u32))
         }
     }
 }
@@ -169,24 +138,4 @@ fn ops_in_entry(ops: &[Op]) -> usize {
         work > ENTRY_WORK_MAX
     };
     ops.iter().position(overflows).map_or(ops.len(), |count| count.max(1))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_round_of_many_safe_debits_and_nothing_quicker_keeps_the_longer_gap() {
-        let (now, settings) = (Instant::now(), Settings::default());
-        let gap_percent = |tiers: &[Tier]| {
-            let mut rounds = Rounds::new(now, &settings);
-            rounds.in_flight.push_back((1, now));
-            tiers.iter().for_each(|&tier| rounds.hurry_for(tier));
-            let wait = rounds.next_wake(&[Op::Cut(1)]).unwrap() - now;
-            wait.as_micros() as u64 * 100 / settings.round_gap_us
-        };
-        assert_eq!(gap_percent(&[Tier::Safe]), 100);
-        assert_eq!(gap_percent(&[Tier::Safe; 30]), 150);
-        assert_eq!(gap_percent(&[&[Tier::Safe; 30][..], &[Tier::Fast]].concat()), 100);
-    }
 }
