@@ -45,7 +45,7 @@ in the repository.
 | [shared-server](shared-server.md) | One server runs all of a machine's replicas, with no gap between its turns; what else was tried to save CPU |
 | [workers](workers.md) | The main thread calls on other cores only for turns that it cannot finish soon; why it had been blamed wrongly |
 | [packets-and-rounds](packets-and-rounds.md) | Rounds are spaced, because packets and syncs are what a machine runs out of |
-| [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and a payroll's rounds and reports gather |
+| [reads-and-payrolls](reads-and-payrolls.md) | Reads wait for an append or a shared tick, a leader polls consensus only when it has changed, and pacing a payroll did not pay |
 | [gathered-offers](gathered-offers.md) | A busy leader lets offers gather, and a client that spends onward hurries its own |
 | [declines-on-a-tick](declines-on-a-tick.md) | On a few shared servers the roll is called on a tick of 5 ms, so that declines are on time. Elsewhere payments need the packets |
 | [spare-connection](spare-connection.md) | A busy client writes on two connections in turns, so that a lost packet holds nothing up |

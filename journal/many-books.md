@@ -68,7 +68,7 @@ The whole thread took 8 to 12% less. In two earlier runs, the batches alone took
 
 With transparent huge pages those functions took 1.19, 1.27 and 1.39 µs, and the whole thread 4 to 5% less. But this machine's hypervisor backs memory only when it is touched.
 The first touch of a huge page then took 4.4 ms, against 0.24 ms for one that had just been used. A start took 5.3 s in place of 3.0, a server had about 400 MiB more, and any new page could stall a turn.
-So they are [off unless asked for](../docs/settings.md#a-servers-budget).
+An option for them (`b686f93`) [made real machines later](workers.md#other-things-that-we-tried-on-quiet-hosts), and is gone.
 
 ## Setting up the wallets
 

@@ -27,6 +27,9 @@ The table has ten machines. Counts are thousands a second in the whole cluster, 
 We chose the longest tick that keeps the budget (`read_wait_us`). The leaders of a server share it, so their heartbeats share packets. Reads now add a quarter of the packets that they did,
 and **still almost half of the messages**. We had hoped to cut those several-fold too, and found no way within the budget: a read spends 5 of its 10 ms on two round trips, and appends leave only every 4 ms.
 
+**On real machines 3.5 ms was too long, and the default is 2 ms.** Under load their round trip is longer than the model's, and has a tail. On ten machines, reads were 88% and 89% on time with 3.5 ms,
+and 91% to 94% in five runs with 2 ms, counting only the runs whose echo was 97% on time. That cost 3% to 6% more packets. With no wait at all, an earlier build had 98% on quieter hosts, and sent a fifth more packets than it did with a wait.
+
 - **The clock decides only when a heartbeat leaves.** A read is still answered on a majority's word alone.
 - **A read on a quiet shard does not wait.** It waits only if another arrived within the last period.
 - **We ask three followers, and need two.** With two, every lost packet and every slow answer is the read's, and a hedge leaves too late to help.

@@ -48,7 +48,7 @@ impl Config {
             eager_followers: 2,
             lazy_feed: Duration::from_millis(20),
             apply_gap: Duration::ZERO,
-            read_wait: Duration::from_micros(3_500),
+            read_wait: Duration::from_millis(2),
             strict: false,
             grace: Duration::from_secs(2),
             has_witnesses: false,

@@ -82,7 +82,7 @@ impl Default for Settings {
             rounds_in_flight: 8,
             round_gap_us: 1_600,
             lazy_round_us: 10_000,
-            read_wait_us: 3_500,
+            read_wait_us: 2_000,
             eager_followers: 3,
             lazy_feed_ms: 25,
             offer_frames_per_s: 600,
