@@ -121,6 +121,16 @@ stories! {
         generations of alice           => 0 1 0
         pay alice bob 10 safe          => completed
     "
+    a_joiner_waits_for_a_donor_that_takes_over_a_second_to_read_its_archive: "
+        fund alice 2000
+        stream alice to bob for 500ms
+        copy and move seat 2 of alice; withhold history from the joiner of alice
+        wait 600ms
+        slow disks of alice by 1200ms
+        give history to the joiner of alice
+        wait 15000ms
+        generations of alice           => 0 0 1
+    "
     a_joiner_that_restarts_goes_on_and_a_dead_holder_does_not_stop_it: "
         five seats
         fund alice 100
