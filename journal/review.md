@@ -127,6 +127,8 @@ changed, the verdict, and what the verdict rests on. Put the newest first.
 
 | commit | what it changed | verdict | evidence |
 |---|---|---|---|
+| `c272f36`, `d25e901` | The oracle judges a premature rejection in every run, and excuses it only if its own leader had given up on the source | Stricter than before them. The second also excuses a leader's last turn, but only in runs that were not judged at all | Reading alone |
+| `5388338`, `cb6ab52` | The tests of the roll call's tick and of a payroll's pacing went with those mechanisms. The test of a flood counts the wallets that a call names | Justified: the bound is still a thousand a second, with room for one more call | Reading alone |
 | `e4778aa` | The test that reads ride on appends now sends them only just before an append | **A weaker claim, because the product changed.** Since `a276344` a read between an append and the tick costs a heartbeat, however often appends leave. `41e2062` brought the old workload back, with the bound that now holds | The old test counts 1,000 messages where it allowed 610. The new one fails if reads never wait |
 | `a84051f` | The test of reads beside slow disks makes one read, in place of a stream | Stricter | It fails without the early answer |
 | `2759ee9` | The story of a leader's return got some load after the healing | **A loosening after a failure**, though the journal disclosed it. The idle leader lost its story, and the deadline moved by 3 s. `b35b0a8` restored the deadline, and demands that an idle leader is back after ten minutes | The old story still fails, for an idle leader is not back in two minutes. `limits.md` allows that. The new one fails if the wait is 105 s or 130 s |
@@ -146,7 +148,9 @@ The same reading of the product's code found one defect and one guard that no te
 - **A long `lazy_feed_ms` could stop a shard.** Followers had begun to apply only that often, and a leader that has committed its own move serves nobody until one of them has.
   They now apply at least once in each heartbeat: `a_leader_that_commits_its_own_move_is_soon_told_however_lazily_followers_are_fed`.
 - **A barrier could have counted answers to earlier messages**, and so given a stale read. The code was right, but with its round one too low, all the tests of consensus, all stories and 1,500 seeds passed.
-  `no_barrier_passes_on_the_answers_to_messages_that_left_before_it` fails.
+  `no_barrier_passes_on_the_answers_to_messages_that_left_before_it` now fails on that.
+
+Of 2,500 fresh seeds on `827a2a1`, seed 77,000,177 stalled a shard, because a donor's read took as long as its asker's timeout. `5a31a92` [cured that](archive-cost.md), and 5,000 seeds from 77,000,000 then passed.
 
 ### The failures of the long run, after `b492e67`
 
