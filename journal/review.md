@@ -141,6 +141,7 @@ changed, the verdict, and what the verdict rests on. Put the newest first.
 | `c710190`, `8d2cf59` | The oracle's rules on downgrades and on orders about joiners were rewritten | Stricter: each old condition follows from the new ones | Reading alone |
 | `3ce286e`, `448994f`, `8274ffa`, `632cf28`, `dd7acd3` | Tests follow new calls, fields and one constant | As strict: no other assertion changed | Reading alone |
 | `d687526` | A few seeds go on to a busy cluster | It only adds. What each seed did before keeps its limit of 1,000 transfers | Reading alone |
+| `d6b37d3` | `tollgate bench` funds each wallet under a key of its own | Neither mix changed. But setting up is cheaper, so its time and CPU cannot be compared with earlier runs | Reading alone |
 | `20ac015` | `tollgate bench` got `--http2` | Neither mix changed, and without the option it connects as before | Reading alone |
 
 The same reading of the product's code found one defect and one guard that no test noticed:
