@@ -1,5 +1,7 @@
 # On a few shared servers, the roll is called on a tick
 
+[A hub](roll-call-hub.md) has since replaced the tick.
+
 ## The problem
 
 A decline has 20 ms, and the `wallet` mix showed that none was on time. Each waited 20 ms before its [roll call](roll-call.md) began,

@@ -20,7 +20,7 @@ It also explains a stray `insufficient_funds` in a rolling restart. On a dev clu
 call. One call serves all who arrived before it. After a call the leader pauses for a millisecond for each shard
 called, so a flood of overdrafts costs it a thousand frames a second each way, however large the flood is. At 64 shards that
 is a call each 63 ms, which an overdraft may then have to wait for. A lone one waits 20 ms and a round trip: over HTTP
-on a dev cluster of 4 shards at 2 ms, the median of 21 went from 69 ms to 30. (On a few shared servers, [a tick](declines-on-a-tick.md) has since replaced the wait and the pause.)
+on a dev cluster of 4 shards at 2 ms, the median of 21 went from 69 ms to 30. ([A hub](roll-call-hub.md) has since replaced the wait, and most of the direct calls.)
 
 **Who may answer.** Only a leader within its [tenure](tenure.md). A replaced one would vouch for a shard
 whose new leader has acknowledged more. A barrier would do as well without clocks, and would cost every shard a

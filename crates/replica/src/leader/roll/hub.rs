@@ -18,9 +18,9 @@ use tollgate_ledger::{ShardId, Term, WalletId};
 use super::{REPLY_TIMEOUT, RollCall};
 
 /// The least time between two polls. A decline waits for up to this long, out of its 20 ms.
-const GAP_MIN: Duration = Duration::from_millis(7);
+const GAP_MIN: Duration = Duration::from_millis(5);
 /// The same for each shard, so that a hub's work stays bounded in a larger cluster.
-const GAP_EACH: Duration = Duration::from_micros(100);
+const GAP_EACH: Duration = Duration::from_micros(75);
 
 /// A call by way of the hub.
 #[derive(Clone, Debug, Serialize, Deserialize)]
