@@ -45,6 +45,9 @@ with 0-97% of the instant tier. The direct calls' five other runs had 1-99%, wit
 - **On ten servers, declines added 5% to the packets in the one quiet pair of runs.** That is within the noise between runs.
 - **With 320 processes they added 16% at 10,000/s, which misses the aim of 10%.** The polls cost the same at any rate, so the share should fall as the rate rises. This machine could not show that.
 - **The price is one more round trip.** Across zones that uses nearly all of the budget, so we shortened the gap between polls to 5 ms. That adds about 8,000 frames a second. The runs at 2 ms with that gap were all too noisy to count.
+- **The gap now follows what a poll costs**: 50 µs for each shard, or 125 µs for each machine. That is 3.2 ms on ten machines, and 5 ms on forty. On a quiet machine with ten servers and a round trip of 2 ms, three runs in turns had 99.5%, 95.8% and 99.6%
+  of declines on time with 3.2 ms, and 83.2%, 96.0% and 96.1% with 7 ms. CPU and packets differed by under 1%.
+- **On ten real machines the hub is slower than the tick was.** With a gap of 7 ms a decline's median was 19 ms, and with the tick it had been 14.5 ms, on somewhat quieter hosts. Messages between servers fell by half.
 - **The hub works harder than other leaders.** As a process of its own, it is probably the one that took 0.33 of a core, where the busiest otherwise took 0.17.
 - **We did not measure packet loss, a dead shard under load, or real machines.** One lost packet holds up a poll for all its callers, and across zones there is no time to spare for that.
 

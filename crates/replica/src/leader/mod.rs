@@ -204,6 +204,11 @@ impl Leader {
         self.feeds.notices_max = self.budgets.notices_max();
     }
 
+    /// Tells it how many machines the cluster has, which sets the pace of its polls as a hub.
+    pub fn set_machines(&mut self, machines: usize) {
+        self.hub.set_machines(machines);
+    }
+
     /// What counts against those limits.
     pub fn held_bytes(&self) -> usize {
         self.budgets.held_bytes()

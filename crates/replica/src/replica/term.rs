@@ -40,7 +40,10 @@ impl<A: Archive> Replica<A> {
         let (seats, settings) = (self.cluster().seat_count(), self.settings());
         let cx = self.state.at(self.now);
         let leader = Leader::new(&cx, wall_ms, term, (self.node.seat, seats), &settings);
-        self.leader.insert(leader).set_allowance(self.allowance.request_bytes);
+        let machines = self.cluster().machines.len();
+        let leader = self.leader.insert(leader);
+        leader.set_allowance(self.allowance.request_bytes);
+        leader.set_machines(machines);
     }
 
     /// Does a leader's work. Says whether consensus has been given any.

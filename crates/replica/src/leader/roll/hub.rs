@@ -17,10 +17,10 @@ use tollgate_ledger::{ShardId, Term, WalletId};
 
 use super::{REPLY_TIMEOUT, RollCall};
 
-/// The least time between two polls. A decline waits for up to this long, out of its 20 ms.
-const GAP_MIN: Duration = Duration::from_millis(5);
-/// The same for each shard, so that a hub's work stays bounded in a larger cluster.
-const GAP_EACH: Duration = Duration::from_micros(75);
+/// A decline waits for up to the gap between two polls, out of its 20 ms. The gap bounds the hub's
+/// work, which is a frame for each shard and at least a packet for each machine.
+const GAP_EACH_SHARD: Duration = Duration::from_micros(50);
+const GAP_EACH_MACHINE: Duration = Duration::from_micros(125);
 
 /// A call by way of the hub.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +72,7 @@ pub(in crate::leader) struct Hub {
     /// The latest request of each caller since the last poll began. It covers the earlier ones.
     requests: BTreeMap<ShardId, PollRequest>,
     last_number: u64,
+    gap: Duration,
     next_poll: Instant,
     /// The polls under way, oldest first.
     open: VecDeque<OpenPoll>,
@@ -99,10 +100,18 @@ impl Hub {
         Self {
             requests: BTreeMap::new(),
             last_number: 0,
+            gap: GAP_EACH_SHARD * shards.into(),
             next_poll: now,
             open: VecDeque::new(),
             is_lagging: vec![false; shards.into()],
         }
+    }
+
+    /// Spaces its polls for a cluster of so many machines.
+    pub fn set_machines(&mut self, machines: usize) {
+        let shards = self.is_lagging.len();
+        let leading = machines.min(shards);
+        self.gap = (GAP_EACH_SHARD * shards as u32).max(GAP_EACH_MACHINE * leading as u32);
     }
 
     pub fn request(&mut self, caller: ShardId, request: PollRequest) {
@@ -120,7 +129,7 @@ impl Hub {
             return None;
         }
         self.last_number += 1;
-        self.next_poll = now + GAP_MIN.max(GAP_EACH * self.is_lagging.len() as u32);
+        self.next_poll = now + self.gap;
         let requests = std::mem::take(&mut self.requests);
         let calls = requests.iter().map(|(&caller, it)| (caller, it.call)).collect();
         let mut wallets: Vec<_> = requests.values().flat_map(|it| &it.wallets).copied().collect();
