@@ -151,14 +151,7 @@ impl Archive for DiskArchive {
         match lookup {
             Lookup::Found(number) => Some(number),
             Lookup::Absent => None,
-            Lookup::Unknown => {
-                let found = shared.find_on_disk(&key);
-                // Nothing has been appended since the look in memory, for that takes `&mut self`.
-                if found.is_none() && key.date.is_none() {
-                    shared.recent().undated.note_miss(&key);
-                }
-                found
-            }
+            Lookup::Unknown => shared.find_on_disk(&key),
         }
     }
 

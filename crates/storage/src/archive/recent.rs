@@ -126,7 +126,6 @@ impl Recent {
         filter: Filter,
         share: Share,
     ) -> (Vec<Batch>, Filter) {
-        self.undated.note_written();
         let mut needless = Vec::new();
         for batch in self.unwritten.drain(..count) {
             needless.extend(self.written.replace(batch).and_then(Arc::into_inner));
@@ -198,7 +197,11 @@ impl Recent {
     }
 
     fn may_be_on_disk(&self, key: &IndexKey) -> bool {
-        if key.date.is_some() { self.filter.may_hold(key) } else { !self.undated.has_missed(key) }
+        if key.date.is_some() {
+            return self.filter.may_hold(key);
+        }
+        let oldest = self.batches().map(|batch| batch.numbers().start).min();
+        !self.undated.has_missed(key, oldest.expect("one is open") - 1)
     }
 
     fn batches(&self) -> impl Iterator<Item = &Batch> {

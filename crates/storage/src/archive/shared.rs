@@ -151,7 +151,12 @@ impl Shared {
         if let Some(dated) = key.dated() {
             return self.or_unwind(self.store.find_dated(&dated)).filter(is_kept);
         }
+        // Before the search, which may miss what is written meanwhile.
+        let durable = self.recent().durable();
         let candidates = self.or_unwind(self.store.undated.find(key.fingerprint));
+        if candidates.is_empty() {
+            self.recent().undated.note_miss(key, durable);
+        }
         candidates.into_iter().filter(is_kept).find(|&number| {
             let mut events = Vec::new();
             self.read_block(number..number + 1, &mut events) && key.leads_to(&events[0])

@@ -11,8 +11,6 @@
 
 use std::iter;
 
-use tollgate_ledger::{Mark, TransferId};
-
 use super::key::IndexKey;
 
 /// A filter is replaced when it has less than this for each key. That is one mistake in 300.
@@ -20,11 +18,11 @@ const BYTES_PER_KEY: usize = 2;
 /// Each filter is this many times larger than the last, so growing reads few keys twice.
 const GROWTH: usize = 8;
 /// More than a busy leader admits before it applies the first of them.
-const MISSES_MAX: usize = 1 << 12;
+const MISSES_MAX: usize = 1 << 16;
 const MISS_BYTES: usize = size_of::<Miss>();
 
-/// A key, and how many writes there had been when the disk did not have it.
-type Miss = Option<(u64, Mark, TransferId)>;
+/// A fingerprint, and a number through which no event has it. Zeros are true of every archive.
+type Miss = [u64; 2];
 
 pub(super) struct Undated {
     /// Unset while there is no key, and after a start until it has been built.
@@ -37,10 +35,9 @@ pub(super) struct Undated {
     unsealed: Vec<u64>,
     /// Set while a filter is being built.
     backlog: Option<Backlog>,
-    /// Keys that the disk lately did not have, each in the slot that its hash picks. A leader looks
+    /// Fingerprints that the disk lately did not have, each in the slot that it picks. A leader looks
     /// for a key when it admits a transfer and again when it applies it.
     misses: Vec<Miss>,
-    writes: u64,
     bytes_max: usize,
 }
 
@@ -56,16 +53,7 @@ impl Undated {
     /// For a disk with at most so many undated `keys`. It will never take more than `bytes_max`.
     pub fn new(keys: usize, bytes_max: usize) -> Self {
         let (unsealed, misses) = Default::default();
-        Self {
-            filter: None,
-            keys,
-            is_used: false,
-            unsealed,
-            backlog: None,
-            misses,
-            writes: 0,
-            bytes_max,
-        }
+        Self { filter: None, keys, is_used: false, unsealed, backlog: None, misses, bytes_max }
     }
 
     pub fn add(&mut self, key: &IndexKey) {
@@ -87,29 +75,24 @@ impl Undated {
         self.unsealed.clear();
     }
 
-    /// A batch has reached the disk, which may now have keys that it did not.
-    pub fn note_written(&mut self) {
-        self.writes += 1;
-    }
-
     /// Whether the key is surely neither in memory nor on disk.
     pub fn rules_out(&self, key: &IndexKey) -> bool {
         self.filter.as_ref().is_some_and(|filter| !filter.contains(key.hash()))
     }
 
-    /// Whether the key is surely not on disk, unless it is in memory too.
-    pub fn has_missed(&self, key: &IndexKey) -> bool {
-        let miss = self.slot(key).and_then(|slot| self.misses[slot].as_ref());
-        miss.is_some_and(|(writes, mark, id)| {
-            (*writes, *mark, id) == (self.writes, key.mark, key.id)
-        })
+    /// Whether it is known that no event through number `through` has this key.
+    pub fn has_missed(&self, key: &IndexKey, through: u64) -> bool {
+        let miss = self.slot(key).map(|slot| self.misses[slot]);
+        miss.is_some_and(|[fingerprint, last]| fingerprint == key.fingerprint && last >= through)
     }
 
-    /// Notes a key that is neither in memory nor on disk.
-    pub fn note_miss(&mut self, key: &IndexKey) {
-        self.misses.resize(self.misses_max(), None);
+    /// Notes that no event through number `through` has this key's fingerprint.
+    pub fn note_miss(&mut self, key: &IndexKey, through: u64) {
+        if self.misses.is_empty() {
+            self.misses = vec![Miss::default(); self.misses_max()];
+        }
         if let Some(slot) = self.slot(key) {
-            self.misses[slot] = Some((self.writes, key.mark, key.id.clone()));
+            self.misses[slot] = [key.fingerprint, through];
         }
     }
 
@@ -160,7 +143,7 @@ impl Undated {
     }
 
     fn misses_max(&self) -> usize {
-        (self.bytes_max / 16 / MISS_BYTES).min(MISSES_MAX)
+        (self.bytes_max / 8 / MISS_BYTES).min(MISSES_MAX)
     }
 
     fn slot(&self, key: &IndexKey) -> Option<usize> {
