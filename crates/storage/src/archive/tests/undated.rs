@@ -175,8 +175,9 @@ fn a_key_that_is_appended_while_a_filter_is_built_is_never_ruled_out() {
         ids.each_ref().map(|id| IndexKey::new(Mark::Decision, id, &secret));
     let mut undated = Undated::new(1_000, 1 << 20);
     let mut filter = Bloom::new(undated.begin_filter());
-    undated.note_miss(&early);
-    assert!(undated.has_missed(&early) && !undated.has_missed(&on_disk));
+    undated.note_miss(&early, 9);
+    assert!(undated.has_missed(&early, 9) && !undated.has_missed(&on_disk, 9));
+    assert!(!undated.has_missed(&early, 10));
     undated.add(&early);
     filter.add(&undated.take_backlog());
     filter.add(&[on_disk.hash()]);
