@@ -19,6 +19,9 @@ A lookup by ID is the one case that only warms the caches, since its answer depe
 Readers used to hold a read lock on the list of tables while they read the disk. With a slow reader in the background, a compaction that waited for that lock would have
 held up the replica's next lookup. So a reader now takes a reference to the list, and the job that replaces it waits for the last reader.
 
+A backup of 16 shards, taken under 50,000 transfers a second, made 3,600 to 3,900 reads on one server's main thread. It now makes none there, in three runs of each. With all files in the page cache, the payments' p99 differed by less than the noise.
+A cold disk was not measured.
+
 The simulator's archive keeps 16 events in memory, and its other reads take 200 µs, or as long as a slow disk's syncs. In `replica/tests/floods.rs` the disk answers only when the test says so, and a turn that reads it panics.
 
 ## A slow disk looked like a dead donor
@@ -48,10 +51,22 @@ Nearly all of that 5% was waiting for memory, since each of 64 archives is cold 
 | cause | what we did |
 |---|---|
 | An event was written to five places: its bytes, its end, its spelled key, that key's hash, and a slot | A batch keeps no keys. A slot leads to the event, and the job that writes the batch spells the keys. The same memory now holds 1.7 times the events, so there are fewer batches to sync |
-| Each undated key looked into the table of remembered misses, to remove itself | A miss is valid only until the next write, and the batches in memory are asked first |
+| Each undated key looked into the table of remembered misses, to remove itself | A miss holds only while all later events are in memory, and the batches in memory are asked first |
 | A key was spelled and hashed twice, and a hit took the lock twice | One hash, taken before the lock |
 | A job that built a filter hashed the whole open batch under the lock, at low priority | It copies their hashes |
 | The block of events that a snapshot had cut short was written again under the same key, so tables overlapped and were merged | A block's key is its last event. Tables never overlap, and are moved six at a time |
+
+These are three runs of each, in turns, on a machine with a load of 30 to 45. The two builds also differ in other work, so only the archive's own figures compare.
+
+| one server, one minute | before | after |
+|---|---|---|
+| share of the replicas' thread in the archive's functions | 5.0, 5.1, 5.1% | 3.1, 3.3, 3.4% |
+| reads of a file on that thread | 6, 0, 0 | 51, 26, 50 |
+| CPU of the archive's threads, s | 3.8, 4.1, 4.4 | 3.3, 3.3, 3.1 |
+| their syncs | 10,067, 10,129, 10,354 | 7,714, 7,398, 7,559 |
+| MiB that they wrote | 349, 338, 353 | 293, 284, 287 |
+
+The reads rose, probably because the filter now sets four bits for a key, which is worse while it is nearly empty. The shares leave out fetching memory ahead, which is inlined in the callers.
 
 **A wrong guess.** Dropping the keys alone left appending as dear as before. The table of misses, which looked harmless, was a fifth of it.
 

@@ -11,7 +11,7 @@ The aim was half the ordered rate with 100 million random keys, within 256 MiB.
 A first design kept all keys in the LSM tree, behind one Bloom filter of up to 113 MiB, and compacted it in tiers. It missed the aim. A whole shard peaked at 311 MiB,
 and its thread took 3.3 to 4.4 µs for each of the last ten million transfers, against about 2.1 with ordered keys. Each mistake of the filter cost 60 to 130 µs, so the filter had to be large.
 
-It was worse on a shared server, where 64 archives have a filter of 1.3 MiB each. At the target's rate that is full within two hours, and from then on nearly every random key is looked for on disk, by every replica.
+It was worse on a shared server, where 64 archives have a filter of little over 1 MiB each. At the target's rate that is full within two hours, and from then on nearly every random key is looked for on disk, by every replica.
 No filter fits a long history. So the search behind it must be cheap.
 
 ## The design
@@ -22,7 +22,42 @@ No filter fits a long history. So the search behind it must be cheap.
 - **Runs are merged when one is no larger than all the newer ones together.** A run is named for the writes that it holds, so there is no manifest. Each block of events counts those writes, which shows if a run has been lost.
 - **One Bloom filter in memory holds every undated key**, and has 64 MiB at most. It grows by being built again, eight times larger, from a scan of the runs. The same job builds it after a start, once the first batch since then has been written
   and an undated key has been appended. `archive/undated.rs` says why the job misses no key.
-- **The last 4,096 misses on disk are remembered** until the next batch is written, so applying does not search again.
+- **Up to 65,536 misses on disk are remembered**, so applying does not search again. Each says through which event the disk was searched, and holds while all later events are in memory.
+
+## Figures
+
+**A whole shard** had one replica and 100,000 wallets, and was offered 800,000 safe transfers a second until it held 100 million random keys. It then took turns with a new shard that got ordered keys, three times for 6 s each.
+The machine had 32 cores and a load of 7 to 30 from other work. All files were in the page cache.
+
+```text
+tollgate dev --shards 1 --replicas 1
+tollgate bench --mix brief --onward 0 --tiers 0,0,1 --keys random --rate 800000 --threads 4 --duration 15s    # again and again
+```
+
+| after 100 million keys | thousand transfers/s, random | the same, ordered | share in each turn | peak memory, MiB |
+|---|---|---|---|---|
+| a filter of 64 MiB, as it ships: run 1 | 324 to 383 | 554 to 600 | 63, 58, 64% | 220 |
+| run 2 | 407 to 413 | 595 to 615 | 69, 69, 66% | 228 |
+| run 3 | 277 to 356 | 479 to 529 | 67, 72, 54% | 221 |
+| run 4 | 402 to 412 | 622 to 635 | 66, 64, 65% | 222 |
+| 64 MiB for the whole archive, so a filter of 5: run 1 | 155 to 165 | 615 to 641 | 25, 27, 24% | 149 |
+| run 2 | 134 to 166 | 610 to 633 | 22, 27, 25% | 148 |
+| run 3 | 125 to 141 | 620 to 635 | 22, 23, 20% | 155 |
+
+So **the aim is met**, in the worst turn too. Memory is that of the whole process, which peaks at 130 to 180 MiB with ordered keys. The last three rows needed a build with a lower `SHARE_BYTES_MAX`.
+Runs 1 to 3 of the first kind had a smaller table of misses.
+
+**The archive alone, with a shared server's 8 MiB**, took ten million random keys. These are three runs of each, in turns.
+
+```text
+cargo run --release -p tollgate-storage --example bench -- archive --memory-mib 8 --keys random --transfers 10000100
+```
+
+| for each transfer | first design | now |
+|---|---|---|
+| on the caller's thread, µs | 8.0, 7.9, 8.2 | 1.5, 1.5, 1.7 |
+| CPU on all threads, µs | 14.1, 13.9, 14.6 | 2.0, 2.1, 2.3 |
+| bytes written | 409, 424, 417 | 128, 130, 122 |
 
 ## Other options, and wrong guesses
 
@@ -30,6 +65,7 @@ No filter fits a long history. So the search behind it must be cheap.
 - **Runs without a filter in each bucket** would need one read too, but of the entries. The page cache would then have to hold 12 bytes a key and not 2.
 - **A filter in memory for each run, and none for all**, needs no rebuilding. But every new key would wait for memory once for each run, also while the history is short.
 - **Parquet's filter**, from `sbbf-rs-safe`, sets eight bits for a key. At 100 million keys in 64 MiB that is too many: the shard's thread took 3.0 to 3.5 µs a transfer, and 2.4 to 2.7 with four bits. The machine was busier during the first.
+- **That 4,096 misses, each kept until the next write, were enough.** A leader that is overloaded admits more than that before it applies the first, so it searched twice. At 64 million keys in 64 MiB it took 8.2 to 9.6 µs a transfer, and now takes about 6.
 - **Followers could skip the search**, since the leader has made it. But that check is what stops a leader's bug from paying twice.
 - **Searching on another thread** would keep a cold disk from the replicas. But a wake-up costs about as much as the search, and both admitting and applying would have to learn to wait. It was not built.
 - **Saving the filter** would spare the scan. But a stale copy would call a known key absent.
@@ -37,7 +73,7 @@ No filter fits a long history. So the search behind it must be cheap.
 ## How it is tested
 
 `archive/tests/undated.rs` holds an archive against a model through growth, rebuilding, merging, closing in mid-work, skips, retention and changes of budget. `archive/tests/runs.rs` damages and loses files.
-Tests have fingerprints of 24 bits, so that keys often share one. Twelve mistakes were planted by hand, and each made a test fail. They included trusting a fingerprint, keeping a miss after a write, dropping the backlog,
+Tests have fingerprints of 24 bits, so that keys often share one. Fourteen mistakes were planted by hand, and each made a test fail. They included trusting a fingerprint, keeping a miss too long, dropping the backlog,
 ignoring either checksum, accepting a gap between runs, and merging one run twice. With random keys, 76 [power cuts of a real ext4](../outside/README.md#power-cuts) lost nothing.
 
 ## What is left
