@@ -19,6 +19,7 @@ use super::{REPLY_TIMEOUT, RollCall};
 
 /// A decline waits for up to the gap between two polls, out of its 20 ms. The gap bounds the hub's
 /// work, which is a frame for each shard and at least a packet for each machine.
+const GAP_MIN: Duration = Duration::from_millis(3);
 const GAP_EACH_SHARD: Duration = Duration::from_micros(50);
 const GAP_EACH_MACHINE: Duration = Duration::from_micros(125);
 
@@ -100,7 +101,7 @@ impl Hub {
         Self {
             requests: BTreeMap::new(),
             last_number: 0,
-            gap: GAP_EACH_SHARD * shards.into(),
+            gap: GAP_MIN,
             next_poll: now,
             open: VecDeque::new(),
             is_lagging: vec![false; shards.into()],
@@ -111,7 +112,8 @@ impl Hub {
     pub fn set_machines(&mut self, machines: usize) {
         let shards = self.is_lagging.len();
         let leading = machines.min(shards);
-        self.gap = (GAP_EACH_SHARD * shards as u32).max(GAP_EACH_MACHINE * leading as u32);
+        let cost = (GAP_EACH_SHARD * shards as u32).max(GAP_EACH_MACHINE * leading as u32);
+        self.gap = cost.max(GAP_MIN);
     }
 
     pub fn request(&mut self, caller: ShardId, request: PollRequest) {
