@@ -51,6 +51,9 @@ spread over the time that a commit takes, and the gap is what binds nearby: 99.6
 All of these are still settings (`rounds_in_flight`, `round_gap_us`, `eager_followers`), so no side needed
 removing.
 
+**The limit is now 24.** Across zones, eight rounds were 4 ms apart, which is half of what the fast tier has to spare there. On ten shared servers with the `wallet` mix, in turns,
+fast payments were 90.0% and 84.5% on time with eight, and 94.6% and 94.9% with 24. CPU and packets were the same. The echo was 99.3% to 99.5% on time, but 97.9% in the second run with eight.
+
 **Offers must not wait.** At first offers, receipts and reports shared a budget of 600 frames a second.
 That saved packets, but a payee who spends at once waits for the offer: 84% of onward spends were on
 time. With a budget of their own it was 99%, for about 3,000 more packets a second on each machine. On

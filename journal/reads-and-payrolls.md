@@ -77,6 +77,7 @@ The trade is a fifth of that machine's packets for 0.8 ms of a salary's 20. It p
 
 **Real machines did not show that gain, so both waits are gone** (they are `afbdc19` and `dd7acd3`). On ten machines, safe payments were 90% and 91% on time with them, and 86% and 88% without.
 On forty, with 20,000 salaries a second, their median was 26 ms with the waits, and 23 ms without them and with rounds half as far apart. Those were single runs on crowded hosts, and neither difference is beyond the noise.
+We then ran both in turns on the same forty machines. With the `wallet` mix, the safe tier's median was 27.8 and 27.0 ms with the waits, and 27.1 and 26.8 without.
 
 **A mistake.** A leader logs how far a peer has committed whenever that peer's frame makes it propose anything. A report that was put off proposed nothing at that moment, so the witness's record was lost.
 The story of a payer's shard that must recognise an old disk caught it.

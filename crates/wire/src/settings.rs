@@ -79,7 +79,7 @@ impl Default for Settings {
             snapshot_bytes: 32 << 20,
             copy_mib_per_s: 8,
             retention_hours: None,
-            rounds_in_flight: 8,
+            rounds_in_flight: 24,
             round_gap_us: 1_600,
             lazy_round_us: 10_000,
             read_wait_us: 2_000,
