@@ -123,9 +123,13 @@ impl World {
     /// Asks a shard to give a seat to another machine, and says whether its leader has proposed that.
     /// The new holder starts when the move commits. The old one is neither told nor stopped.
     pub fn move_seat(&mut self, node: Node) -> bool {
-        let Some(term) = self.order_move(node, Request::Move) else { return false };
-        self.operator.proposed.push((node, term));
         let holder = self.holder(node);
+        let Some(term) = self.order_move(node, Request::Move) else { return false };
+        // An earlier order for the same machine has just committed, so this one was only a repeat.
+        if self.holder(node) != holder {
+            return false;
+        }
+        self.operator.proposed.push((node, term));
         self.holders[holder].doubtful = true;
         self.check_bad_disks(node);
         true
