@@ -301,6 +301,8 @@ impl Follower {
                 }
             }
         }
+        // A late answer may show that it has the entries that were left to resend.
+        self.backlogged &= node.progress(self.seat).next_idx <= node.log().last().index;
         self.update_late_at();
     }
 

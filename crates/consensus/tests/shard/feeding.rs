@@ -149,3 +149,23 @@ fn a_backlog_is_sent_a_little_in_each_step() {
         shard.applied(4) >= last
     });
 }
+
+/// A resend may stop at the window, and a late answer then show that the follower has the rest.
+#[test]
+fn a_follower_that_has_everything_counts_as_caught_up_on_an_idle_shard() {
+    for seed in 0..300 {
+        let mut shard = Shard::format(seed, Config::new(0, 3));
+        shard.limits = Limits { append_bytes: 1, ..Limits::default() };
+        shard.start_all();
+        shard.commit();
+        let leader = shard.leader().unwrap();
+        let follower = (leader + 1) % 3;
+        shard.crash(follower);
+        (0..30).for_each(|_| _ = shard.commit());
+        // Appends overtake each other, so some are refused and sent again.
+        shard.weather = Weather { delay: ms(1)..ms(20), ..Weather::CALM };
+        shard.start(follower);
+        shard.run(ms(3000));
+        assert!(shard.process(leader).consensus.is_caught_up(follower as u8), "seed {seed}");
+    }
+}
