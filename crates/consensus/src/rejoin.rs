@@ -26,6 +26,8 @@
 //! A doubted peer may likewise be a twin, which reports in place of a leader that still counts our
 //! forgotten acknowledgment. So a replica that makes no claim itself takes the second way only once
 //! every report shows that peer's claim, after which none of the senders would help that leader.
+//! Nor does such a peer count toward the majority of the third way until it has a floor: every
+//! majority includes a seat that has heard of a claim on ours, but that seat's twin has not.
 //!
 //! Other shards are witnesses, and so is a peer that told of a commit before it fell silent. Every
 //! majority holds what was committed, so if a witness knows of a commit beyond all the logs here, a
@@ -384,8 +386,13 @@ impl Rejoin {
             self.majority_since = None;
             return None;
         }
+        // A doubted peer without a floor may be a superseded twin, which cannot speak for its seat.
+        let counts = |report: &Report| report.doubt == Doubt::None || !report.needs_floor;
+        let has_sound_majority = self.overridden
+            || 1 + recent().filter(|(report, _)| counts(report)).count() >= config.majority();
         let since = *self.majority_since.get_or_insert(now);
-        highest.filter(|_| self.is_trustworthy(config) && now >= since + config.grace)
+        let has_waited = now >= since + config.grace;
+        highest.filter(|_| self.is_trustworthy(config) && has_sound_majority && has_waited)
     }
 }
 

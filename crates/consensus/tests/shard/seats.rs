@@ -210,3 +210,27 @@ fn a_vote_from_an_earlier_holder_elects_nobody_who_has_heard_of_a_later_claim() 
         assert_eq!(shard.oracle.leaders.len(), leaders);
     }
 }
+
+/// A claim is known to some seat of every majority, but a superseded disk cannot speak for its seat.
+#[test]
+fn two_superseded_disks_do_not_make_a_majority_for_each_other() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.commit();
+    let old = shard.machines[2].drive.copied();
+    shard.crash(1);
+    shard.cut(&[4], &[0, 2, 3]);
+    let successor = shard.twin(1, Drive::empty(Disk::Lost));
+    shard.cut(&[successor], &[4]);
+    shard.until("it joins", |shard| shard.role(successor) == Some(Role::Follower));
+    shard.crash(3);
+    shard.commit();
+
+    // Seat 4 has missed the claim and the commit. It hears only the old disks of seats 1 and 2.
+    let stale = shard.twin(2, old);
+    shard.cut(&[1, stale], &[0, 2, 3, successor]);
+    shard.machines[stale].routes[1] = 1;
+    shard.machines[1].routes[2] = stale;
+    shard.start(1);
+    shard.run(ms(5000));
+    assert_eq!(shard.process(1).consensus.mute(), Some(Mute::Greeting));
+}
