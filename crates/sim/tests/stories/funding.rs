@@ -72,6 +72,17 @@ stories! {
         wait 3000ms
         pay bob carol 50 safe as 1 after alice:1 => completed
     "
+    its_shard_has_time_to_answer_even_with_no_wait_for_funds: "
+        set funds_wait_ms 0
+        fund alice 1
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice dave 1 safe                    => completed
+        pay bob carol 50 safe after alice:1      => rejected, insufficient_funds
+        pay carol dave 50 safe after bob:1       => rejected, insufficient_funds
+        pay dave alice 50 safe after carol:1     => rejected, insufficient_funds
+    "
     it_is_waited_for_before_it_has_been_acknowledged: "
         fund alice 100
         slow disks of alice by 100ms

@@ -186,7 +186,13 @@ impl Roll {
 
     /// Whether a shard has been silent for so long that nobody waits for it.
     pub fn is_absent(&self, now: Instant, shard: ShardId) -> bool {
-        self.members[usize::from(shard)].as_ref().is_some_and(|it| it.is_absent(now, self.patience))
+        self.is_absent_for(now, shard, Duration::ZERO)
+    }
+
+    /// Whether a shard is absent, and has also been silent for at least `time`.
+    pub fn is_absent_for(&self, now: Instant, shard: ShardId, time: Duration) -> bool {
+        let member = self.members[usize::from(shard)].as_ref();
+        member.is_some_and(|it| it.is_absent(now, self.patience.max(time)))
     }
 
     /// Works out who is absent or to be searched for, and which calls are covered.

@@ -277,7 +277,7 @@ impl Waiting {
         for id in &submission.after {
             let shard = id.wallet.shard(self.shards);
             let fundings = &mut self.line(wallet).fundings;
-            let prospect = fundings.prospect(id, since, roll.is_absent(now, shard));
+            let prospect = fundings.prospect(id, since, roll.is_absent_for(now, shard, LIMIT_MIN));
             if prospect != Prospect::Nothing
                 && let Some(confirm) = fundings.poll_query(now, id, since)
             {
