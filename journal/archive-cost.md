@@ -38,6 +38,10 @@ no piece was ever sent, and a shard that needed the replica stalled. The simulat
 
 The asker answers each notice, which keeps the transfer alive at the donor. A new stream from the same event takes over the read that is under way. The stories are in `sim/tests/stories/slow_disks.rs`.
 
+Seeds 7,200,197 and 7,401,578, on builds before the cure, had left a replica in `seeking_history`. We suspected the queue for a server's few turns at fetching, but the cause was this one.
+In the second, the replica asked again every 1.1 s, and its donor's piece came just too late. In the first, another shard's fetch did that, and so kept the donor's server's only place for a transfer.
+With the cure alone added to those builds, both runs are the same until the first notice of a read, and then pass. No seed of the next 60,000 failed in this way.
+
 A leader's other reads of the disk have no timeout: a feed whose time is up still answers with what it has read, and a backup reads feeds. Only the caller's own deadline, 10 s by default, bounds them.
 A page of history takes several reads in a row, so it is the first to miss that deadline.
 

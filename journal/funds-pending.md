@@ -31,6 +31,9 @@ payment arrived, because a query can overtake a funding that was sent in the sam
 The same query is what makes a funding urgent. Its leader starts a round, sends the receipt at once, and passes the query on to whatever
 the funding itself has spent.
 
+With `funds_wait_ms` at 0, a shard is absent from the moment at which a roll call asks it. If the funding's shard was also the hub, each try of a short payment
+thus found it out of reach, and was refused before the reply could come (seed 90,055,535). A named funding's shard now counts as out of reach only after 250 ms of silence at least.
+
 ## Order within a wallet
 
 | option | verdict |

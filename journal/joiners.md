@@ -73,6 +73,8 @@ A change to the machines or the settings is in no log, so the answer to the oper
   The host now drops such a piece.
 - Nine other seeds of that sweep were the simulator's fault. Its operator gave every request the number 0, so the oracle took the refusal of a handover for that of a joiner's order,
   or the refusal of a move for that of a fault. Each request now has its own number.
+- At seed 90,021,686 a leader's resend stopped at the window, and a late answer then showed that the follower had the rest. Only sending an entry ended a backlog, so on an idle shard
+  that follower never counted as caught up, and a joiner waited. An answer now ends the backlog too.
 - A move onto a disk with syncs of 250 ms timed out, although its replica served. We suspected the leader's test of who has caught up, but the fault was the command's.
   It waited for the replica to apply what the leader had 100 ms earlier, and raised that goal at every poll, so under load a slower disk never reached it. The goal now stays once the replica serves.
 - An interrupted `expand` that was run again at once could refuse to start, because a move from the first run was in its short moment.

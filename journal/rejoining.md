@@ -50,6 +50,20 @@ for an operator even with every replica back. A majority of copied folders now w
 Without the witnesses' word, two stories break P12. Seed 141 found a mistake before it landed: a credit raised the peer's
 term and kept the index, which after a restore named an entry that never existed, and an honest shard waited for ever.
 
+## Two superseded disks
+
+**The problem.** Seeds 90,004,724 and 90,022,130 each gave two seats of five a second disk, and then started the first disks again. One of those showed no sign of its age.
+It heard the other, which knew that it was old, and one replica that had missed its successor's claim. That made a majority, so after the grace it was trusted, without entries that its seat had committed.
+
+With one such disk this cannot happen, because a claim is known to some other seat of every majority. But here that seat was played by its own superseded disk.
+
+| option | verdict |
+|---|---|
+| Trust nothing once any seat has been claimed | A shard that had ever replaced a disk would need all its replicas after a power cut |
+| **A doubted peer counts toward the majority only once it has a floor** | Chosen. Until then it cannot vote, so the shard waits no longer than it did. `trust-disk` still counts every peer |
+
+Two superseded disks that both show no sign of their age can still vouch for each other, which [limits.md](../docs/limits.md) lists.
+
 ## How it is tested
 
 `crates/consensus/tests/shard/random.rs` runs 1, 3 or 5 seats for about 22 simulated seconds under loss,

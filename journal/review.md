@@ -123,6 +123,15 @@ A test that is changed after it has failed may have been bent to fit a defect. S
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
 
+### A second reading of the last changes, at `e17c94d`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `b35b0a8` | Two stories of leader balancing demand that the term stays the same, the leader's return has its 125 s again, and an idle leader has a story | Stricter than just before it, and as strict as before `b398453` but for which follower leads. **It does not undo `2759ee9`**: an idle leader gets 605 s where it had 125 s, because the product promises no more | Reading alone |
+| `d25e901` | A premature rejection is excused only by the view of the leader that made it, or by that leader's last turn | Stricter in the first part, and **looser than `c272f36` in the second**. The excuse covers every source, and every rejection that commits after its leader was deposed, however long before it was proposed. Gentle runs with the usual wait allow no excuse, so it is still stricter than at `6415790` | The roll call's four planted bugs are caught at seeds 0, 5, 13 and 23 |
+| `cb6ab52` | The two unit tests of a payroll's pacing were removed | Justified: they tested only the code that went with them | It removes the lines that `afbdc19` and `dd7acd3` added, and restores those that they removed. No other test changed |
+| `e4778aa`, `41e2062` | The bound on messages for reads between appends rose from 610 to 1,010 | **Weaker, and the old bound cannot be restored.** The tests set their own wait, so the default of 2 ms does not touch them. The cost comes from the shared tick, which remains | The old workload sends 1,000 messages with its wait of 5 ms, 1,170 with 3.5 ms, 1,600 with 2 ms and 8,100 with none |
+
 ### Reads, waves and the cures of outages, from `6415790`
 
 | commit | what it changed | verdict | evidence |
@@ -165,7 +174,7 @@ Of 2,500 fresh seeds on `827a2a1`, seed 77,000,177 stalled a shard, because a do
 | `74e57ba` | A leader that has moved its own seat sends its peers the whole cluster file. It adds a test | Safe: peers could already ask for that file, and it holds only committed moves. It is sent once, so it narrows the gap and does not close it, as `limits.md` says. No existing test changed | Reading alone |
 | `8a5a3b1` | A replica's share of the log allows at least one entry. It adds a test | Safe: the limit in bytes is unchanged. No existing test changed | Reading alone |
 
-With `b014cce` reverted, 16 of the run's 18 failing seeds pass. Seeds 20,015,084 and 20,080,617 still failed then, and were [fixed later](../docs/testing.md#the-last-long-run).
+With `b014cce` reverted, 16 of the run's 18 failing seeds pass. Seeds 20,015,084 and 20,080,617 still failed then, and were [fixed later](simulator.md#earlier-long-runs).
 
 ### Replays, resends and random keys, up to `047ecbe`
 

@@ -88,3 +88,28 @@ Each of these was a failed seed, and was mended in the simulator.
 - Its first rule for depth counted a lost attempt, where what had been spent was a slower resend of it.
 
 The checker was wrong once too: it did not know that a refund can be spent onward before it commits.
+
+## Earlier long runs
+
+Seeds 20,000,000 to 20,099,999 at commit `047ecbe`, in all five layouts: **18 failed, and each cause has since been fixed.** None lost or created money, and every rare path was reached.
+That was 239 simulated hours and 14 million completed transfers, in 7 minutes on a busy 32-core machine.
+
+| seeds | what went wrong | outcome |
+|---|---|---|
+| 20089694 | A lot outlived a timeout that had just been shortened, by one turn | Fixed in `37477e2` |
+| 20006254, 20022189, 20071277, 20071476 | A leader committed the move of its own seat and stopped before its peers knew. Under `strict` they then waited for good | Narrowed in `74e57ba`, and then fixed: [no replica applies its own move](joiners.md#a-leader-that-commits-its-own-move) |
+| 20065911 | A piece of one joiner's snapshot went to the next joiner, which ignored it | Fixed in `a7d8b31` |
+| 20025883 | A share of 200 bytes kept no log, so a follower never caught up | Fixed in `8a5a3b1` |
+| 20015084 | A crash-looping replica kept challenging a leader whose syncs took 1.06 s, and an answer was late | Fixed: [a leader is judged by one sync](lost-terms.md#a-leader-that-was-deposed-just-before-it-answered) |
+| 20008558, 20008781, 20012093, 20029990, 20033722, 20038686, 20042303, 20046610, 20063955 | The simulator gave all its operator's requests one number, and mixed up the answers | The simulator was fixed in `4d3b07f` |
+| 20080617 | A move after healing took away the last replica of one shard that another knew, and escrow waited for an operator | Fixed: [a shard checks another's seals](seat-authority.md#a-shard-that-missed-every-move-of-another). `b014cce` had the simulator's operator step in, which loosened the check, and was reverted |
+
+Most changes give a seed another schedule, so that it may pass for no reason. The last three fixes therefore each have a story, which fails without its fix:
+`a_leader_that_commits_the_move_of_its_own_seat_stays_until_a_peer_knows`, `a_quick_replica_that_keeps_crashing_does_not_depose_a_leader_whose_majority_is_slow_too`
+and `a_shard_believes_the_newcomers_of_another_when_nobody_is_left_to_tell_it_of_them`.
+
+The two runs before it had one failure each, and both are fixed: a client that [never found the leader](seat-authority.md#a-client-that-knows-more-than-the-cluster)
+in seed 2,017,861, and [one among the seeds from 1,000,000](told-of-reverts.md#one-more-from-the-long-run).
+
+[The latest run](../docs/testing.md#the-last-long-run) had one failure that was the simulator's own, seed 90,040,337. Its operator ordered one seat to the same machine twice.
+The first move committed just as the second order arrived, so the leader rightly answered that it was done. The simulator took that for a new proposal, and waited for ever for it to commit.
