@@ -74,6 +74,8 @@ pub enum Mute {
 pub struct PeerSummary {
     /// The peers that have not reported lately.
     pub silent: Vec<Seat>,
+    /// It hears a majority even without the peers that wait because their own disks are doubted.
+    pub has_sound_majority: bool,
     /// Neither this replica nor any peer that has reported has ever held an entry, and no
     /// witness has told of a commit here.
     pub all_blank: bool,
@@ -293,6 +295,7 @@ impl Rejoin {
         };
         PeerSummary {
             silent: config.peers().filter(is_silent).collect(),
+            has_sound_majority: self.has_sound_majority(now, config),
             all_blank: last.max(self.witnessed).index == 0
                 && self.reports().all(|report| report.last.index == 0),
             beyond_repair: self.is_beyond_repair(config),
@@ -364,6 +367,16 @@ impl Rejoin {
         })
     }
 
+    /// Whether a majority is within reach, not counting doubted peers that have no floor. Such a
+    /// peer may be a superseded twin, which cannot speak for its seat.
+    fn has_sound_majority(&self, now: Instant, config: &Config) -> bool {
+        let sound = self.reports.iter().flatten().filter(|(at, report)| {
+            let is_suspect = report.doubt != Doubt::None && report.needs_floor;
+            is_recent(*at, now, config) && (self.overridden || !is_suspect)
+        });
+        1 + sound.count() >= config.majority()
+    }
+
     fn by_trust(&mut self, now: Instant, config: &Config) -> Option<Position> {
         let recent = || {
             let reports = self.reports.iter().zip(self.unresponsive);
@@ -386,10 +399,7 @@ impl Rejoin {
             self.majority_since = None;
             return None;
         }
-        // A doubted peer without a floor may be a superseded twin, which cannot speak for its seat.
-        let counts = |report: &Report| report.doubt == Doubt::None || !report.needs_floor;
-        let has_sound_majority = self.overridden
-            || 1 + recent().filter(|(report, _)| counts(report)).count() >= config.majority();
+        let has_sound_majority = self.has_sound_majority(now, config);
         let since = *self.majority_since.get_or_insert(now);
         let has_waited = now >= since + config.grace;
         highest.filter(|_| self.is_trustworthy(config) && has_sound_majority && has_waited)

@@ -42,6 +42,7 @@ pub(crate) fn diagnose(
             false => Trouble::Grace { silent },
         },
         Mute::Greeting if cluster.settings.strict => Trouble::Strict { silent },
+        Mute::Greeting if !peers.has_sound_majority => Trouble::NoMajority { silent },
         Mute::Greeting => Trouble::Grace { silent },
         Mute::Suspect => {
             let evidence = match peers.evidence? {

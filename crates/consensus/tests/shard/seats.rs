@@ -233,4 +233,5 @@ fn two_superseded_disks_do_not_make_a_majority_for_each_other() {
     shard.start(1);
     shard.run(ms(5000));
     assert_eq!(shard.process(1).consensus.mute(), Some(Mute::Greeting));
+    assert!(!shard.process(1).consensus.peer_summary().has_sound_majority);
 }
