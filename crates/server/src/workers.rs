@@ -18,15 +18,17 @@ use crate::server::SystemClock;
 
 /// For how long the main thread works alone on a wave.
 const ALONE: Duration = Duration::from_micros(200);
-/// The main thread counts as one. It also does all the sockets' work, so more would gain little.
-const THREADS_MAX: usize = 8;
+/// The main thread counts as one. Idle workers spin for a while, so more would cost more than they gain.
+const THREADS_MAX: usize = 4;
 
 pub struct Workers(Option<ThreadPool>);
 
 impl Workers {
     /// Must be called on the main thread. A server of one replica has no use for workers.
     pub fn new(is_shared: bool) -> Result<Self, ThreadPoolBuildError> {
-        let threads = thread::available_parallelism().map_or(1, NonZero::get).min(THREADS_MAX);
+        // The other half of the cores is for the network, the disk and the background threads.
+        let cores = thread::available_parallelism().map_or(1, NonZero::get);
+        let threads = cores.div_ceil(2).min(THREADS_MAX);
         let pool = ThreadPoolBuilder::new()
             .num_threads(threads)
             .thread_name(|_| "worker".into())
