@@ -26,8 +26,8 @@ pub struct Funding {
     shown: HashMap<(ShardId, Term), Vec<Shown>>,
     /// The payments that their wallets covered on arrival, and in which term.
     covered: HashMap<TransferId, Term>,
-    /// The term in which each replica led after its last turn.
-    leading: HashMap<Node, Term>,
+    /// By replica: the term in which it led after its last turn, and the shards that it had given up on.
+    leading: HashMap<Node, (Term, Vec<ShardId>)>,
     /// By a shard's leader and a source: when the first was last seen not to wait for the second.
     absent: HashMap<((ShardId, Term), ShardId), Tick>,
     /// By shard: when a leader of it was last seen that already had a successor.
@@ -116,15 +116,20 @@ impl Oracle {
         {
             self.funding.replaced.insert(shard, self.tick);
         }
-        let term = replica.is_leader().then(|| replica.applied().term);
-        // A leader that is deposed in the turn in which it rejects can no longer be asked.
-        let ended = self.funding.leading.remove(&holder.node).filter(|&it| Some(it) != term);
-        self.funding.leading.extend(term.map(|term| (holder.node, term)));
-        for source in 0..self.logs.len() as ShardId {
-            for term in ended.into_iter().chain(term.filter(|_| replica.passes_over(source))) {
-                self.funding.absent.insert(((shard, term), source), self.tick);
+        let view = replica.is_leader().then(|| {
+            let sources = 0..self.logs.len() as ShardId;
+            (replica.applied().term, sources.filter(|&it| replica.passes_over(it)).collect())
+        });
+        // A leader that is deposed in the turn in which it rejects can no longer be asked, so the
+        // view with which it began that turn counts.
+        let before = self.funding.leading.remove(&holder.node);
+        let ended = before.filter(|(term, _)| view.as_ref().is_none_or(|(now, _)| now != term));
+        for (term, sources) in ended.iter().chain(&view) {
+            for &source in sources {
+                self.funding.absent.insert(((shard, *term), source), self.tick);
             }
         }
+        self.funding.leading.extend(view.map(|view| (holder.node, view)));
     }
 
     /// The leader of this shard and term has committed a rejection for lack of funds.
