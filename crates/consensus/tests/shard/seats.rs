@@ -235,3 +235,29 @@ fn two_superseded_disks_do_not_make_a_majority_for_each_other() {
     assert_eq!(shard.process(1).consensus.mute(), Some(Mute::Greeting));
     assert!(!shard.process(1).consensus.peer_summary().has_sound_majority);
 }
+
+/// The first of two claims was committed with the help of the other seat's old disk, which remembers it.
+#[test]
+fn of_two_superseded_disks_that_show_no_sign_of_age_one_exposes_the_other() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.commit();
+    shard.cut(&[4], &[0, 2, 3]);
+    for seat in [1, 2] {
+        shard.crash(seat);
+        let successor = shard.twin(seat, Drive::empty(Disk::Lost));
+        shard.cut(&[successor], &[4]);
+        shard.until("it joins", |shard| shard.role(successor) != Some(Role::Mute));
+        shard.commit();
+    }
+
+    // Seat 4 has missed both claims. Only it and the two old disks are up.
+    [0, 3, 5, 6].into_iter().for_each(|id| shard.crash(id));
+    shard.cuts.clear();
+    for id in [1, 2, 4] {
+        shard.machines[id].routes = (0..5).collect();
+    }
+    [1, 2].into_iter().for_each(|id| shard.start(id));
+    shard.run(ms(8000));
+    assert_eq!(shard.process(1).consensus.mute(), Some(Mute::Suspect));
+    assert_eq!(shard.process(2).consensus.mute(), Some(Mute::Greeting));
+}
