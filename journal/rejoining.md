@@ -62,7 +62,9 @@ With one such disk this cannot happen, because a claim is known to some other se
 | Trust nothing once any seat has been claimed | A shard that had ever replaced a disk would need all its replicas after a power cut |
 | **A doubted peer counts toward the majority only once it has a floor** | Chosen. Until then it cannot vote, so the shard waits no longer than it did. `trust-disk` still counts every peer |
 
-Two superseded disks that both show no sign of their age can still vouch for each other, which [limits.md](../docs/limits.md) lists.
+We first thought that two superseded disks which both show no sign of their age could still vouch for each other. They cannot, if each is as its replica left it.
+The earlier of the two claims reached a majority without its own seat, so either the third replica or the other old disk has it, and exposes the first disk.
+Only if that other disk was also rolled back without a trace is a commit lost, which [limits.md](../docs/limits.md) lists.
 
 ## How it is tested
 

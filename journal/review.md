@@ -123,6 +123,19 @@ A test that is changed after it has failed may have been bent to fit a defect. S
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
 
+### The fixes after the last long run, at `e79cc64`
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| `7f9a53d` | The simulator does not take an order as a new move if the seat changed hands while it was given | Justified, and as strict. The order names the old generation, so it can only be a repeat. A disk that is wrongly held in doubt also excuses what the oracle would otherwise judge | Reading alone |
+| `db9272a` | The simulator's archive has only 16 events in memory, and reads the rest after a delay | Stricter: no check or deadline changed, and reads now meet slow disks | Reading alone |
+| `34edf30` | The floods' archive can have events on a stalled disk, and the pool has 13 threads where it had 9 | As strict: the count is still exact, and the older floods keep every event in memory, where their reads are counted as before. It adds four tests | Reading alone |
+| `63535e9` | The archive's tests follow its files of fingerprints | As strict: the shares are still exact, and the models keep their memory, workload and seed. The two assertions that went named a choice of compaction that is gone. The filter's test gains two cases | Reading alone |
+| `16c0168` | A remembered miss says how far the disk was searched | Stricter: both old conditions stay, and a third is added | Reading alone |
+| `d25e901` | A leader's last turn excused a premature rejection, whatever its source | **Too loose, and now narrowed** to the shards that the leader had given up on when that turn began. The oracle still takes the leader's word for that, and does not time the silence itself | Seeds 0 to 2,999 and 91,000,000 to 91,008,999 pass. The roll call's four planted bugs are caught at seeds 0, 5, 23 and 115. No planted bug tells the two rules apart |
+| `8909e7d` | A doubted peer without a floor does not help to get a disk trusted. It adds a test | Sound, and the defect was old. The limit that came with it [was too wide](rejoining.md#two-superseded-disks): it takes a rollback without a trace | Its test fails at `6415790`. Two superseded disks that were left intact never rejoined, under seven patterns of cuts with 20 seeds each. With one of them also rolled back, all 20 seeds lost a commit |
+| `7543452`, `4f6beba` | An answer can end a follower's backlog, and a named funding's shard has at least 250 ms to answer. Each adds a test | Safe: the first acts only when nothing is left to send. The second only delays the answer `funds_pending`, and a rejection still needs that shard's word | Reading alone |
+
 ### A second reading of the last changes, at `e17c94d`
 
 | commit | what it changed | verdict | evidence |
