@@ -30,9 +30,6 @@ const REPLICA_GAUGES: Table<ReplicaStatus, u64> = &[
         of.counters.exposure_count_peak.into()
     }),
     ("incoming_peak", "Its most incoming value since it started", |of| of.counters.incoming_peak.0),
-    ("leading_since_milliseconds", "The Unix time of its first commit when it last led", |of| {
-        of.counters.leading_since_ms
-    }),
 ];
 
 const LEADER_GAUGES: Table<LeaderStatus, f64> = &[
@@ -110,6 +107,12 @@ impl Relay {
             for status in self.survey.up() {
                 metric.encode_family(&labels(status.node))?.encode_gauge(&read(status))?;
             }
+        }
+        let help = "The Unix time of its first commit when it last led";
+        let mut metric = gauge(out, "leading_since_seconds", help)?;
+        for status in self.survey.up() {
+            let since_s = status.counters.leading_since_ms as f64 / 1e3;
+            metric.encode_family(&labels(status.node))?.encode_gauge(&since_s)?;
         }
         for (name, help, read) in LEADER_GAUGES {
             let mut metric = gauge(out, name, help)?;
