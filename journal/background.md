@@ -2,7 +2,7 @@
 
 **The problem.** A soak's memory crept 10 to 20 MiB after its first quarter hour, and nobody had measured snapshots,
 checkpoints, compaction and catching up apart. Percentiles on a shared machine say little, so a probe in the main loop
-logged the thread's CPU time for every turn, with one chore at a time switched on. [The figures](../docs/performance.md#work-in-the-background)
+logged the thread's CPU time for every turn, with one chore at a time switched on. [The figures](earlier-figures.md#work-in-the-background)
 are in the documents. Two of the findings came from real machines, and could not have come from the probe.
 
 ## What held a thread up

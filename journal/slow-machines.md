@@ -33,7 +33,7 @@ Five machines at 25,000/s, one of them also running eight processes that spin. S
 | leaders flee | 98.94% | 98.62% | gone within 5 s; all tiers 99.4-99.8% from then on |
 
 On forty machines of which about six were slow, those six were left without a leader within fifteen seconds of the load's start. That and the
-other changes of the time took the peak from 95.9-98.3% of instant transfers on time to 99.0-99.1%: see [the comparison](../docs/performance.md#against-earlier-versions).
+other changes of the time took the peak from 95.9-98.3% of instant transfers on time to 99.0-99.1%: see [the comparison](earlier-figures.md#against-earlier-versions).
 The changes were not measured apart there.
 
 ## What failed

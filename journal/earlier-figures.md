@@ -1,13 +1,11 @@
-# Performance
+# Earlier figures
 
-The measure is the **on-time share**: of all transfers offered, timed from when each was due, those
-acknowledged at the tier asked for within 5, 10 or 20 ms. A rate is **held** if that is 99% in each tier.
-[bench.md](bench.md) has the details. Every run here had syncs and TLS on and fresh, skewed data, and ended
-by checking each touched balance and auditing. No run listed here had a violation.
+These are the measurements of earlier builds, as they were reported at the time. [The present figures](../docs/performance.md) explain the measure.
+The first section was taken on crowded hosts, and [blamed the server's one thread wrongly](workers.md#the-blame-was-wrong).
 
 ## Shared servers
 
-A [shared server](operations.md#one-server-or-a-process-for-each-replica) runs all of a machine's replicas, and is the default.
+A [shared server](../docs/operations.md#one-server-or-a-process-for-each-replica) runs all of a machine's replicas, and is the default.
 
 | aim | result | |
 |---|---|---|
@@ -45,7 +43,7 @@ The *echo* is the share of plain UDP round trips beside the load that took under
 
 The three kinds of run on forty machines took turns. A third run on five was lost to a late start. **These hosts could not have shown 99%**, since the echo alone missed it.
 But they do not explain the miss on ten machines. On quieter hosts, where the echo had 99.5%, ten machines with only two million wallets had 97.4%, 97.0% and 99.6%.
-[One thread runs all of a server's replicas](../journal/shared-server.md#one-thread), and it is 60% busy on ten machines and 75% on five.
+[One thread runs all of a server's replicas](shared-server.md#one-thread), and it is 60% busy on ten machines and 75% on five.
 
 | ten machines, single runs | instant | fast | safe | declines | echo |
 |---|---|---|---|---|---|
@@ -67,7 +65,7 @@ starting the processes after a power cut of every machine until the last shard h
 
 On forty machines the cut came under load. The second cut of five came just after the wallets were opened, and the folders were read in 2.8 s. We put the rest down to replaying the logs in turn, but did not profile it.
 Opening 40 million wallets took 91 s on ten machines, and 158 s and 284 s on five, against an aim of two minutes.
-The start and the set-up have [since been made quicker](../journal/many-books.md). With five servers on four cores each of one machine, the last shard has a leader after 3 to 6 s,
+The start and the set-up have [since been made quicker](many-books.md). With five servers on four cores each of one machine, the last shard has a leader after 3 to 6 s,
 a restarted server leads again after 6 s, and the set-up takes 68 s.
 
 ## Before servers were shared
@@ -87,8 +85,8 @@ The rest of this page is about earlier builds, with a process for each replica.
 | 256 MiB and 200 bytes a transfer, for each replica | at most 132 MiB in an hour, and 172 after 2,000,000/s; 103 bytes | met |
 | Memory and p99 flat for an hour | memory nearly; p99 for the first half | **not shown** |
 | 40 million wallets in 2 minutes; a restart in 5 s | 10-12 s; listening after 0.9 s, and caught up after about 3 s, going by when it was handed the lead | met; the restart was timed before catching up was sliced |
-| Twice TigerBeetle's throughput, a tenth of its p99 | [about twice](comparisons.md#results). On five real machines our p99 was a seventeenth of its in one run, and half in two | on the line; **missed** |
-| Ten times PostgreSQL on the same workload | [51 times](comparisons.md#results), or 7.7 times its best with no hot account | met |
+| Twice TigerBeetle's throughput, a tenth of its p99 | [about twice](../docs/comparisons.md#results). On five real machines our p99 was a seventeenth of its in one run, and half in two | on the line; **missed** |
+| Ten times PostgreSQL on the same workload | [51 times](../docs/comparisons.md#results), or 7.7 times its best with no hot account | met |
 
 ## The machines
 
@@ -97,19 +95,19 @@ with 40 million wallets. Sixteen more of the same make the load. 0.1% of packets
 
 **The hosts are shared, and differ more than our builds do**, so compare only within a set. Their network runs through one
 thread in user space on each machine, which takes as much CPU as the replicas do, and it goes dark between two machines
-for 0.2 to 2 s now and then. With no ledger on them at all, [0.5 to 2% of round trips](../journal/packets-and-rounds.md#what-the-machines-allow)
+for 0.2 to 2 s now and then. With no ledger on them at all, [0.5 to 2% of round trips](packets-and-rounds.md#what-the-machines-allow)
 are late or lost at our packet rates. All of that is in the figures.
 
 | set | builds | a ping's p50 | CPU that the hosts took away: mean, worst machine | |
 |---|---|---|---|---|
 | A, B | `773d15e`, `1a996e7` | 2.3-2.5 ms | 0-1% at the peak | quiet |
-| C | in progress | 1.6 ms | 2%, 38% | [where slow machines were noticed](../journal/slow-machines.md) |
+| C | in progress | 1.6 ms | 2%, 38% | [where slow machines were noticed](slow-machines.md) |
 | D | in progress | 1.7 ms | 7-10%, 61% | 91-93% on time at the peak; given up |
 | E | `6724aa2` to `26b64f9` | 2.0 ms | 2-5%, 46% | crowded |
 | F | `26b64f9` | 2.3 ms | 1-3%, 25% | |
 
 In E and F the load machines were the steadiest 16 of about 22, and the forty were taken as they came. Runs are 6 to 20 s long unless it says
-otherwise, and [all are listed](performance/forty-machines.csv). A *ping* is a request that a leader answers at once, so it waits for the
+otherwise, and [all are listed](../docs/performance/forty-machines.csv). A *ping* is a request that a leader answers at once, so it waits for the
 leader's thread as well as for the network.
 
 ## At the peak
@@ -152,9 +150,9 @@ and the instant tier's was at most 1.1 times that. In the two worst, one load ma
 | worst | F | 98.53%, 30.2, 39.4 | 98.52%, 62.7, 75.3 | 99.54%, 64.0, 134.1 |
 
 On the quiet hosts of set A an earlier build did better in a burst (98.7% in the worst tier) and held with all across shards. The two builds were not
-compared on the same hosts for those. With all across shards, [offers now gather](../journal/gathered-offers.md), and 92-96% of onward spends are on time.
+compared on the same hosts for those. With all across shards, [offers now gather](gathered-offers.md), and 92-96% of onward spends are on time.
 
-A gateway elsewhere costs a whole further round trip, so [follow the hints](api.md#the-quickest-gateway), or run gateways beside the services that call them.
+A gateway elsewhere costs a whole further round trip, so [follow the hints](../docs/api.md#the-quickest-gateway), or run gateways beside the services that call them.
 
 Across zones, instant saves a payment 31 ms over fast. For a chain of five payments across shards, each spending
 the last, it saves more: 97 ms against 260 at p50, and 168 against 324 at p99 (set A).
@@ -173,7 +171,7 @@ round trip of 2.2 ms. Each cell is the share on time. The last column is the sha
 
 ## Above the peak
 
-![p99 and the on-time share against the rate](performance/rate.png)
+![p99 and the on-time share against the rate](../docs/performance/rate.png)
 
 The merchant stays at 8,000/s, and each load machine has the payers of its own shards (`--split-by-shard`). That
 spares each load machine a connection to every leader, so real callers would do worse. **Only the first rate below was held.** This is set E at `91294c2`.
@@ -191,7 +189,7 @@ At 2,000,000/s only 86% of what was offered got through at all. 100,000/s was he
 
 At 500,000/s a machine's 68% (set F) is 23 in the replicas, 17 in the network's thread, 16 in kernel threads, mostly for 2,600 syncs a second,
 and 8 in interrupts. It sends 12,000 packets a second. A leader waits for a core longer than it runs, and its machine loses more CPU to its
-neighbours the busier it gets. [The journal](../journal/packets-and-rounds.md) has what was tried, and what is left to try.
+neighbours the busier it gets. [The journal](packets-and-rounds.md) has what was tried, and what is left to try.
 
 ### Eight shards, and one wallet
 
@@ -204,7 +202,7 @@ carried with nothing downgraded, at p99s of 25, 35 and 84 ms, and 200,000/s with
 
 ## Failures at the peak
 
-![The on-time share, second by second, through three failures](performance/failures.png)
+![The on-time share, second by second, through three failures](../docs/performance/failures.png)
 
 Set E at `91294c2`. Each run's history went through `tollgate check`. The last column is the transfers that touched no failed leader's shard, by tier,
 or else all transfers of the shards that did not stall.
@@ -221,14 +219,14 @@ or else all transfers of the shards that did not stall.
 
 The merchant's backlog was gone within a second of the majority's return. In the cascade, the one machine that replayed
 [the chains](../compare/cascade.py) could not keep up, so over half their payments came before their funding and were rejected, and the cascade was a quarter of
-its intended size. Other traffic was 88-93% on time in each second of that load, before and after the cut, at much the same p99. The full size has been run [on one machine](drills.md#cascade).
+its intended size. Other traffic was 88-93% on time in each second of that load, before and after the cut, at much the same p99. The full size has been run [on one machine](../docs/drills.md#cascade).
 
 Stalls of 500 to 1,000 ms also occur in runs without any fault, which we put down to the network going dark, though no probe ran beside these.
-Leaders [left slow machines](../journal/slow-machines.md) 4 to 21 times in a cluster's first minute, and a few times a minute after that.
+Leaders [left slow machines](slow-machines.md) 4 to 21 times in a cluster's first minute, and a few times a minute after that.
 
 ## An hour
 
-![Memory and p99 through the soak](performance/soak.png)
+![Memory and p99 through the soak](../docs/performance/soak.png)
 
 Eight shards on five machines, with the target's 625,000 wallets and 780 transfers a second each, on a build from just before `d64f6bd`. Snapshots, compaction
 and a checkpoint a minute all ran. None of 22.5 million transfers was reverted or refused.
@@ -242,7 +240,7 @@ suspect the hosts, and have not shown it. An hour at `773d15e` was held througho
 ## Work in the background
 
 Each chore alone, on a shared machine: two shards of 625,000 wallets, `--rtt 2ms`, 24 s. A cell is how many turns of the two leaders'
-loops took over 1 ms of CPU, then the longest in ms, before and after [the chores were sliced](../journal/background.md). The archive writes in all of them.
+loops took over 1 ms of CPU, then the longest in ms, before and after [the chores were sliced](background.md). The archive writes in all of them.
 
 | a shard's rate | 780/s, before | after | 7,800/s, before | after |
 |---|---|---|---|---|
@@ -271,7 +269,7 @@ quiet 32-core machine, in turns, with TLS, a million wallets and 10 s a run. CPU
 | one shard of 5, safe tier, offered 550,000/s: goodput | 380,000, 400,000, 385,000 | 333,000, 375,000, 402,000 |
 
 So the cost at the target's rate is unchanged, and one overloaded shard does about 2% less by the medians, and 12% less in the worst pair. A build in between did 9% less.
-By a profile, part of that is the keyed hash that [spreads wallets over pages](../journal/chosen-numbers.md).
+By a profile, part of that is the keyed hash that [spreads wallets over pages](chosen-numbers.md).
 
 `6724aa2` and `6b89533` in turns on set E, each from empty disks. A third run of the later build was lost to a late start. Cells are the shares on time, and the p99s.
 The later build spaced its rounds 2 ms apart, where 1.6 ms ships. The two higher rates used `--split-by-shard`, and both builds missed their budgets there.
@@ -298,20 +296,3 @@ Shares on time in each of three runs.
 | | `1a996e7` | 99.69, 99.47, 99.74 | 99.68, 99.79, 99.82 | 100, 99.95, 100 | 99.7, 100, 99.9 |
 
 That took 16% more CPU, for more rounds and for offers that do not wait.
-
-## Repeat it
-
-```sh
-tollgate init --shards 64 db1@a db2@b db3@c ...       # all forty; see operations.md
-tollgate up --machine NAME --found                    # on each
-tollgate echo serve 0.0.0.0:7399 &                    # on each
-
-# On load machine I of 16, with TOLLGATE_CLUSTER, TOLLGATE_CA and TOLLGATE_TOKEN set, and one T for all:
-tollgate echo ping db1:7399 db2:7399 ... --start-at $((T + 15)) --duration 20s --json > echo-$I &
-tollgate bench --mix brief --wallets 40000000 --rate 50000 --warmup 15s --duration 20s \
-    --part $I/16 --start-at $T --out part-$I
-tollgate bench --merge part-*
-```
-
-The other runs add the flags in [the list](performance/forty-machines.csv). Leave out `--mix brief` for the `wallet` mix, which has reads, declines and payrolls.
-Before you start Tollgate, [run the echo alone](bench.md#the-network-alone) to learn whether the machines can be punctual at all.
