@@ -37,3 +37,18 @@ At the target's peak a leader has about 220 offers a second, and none waits. Bey
 The story `gathered_offers_wait_four_rides_at_most` holds that deadline, and is the only story that fails without it.
 A spend that its client cannot hurry then waits 20 ms for the roll call: one that goes through another process or gateway than its
 funding did, or that needs money from two shards. `offer_frames_per_s` buys that back with packets, and `tollgate dev` keeps it at 2,500.
+
+## Measured again, on shared servers
+
+Both settings ran twice, in turns, on busy or crowded hosts. A cell has the two runs' shares on time.
+
+| | offers gather | offers leave at once |
+|---|---|---|
+| Forty machines at 400,000/s: fast payments | 82%, 81% | 73%, 71% |
+| onward spends there | 83%, 81% | 86%, 84% |
+| packets a second on each machine | 10,800 | 12,200 |
+| Ten machines at 70,000/s, all across shards: fast payments | 53%, 70% | 62%, 59% |
+| onward spends there | 41%, 60% | 87%, 83% |
+
+On forty machines, "at once" was a budget of 6,000 frames a second. Gathering earns its place there, and it stays. On ten it only delays onward spends, so raise `offer_frames_per_s` on a small cluster whose traffic
+mostly crosses shards. Without the client's hurry, 7% and 8% of those onward spends were on time, so the hurry stays too.

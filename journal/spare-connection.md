@@ -46,3 +46,9 @@ The gap of 0.5 ms used to be a flag of the load generator, which no real client 
 a caller that waits for each answer on a quick network. So the client spaces its writes only while three are unanswered,
 which cannot happen to such a caller, and needs no estimate of the round trip. A gap of 0.75 ms saved 7% of the servers'
 packets and moved lateness from the instant tier to the fast one (99.36% and 98.73%), and 1 ms was worse for both.
+
+## Measured again, on shared servers
+
+Runs one after the other differed by more than the spare could gain. So we gave two of four load machines a spare and two none, in the same run, and then swapped them. On fairly quiet hosts,
+three machines had 0.2, 0.7 and 1.6 more of every hundred instant payments on time with a spare. The fourth lost a fifth of its CPU in one run. On busy hosts the differences were -3, 0, +3 and +10.
+That is weak evidence, but it points the same way as before, and a few tenths decide whether a rate is held. The spare stays.

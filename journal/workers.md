@@ -50,6 +50,7 @@ At the target they take 4% of a core on ten machines and 9% on five, mostly in w
 
 **Too many workers.** We first used a thread for each core, up to eight. On one machine of 32 cores, five servers at 200,000 a second then took 85 s of CPU where they had taken 45, since idle workers spin.
 Their fast tier's p99 fell (27, 30 and 38 ms, from 38, 47 and 365), but fewer instant payments were on time. Two threads had done as well as four on real machines, so a server now uses half its cores, and at most four.
+That run then took 64 s, with p99s of 24 to 29 ms. **Its fast tier was still less often on time than before**, 2% against 25%, and we have not separated the workers' part in that from the other changes of the time.
 
 **A limit that starved.** Only eight replicas may freeze their books at a time, and a wave's turns cannot see each other. We first let the first eight of each wave freeze. The order of a wave
 tends to repeat, so the later replicas never took a snapshot, and a test of a stalled disk caught that. A replica that is about to freeze, or is asked for a snapshot, now ends its wave.
