@@ -7,6 +7,10 @@
 //! has heard of. The majority that grants its pre-votes includes a voter of the forgotten term, who
 //! remembers that or has a bound.
 //!
+//! If most disks are in doubt, or an operator has overridden a doubt, every voter may have forgotten.
+//! The replica then moves its own term to the bound at once, even if every peer has reported. That
+//! is saved, as it must be: after a restart the disk would look sound, and no bound would be made.
+//!
 //! Only the wall clock survives a rollback, so the bound is the Unix time in seconds. It goes in the
 //! lower half of the term, because the upper half counts restores from a backup.
 
