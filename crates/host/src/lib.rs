@@ -93,6 +93,9 @@ pub enum Stop {
     Moved,
     /// Its books differ from its shard's. Mark its folder as damaged before it is started again.
     Diverged,
+    /// Another disk has claimed its seat, and that disk's process may be dead. Start it again, so that
+    /// it can claim the seat in its turn.
+    Superseded,
     /// It has broken an invariant, or its archive has failed. It may be started again from its disk.
     Failed(String),
 }

@@ -10,7 +10,7 @@ use std::{
 
 use tollgate_consensus::{Disk, Limits, Position, Recovered};
 use tollgate_host::{
-    Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, SnapshotOrder,
+    Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, SnapshotOrder, Stop,
 };
 use tollgate_ledger::{Amount, Books, Kind, MemoryArchive, Tier, Transfer, TransferId, WalletId};
 use tollgate_replica::{Boot, Replica};
@@ -423,4 +423,24 @@ fn a_shard_that_has_a_joiner_borrows_to_keep_the_log_that_the_copy_will_need() {
     let held: Vec<_> = servers.hosts[0].replicas().map(|it| it.usage().log_bytes).collect();
     let share = SMALL_POOLS.log_bytes / 2 / usize::from(SHARDS);
     assert!(held[0] > 4 * share && held[1] <= share, "{held:?}");
+}
+
+/// As when a machine is started by mistake on an empty disk, and is soon stopped again.
+#[test]
+fn a_replica_whose_seat_was_claimed_by_a_dead_process_is_stopped_so_that_it_can_claim_again() {
+    let (mut servers, node) = (Servers::new(1, 3, Pools::default()), Node { shard: 0, seat: 2 });
+    let (cluster, snapshot) = (servers.cluster.clone(), Position::default());
+    let mut twin = Host::new(cluster.clone(), servers.now);
+    let (books, recovered) = (Books::new(0, 1), Recovered::new(Disk::Lost, snapshot));
+    let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [7; 32] };
+    twin.start(Replica::new(boot, MemoryArchive::default(), servers.now));
+    let real = std::mem::replace(&mut servers.hosts[2], twin);
+    servers.run(SECOND);
+    servers.hosts[2] = real;
+    servers
+        .run_until(|it| it.hosts[2].replica(node).unwrap().trouble() == Some(Trouble::Superseded));
+
+    let (mut out, clock) = (Output::default(), Now(servers.now + Duration::from_secs(2)));
+    servers.hosts[2].poll(&clock, &mut out, |turns| _ = turns[0].take(&clock));
+    assert_eq!(out.stopped, [(node, Stop::Superseded)]);
 }

@@ -3,7 +3,7 @@
 //! A replica is loaded, and replays its log, on another thread, so the rest serve meanwhile. In a
 //! shared server, one that stops or cannot be loaded is tried again after a pause, as a supervisor
 //! would restart a process.
-//! A server of one replica ends with it.
+//! A server of one replica ends with it, unless that has only been superseded.
 
 use std::{
     collections::BTreeMap,
@@ -22,7 +22,7 @@ use tollgate_ledger::Books;
 use tollgate_replica::{Boot, Replica, Snapshot};
 use tollgate_storage::{ArchiveHandle, DiskArchive, Folder, Opened, Snapshots, Store};
 use tollgate_wire::{Cluster, Node, ServerId};
-use tracing::{debug, error, info};
+use tracing::{debug, error, info, warn};
 
 use crate::{
     events::{Event, Notifier},
@@ -195,6 +195,11 @@ impl Lifecycle {
                 folder.mark_damaged(DIVERGED).context("cannot mark the data folder as damaged")?;
                 anyhow!("{DIVERGED}; once it is started again, it will rebuild itself from them")
             }
+            Stop::Superseded => {
+                let pause = self.restart_later(now, node);
+                warn!(%node, "another data folder has claimed this seat; claiming it back in {pause:?}");
+                return Ok(());
+            }
             Stop::Failed(why) => anyhow!(why),
         };
         if !self.server.is_shared() {
@@ -209,11 +214,17 @@ impl Lifecycle {
         if !self.server.is_shared() {
             return Err(error);
         }
+        let pause = self.restart_later(now, node);
+        error!("{error:#}; the other replicas go on, and this one is tried again in {pause:?}");
+        Ok(())
+    }
+
+    /// Gives the pause before the next start.
+    fn restart_later(&mut self, now: Instant, node: Node) -> Duration {
         let seat = self.seat(node);
         let pause = (RESTART_PAUSE_MIN * 2u32.pow(seat.failures.min(8))).min(RESTART_PAUSE_MAX);
-        error!("{error:#}; the other replicas go on, and this one is tried again in {pause:?}");
         (seat.state, seat.failures) = (State::Down(now + pause), seat.failures.saturating_add(1));
-        Ok(())
+        pause
     }
 
     /// Saves a snapshot on another thread, so that it never pauses a shard. It takes no rests if

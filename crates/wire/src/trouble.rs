@@ -139,8 +139,8 @@ impl Trouble {
             Self::Replaced => "Stop it. The replica that has its seat now does its work.",
             Self::MissedMove { .. } => "Restart its machine with the latest cluster file.",
             Self::Superseded => {
-                "Stop whichever of the two is not where the latest cluster file puts this replica. \
-                 If that is the other one, restart this one afterwards."
+                "It starts again by itself, and claims its seat back. If this recurs, stop \
+                 whichever of the two is not where the latest cluster file puts this replica."
             }
             Self::Diverged => {
                 "Keep a copy of its data folder, which holds what was lost. Then empty the folder \
