@@ -65,6 +65,12 @@ impl Horizon {
         if self.forgotten > 0 { self.at_ms } else { 0 }
     }
 
+    /// Whether the books may still ask for an event through number `event`, or for an ID dated
+    /// before `date_ms`.
+    pub fn remembers_any(&self, event: u64, date_ms: u64) -> bool {
+        event > self.forgotten || date_ms > self.unindexed_before_ms()
+    }
+
     /// Whether `id` may have been decided and forgotten. If so, it can never be decided again.
     pub fn bars(&self, id: &TransferId) -> bool {
         self.at_ms > 0 && (id.key.date_ms() < self.at_ms || self.outliers.contains(id))

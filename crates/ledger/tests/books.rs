@@ -272,3 +272,20 @@ fn a_downgrade_is_kept_with_its_event_and_costs_other_transfers_no_byte() {
     });
     assert_eq!(sizes[0] + 1, sizes[1]);
 }
+
+#[test]
+fn books_that_go_on_from_an_earlier_state_replace_the_events_that_were_lost() {
+    let (mut shard, _) = Shard::pair();
+    let snapshot = shard.books.clone();
+    for key in ["kept", "lost", "lost-too"] {
+        shard.apply(post(pay(ALICE, key, BOB, 10))).unwrap();
+    }
+
+    shard.books = snapshot;
+    for key in ["kept", "new", "lost"] {
+        shard.apply(post(pay(ALICE, key, BOB, 10))).unwrap();
+        assert_eq!(shard.apply(post(pay(ALICE, key, BOB, 10))), Err(Breach("an ID decided twice")));
+    }
+    assert!(!shard.books.knows(&"2:lost-too".parse().unwrap(), &shard.archive));
+    assert_eq!(shard.balance(BOB), 30);
+}

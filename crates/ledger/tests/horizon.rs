@@ -121,3 +121,40 @@ fn the_horizon_never_goes_back() {
     shard.apply(Op::Forget(START)).unwrap();
     assert!(shard.apply(Op::Forget(START - 1)).is_err() && shard.apply(Op::Forget(0)).is_err());
 }
+
+/// Such books belong to a replica whose snapshot was damaged, or whose copy from a peer broke off.
+#[test]
+fn old_books_come_to_the_same_state_whatever_their_archive_has_dropped() {
+    let issue = |date_ms, amount| {
+        let id = TransferId { wallet: wallet(), key: dated(date_ms) };
+        Transfer { id, kind: Kind::Issue, amount: Amount(amount) }
+    };
+    let (mut log, outlier) = (vec![(START, Op::Open(vec![wallet()]))], START + 999 * DAY);
+    log.push((START, Op::Post(issue(outlier, 1), Acceptance::Durable)));
+    for now_ms in (0..72).map(|hour| START + hour * HOUR) {
+        let ops = [
+            Op::Post(issue(now_ms, 1), Acceptance::Durable),
+            Op::Supersede(issue(now_ms, 2)),
+            Op::Supersede(issue(outlier, now_ms)),
+            Op::Forget(now_ms - DAY),
+        ];
+        log.extend(ops.map(|op| (now_ms, op)));
+    }
+    let replay = |archive: &mut MemoryArchive| {
+        let mut books = Books::new(0, 1);
+        log.iter().for_each(|(at_ms, op)| _ = books.apply(op, *at_ms, archive));
+        books
+    };
+    let mut whole = MemoryArchive::default();
+    let books = replay(&mut whole);
+    let first = books.horizon().forgotten() + 1;
+
+    let (mut trimmed, mut skipped) = (whole.clone(), MemoryArchive::default());
+    trimmed.forget(books.horizon());
+    skipped.skip_to(first);
+    whole.read(first, 5).into_iter().for_each(|event| skipped.append(event));
+    for mut archive in [trimmed, skipped] {
+        assert!(replay(&mut archive) == books, "the books have diverged");
+        assert_eq!(archive.read(first, usize::MAX), whole.read(first, usize::MAX));
+    }
+}

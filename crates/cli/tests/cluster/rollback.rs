@@ -5,10 +5,10 @@
 
 use std::{fs, path::Path, time::Duration};
 
-use tollgate_ledger::{Status, Tier, WalletId};
+use tollgate_ledger::{Kind, Status, Tier, Transfer, WalletId};
 use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role};
 
-use crate::harness::{Dev, copy_folder, files_in, until};
+use crate::harness::{Dev, copy_folder, files_in, payment, until};
 
 const A: Node = Node { shard: 0, seat: 0 };
 const B: Node = Node { shard: 0, seat: 1 };
@@ -194,4 +194,53 @@ async fn a_replica_with_lost_commits_stops_even_if_the_log_has_moved_on() {
     let status = status.await.unwrap();
     assert_eq!((status.diverged, status.role), (true, Role::Rejoining));
     assert_eq!(status.counters.snapshots_fetched, 0, "its folder is all that is left of them");
+}
+
+/// With its snapshots damaged the shard goes on from empty books, beside archives that still hold
+/// all its old events.
+#[tokio::test]
+async fn after_the_override_no_replica_takes_a_lost_event_for_a_new_one() {
+    let dev = Dev::start_with(1, 3, |config| {
+        (config.settings.snapshot_bytes, config.settings.rejoin_grace_ms) = (1_024, 200);
+    })
+    .await;
+    let send = async |transfer: &Transfer| {
+        let outcome = dev.client.submit(transfer.clone(), Tier::Safe, false).acknowledged().await;
+        assert_eq!(outcome.unwrap().status, Status::Completed);
+    };
+    let (alice, bob) = (dev.wallet(0, 1_000_000).await, dev.wallet(0, 0).await);
+    let lost = payment(alice, bob, 1);
+    send(&lost).await;
+    let snapshot = |node| dev.dir_of(node).join("snapshot");
+    for node in [A, B, C, A, B, C] {
+        let before = fs::read(snapshot(node)).unwrap();
+        let pay = async || send(&payment(alice, bob, 1)).await;
+        until(pay, |()| fs::read(snapshot(node)).unwrap() != before).await;
+    }
+    for node in [A, B, C] {
+        dev.kill(node).await;
+        fs::write(snapshot(node), "damaged").unwrap();
+    }
+    for node in [A, B, C] {
+        dev.resume(node).await;
+        until(async || dev.status(node).await, Option::is_some).await;
+    }
+    for node in [A, B, C] {
+        dev.run(&format!("trust-disk {node} --yes")).await;
+    }
+
+    dev.client.open([alice, bob]).await.unwrap();
+    send(&Transfer { kind: Kind::Issue, ..payment(alice, alice, 1_000) }).await;
+    let new = payment(alice, bob, 100);
+    for node in [A, B, C] {
+        let lead = async || {
+            let leader = dev.leader(0).await.ok()?;
+            _ = dev.client.ask_node(leader, Request::HandOver(Some(node.seat))).await;
+            Some(leader)
+        };
+        until(lead, |&leader| leader == Some(node)).await;
+        send(&new).await;
+        send(&lost).await;
+        assert_eq!(dev.finals([alice, bob]).await, [899, 101]);
+    }
 }

@@ -2,7 +2,7 @@
 
 use tollgate_consensus::{Disk, Entry, Record, Recovered};
 use tollgate_ledger::{
-    Amount, Batch, Kind, MemoryArchive, Op, Reason, Transfer, TransferId, WalletId,
+    Amount, Batch, Event, Fact, Kind, MemoryArchive, Op, Reason, Transfer, TransferId, WalletId,
 };
 use tollgate_wire::{Placement, Shard};
 
@@ -25,6 +25,10 @@ pub(super) fn cluster(seats: usize) -> Cluster {
 
 /// Seat 0 of a shard of `seats`, which has run for ten seconds on a committed log of `entries`.
 fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
+    run_with(seats, entries, MemoryArchive::default())
+}
+
+fn run_with(seats: usize, entries: Vec<Vec<u8>>, archive: MemoryArchive) -> Replica<MemoryArchive> {
     let cluster = cluster(seats);
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
     let mut recovered = Recovered::new(Disk::Founding, snapshot);
@@ -36,7 +40,7 @@ fn run(seats: usize, entries: Vec<Vec<u8>>) -> Replica<MemoryArchive> {
     let books = Books::new(0, 1);
     let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
     let start = Instant::now();
-    let mut replica = Replica::new(boot, MemoryArchive::default(), start);
+    let mut replica = Replica::new(boot, archive, start);
     for step in 0..1_000 {
         let mut out = Output::default();
         replica.poll(start + step * Duration::from_millis(10), 0, &mut out);
@@ -63,6 +67,15 @@ fn a_replica_stops_at_a_committed_entry_that_it_cannot_decode() {
         assert_eq!(status.role, Role::Rejoining);
         assert_eq!(status.trouble, Some(Trouble::UnreadableEntry { index: 2 }));
     }
+}
+
+#[test]
+fn a_replica_whose_archive_followed_the_horizon_of_a_lost_history_does_not_lead() {
+    let mut archive = MemoryArchive::default();
+    archive.skip_to(100);
+    archive.append(Event { at_ms: 0, fact: Fact::Term(1) });
+    let replica = run_with(1, vec![open("1")], archive);
+    assert!(!replica.is_leader() && replica.status(Instant::now()).diverged);
 }
 
 /// A replica of a shard of three, whose snapshot at `index` holds one event, about `key`.

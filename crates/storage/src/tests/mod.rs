@@ -5,6 +5,7 @@ mod crashes;
 mod folder;
 mod forgetting;
 mod kills;
+mod lost_history;
 mod mutations;
 mod shared;
 mod shared_crashes;

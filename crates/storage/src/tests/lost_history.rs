@@ -1,0 +1,108 @@
+//! Books that go on from an earlier state than their archive on disk, and take another course.
+
+use std::{
+    fs,
+    ops::Range,
+    panic::{self, AssertUnwindSafe},
+};
+
+use tempfile::TempDir;
+use tollgate_ledger::{Key, Mark};
+use uuid::Builder;
+
+use super::{
+    folder::{open, shell},
+    *,
+};
+use crate::found;
+
+/// Every other key is dated, so that both parts of the index are used.
+fn id(number: u64) -> TransferId {
+    let key: Key = match number % 2 {
+        0 => Builder::from_unix_timestamp_millis(number + 1, &[0; 10]).into_uuid().into(),
+        _ => number.to_string().parse().unwrap(),
+    };
+    TransferId { wallet: WalletId::new(1).unwrap(), key }
+}
+
+fn issue(books: &mut Books, archive: &mut impl Archive, keys: Range<u64>) {
+    books.apply(&Op::Open(vec![id(0).wallet]), 0, archive).unwrap();
+    for key in keys {
+        let issue = Transfer { id: id(key), kind: Kind::Issue, amount: Amount(1) };
+        books.apply(&Op::Post(issue, Acceptance::Durable), 0, archive).unwrap();
+    }
+}
+
+/// A folder whose snapshot has the first `kept` keys, and whose archive has all those below `last`.
+fn ahead(kept: u64, last: u64) -> TempDir {
+    let root = TempDir::new().unwrap();
+    found(root.path(), &cluster(3), &SERVER).unwrap();
+    let Single { mut books, mut archive, mut snapshots, .. } = open(root.path());
+    issue(&mut books, &mut archive, 0..kept);
+    snapshots.save(position(1), &books).unwrap();
+    issue(&mut books, &mut archive, kept..last);
+    archive.handle().make_durable(last).unwrap();
+    root
+}
+
+fn stops_at_a_new_event(root: &Path) {
+    let Single { mut books, mut archive, .. } = open(root);
+    let goes_on = AssertUnwindSafe(|| issue(&mut books, &mut archive, 9_000..9_001));
+    assert!(panic::catch_unwind(goes_on).is_err(), "a lost event was taken for a new one");
+}
+
+/// Goes on with new keys and with some lost ones, in several lives, and checks every key and event.
+fn goes_on_as_if_nothing_was_ahead(root: &Path, kept: u64) {
+    let (mut model, mut events) = (Books::new(0, 1), MemoryArchive::default());
+    issue(&mut model, &mut events, 0..kept);
+    let courses = [9_000..9_001, 400..450].into_iter();
+    let courses = courses.chain((10..21).map(|life| life * 1_000..life * 1_000 + 70));
+    for (life, keys) in (2..).zip(courses) {
+        let Single { mut books, mut archive, mut snapshots, damage, .. } = open(root);
+        assert_eq!((damage, archive.last()), (None, events.last()));
+        assert_eq!(archive.read(1, usize::MAX), events.read(1, usize::MAX));
+        for id in (0..500).chain(9_000..20_000).map(id) {
+            assert_eq!(archive.find(Mark::Decision, &id), events.find(Mark::Decision, &id));
+        }
+        issue(&mut books, &mut archive, keys.clone());
+        issue(&mut model, &mut events, keys);
+        snapshots.save(position(life), &books).unwrap();
+    }
+}
+
+#[test]
+fn the_events_of_a_lost_history_are_cut_off_and_kept_for_the_operator() {
+    // At the start, within a block, at the end of one, and within the last.
+    for (kept, last) in [(0, 500), (70, 500), (128, 500), (70, 100)] {
+        let root = ahead(kept, last);
+        stops_at_a_new_event(root.path());
+        goes_on_as_if_nothing_was_ahead(root.path(), kept);
+        let lost = root.path().join(format!("lost-events-{}-0.txt", kept + 1));
+        let lost = fs::read_to_string(lost).unwrap();
+        assert_eq!(lost.lines().count() as u64, last - kept);
+        assert!(lost.contains(&id(kept).key.to_string()), "{lost}");
+    }
+}
+
+#[test]
+fn a_cut_survives_a_crash_before_its_request_is_removed() {
+    let root = ahead(70, 500);
+    stops_at_a_new_event(root.path());
+    let request = fs::read(root.path().join("archive-cut")).unwrap();
+    drop(open(root.path()));
+    fs::write(root.path().join("archive-cut"), request).unwrap();
+    goes_on_as_if_nothing_was_ahead(root.path(), 70);
+}
+
+/// No event contradicts the books here, so nothing is cut.
+#[test]
+fn an_index_that_a_crash_left_ahead_of_its_events_invents_no_decision() {
+    let root = ahead(70, 70);
+    shell(root.path(), "cp -a archive/events before");
+    let Single { mut books, mut archive, .. } = open(root.path());
+    issue(&mut books, &mut archive, 70..500);
+    archive.handle().make_durable(500).unwrap();
+    drop(archive);
+    shell(root.path(), "rm -r archive/events && mv before archive/events");
+    goes_on_as_if_nothing_was_ahead(root.path(), 70);
+}
