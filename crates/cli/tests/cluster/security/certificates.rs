@@ -7,6 +7,7 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
     sign::{CertifiedKey, SingleCertAndKey},
 };
+use tollgate_local::read_cluster;
 use tollgate_wire::{
     Call, Machine, Node, Reply, Request, ServerInfo,
     frame::{Accepted, Hello, Welcome},
@@ -14,7 +15,7 @@ use tollgate_wire::{
 };
 
 use super::{https, secrets, secure, tls};
-use crate::harness::{Dev, Raw};
+use crate::harness::{Dev, Raw, until};
 
 const VICTIM: Node = Node { shard: 0, seat: 0 };
 const WELCOME: Welcome = Ok(Accepted { epoch: 1, is_shared: false });
@@ -115,8 +116,10 @@ async fn a_replica_that_was_replaced_while_away_is_told_so_and_remembers() {
     let mut later = dev.cluster().clone();
     // Elsewhere, so that nobody dials the old holder and it has to find out for itself.
     later.move_seat(away, "local", 1, &[0; 32]);
+    dev.client.ask(VICTIM.shard, Request::Reconfigure(later.clone().into())).await.unwrap();
     for node in [0, 1].map(|seat| Node { seat, ..VICTIM }) {
-        dev.client.ask_node(node, Request::Reconfigure(later.clone().into())).await.unwrap();
+        let saved = async || read_cluster(&dev.server_dir_of(node).join("cluster.toml")).ok();
+        until(saved, |saved| saved.as_ref() == Some(&later)).await;
         // It starts from the first revision, and goes by the one in its data folder.
         dev.restart(node).await;
     }
