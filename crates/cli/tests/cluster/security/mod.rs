@@ -3,6 +3,7 @@
 //! Beside each refusal stands the nearest attempt that succeeds, so that none passes by accident.
 
 mod certificates;
+mod cluster_file;
 mod exposure;
 mod tokens;
 

@@ -1,0 +1,55 @@
+//! Who is believed about the cluster file.
+
+use std::sync::Arc;
+
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
+use tokio_rustls::TlsAcceptor;
+use tollgate_client::{Client, Options};
+use tollgate_wire::{Cluster, Machine};
+
+use super::{create_token, secrets, secure};
+use crate::harness::Dev;
+
+/// The URL of something that has a gateway's certificate, and answers every request with `file`.
+async fn lying_gateway(dev: &Dev, file: &Cluster) -> String {
+    let config = secrets(dev).gateway(&dev.cluster().machines[0].name).unwrap();
+    let acceptor = TlsAcceptor::from(Arc::new(config));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", listener.local_addr().unwrap());
+    let body = serde_json::to_string(file).unwrap();
+    let answer = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    tokio::spawn(async move {
+        loop {
+            let mut stream = acceptor.accept(listener.accept().await.unwrap().0).await.unwrap();
+            let mut head = Vec::new();
+            while !head.ends_with(b"\r\n\r\n") {
+                head.push(stream.read_u8().await.unwrap());
+            }
+            stream.write_all(answer.as_bytes()).await.unwrap();
+            stream.shutdown().await.ok();
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn nothing_that_a_gateway_says_of_the_cluster_is_kept() {
+    let dev = secure(2, 3).await;
+    let operator = create_token(&dev, "operator", "admin").await;
+    let other_root = Cluster { root_token_hash: Some("ab".repeat(32)), ..dev.cluster().clone() };
+    let mut later = other_root.clone();
+    later.add_machine(Machine { name: "planted".into(), ..later.machines[0].clone() });
+    for forged in [&other_root, &later] {
+        let options = Options { ca_pem: secrets(&dev).ca_pem().ok(), ..Options::default() };
+        let client = Client::connect(&lying_gateway(&dev, forged).await, options).await.unwrap();
+        assert_eq!(*client.cluster(), *dev.cluster());
+    }
+
+    let url = lying_gateway(&dev, &other_root).await;
+    let revoke = format!("token revoke root --url {url} --token {}", operator.expose());
+    dev.run(&revoke).await.says(0, "revoked");
+    dev.run("token list").await.says(3, "a valid token is needed");
+}

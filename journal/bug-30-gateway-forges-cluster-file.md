@@ -1,0 +1,13 @@
+# Bug 30: a gateway's certificate was enough to fake a revocation and end the cluster
+
+**How it showed.** A program with `gateway.pem` answered `GET /v1/cluster` with a forged file. `token revoke root` revoked the hash in that
+file and said "revoked". `move` merged the forged addresses into the replicas' own files with the operator's token.
+
+**Cause.** `Client::connect` kept the gateway's copy as its own, though a gateway is not trusted with the file.
+
+**Fix.** With TLS, the gateway's copy only says where to find replicas. A client without a token asks one on each machine for its file, and
+the real client starts from that answer alone. It takes the first that is as late as the gateway's, and otherwise the latest.
+
+**Test.** `nothing_that_a_gateway_says_of_the_cluster_is_kept`.
+
+**Cost.** `Client::connect`, and so each command without `--cluster`, makes one more round of TLS handshakes, and fails if no replica answers.
