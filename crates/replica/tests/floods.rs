@@ -394,7 +394,7 @@ fn readers_that_are_still_queued_when_their_token_is_revoked_are_told_nothing_mo
     (0..100).for_each(|_| leader.turn());
     assert!(leader.answers.len() > 900);
     for (.., result) in leader.answers {
-        assert!(matches!(result, Ok(Reply::Feed(feed)) if feed.items.is_empty()));
+        assert_eq!(result, Err(Refusal::Undecided));
     }
 }
 
