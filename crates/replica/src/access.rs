@@ -31,6 +31,10 @@ impl Access {
         Self { root, tokens: HashMap::default() }
     }
 
+    pub fn has_tokens(&self) -> bool {
+        self.root.is_some()
+    }
+
     pub fn set_token(&mut self, session: Session, token: Option<&Token>) {
         match token {
             Some(token) => self.tokens.insert(session, token.hash()),

@@ -54,6 +54,8 @@ pub(super) enum Class {
     Audit,
     /// An operator's change, such as revoking the token behind a flood.
     Admin,
+    /// A cluster file that waits for a barrier. These are counted and not weighed, so few fit.
+    ClusterFile,
     /// A payment that waits for pending or reserved money which would cover it.
     FundedPayment,
     /// One that is short, and names its funding.
@@ -79,6 +81,7 @@ impl Class {
             // Every reader of the feed is looked at whenever there is news.
             Self::Feed => 3 << 20,
             Self::Audit | Self::Admin => 1 << 20,
+            Self::ClusterFile => CLASS_BYTES_MIN,
         }
     }
 }

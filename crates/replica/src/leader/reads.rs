@@ -18,7 +18,7 @@ use super::{
     history::HistoryRead,
     scheduler::{Cost, ITEM_COST, LOOKUP_COST, Task},
 };
-use crate::{Caller, Context, checkpoints::Checkpoints};
+use crate::{Caller, Context, checkpoints::Checkpoints, loans::PIECE_BYTES};
 
 pub(super) enum Read {
     Client(Permit, Task),
@@ -127,7 +127,7 @@ impl Leader {
             Task::Request(Request::Lookup { id, ticket: None, .. }) => {
                 Some(Query::Transfer(id.clone()))
             }
-            Task::Request(_) | Task::Inquiry(..) | Task::Balances(_) => None,
+            Task::Request(_) | Task::Confirmed(_) | Task::Inquiry(..) | Task::Balances(_) => None,
         }
     }
 
@@ -158,7 +158,15 @@ impl Leader {
         events: Vec<Event>,
         cost: &mut Cost,
     ) -> Result<Option<Reply>, Refusal> {
+        self.check_unrevoked(permit.caller)?;
         let (reply, task) = match task {
+            Task::Confirmed(request) => {
+                if matches!(request, Request::Pages { .. } | Request::Reconfigure(_)) {
+                    *cost += PIECE_BYTES;
+                }
+                self.tokens.confirmed.push_back((permit.caller, request));
+                return Ok(None);
+            }
             Task::Request(Request::Balances(wallets)) => {
                 let task = Task::Balances(BalancesRead::new(wallets));
                 return self.step(cx, checkpoints, permit, task, events, cost);

@@ -37,6 +37,8 @@ pub(super) const LOOKUP_COST: Cost = 1 << 10;
 pub(super) enum Task {
     /// A request on which no step has been taken.
     Request(Request),
+    /// A request that goes back to the replica, now that its token is known to have been valid.
+    Confirmed(Request),
     /// A question about a transfer, once its barrier has passed.
     Inquiry(TransferId, Watcher),
     Balances(BalancesRead),

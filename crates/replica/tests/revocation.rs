@@ -1,0 +1,322 @@
+//! Once its revocation has succeeded, a token changes nothing, reads no balance or secret, and
+//! holds no memory, whatever it asks and whatever the replica has missed.
+
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
+
+use tollgate_consensus::{Disk, Position, Recovered};
+use tollgate_ledger::{
+    Amount, Books, Grant, Kind, MemoryArchive, Scope, Tier, Transfer, TransferId, WalletId,
+};
+use tollgate_replica::{Boot, Output, Replica, Session};
+use tollgate_wire::{
+    Call, Cluster, Cursor, Fault, Machine, Move, Node, Refusal, Reply, Request, Token,
+};
+
+const SEATS: usize = 3;
+const STEP: Duration = Duration::from_millis(5);
+/// The sessions of the operator, and of whoever has stolen the root token.
+const OPERATOR: Session = 1;
+const THIEF: Session = 2;
+
+type Answer = Result<Reply, Refusal>;
+
+/// One shard of three replicas, in memory.
+struct Shard {
+    replicas: Vec<Replica<MemoryArchive>>,
+    now: Instant,
+    /// The seat that neither hears nor is heard.
+    cut_off: Option<usize>,
+    /// That seat does not run either.
+    is_paused: bool,
+    requests: u64,
+    answers: Vec<(u64, Answer)>,
+}
+
+fn cluster() -> Cluster {
+    let root = blake3::Hash::from(Token::from("root").hash());
+    let machine =
+        |name| format!("{{ name = '{name}', host = '{name}', zone = 'z', gateway_port = 1 }}");
+    let seat = |name| format!("{{ machine = '{name}', port = 2 }}");
+    let (machines, seats) =
+        (["a", "b", "c", "d"].map(machine).join(","), ["a", "b", "c"].map(seat).join(","));
+    let head = format!("id = 'ours'\nrevision = 1\nroot_token_hash = '{root}'");
+    format!("{head}\nmachines = [{machines}]\nshards = [{{ seats = [{seats}] }}]").parse().unwrap()
+}
+
+fn wallet(number: u64) -> WalletId {
+    WalletId::new(number).unwrap()
+}
+
+fn id(key: &str) -> TransferId {
+    TransferId { wallet: wallet(1), key: key.parse().unwrap() }
+}
+
+fn submit(key: &str, kind: Kind, amount: u64, tier: Tier) -> Request {
+    let transfer = Transfer { id: id(key), kind, amount: Amount(amount) };
+    Request::Submit { transfer, tier, downgrade: true, after: Vec::new() }
+}
+
+fn grant(name: &str, scopes: &[Scope]) -> Request {
+    let token = Token::from(name).hash();
+    Request::Grant(Box::new(Grant { token, name: name.into(), scopes: scopes.into() }))
+}
+
+impl Shard {
+    /// Wallet 1 has money, wallets 2 and 3 are open, and checkpoint 1 can be read.
+    fn start() -> Self {
+        let (replicas, now, answers) = (Vec::new(), Instant::now(), Vec::new());
+        let mut it = Self { replicas, now, cut_off: None, is_paused: false, requests: 0, answers };
+        it.replicas = (0..SEATS).map(|seat| it.boot(seat, Disk::Founding)).collect();
+        for request in [
+            grant("operator", &Scope::ALL),
+            Request::Open([1, 2, 3].map(wallet).into()),
+            submit("funds", Kind::Issue, 100, Tier::Safe),
+            Request::Checkpoint(1),
+        ] {
+            it.ask(THIEF, request).unwrap();
+        }
+        it
+    }
+
+    fn boot(&self, seat: usize, disk: Disk) -> Replica<MemoryArchive> {
+        let (node, snapshot) = (Node { shard: 0, seat: seat as u8 }, Position::default());
+        let (books, recovered) = (Books::new(0, 1), Recovered::new(disk, snapshot));
+        let entropy = [node.seat; 32];
+        let boot = Boot { cluster: cluster().into(), node, books, snapshot, recovered, entropy };
+        let mut replica = Replica::new(boot, MemoryArchive::default(), self.now);
+        for (session, token) in [(OPERATOR, "operator"), (THIEF, "root")] {
+            replica.handle_call(self.now, session, Call::Token(Some(token.into())));
+        }
+        replica
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        for seat in (0..SEATS).filter(|&seat| !self.is_paused || self.cut_off != Some(seat)) {
+            let (replica, mut out) = (&mut self.replicas[seat], Output::default());
+            replica.poll(self.now, 0, &mut out);
+            out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+            out.books_to_sum.iter().for_each(|books| replica.handle_summed(books.cut()));
+            self.answers.extend(out.clients.into_iter().map(|(_, it, _)| (it.request, it.result)));
+            let from = replica.node();
+            for (to, message) in out.peers.into_iter().filter(|(to, _)| !to.is_joiner()) {
+                let to = usize::from(to.seat);
+                if ![Some(seat), Some(to)].contains(&self.cut_off) {
+                    self.replicas[to].handle_peer(self.now, from, message);
+                }
+            }
+        }
+    }
+
+    fn run(&mut self, seconds: u32) {
+        (0..seconds * 1_000 / STEP.as_millis() as u32).for_each(|_| self.step());
+    }
+
+    fn until<T>(&mut self, look: impl Fn(&Self) -> Option<T>) -> T {
+        let found = (0..10_000).find_map(|_| {
+            let found = look(self);
+            found.is_none().then(|| self.step());
+            found
+        });
+        found.expect("it happens within 50 seconds")
+    }
+
+    fn leader(&mut self) -> usize {
+        self.until(|it| {
+            (0..SEATS).find(|&seat| it.replicas[seat].is_leader() && it.cut_off != Some(seat))
+        })
+    }
+
+    fn send(&mut self, seat: usize, session: Session, request: Request) -> u64 {
+        self.requests += 1;
+        self.replicas[seat].handle_call(self.now, session, Call::Request(self.requests, request));
+        self.requests
+    }
+
+    fn answer(&mut self, request: u64) -> Answer {
+        self.until(|it| it.answers.iter().find(|it| it.0 == request).map(|it| it.1.clone()))
+    }
+
+    fn ask(&mut self, session: Session, request: Request) -> Answer {
+        let leader = self.leader();
+        let request = self.send(leader, session, request);
+        self.answer(request)
+    }
+
+    fn revoke_root(&mut self) {
+        assert_eq!(self.ask(OPERATOR, grant("root", &[])), Ok(Reply::Done));
+    }
+
+    /// All that a request could change, as the leader has it.
+    fn state(&mut self) -> String {
+        let leader = self.leader();
+        let books = self.replicas[leader].books();
+        let wallets = [1, 2, 3, 4].map(|it| books.wallet(wallet(it)));
+        let files = Vec::from_iter(self.replicas.iter().map(Replica::cluster));
+        format!("{:?}", (wallets, books.grants(), books.overrides(), books.checkpoint(), files))
+    }
+
+    /// Sends `seat` every request with the revoked token, and then lets it catch up.
+    fn assert_powerless_at(mut self, seat: usize) {
+        let before = self.state();
+        let sent = Vec::from_iter(
+            requests().into_iter().map(|it| (self.send(seat, THIEF, it.clone()), it)),
+        );
+        self.is_paused = false;
+        self.run(3);
+        assert_eq!(self.replicas[seat].usage().request_bytes, 0);
+        self.cut_off = None;
+        self.run(3);
+        let is_served = |number| self.answers.iter().any(|it| it.0 == number && it.1.is_ok());
+        let served = sent.iter().filter(|(number, it)| !is_harmless(it) && is_served(*number));
+        assert_eq!(Vec::from_iter(served.map(|(_, request)| request)), Vec::<&Request>::new());
+        assert_eq!(self.state(), before);
+    }
+}
+
+/// Whether a replica that has missed a revocation may serve this.
+fn is_harmless(request: &Request) -> bool {
+    match request {
+        // Anybody may ask these.
+        Request::Ping | Request::Describe | Request::Serves(_) => true,
+        // It holds no balance and no secret, and is most needed from a replica that is cut off.
+        Request::Status => true,
+        // A token is not enough for these, as tests of their own show.
+        Request::TrustDisk => true,
+        Request::Submit { .. }
+        | Request::Lookup { .. }
+        | Request::Open(_)
+        | Request::Close(_)
+        | Request::Balances(_)
+        | Request::History { .. }
+        | Request::Feed { .. }
+        | Request::Checkpoint(_)
+        | Request::Pages { .. }
+        | Request::Lots
+        | Request::Grant(_)
+        | Request::Grants
+        | Request::HandOver(_)
+        | Request::Reconfigure(_)
+        | Request::Fault(_)
+        | Request::Set(_)
+        | Request::Authorize(_)
+        | Request::Move(_)
+        | Request::CopyAndMove(_) => false,
+    }
+}
+
+fn requests() -> Vec<Request> {
+    let mut forged = cluster();
+    forged.add_machine(Machine { name: "planted".into(), ..forged.machines[0].clone() });
+    let order = Move { seat: 2, generation: 0, machine: "d".into(), port: 2 };
+    vec![
+        submit("instant", Kind::Payment(wallet(2)), 1, Tier::Instant),
+        submit("safe", Kind::Issue, 1, Tier::Safe),
+        Request::Lookup { id: id("funds"), ticket: None, wait: Tier::Instant },
+        Request::Open(vec![wallet(4)]),
+        Request::Close(wallet(3)),
+        Request::Balances(vec![wallet(1)]),
+        Request::History { wallet: wallet(1), from: None, limit: 10 },
+        Request::Feed { after: Some(Cursor::default()), wallet: None, limit: 10 },
+        Request::Checkpoint(1),
+        Request::Checkpoint(2),
+        Request::Pages { checkpoint: 1, from: 0 },
+        Request::Lots,
+        grant("planted", &Scope::ALL),
+        Request::Grants,
+        Request::Ping,
+        Request::Status,
+        Request::Describe,
+        Request::Reconfigure(forged.into()),
+        Request::TrustDisk,
+        Request::Fault(Fault::Isolate),
+        Request::Set(vec![("caps.amount".into(), Some(1))]),
+        Request::Authorize(Scope::Admin),
+        Request::CopyAndMove(order.clone()),
+        Request::Move(order),
+        Request::Serves(0),
+        Request::HandOver(None),
+    ]
+}
+
+#[test]
+fn every_kind_of_request_is_tried_and_is_served_with_a_valid_token() {
+    let tag = |request: &Request| postcard::to_extend(request, Vec::new()).unwrap()[0];
+    let tags = BTreeSet::from_iter(requests().iter().map(tag));
+    // Serde reports a tag beyond the last variant, and otherwise that the fields are missing.
+    let exists =
+        |&tag: &u8| postcard::from_bytes::<Request>(&[tag]) != Err(postcard::Error::SerdeDeCustom);
+    assert_eq!(tags, BTreeSet::from_iter((0..127).filter(exists)));
+
+    // Only a dev cluster takes faults.
+    for request in requests().into_iter().filter(|it| !matches!(it, Request::Fault(_))) {
+        let answer = Shard::start().ask(THIEF, request.clone());
+        assert!(answer.is_ok() || is_harmless(&request), "{request:?} was answered {answer:?}");
+    }
+}
+
+#[test]
+fn a_revoked_token_is_powerless_at_the_leader() {
+    let mut shard = Shard::start();
+    shard.revoke_root();
+    let leader = shard.leader();
+    shard.assert_powerless_at(leader);
+}
+
+#[test]
+fn a_revoked_token_is_powerless_at_a_leader_that_was_paused() {
+    let mut shard = Shard::start();
+    let paused = shard.leader();
+    (shard.cut_off, shard.is_paused) = (Some(paused), true);
+    shard.revoke_root();
+    shard.assert_powerless_at(paused);
+}
+
+#[test]
+fn a_revoked_token_is_powerless_at_a_leader_or_a_follower_that_is_cut_off() {
+    for seat in 0..SEATS {
+        let mut shard = Shard::start();
+        shard.cut_off = Some(seat);
+        shard.revoke_root();
+        shard.assert_powerless_at(seat);
+    }
+}
+
+#[test]
+fn a_revoked_token_is_powerless_at_an_empty_replica_whether_it_is_alone_or_rejoining() {
+    for is_alone in [true, false] {
+        let mut shard = Shard::start();
+        shard.revoke_root();
+        let seat = (shard.leader() + 1) % SEATS;
+        shard.replicas[seat] = shard.boot(seat, Disk::Lost);
+        shard.cut_off = is_alone.then_some(seat);
+        shard.assert_powerless_at(seat);
+    }
+}
+
+#[test]
+fn nothing_of_a_token_follows_its_revocation_in_the_log() {
+    let mut shard = Shard::start();
+    let leader = shard.leader();
+    let revoked = shard.send(leader, OPERATOR, grant("root", &[]));
+    let sent = [grant("planted", &Scope::ALL), grant("operator", &[])];
+    let sent = sent.map(|request| shard.send(leader, THIEF, request));
+    assert_eq!(shard.answer(revoked), Ok(Reply::Done));
+    assert_eq!(sent.map(|request| shard.answer(request).ok()), [None, None]);
+}
+
+#[test]
+fn a_payment_that_waits_for_money_is_dropped_when_its_token_is_revoked() {
+    let mut shard = Shard::start();
+    let leader = shard.leader();
+    let mut theft = submit("theft", Kind::Payment(wallet(2)), 150, Tier::Safe);
+    let Request::Submit { after, .. } = &mut theft else { unreachable!() };
+    after.push(id("more"));
+    let theft = shard.send(leader, THIEF, theft);
+    shard.send(leader, OPERATOR, grant("root", &[]));
+    shard.send(leader, OPERATOR, submit("more", Kind::Issue, 100, Tier::Safe));
+    assert_eq!(shard.answer(theft).ok(), None);
+}

@@ -1,0 +1,17 @@
+# Bug 26: a paused leader gave a revoked token every balance and the shard's secret
+
+**How it showed.** A leader was paused, and its successor committed a revocation. On waking, the old leader served that token
+`Pages`, `Checkpoint`, `Feed` and `Authorize`.
+
+**Cause.** Those requests were answered from the replica's own books at once. Two smaller gaps had the same root, that a token was checked
+only on arrival: a request could enter the log behind the revocation of its token, and a waiting payment could be accepted after it.
+
+**Fix.** `needs_barrier` in `calls.rs` names every kind of request. Each that takes a token now goes through the log or waits for a
+read barrier, except `Status`, which holds no balance or secret, and the requests for a replica without a leader. From the moment that a
+leader proposes a revocation, it tells that token's new and waiting requests to ask again, and the books then refuse them.
+
+**Tests.** [`revocation.rs`](../crates/replica/tests/revocation.rs) sends every kind of request to a replica that leads, was paused, is cut off,
+is rejoining or is empty. It fails to compile, or fails, if a new kind is not classified and tried.
+
+**Cost.** On a cluster with tokens, each page of the feed or of a backup, each lookup without a ticket, and each check of a token by a gateway takes
+one more round trip to a majority, as a balance always did. Payments and tickets take none.
