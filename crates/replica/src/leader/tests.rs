@@ -313,6 +313,10 @@ fn the_checkpoint_with_the_last_number_can_be_asked_for() {
     let mut replica = linked_replica(now, &root, u64::MAX);
     replica.handle_call(now, 7, Call::Token(Some(root)));
     replica.handle_call(now, 7, Call::Request(1, Request::Checkpoint(u64::MAX)));
+    let (leader, cx) = (replica.leader.as_mut().unwrap(), &mut replica.state.at(now));
+    leader.handle_barrier(cx, 1);
+    leader.serve_reads(cx, &replica.checkpoints);
+    replica.serve_confirmed(now);
     assert_eq!(replica.leader.unwrap().auditors.len(), 1);
 }
 
