@@ -10,7 +10,8 @@ use tollgate_local::{Action, Config};
 use tollgate_wire::{Cluster, Node, Reply, Request, Role};
 
 use crate::harness::{
-    Daemon, Dev, Load, Ran, SETTINGS, Scratch, copy_folder, files_in, processes_in, tollgate, until,
+    Daemon, Dev, Load, Ran, SETTINGS, Scratch, copy_folder, files_in, has_balanced_leaders,
+    processes_in, tollgate, until,
 };
 
 /// Seat 0 takes the lead back, so the load's last checks of its shard come from its disk.
@@ -35,7 +36,14 @@ fn beside(dev: &Dev, node: Node) -> Vec<Node> {
 
 async fn leads_again(dev: &Dev) {
     join_all(beside(dev, VICTIM).into_iter().map(|node| dev.caught_up(node))).await;
-    until(async || dev.leader(0).await.ok(), |&leader| leader == Some(VICTIM)).await;
+    let leader = async || {
+        let leader = dev.leader(0).await.ok()?;
+        if leader != VICTIM && has_balanced_leaders(&dev.folder().logs()) {
+            dev.client.ask_node(leader, Request::HandOver(Some(VICTIM.seat))).await.ok();
+        }
+        Some(leader)
+    };
+    until(leader, |&leader| leader == Some(VICTIM)).await;
 }
 
 #[tokio::test]
@@ -93,7 +101,10 @@ async fn a_server_that_returns_with_an_old_or_an_empty_disk_rebuilds_every_repli
 #[tokio::test]
 async fn a_replica_whose_archive_fails_stops_alone_and_is_rebuilt() {
     let (dev, load) = loaded(|_| {}).await;
-    let leads = async |node: Node| dev.status(node).await.filter(|it| it.role == Role::Leader);
+    // It leads, or else it has chosen to leave a slow machine. A restart would reset that count.
+    let leads = async |node: Node| {
+        dev.status(node).await.filter(|it| it.role == Role::Leader || it.counters.flights > 0)
+    };
     let neighbour = beside(&dev, VICTIM).into_iter().rfind(|node| node.seat == 0).unwrap();
     assert_ne!(neighbour, VICTIM);
     let term =
@@ -110,7 +121,8 @@ async fn a_replica_whose_archive_fails_stops_alone_and_is_rebuilt() {
     leads_again(&dev).await;
 
     assert_eq!(dev.pid_of(VICTIM), pid);
-    assert_eq!(leads(neighbour).await.map(|status| status.leadership.term), Some(term));
+    let status = leads(neighbour).await.expect("the neighbour was deposed");
+    assert!(status.leadership.term == term || status.counters.flights > 0, "{status:?}");
     assert_eq!(
         log().await.matches("has stopped").count(),
         log().await.matches("replica 0.0 has stopped").count()

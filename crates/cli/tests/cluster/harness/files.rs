@@ -22,3 +22,11 @@ pub fn copy_folder(from: &Path, to: &Path) {
         assert!(fs::copy(&file, copy).is_ok() || !file.exists());
     }
 }
+
+/// Whether any log under `dir` says that a leader has left its machine for being slow. Any leader
+/// may do that while tests compete for the cores, and it then stays away for two minutes.
+pub fn has_balanced_leaders(dir: &Path) -> bool {
+    let logs = files_in(dir).into_iter().filter(|it| it.extension().is_some_and(|it| it == "log"));
+    logs.filter_map(|log| fs::read_to_string(log).ok())
+        .any(|log| log.contains("this machine is slower than the others"))
+}

@@ -8,7 +8,7 @@ use tollgate_local::{placement::nodes_on, read_cluster};
 use tollgate_wire::{Cluster, Node, Request, Role};
 
 use super::{MACHINES, NONE, Shared, Site};
-use crate::harness::{Daemon, Load, PATIENCE, in_both_layouts, until};
+use crate::harness::{Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, until};
 
 const NEW: [&str; 3] = ["d", "e", "f"];
 const ALL: Shared = &["a", "b", "c", "d", "e", "f"];
@@ -68,7 +68,11 @@ async fn a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted(shar
     let moves: u32 = cluster.nodes().filter_map(|node| cluster.generation(node)).sum();
     assert_eq!(moves, 9);
     assert!(ALL.iter().all(|name| nodes_on(&cluster, name).len() == 3));
-    until(async || site.leading_machines().await, |names| names == ALL).await;
+    assert!(ALL.iter().all(|name| nodes_on(&cluster, name).iter().any(|node| node.seat == 0)));
+    let is_spread = |names: &Vec<String>| {
+        names == ALL || (names.len() == ALL.len() && has_balanced_leaders(site.scratch.path()))
+    };
+    until(async || site.leading_machines().await, is_spread).await;
     for name in MACHINES {
         until(async || site.folders(name), |folders| folders.len() == 3).await;
     }
