@@ -216,6 +216,25 @@ def test_no_chunk_overtakes_one_whose_whole_request_failed(dev):
     assert first_keys[:2] == ["p0", "p0"] and set(words(results)) == {"completed"}
 
 
+@pytest.mark.parametrize("status", [400, 500])
+def test_a_request_that_fails_whole_decides_no_funding(dev, status):
+    class FailsOnce(httpx.HTTPTransport):
+        has_failed = False
+
+        def handle_request(self, request):
+            if self.has_failed:
+                return super().handle_request(request)
+            self.has_failed = True
+            return httpx.Response(status)
+
+    bank, employer, worker = dev.wallet(0, 10), dev.wallet(1), dev.wallet(1)
+    funding = Payment(key="k", payer=bank, payee=employer, amount=10)
+    salary = Payment(key="k", payer=employer, payee=worker, amount=10, after=[f"{bank}:k"])
+    rows = [funding, *payroll(dev, 999), salary]
+    assert words(dev.client(transport=FailsOnce()).batch(rows))[-1] == "funds_pending"
+    assert set(words(dev.client().batch(rows))) == {"completed"}
+
+
 def test_settle_follows_a_ticket_to_its_revert(dev):
     ledger, alice, bob = dev.client(), dev.wallet(0, 100), dev.wallet(1)
     dev.fault("isolate-leader", 0, hold_ms=3_600_000)

@@ -19,6 +19,8 @@ class Batch:
 
     def __init__(self, payments: Sequence[Payment]):
         self.results: dict[int, Outcome | TollgateError] = {}
+        # The rows whose last result is that of a whole request, and so says nothing of the row.
+        self._unanswered: set[int] = set()
         # For each row, the earlier rows that it names in `after` and that pay its payer.
         self._fundings: list[list[int]] = []
         earlier: dict[tuple[str, str], int] = {}
@@ -29,6 +31,7 @@ class Batch:
 
     def record(self, row: int, answer: Json) -> None:
         """Takes the gateway's answer for one row, which is a transfer or a problem."""
+        self._unanswered.discard(row)
         if "code" not in answer:
             self.results[row] = Outcome.from_json(answer)
             return
@@ -43,6 +46,7 @@ class Batch:
         problem = {"code": error.code, "detail": error.detail, "status": error.status}
         for row in rows:
             self.record(row, problem | {"effect": effect})
+            self._unanswered.add(row)
 
     def select(self, chunk: Iterable[int]) -> list[int]:
         """The rows of a chunk that may be sent. The others are answered `funds_pending`.
@@ -64,6 +68,9 @@ class Batch:
         return isinstance(result, TollgateError) and result.transient
 
     def _is_decided(self, row: int) -> bool:
-        # This client does not send a capped row again, but its caller may.
         result = self.results[row]
-        return isinstance(result, Outcome) or not (result.transient or result.code == "capped")
+        if isinstance(result, Outcome):
+            return True
+        # This client sends none of the others again, but its caller may.
+        is_undecided = row in self._unanswered or result.code == "capped" or result.status == 500
+        return not (result.transient or is_undecided)
