@@ -272,6 +272,18 @@ def test_tls_and_tokens():
             dev.client(ca=ca, token="guess").wallet(1)
 
 
+def test_a_token_is_stripped_and_appears_in_no_error():
+    def echo(request):
+        assert request.headers["authorization"] == "Bearer secret"
+        return httpx.Response(200, json={})
+
+    Client(token="secret\n", transport=httpx.MockTransport(echo)).open_wallets([1])
+    for token in ("secret\nsecret", "secret\0", "secret\u00e9"):
+        with pytest.raises(ValueError) as refusal:
+            Client(token=token)
+        assert "secret" not in repr(refusal.value)
+
+
 def test_the_readme_does_what_it_says(dev):
     code = re.search(r"```python\n(.*?)```", (CLIENT / "README.md").read_text(), re.S)[1]
     printed = dev.run(sys.executable, "-c", code.replace("http://127.0.0.1:7400", dev.url))

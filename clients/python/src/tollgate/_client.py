@@ -47,7 +47,10 @@ class Client:
         transport: httpx.BaseTransport | None = None,
     ):
         url = url or os.environ.get("TOLLGATE_URL", "http://127.0.0.1:7400")
-        token = token or os.environ.get("TOLLGATE_TOKEN")
+        token = (token or os.environ.get("TOLLGATE_TOKEN", "")).strip()
+        if not all("!" <= character <= "~" for character in token):
+            # The HTTP library would refuse it too, but would quote it in its error.
+            raise ValueError("the token has a character that no token has")
         ca = ca or os.environ.get("TOLLGATE_CA")
         self._deadline_s = deadline_s
         headers = {"Authorization": f"Bearer {token}"} if token else {}
