@@ -2,11 +2,10 @@
 
 use std::{io, process::ExitCode};
 
-use anstream::eprintln;
 use tollgate_client::{Effect, ErrorKind};
 use tollgate_wire::Refusal;
 
-use crate::output::RED;
+use crate::output::{RED, note};
 
 pub const HELP: &str = "\
 Exit codes:
@@ -42,7 +41,7 @@ impl From<Exit> for ExitCode {
 
 /// Prints an error, on one line so that a supervisor can quote it, and classifies it.
 pub fn report(error: &anyhow::Error) -> Exit {
-    // The reader of our output has seen enough, as `head` does.
+    // The reader of a listing has seen enough, as `head` does.
     if error.is::<io::Error>() && error.chain().count() == 1 && is_broken_pipe(error) {
         return Exit::Done;
     }
@@ -51,7 +50,7 @@ pub fn report(error: &anyhow::Error) -> Exit {
         Some(Refusal::Unauthenticated) => "; set TOLLGATE_TOKEN",
         _ => "",
     };
-    eprintln!("{RED}error:{RED:#} {error:#}{remedy}");
+    note(format_args!("{RED}error:{RED:#} {error:#}{remedy}"));
     let Some(cause) = cause else { return Exit::Failed };
     match (&cause.kind, cause.effect) {
         (_, Effect::Unknown) => Exit::Unknown,

@@ -30,14 +30,28 @@ pub struct Format {
 impl Format {
     /// Prints `json` or `text`, whichever was asked for. Colours go only to a terminal.
     pub fn print(self, json: &impl Serialize, text: impl Display) -> io::Result<()> {
-        let line = if self.json { serde_json::to_string(json)? } else { text.to_string() };
-        writeln!(anstream::stdout(), "{line}")
+        writeln!(anstream::stdout(), "{}", self.line(json, text))
+    }
+
+    /// Prints a verdict, or what a command has changed. That stands whether or not anybody reads
+    /// it, so a failure to print neither stops the command nor changes its exit code.
+    pub fn report(self, json: &impl Serialize, text: impl Display) {
+        let line = self.line(json, text);
+        if let Err(error) = writeln!(anstream::stdout(), "{line}")
+            && error.kind() != io::ErrorKind::BrokenPipe
+        {
+            warn(format_args!("cannot print this result ({error}):\n{line}"));
+        }
+    }
+
+    fn line(self, json: &impl Serialize, text: impl Display) -> String {
+        if self.json { serde_json::to_string(json).expect("it is JSON") } else { text.to_string() }
     }
 
     /// Prints how far a transfer has got, and says whether that is good news.
-    pub fn outcome(self, outcome: &Outcome) -> io::Result<Exit> {
-        self.print(&api::Outcome::from(outcome.clone()), describe(outcome))?;
-        Ok(Exit::unless(outcome.status.reason().is_none()))
+    pub fn outcome(self, outcome: &Outcome) -> Exit {
+        self.report(&api::Outcome::from(outcome.clone()), describe(outcome));
+        Exit::unless(outcome.status.reason().is_none())
     }
 
     /// Prints a step in a transfer's life.
@@ -100,5 +114,10 @@ pub fn counted(count: impl Into<u64>, noun: &str) -> String {
 }
 
 pub fn warn(text: impl Display) {
-    anstream::eprintln!("{YELLOW}warning:{YELLOW:#} {text}");
+    note(format_args!("{YELLOW}warning:{YELLOW:#} {text}"));
+}
+
+/// Prints a line on standard error. Unlike `eprintln!` it does not panic if that is full.
+pub fn note(text: impl Display) {
+    let _ = writeln!(anstream::stderr(), "{text}");
 }

@@ -33,7 +33,7 @@ pub async fn run(Args { format, remote }: Args) -> Result<Exit> {
         (false, false) => format!("{RED}NOT AUDITED{RED:#}: it needs every shard"),
     });
     lines.extend(report.findings.iter().map(|finding| format!("  {finding}")));
-    format.print(&report, lines.join("\n"))?;
+    format.report(&report, lines.join("\n"));
     Ok(if is_whole { Exit::unless(audit.balanced) } else { Exit::Failed })
 }
 

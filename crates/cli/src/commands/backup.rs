@@ -60,6 +60,6 @@ pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
         "escrow": Sum::from(totals.escrow),
         "balanced": totals.is_balanced(),
     });
-    format.print(&report, text)?;
+    format.report(&report, text);
     Ok(Exit::unless(totals.is_balanced()))
 }

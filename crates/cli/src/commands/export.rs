@@ -45,6 +45,6 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
     ];
     let rows = json!({ "balances": balances, "history": history, "escrow": escrow });
     let report = json!({ "checkpoint": checkpoint, "at_ms": at_ms, "rows": rows });
-    format.print(&report, lines.join("\n"))?;
+    format.report(&report, lines.join("\n"));
     Ok(Exit::Done)
 }

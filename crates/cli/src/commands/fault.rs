@@ -69,6 +69,6 @@ pub async fn run(Args { action, shard, hold, delay, seat, format, remote }: Args
         bail!(serde_json::from_slice::<Problem>(&answer.body).with_context(unreadable)?.detail);
     }
     let done: FaultDone = serde_json::from_slice(&answer.body).with_context(unreadable)?;
-    format.print(&done, &done.ok)?;
+    format.report(&done, &done.ok);
     Ok(Exit::Done)
 }

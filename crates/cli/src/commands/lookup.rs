@@ -28,5 +28,5 @@ pub struct Args {
 pub async fn run(Args { id, ticket, wait, format, remote }: Args) -> Result<Exit> {
     let id = id.or_else(|| Some(ticket.as_ref()?.transfer.id.clone())).expect("one is required");
     let outcome = remote.connect().await?.lookup(id.clone(), ticket, wait).await;
-    Ok(format.outcome(&outcome.with_context(|| id.to_string())?)?)
+    Ok(format.outcome(&outcome.with_context(|| id.to_string())?))
 }

@@ -51,7 +51,7 @@ pub async fn run(Args { values, reset, format, remote }: Args) -> Result<Exit> {
     let statuses = client.ask_all(Request::Status).await;
     for (name, values) in in_force(&statuses) {
         if changes.is_empty() || changes.iter().any(|(changed, _)| *changed == name) {
-            print(&name, values, format)?;
+            print(&name, values, format);
         }
     }
     check_all(&statuses).context("not every leader has said what it goes by")?;
@@ -84,7 +84,7 @@ fn in_force(statuses: &[Result<Reply, Error>]) -> BTreeMap<String, Values> {
     all
 }
 
-fn print(name: &str, values: Values, format: Format) -> Result<()> {
+fn print(name: &str, values: Values, format: Format) {
     let is_uniform = values.len() == 1;
     for ((value, overridden), shards) in values {
         let source = if overridden { "tollgate set" } else { "cluster file" };
@@ -93,7 +93,6 @@ fn print(name: &str, values: Values, format: Format) -> Result<()> {
             false => format!("  {YELLOW}only on shards {shards:?}{YELLOW:#}"),
         };
         let json = json!({"name": name, "value": value, "source": source, "shards": shards});
-        format.print(&json, format_args!("{name} = {value}  {DIM}({source}){DIM:#}{only}"))?;
+        format.report(&json, format_args!("{name} = {value}  {DIM}({source}){DIM:#}{only}"));
     }
-    Ok(())
 }

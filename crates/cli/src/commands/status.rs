@@ -39,7 +39,7 @@ pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
     let status = tollgate_gateway::status(&client).await?;
     let named = client.cluster().machines.len() > 1;
     let (table, troubles) = (table(&status, named), troubles(&status));
-    format.print(&status, format_args!("{table}\n{troubles}{}", summary(&status)))?;
+    format.report(&status, format_args!("{table}\n{troubles}{}", summary(&status)));
     Ok(Exit::unless(status.healthy || !check))
 }
 

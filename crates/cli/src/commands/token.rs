@@ -89,7 +89,7 @@ async fn create(
     granted.context("no token was given out; if its name is listed, revoke it and start again")?;
     let mut json = to_json(&grant);
     json["token"] = token.expose().into();
-    Ok(format.print(&json, token.expose())?)
+    format.print(&json, token.expose()).context("the token was made and is lost; revoke it")
 }
 
 async fn revoke(
@@ -110,7 +110,7 @@ async fn revoke(
         let revoked = client.revoke(grant.token, &grant.name).await;
         revoked.context("it may still work on some shards; run this again")?;
         let grant = Grant { scopes: Vec::new(), ..grant };
-        format.print(&to_json(&grant), describe(&grant))?;
+        format.report(&to_json(&grant), describe(&grant));
     }
     Ok(())
 }

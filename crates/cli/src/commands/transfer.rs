@@ -6,7 +6,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anstream::eprintln;
 use anyhow::Result;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tollgate_client::{Effect, Error, Handle, Outcome, new_key};
@@ -14,7 +13,10 @@ use tollgate_ledger::{Amount, Key, Kind, Tier, Transfer, TransferId, WalletId};
 use tollgate_local::Remote;
 use tollgate_wire::Refusal;
 
-use crate::{exit::Exit, output::Format};
+use crate::{
+    exit::Exit,
+    output::{Format, note},
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -136,11 +138,11 @@ impl Common {
         let submit = || client.submit_after(transfer.clone(), tier, downgrade, after.clone());
         let (handle, acknowledgment) =
             retry_while_funds_pending(client.deadline(), submit).await.map_err(failed)?;
-        let exit = self.format.outcome(&acknowledgment)?;
+        let exit = self.format.outcome(&acknowledgment);
         if !follow || acknowledgment.status.is_terminal() {
             return Ok(exit);
         }
-        Ok(self.format.outcome(&handle.settled().await.map_err(failed)?)?)
+        Ok(self.format.outcome(&handle.settled().await.map_err(failed)?))
     }
 }
 
@@ -166,10 +168,8 @@ async fn retry_while_funds_pending(
             return Err(error);
         }
         if std::mem::take(&mut is_first) {
-            eprintln!(
-                "its money may still arrive; trying again for up to {} s",
-                patience.as_secs()
-            );
+            let seconds = patience.as_secs();
+            note(format_args!("its money may still arrive; trying again for up to {seconds} s"));
         }
         tokio::time::sleep(pause).await;
     }

@@ -97,7 +97,7 @@ async fn open(client: &Client, wallets: Wallets, format: Format) -> Result<Exit>
         id = matches!((count, chunk.len()), (1, 1)).then(|| chunk[0].into());
     }
     let text = format!("{} open", counted(count as u64, "wallet"));
-    format.print(&api::Opened { id, count }, text)?;
+    format.report(&api::Opened { id, count }, text);
     Ok(exit)
 }
 
@@ -131,7 +131,7 @@ async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit
     for wallet in wallets.chunks().flatten() {
         client.close(wallet).await.with_context(|| format!("cannot close wallet {wallet}"))?;
         let closed = api::Closed { id: wallet.into(), closed: true };
-        format.print(&closed, format_args!("wallet {wallet}  closed"))?;
+        format.report(&closed, format_args!("wallet {wallet}  closed"));
     }
     Ok(Exit::Done)
 }

@@ -1,5 +1,7 @@
 //! The everyday commands: what they print, and how they exit.
 
+use std::{fs::File, process::Stdio};
+
 use serde_json::json;
 use tollgate_ledger::Amount;
 use tollgate_local::Action;
@@ -90,6 +92,30 @@ async fn set_changes_a_cap_with_no_restart_and_status_shows_only_what_is_enforce
     dev.run("set --reset caps.amount").await.says(0, "caps.amount = 1000  (cluster file)");
     dev.run("set --reset window").await.says(0, "window = 32768  (cluster file)");
     dev.run("set").await.says(0, "heartbeat_ms = ");
+}
+
+#[tokio::test]
+async fn the_exit_code_tells_the_outcome_whatever_becomes_of_the_output() {
+    let dev = Dev::start(1, 1).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    let full = || Stdio::from(File::create("/dev/full").unwrap());
+    let closed = || Stdio::from(std::io::pipe().unwrap().1);
+    for output in [full, closed] {
+        let run = async |line: String| {
+            let mut command = dev.command(&line);
+            command.stdout(output()).stderr(output()).status().await.unwrap().code()
+        };
+        let pay = |amount| {
+            format!("transfer --from {alice} --to {bob} --amount {amount} --key k{amount}")
+        };
+        assert_eq!(run(pay(1)).await, Some(0));
+        assert_eq!(run(pay(1_000)).await, Some(3));
+        assert_eq!(run(format!("lookup {alice}:k1000")).await, Some(3));
+
+        let wallets = [dev.wallet(0, 0).await, dev.wallet(0, 0).await];
+        assert_eq!(run(format!("wallet close {} {}", wallets[0], wallets[1])).await, Some(0));
+        assert!(dev.balance(wallets[1]).await.closed);
+    }
 }
 
 #[tokio::test]
