@@ -15,6 +15,8 @@ const HANDOVER_MAX: Duration = Duration::from_secs(10);
 const REFUSAL_MAX: Duration = Duration::from_secs(5);
 /// How often a move that takes long says what it is waiting for.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// How often a move looks whether a replica that it needs has gone down.
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) struct OneMove {
     pub client: Client,
@@ -48,6 +50,23 @@ impl OneMove {
     /// Whether the present holder answers, and has its shard's books.
     pub async fn is_sound(&self) -> bool {
         survey::statuses(&self.client, [self.node]).await.iter().any(|status| !status.diverged)
+    }
+
+    /// Returns one of the `later` seats once that is down, while this one is still sound and in its
+    /// `generation`. The leader would then never let this one move.
+    pub async fn held_up_by(&self, generation: u32, later: &[Node]) -> Node {
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            for &node in later {
+                let other = Self { node, client: self.client.clone(), say: self.say };
+                if !other.is_sound().await
+                    && self.is_sound().await
+                    && self.client.cluster().generation(self.node) == Some(generation)
+                {
+                    return node;
+                }
+            }
+        }
     }
 
     /// Calls off the seat's joiner, if it has one.

@@ -1,6 +1,6 @@
 //! `expand` and `shrink`, and replacements that copy their shard before they take a seat.
 
-use std::{fs, path::PathBuf};
+use std::{fs, net::TcpStream, path::PathBuf};
 
 use rustix::process::Signal;
 use tollgate_client::Client;
@@ -149,4 +149,50 @@ async fn a_seat_stays_until_its_replacement_has_copied_and_that_can_be_called_of
     assert!(site.cluster().is_on(node, "b") && site.cluster().generation(node) == Some(1));
     let told = load.finish().await;
     assert_eq!((told.reverted(), told.errors), (0, vec![]));
+}
+
+impl Site {
+    /// One shard on three machines, and three more machines that are up and have no seats.
+    async fn found_with_spares() -> (Self, Load) {
+        let (mut site, load) = Self::init_with(ALL, 1).await.start().await;
+        for name in NEW {
+            // The machine is added before the seat is found not to exist.
+            let add = format!("move 9.0 --to {}", site.spec(name));
+            site.run(&add).await.says(1, "there is no replica 9.0");
+            site.up(name, "");
+        }
+        (site, load)
+    }
+
+    fn machine_of_seat(&self, seat: u8) -> String {
+        self.cluster().placement(Node { shard: 0, seat }).unwrap().machine.clone()
+    }
+}
+
+#[tokio::test]
+async fn shrink_takes_out_a_dead_machine_together_with_live_ones() {
+    let (mut site, load) = Site::found_with_spares().await;
+    site.stop(&site.machine_of_seat(2), Signal::KILL).await;
+    site.run("shrink a b c").await.says(0, "Done");
+    site.healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn shrink_goes_on_when_one_of_its_machines_dies_meanwhile() {
+    let (mut site, load) = Site::found_with_spares().await;
+    for name in NEW {
+        let gateway = site.cluster().machine(name).unwrap().gateway();
+        until(async || TcpStream::connect(&gateway).is_ok(), |&is_up| is_up).await;
+        // Its gateway runs on, but it starts no joiner.
+        site.machines[name].signal(Signal::STOP);
+    }
+    let mut shrinking = Daemon::start(site.command("shrink a b c"));
+    let joining = async || site.cluster().joining(0).map(|(node, _)| node.seat);
+    let first = until(joining, Option::is_some).await.unwrap();
+    site.stop(&site.machine_of_seat((first + 1) % 3), Signal::KILL).await;
+    NEW.into_iter().for_each(|name| site.machines[name].signal(Signal::CONT));
+    assert_eq!(shrinking.ended().await, Some(0));
+    site.healthy().await;
+    load.finish().await;
 }
