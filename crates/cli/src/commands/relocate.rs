@@ -70,7 +70,8 @@ pub async fn expand(ExpandArgs { machines, common }: ExpandArgs) -> Result<Exit>
     common
         .reshape(async |reshaper| {
             common.add(reshaper, machines.into_iter().map(|spec| spec.0).collect()).await?;
-            reshaper.rebalance(&[]).await
+            reshaper.rebalance(&[]).await?;
+            reshaper.check_filled().await
         })
         .await
 }
@@ -86,7 +87,7 @@ pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<E
             for name in &machines {
                 reshaper.remove_machine(name).await?;
             }
-            Ok(())
+            reshaper.check_filled().await
         })
         .await
 }
@@ -104,7 +105,8 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
     common
         .reshape(async |reshaper| {
             if reshaper.cluster().has_removed(&machine) {
-                return reshaper.finish_moves().await;
+                reshaper.finish_moves().await?;
+                return reshaper.check_filled().await;
             }
             reshaper.machine(&machine)?;
             let mut to = None;
@@ -119,7 +121,8 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
             }
             reshaper.move_seats(nodes_on(reshaper.cluster(), &machine), to.as_deref()).await?;
             reshaper.finish_moves().await?;
-            reshaper.remove_machine(&machine).await
+            reshaper.remove_machine(&machine).await?;
+            reshaper.check_filled().await
         })
         .await
 }

@@ -1,6 +1,10 @@
 //! `expand` and `shrink`, and replacements that copy their shard before they take a seat.
 
-use std::{fs, net::TcpStream, path::PathBuf};
+use std::{
+    fs,
+    net::{TcpListener, TcpStream},
+    path::PathBuf,
+};
 
 use rustix::process::Signal;
 use tollgate_client::Client;
@@ -194,5 +198,26 @@ async fn shrink_goes_on_when_one_of_its_machines_dies_meanwhile() {
     NEW.into_iter().for_each(|name| site.machines[name].signal(Signal::CONT));
     assert_eq!(shrinking.ended().await, Some(0));
     site.healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_command_that_is_run_again_is_not_done_while_a_seat_that_it_moved_is_unfilled() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    site.stop("c", Signal::KILL).await;
+    let mut first = Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
+    first.prints("tollgate up --machine d").await;
+    // It passes for the gateway of d, which dies before it has started its replica.
+    let gateway = TcpListener::bind(site.cluster().machine("d").unwrap().gateway()).unwrap();
+    until(async || nodes_on(&site.cluster(), "c"), Vec::is_empty).await;
+    first.stop(Signal::KILL).await;
+    drop(gateway);
+    for command in ["shrink c", "replace c", "expand"] {
+        site.run(command).await.says(1, "may never have been filled");
+    }
+
+    site.up("d", "");
+    site.healthy().await;
+    site.run("shrink c").await.says(0, "Done");
     load.finish().await;
 }
