@@ -9,7 +9,7 @@ use std::{
 use rustix::process::Signal;
 use tollgate_client::Client;
 use tollgate_local::{placement::nodes_on, read_cluster};
-use tollgate_wire::{Cluster, Node, Request, Role};
+use tollgate_wire::{Cluster, Move, Node, Request, Role};
 
 use super::{MACHINES, NONE, Shared, Site};
 use crate::harness::{Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, until};
@@ -111,7 +111,14 @@ async fn a_machine_and_a_client_that_missed_every_move_of_a_shard_find_it(shared
     }
     for (from, to) in [("e", "b"), ("f", "c")] {
         let node = seat(arriving, from).unwrap();
+        let port = before.placement(seat(leaving, to).unwrap()).unwrap().port;
+        let generation = before.generation(node).unwrap();
+        let order = Move { seat: node.seat, generation, machine: to.into(), port };
+        let client = site.client().with_deadline(PATIENCE);
+        let begin = async || client.ask(arriving, Request::CopyAndMove(order.clone())).await;
+        until(begin, Result::is_ok).await.unwrap();
         site.run(&format!("move {node} --to {to}")).await.says(0, "Done");
+        assert_eq!(site.cluster().placement(node).unwrap().port, port);
     }
     site.up("a", "--cluster first.toml");
     site.healthy().await;
