@@ -228,3 +228,18 @@ async fn a_command_that_is_run_again_is_not_done_while_a_seat_that_it_moved_is_u
     site.run("shrink c").await.says(0, "Done");
     load.finish().await;
 }
+
+#[tokio::test]
+async fn a_machine_whose_peers_have_all_moved_learns_the_cluster_file_from_its_own_replica() {
+    let (mut site, load) = Site::found_with_spares().await;
+    // Its replica runs on and hears of the moves, but `up` does not.
+    site.machines["c"].signal(Signal::STOP);
+    for (from, to) in [("a", "d"), ("b", "e")] {
+        site.run(&format!("replace {from} --with {to}")).await.says(0, "Done");
+        site.machines.remove(from).unwrap().ended().await;
+    }
+    site.machines["c"].signal(Signal::CONT);
+    let its_file = || read_cluster(&site.scratch.path().join("c/cluster.toml")).unwrap().shards;
+    until(async || its_file(), |shards| *shards == site.cluster().shards).await;
+    load.finish().await;
+}
