@@ -18,6 +18,8 @@ use crate::{
 
 /// The least time between the starts of two fetches, so that donors who refuse are not flooded.
 const FETCH_GAP: Duration = Duration::from_millis(20);
+/// A snapshot that takes longer than this to save is reported to the operator.
+const SLOW_SAVE: Duration = Duration::from_secs(30);
 
 pub(crate) struct Snapshots {
     node: Node,
@@ -27,7 +29,7 @@ pub(crate) struct Snapshots {
     own: Option<Snapshot>,
     /// Whether those were let go unsaved, so that another snapshot is due.
     is_overdue: bool,
-    saving: bool,
+    saving_since: Option<Instant>,
     pub turn: FetchTurn,
     search: Option<Search>,
     fetch: Option<Fetch>,
@@ -55,7 +57,7 @@ impl Snapshots {
             schedule: Schedule::new(now, node, snapshot_bytes),
             own: None,
             is_overdue: false,
-            saving: false,
+            saving_since: None,
             turn: FetchTurn::Always,
             search: None,
             fetch: None,
@@ -75,7 +77,7 @@ impl Snapshots {
 
     /// A snapshot is durable. If it was fetched, here it is.
     pub fn saved(&mut self, position: Position) -> Option<Snapshot> {
-        self.saving = false;
+        self.saving_since = None;
         self.fetched.take_if(|fetched| fetched.position == position)
     }
 
@@ -123,12 +125,12 @@ impl Snapshots {
     }
 
     pub fn is_frozen(&self) -> bool {
-        self.own.is_some() || (self.saving && self.fetched.is_none())
+        self.own.is_some() || (self.saving_since.is_some() && self.fetched.is_none())
     }
 
     /// Whether it would freeze its books now, if it were allowed to.
     pub fn is_due(&self, now: Instant, books: &Books) -> bool {
-        let is_busy = self.own.is_some() || self.saving;
+        let is_busy = self.own.is_some() || self.saving_since.is_some();
         !is_busy && (self.is_overdue || self.schedule.is_due(now, books.wallet_count()))
     }
 
@@ -179,7 +181,7 @@ impl Snapshots {
             self.poll_search(now, least_index, urgency(consensus), out);
             self.poll_fetch(now, least_index, urgency(consensus), archive, out);
         }
-        if !self.saving {
+        if self.saving_since.is_none() {
             self.fetched.take_if(|fetched| fetched.position.index < least_index);
             if let Some(fetched) = &self.fetched {
                 (self.own, self.is_overdue) = (None, false);
@@ -200,7 +202,7 @@ impl Snapshots {
                     out.snapshot = self.own.take();
                 }
             }
-            self.saving = out.snapshot.is_some();
+            self.saving_since = out.snapshot.is_some().then_some(now);
         }
         // No leader is needed for this, and there may be none until it is done.
         if consensus.is_halted() {
@@ -247,6 +249,12 @@ impl Snapshots {
         let (last_event, pages) = fetched.or_else(|| self.fetch.as_ref()?.progress())?;
         let events_left = last_event.saturating_sub(archive.last());
         Some(CopyProgress { events_left, books_percent: (pages * 100 / PAGES) as u8 })
+    }
+
+    /// What to tell an operator, if the disk is taking long over a snapshot.
+    pub fn slow_save(&self, now: Instant) -> Option<Trouble> {
+        let time = now - self.saving_since?;
+        (time > SLOW_SAVE).then_some(Trouble::SlowSnapshot { ms: time.as_millis() as u64 })
     }
 
     /// What to tell an operator, if this replica is waiting for a snapshot.

@@ -41,6 +41,10 @@ pub enum Trouble {
     MissingEntries { holders: Vec<Node> },
     /// Its disk has just taken this long over one sync, or is still at it.
     SlowDisk { ms: u64 },
+    /// Its archive has so much left to write that it would refuse payments as a leader.
+    ArchiveBehind,
+    /// It has been saving one snapshot for this long, and cannot shorten its log meanwhile.
+    SlowSnapshot { ms: u64 },
     /// It leads, but has long committed nothing, because these followers have not synced its entries.
     Stalled { late: Vec<Node> },
     /// Its seat has been given to another replica.
@@ -84,6 +88,8 @@ impl Trouble {
             Self::NoLeader { .. } => "no_leader",
             Self::MissingEntries { .. } => "missing_entries",
             Self::SlowDisk { .. } => "slow_disk",
+            Self::ArchiveBehind => "archive_behind",
+            Self::SlowSnapshot { .. } => "slow_snapshot",
             Self::Stalled { .. } => "stalled",
             Self::Replaced => "replaced",
             Self::MissedMove { .. } => "missed_move",
@@ -124,7 +130,7 @@ impl Trouble {
                 "Wait a few seconds while it copies them. If this lasts, start the shard's other \
                  replicas, and check that they all reach each other."
             }
-            Self::SlowDisk { .. } => {
+            Self::SlowDisk { .. } | Self::ArchiveBehind | Self::SlowSnapshot { .. } => {
                 "Find what is slowing the disk, or give the seat to another machine with \
                  `tollgate move`."
             }
@@ -210,6 +216,10 @@ impl fmt::Display for Trouble {
                 );
             }
             Self::SlowDisk { ms } => return write!(f, "Its disk has taken {ms} ms over one sync."),
+            Self::ArchiveBehind => ("Its archive does not keep up with its events.", &[]),
+            Self::SlowSnapshot { ms } => {
+                return write!(f, "It has been saving one snapshot for {ms} ms.");
+            }
             Self::Stalled { late } => {
                 return write!(f, "It leads, but commits nothing. It waits for {}.", names(late));
             }

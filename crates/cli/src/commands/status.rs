@@ -1,9 +1,14 @@
 //! `tollgate status`: every shard and replica, with the dead in red.
 
-use std::{collections::BTreeMap, fmt::Display};
+use std::{
+    collections::BTreeMap,
+    fmt::Display,
+    time::{Duration, Instant},
+};
 
 use anstyle::Style;
 use anyhow::Result;
+use tokio::time::sleep;
 use tollgate_gateway::api::{ClusterStatus, Replica, Shard, Trouble};
 use tollgate_local::Remote;
 use tollgate_wire::Role;
@@ -15,11 +20,13 @@ use crate::{
 
 /// A follower that is fed lazily is always a few entries behind; that is not worth showing.
 const LAG_SHOWN_MIN: u64 = 100;
+/// How long a check waits for links, which a new leader takes a moment to open.
+const LINK_PATIENCE: Duration = Duration::from_secs(3);
 const FIGURES: [&str; 5] = ["TERM", "WALLETS", "EXPOSURE", "PENDING", "ESCROW"];
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Exit with 3 unless every shard has a leader and every replica serves
+    /// Exit with 3 unless every shard has a leader that reaches all others, and no replica has trouble
     #[arg(long)]
     check: bool,
     #[command(flatten)]
@@ -36,11 +43,21 @@ fn plain(text: impl Display) -> Cell {
 
 pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
-    let status = tollgate_gateway::status(&client).await?;
+    let (mut status, start) = (tollgate_gateway::status(&client).await?, Instant::now());
+    while check && lacks_only_links(&status) && start.elapsed() < LINK_PATIENCE {
+        sleep(LINK_PATIENCE / 10).await;
+        status = tollgate_gateway::status(&client).await?;
+    }
     let named = client.cluster().machines.len() > 1;
     let (table, troubles) = (table(&status, named), troubles(&status));
     format.report(&status, format_args!("{table}\n{troubles}{}", summary(&status)));
     Ok(Exit::unless(status.healthy || !check))
+}
+
+fn lacks_only_links(status: &ClusterStatus) -> bool {
+    let mut replicas = status.shards.iter().flat_map(|shard| &shard.replicas);
+    status.shards.iter().any(|shard| !shard.links_down.is_empty())
+        && replicas.all(|replica| replica.trouble.is_none())
 }
 
 fn table(status: &ClusterStatus, named: bool) -> String {

@@ -16,7 +16,8 @@ pub struct ClusterStatus {
     pub dev: bool,
     /// When the replicas were asked, in Unix time.
     pub at_ms: u64,
-    /// Whether every shard has a leader, every replica serves, and no channel has halted.
+    /// Whether every shard has a leader, every replica serves without a `trouble`, every link is up,
+    /// and no channel has halted.
     pub healthy: bool,
     /// The caps in force. Where shards differ, as in the middle of a change, it is the loosest.
     pub caps: Limits,

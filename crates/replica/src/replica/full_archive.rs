@@ -99,6 +99,10 @@ fn it_applies_nothing_and_does_not_spin_until_there_is_room() {
     replica.archive_mut().room = u64::MAX;
     run(&mut replica);
     assert_eq!((replica.books().wallet_count(), replica.is_leader()), (10, true));
+
+    assert_eq!(replica.trouble(), None);
+    replica.archive_mut().room = 0;
+    assert_eq!(replica.trouble(), Some(Trouble::ArchiveBehind));
 }
 
 #[test]

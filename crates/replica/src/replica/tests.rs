@@ -180,3 +180,24 @@ fn only_the_sum_of_the_books_that_were_handed_out_is_taken() {
     assert_eq!(poll_after(Some(&first)), (Some(2), [false, true]));
     assert_eq!(poll_after(Some(&second)), (None, [false, false]));
 }
+
+#[test]
+fn a_replica_whose_snapshot_is_never_saved_says_so() {
+    let mut cluster = cluster(1);
+    cluster.settings.snapshot_bytes = 1;
+    let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());
+    let (books, recovered) = (Books::new(0, 1), Recovered::new(Disk::Founding, snapshot));
+    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
+    let start = Instant::now();
+    let (mut replica, mut saving) = (Replica::new(boot, MemoryArchive::default(), start), None);
+    let end = start + Duration::from_secs(60);
+    for now in (0..600).map(|step| start + step * Duration::from_millis(100)) {
+        let mut out = Output::default();
+        replica.poll(now, 0, &mut out);
+        out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+        saving = saving.or(out.snapshot);
+    }
+    assert!(matches!(replica.trouble(), Some(Trouble::SlowSnapshot { .. })));
+    replica.handle_snapshot_saved(end, saving.unwrap().position);
+    assert_eq!(replica.trouble(), None);
+}
