@@ -143,8 +143,8 @@ async fn measure(
     let all = async { tokio::join!(load.finish(), watch, faults) };
     let (tally, watch, faults) = progress.during(all, line).await;
     let mut tally = tally?;
-    if args.is_wallet_mix() && tally.rejected_spends > 0 {
-        tally.check_rejected_spends(settings_in_force(&rig.client).await.funds_wait_ms);
+    if args.is_wallet_mix() {
+        tally.check_rejected_spends();
     }
     if args.is_part_of_replay() {
         tokio::time::sleep(2 * CLOCK_SKEW_MAX).await;

@@ -164,8 +164,6 @@ pub struct Tally {
     /// The onward spends that were declined though their funding had been acknowledged, in the
     /// warm-up too.
     pub rejected_spends: u64,
-    /// The longest from when a transfer was due until it ended or failed, in the warm-up too.
-    pub slowest_us: u64,
     pub reads: Score,
     pub failed_reads: Counts,
     /// Real overdrafts, and the orders that were meant to be.
@@ -207,7 +205,6 @@ impl Tally {
     pub fn score(&mut self, scoring: &Scoring, order: &Order, at_us: u64, ending: &Ending) {
         let is_onward = order.chain.is_some_and(|chain| chain.hop > 0);
         let wait_us = |until_us: u64| until_us.saturating_sub(order.due_us);
-        self.slowest_us = self.slowest_us.max(wait_us(at_us));
         if let Ending::Decided(_, outcome, funded) = ending {
             self.rejected_spends += u64::from(is_onward && *funded && outcome.is_decline());
         }
@@ -322,15 +319,12 @@ impl Tally {
 
     /// Judges the spends that were rejected before their funding was known to be final.
     ///
-    /// That is allowed only if the funding was reverted, or its shard had been out of reach for
-    /// four times `funds_wait_ms`. A client cannot see what one shard can reach. But if nothing was
-    /// reverted and every transfer ended in half of that time, there was no such outage.
-    pub fn check_rejected_spends(&mut self, funds_wait_ms: u64) {
-        let was_calm = self.reverts.is_empty() && self.slowest_us < 2 * funds_wait_ms * 1_000;
-        if self.rejected_spends > 0 && was_calm {
+    /// That is allowed only if the funding was reverted. No outage excuses it.
+    pub fn check_rejected_spends(&mut self) {
+        if self.rejected_spends > 0 && self.reverts.is_empty() {
             let count = self.rejected_spends;
             let detail =
-                format!("{count} spends of acknowledged money were declined, with no outage");
+                format!("{count} spends of acknowledged money were declined, with no revert");
             self.verdict.add(Rule::FalseRejection, detail);
         }
     }
@@ -366,7 +360,6 @@ impl Tally {
         self.onward += &other.onward;
         self.on_pending += other.on_pending;
         self.rejected_spends += other.rejected_spends;
-        self.slowest_us = self.slowest_us.max(other.slowest_us);
         self.reads += &other.reads;
         self.declines += &other.declines;
         self.verdict.include(other.verdict);
@@ -476,14 +469,14 @@ mod tests {
     }
 
     #[test]
-    fn a_rejected_spend_of_pending_money_is_a_violation_unless_there_was_an_outage() {
+    fn a_rejected_spend_of_pending_money_is_a_violation_even_in_an_outage() {
         let chain = Some(Chain { begun_us: 0, hop: 1 });
         let spend = Order { chain, is_dependent: true, ..order(Tier::Fast) };
-        for (other_wait_us, violations) in [(1_000, 1), (500_000, 0)] {
+        for other_wait_us in [1_000, 500_000] {
             let other = decided(&order(Tier::Safe), other_wait_us, &Stage::Completed.into(), true);
             let mut tally = decided(&spend, 1_000, &declined(), true).merged(other);
-            tally.check_rejected_spends(250);
-            assert_eq!((tally.rejected_spends, tally.verdict.count), (1, violations));
+            tally.check_rejected_spends();
+            assert_eq!((tally.rejected_spends, tally.verdict.count), (1, 1));
             assert_eq!((tally.dependents[1].share(), tally.declines.count), (0.0, 0));
         }
     }
