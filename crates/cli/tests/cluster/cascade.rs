@@ -74,7 +74,8 @@ async fn a_leader_that_comes_back_in_time_completes_the_whole_chain() {
     let Chain { wallets, payments } = Chain::build(&dev).await;
     let safe = dev.client.submit(payment(wallets[3], wallets[1], 10), Tier::Safe, false);
     let refused = safe.acknowledged().await.unwrap_err();
-    assert_eq!(refused.refusal(), Some(&Refusal::FundsPending), "dave's 30 are not final");
+    let is_pending = matches!(refused.refusal(), Some(Refusal::FundsPending(_)));
+    assert!(is_pending, "dave's 30 are not final: {refused}");
 
     dev.fault(Action::Heal, 0).await.unwrap();
 

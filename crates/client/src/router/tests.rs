@@ -290,8 +290,12 @@ fn a_status_never_goes_back_or_repeats_and_a_downgrade_is_remembered() {
 
 #[test]
 fn the_caller_is_told_to_back_off_if_every_sending_was_refused() {
-    let busy =
-        [Refusal::Overloaded, Refusal::WindowFull, Refusal::FundsReserved, Refusal::FundsPending];
+    let busy = [
+        Refusal::Overloaded,
+        Refusal::WindowFull,
+        Refusal::FundsReserved,
+        Refusal::FundsPending(None),
+    ];
     for refusal in busy.into_iter().chain([Refusal::Capped(Cap::Age)]) {
         let mut stage = Stage::new(10);
         stage.pay(1, Tier::Instant);

@@ -116,6 +116,7 @@ impl Cast {
 pub fn failure(error: &Error) -> String {
     match &error.kind {
         ErrorKind::Refused(Refusal::Capped(cap)) => format!("refused by {}", cap.name()),
+        ErrorKind::Refused(Refusal::FundsPending(_)) => "refused, FundsPending".into(),
         ErrorKind::Refused(refusal) => format!("refused, {refusal:?}"),
         _ => "no answer".into(),
     }

@@ -37,12 +37,13 @@ stories! {
         separate alice from bob
         wait 600ms
         pay bob carol 50 safe                    => refused, FundsPending
-        pay bob carol 91 safe                    => rejected, insufficient_funds
+        pay bob carol 91 safe                    => refused, FundsPending
         send bob carol 90 safe
         send bob carol 10 safe
         heard bob:4                              => completed
         heal
         wait 1000ms
+        pay bob carol 91 safe as 2               => rejected, insufficient_funds
         pay bob carol 50 safe as 1               => completed
     "
     nor_one_whose_new_leader_was_never_shown_it: "
@@ -67,10 +68,11 @@ stories! {
         pay bob carol 50 safe after alice:1      => refused, FundsPending
         wait 9000ms
         redeem bob 50 after alice:1              => refused, FundsPending
-        pay bob carol 50 safe                    => rejected, insufficient_funds
+        pay bob carol 50 safe                    => refused, FundsPending
         heal
         wait 3000ms
         pay bob carol 50 safe as 1 after alice:1 => completed
+        pay bob carol 50 safe as 3               => rejected, insufficient_funds
     "
     its_shard_has_time_to_answer_even_with_no_wait_for_funds: "
         set funds_wait_ms 0

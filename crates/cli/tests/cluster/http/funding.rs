@@ -27,7 +27,7 @@ async fn a_payment_that_names_its_funding_keeps_its_key_while_that_shard_is_away
     let after = format!("--amount 900 --key rent --after {employer}:other,{employer}:salary");
     dev.run(&format!("transfer --from {bob} --to {landlord} {after}"))
         .await
-        .says(5, "still arrive");
+        .says(5, "was not made: the money for this transfer may still arrive, since shard 0");
 
     let mut too_many = rent.clone();
     too_many["after"] = json!(vec![salary; 9]);
@@ -39,6 +39,31 @@ async fn a_payment_that_names_its_funding_keeps_its_key_while_that_shard_is_away
     // What it names is no part of its identity.
     has(&http.pay("rent", bob, landlord, 900, "safe").await, json!({"status": "completed"}));
     assert_eq!(dev.finals([bob, landlord]).await, [1_100, 900]);
+}
+
+#[tokio::test]
+async fn a_payment_that_names_nothing_keeps_its_key_too_and_is_told_which_shard_is_away() {
+    let dev = Dev::start(2, 1).await;
+    let (http, employer) = (Http::new(&dev), dev.wallet(0, 2_000).await);
+    let (bob, landlord) = (dev.wallet(1, 0).await, dev.wallet(1, 0).await);
+    dev.fault(Action::LoseMajority, 1).await.unwrap();
+    http.pay("salary", employer, bob, 2_000, "fast").await;
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+    dev.fault(Action::Heal, 1).await.unwrap();
+    until(async || http.get(&format!("/v1/wallets/{bob}")).await, |it| it.status == 200).await;
+
+    let rent = payment("rent", bob, landlord, 900, &[]);
+    let overdraft = payment("yacht", bob, landlord, 9_000, &[]);
+    for body in [&rent, &overdraft] {
+        let answer = http.post("/v1/transfers", body).await;
+        has(&answer.problem(429, "funds_pending"), json!({"effect": "none", "shard": 0}));
+    }
+
+    dev.fault(Action::Heal, 0).await.unwrap();
+    for (body, status) in [(&rent, "completed"), (&overdraft, "rejected")] {
+        let send = async || http.post("/v1/transfers", body).await;
+        has(&until(send, |it| it.status != 429).await.ok(), json!({"status": status}));
+    }
 }
 
 #[tokio::test]

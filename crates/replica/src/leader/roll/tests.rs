@@ -23,7 +23,7 @@ fn call_hub(roll: &mut Roll, now: Instant) -> (ShardId, PollRequest) {
 
 fn covers(roll: &mut Roll, now: Instant, number: u64) -> bool {
     roll.review(now);
-    roll.covers(number)
+    roll.is_over(number) && roll.missing(number).is_none()
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn a_shard_is_not_absent_until_the_search_for_it_has_had_its_time() {
     assert!(roll.is_absent(start + PATIENCE, 1) && !roll.is_absent(late, 2));
 
     roll.review(late);
-    assert_eq!([roll.poll_search(late), roll.poll_search(late)], [Some(2), None]);
+    assert_eq!([(); 3].map(|()| roll.poll_search(late)), [Some(2), Some(1), None]);
     assert!(!roll.is_absent(late, 2) && roll.is_absent(late + SEARCH_TIME_MIN, 2));
 }
 
@@ -44,10 +44,19 @@ fn a_shard_is_not_absent_until_the_search_for_it_has_had_its_time() {
 fn an_absent_shard_is_waited_for_again_before_its_new_leader_has_answered() {
     let start = Instant::now();
     let (mut roll, now) = (Roll::new(start, 1, (0, 2), PATIENCE), start + 2 * PATIENCE);
-    assert!(covers(&mut roll, now, 1));
+    let is_over = |roll: &mut Roll, now| {
+        roll.review(now);
+        roll.is_over(1)
+    };
+    assert_eq!(roll.want(now, wallet(0)), 1);
+    let call = call_hub(&mut roll, now).1.call;
+    roll.take_result(now, PollResult { call, clear: vec![None; 2] }, |_| 1);
+    roll.forget(wallet(0));
+    assert!(is_over(&mut roll, now));
     roll.expect_back(now, 1);
-    assert!(!covers(&mut roll, now, 1));
-    assert!(covers(&mut roll, now + PATIENCE, 1));
+    assert!(!is_over(&mut roll, now));
+    assert!(is_over(&mut roll, now + PATIENCE));
+    assert_eq!(roll.missing(1), Some(1));
 }
 
 #[test]
@@ -131,7 +140,7 @@ fn a_flood_of_overdrafts_costs_a_thousand_calls_a_second_at_most() {
 
 fn request(number: u64) -> PollRequest {
     let call = RollCall { term: 1, number: 1 };
-    PollRequest { call, wallets: vec![wallet(number)], absent: Vec::new() }
+    PollRequest { call, wallets: vec![wallet(number)] }
 }
 
 fn reply(hub: &mut Hub, shard: ShardId, poll: &Poll, except: &[ShardId]) {
@@ -184,4 +193,22 @@ fn a_hub_waits_only_once_for_a_shard_that_does_not_reply() {
     assert_eq!(finish(&mut hub, now + REPLY_TIMEOUT), [(0, vec![1])]);
     poll_at(&mut hub, now + 2 * REPLY_TIMEOUT);
     assert_eq!(finish(&mut hub, now + 2 * REPLY_TIMEOUT), []);
+}
+
+/// Shard 3 never answers directly, and only the hub of shard 2 can reach it.
+#[test]
+fn a_hub_brings_the_word_of_an_absent_shard_for_more_wallets_than_there_are_shards() {
+    let start = Instant::now();
+    let mut roll = roll(start, 4);
+    roll.miss(start, 3);
+    let mut ask = |now| {
+        let number = (0..100).map(|number| roll.want(now, wallet(number))).max().unwrap();
+        let (hub, PollRequest { call, .. }) = call_hub(&mut roll, now);
+        let clear = vec![Some(1), Some(1), Some(1), (hub == 2).then_some(1)];
+        roll.take_answer(now, hub, call);
+        roll.take_result(now, PollResult { call, clear }, |_| 1);
+        roll.missing(number)
+    };
+    let missing = [2, 3, 4, 5].map(|waits| ask(start + waits * PATIENCE));
+    assert_eq!(missing, [Some(3), Some(3), None, None]);
 }
