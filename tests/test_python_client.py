@@ -148,6 +148,18 @@ def test_a_payment_that_names_its_funding_is_tried_again_and_never_rejected(dev)
     assert ledger.transfer(**rent).status == "completed"
 
 
+def test_an_overdraft_ends_at_the_deadline_while_a_shard_is_away_and_says_that_nothing_moved(dev):
+    ledger, bob, carol = dev.client(), dev.wallet(1, 1), dev.wallet(1)
+    dev.fault("lose-majority", 0)
+    assert ledger.wallet(bob).final == 1
+    yacht = dict(key="yacht", payer=bob, payee=carol, amount=50)
+    with pytest.raises(TollgateError, match="shard 0 does not answer") as refused:
+        dev.client(deadline_s=2).transfer(**yacht)
+    assert (refused.value.code, refused.value.may_have_happened) == ("funds_pending", False)
+    dev.fault("heal", 0)
+    assert ledger.transfer(**yacht).reason == "insufficient_funds"
+
+
 def test_a_lost_answer_is_asked_for_again_and_pays_once(dev):
     lossy, alice, bob = Lossy(recovers=True), dev.wallet(0, 100), dev.wallet(1)
     outcome = dev.client(transport=lossy).transfer(key="k", payer=alice, payee=bob, amount=10)

@@ -76,10 +76,11 @@ impl Error {
         let wait_ms = match &self.kind {
             ErrorKind::Refused(Refusal::Capped(_) | Refusal::FundsReserved) => 50,
             ErrorKind::Refused(
-                Refusal::Overloaded | Refusal::Undecided | Refusal::FundsPending,
+                Refusal::Overloaded | Refusal::Undecided | Refusal::FundsPending(None),
             )
             | ErrorKind::Refused(Refusal::NotLeader(_) | Refusal::Deposed(_)) => 100,
-            ErrorKind::Refused(Refusal::WindowFull) | ErrorKind::Backlog => 500,
+            ErrorKind::Refused(Refusal::WindowFull | Refusal::FundsPending(Some(_)))
+            | ErrorKind::Backlog => 500,
             ErrorKind::Refused(Refusal::PayeeUnreachable(_))
             | ErrorKind::Deadline
             | ErrorKind::Unreachable(_) => 1_000,

@@ -168,8 +168,12 @@ pub enum Refusal {
     WindowFull,
     #[error("the funds are reserved by an instant transfer that is not decided; try again shortly")]
     FundsReserved,
-    #[error("the money for this transfer may still arrive; try again shortly, with the same key")]
-    FundsPending,
+    /// With the shard that has not said whether it is sending the payer money, if there is one.
+    #[error(
+        "the money for this transfer may still arrive{}; try again shortly, with the same key",
+        .0.map(|shard| format!(", since shard {shard} does not answer")).unwrap_or_default()
+    )]
+    FundsPending(Option<ShardId>),
     #[error("the instant tier's {} cap is reached; allow a downgrade or ask for fast", .0.name())]
     Capped(Cap),
     #[error("that ID belongs to a transfer with another payee or amount; use a new key")]

@@ -126,6 +126,9 @@ class Client:
 
         `after` names up to 8 transfers whose money this one may need. While one of them may still
         arrive, the payment is not rejected for lack of funds, but tried again until the deadline.
+        The same holds for every overdraft while any shard is away. The error then has the code
+        `funds_pending` and names that shard, and `may_have_happened` is False unless an answer was
+        lost.
         """
         payment = Payment(
             key=key,

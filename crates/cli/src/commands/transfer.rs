@@ -164,7 +164,8 @@ async fn retry_while_funds_pending(
             error.effect = Effect::Unknown;
         }
         let pause = error.retry_after().unwrap_or_default();
-        if error.refusal() != Some(&Refusal::FundsPending) || Instant::now() + pause >= end {
+        let is_pending = matches!(error.refusal(), Some(Refusal::FundsPending(_)));
+        if !is_pending || Instant::now() + pause >= end {
             return Err(error);
         }
         if std::mem::take(&mut is_first) {

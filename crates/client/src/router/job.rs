@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Kind, Status, Tier};
+use tollgate_ledger::{Kind, ShardId, Status, Tier};
 use tollgate_wire::{Answer, Cap, Refusal, Request, Seal, Seat, Ticket, Token};
 
 use super::Tag;
@@ -48,6 +48,8 @@ pub(super) struct Job {
     pub flight: Option<Flight>,
     /// Whether an earlier sending may have had an effect.
     pub in_doubt: bool,
+    /// The shard whose silence kept the last sending from being decided.
+    pub awaited_shard: Option<ShardId>,
     told: Option<Told>,
 }
 
@@ -71,7 +73,16 @@ struct Told {
 impl Job {
     pub fn new(tag: Tag, arrival: u64, order: Order, now: Instant) -> Self {
         let expires = now.checked_add(order.deadline);
-        Self { tag, arrival, order, expires, flight: None, in_doubt: false, told: None }
+        Self {
+            tag,
+            arrival,
+            order,
+            expires,
+            flight: None,
+            in_doubt: false,
+            awaited_shard: None,
+            told: None,
+        }
     }
 
     pub fn is_transfer(&self) -> bool {
@@ -155,6 +166,7 @@ impl Job {
         );
         // An earlier order may have paid it, and nobody can tell any more.
         self.in_doubt |= matches!(refusal, Refusal::Expired | Refusal::UndatedKey);
+        self.awaited_shard = if let Refusal::FundsPending(away) = refusal { away } else { None };
         let again = match refusal {
             Refusal::NotLeader(_) | Refusal::Deposed(_) | Refusal::Undecided => true,
             Refusal::PayeeUnreachable(_) => !fails_fast || self.is_acknowledged(),
@@ -162,7 +174,7 @@ impl Job {
             Refusal::Overloaded
             | Refusal::WindowFull
             | Refusal::FundsReserved
-            | Refusal::FundsPending
+            | Refusal::FundsPending(_)
             | Refusal::Capped(_) => self.in_doubt || self.order.route == Route::LeaderPatiently,
             _ => false,
         };

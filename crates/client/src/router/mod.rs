@@ -434,6 +434,12 @@ impl Router {
     }
 
     fn why_late(&self, job: &Job) -> ErrorKind {
+        if let Some(shard) = job.awaited_shard {
+            return ErrorKind::Unreachable(format!(
+                "shard {shard}, which may be sending the money for this transfer, did not answer \
+                 before the deadline; ask again under the same ID"
+            ));
+        }
         if self.scout.leader().is_some() || !job.is_for_leader() {
             return ErrorKind::Deadline;
         }

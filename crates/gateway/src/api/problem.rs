@@ -8,7 +8,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tollgate_client::{self as client, ErrorKind};
-use tollgate_ledger::TransferId;
+use tollgate_ledger::{ShardId, TransferId};
 use tollgate_wire::Refusal;
 use utoipa::ToSchema;
 
@@ -142,6 +142,11 @@ pub struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub cap: Option<Cow<'static, str>>,
+    /// With `funds_pending`: the shard that does not answer, if there is one. No payment is rejected
+    /// for lack of funds until every shard has said that it is sending the payer nothing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u16>)]
+    pub shard: Option<ShardId>,
 }
 
 impl Problem {
@@ -158,6 +163,7 @@ impl Problem {
             effect: None,
             id: None,
             cap: None,
+            shard: None,
         }
     }
 
@@ -197,6 +203,9 @@ impl From<Refusal> for Problem {
             Refusal::Capped(cap) => {
                 return Self { cap: Some(cap.name().into()), ..Self::new(Code::Capped, refusal) };
             }
+            Refusal::FundsPending(shard) => {
+                return Self { shard, ..Self::new(Code::FundsPending, refusal) };
+            }
             Refusal::NotLeader(_)
             | Refusal::Deposed(_)
             | Refusal::Undecided
@@ -205,7 +214,6 @@ impl From<Refusal> for Problem {
             Refusal::Overloaded => Code::Overloaded,
             Refusal::WindowFull => Code::WindowFull,
             Refusal::FundsReserved => Code::FundsReserved,
-            Refusal::FundsPending => Code::FundsPending,
             Refusal::Conflict => Code::Conflict,
             Refusal::NotFound => Code::NotFound,
             Refusal::NotEmpty => Code::WalletNotEmpty,

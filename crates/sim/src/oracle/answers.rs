@@ -123,7 +123,7 @@ impl Oracle {
             (Refusal::WalletLimit(_), _) => self.paths.hit(Path::WalletLimit),
             (Refusal::WindowFull, _) => self.paths.hit(Path::WindowFull),
             (Refusal::FundsReserved, _) => self.paths.hit(Path::FundsReserved),
-            (Refusal::FundsPending, _) => self.paths.hit(Path::FundsPending),
+            (Refusal::FundsPending(_), _) => self.paths.hit(Path::FundsPending),
             (Refusal::Capped(cap), _) => self.paths.hit(Counted::Capped(*cap)),
             (_, request) => {
                 let baseless = matches!(refusal, Refusal::ForgedTicket | Refusal::Invalid(_));

@@ -179,7 +179,7 @@ fn code(kind: &ErrorKind) -> &'static str {
         ErrorKind::Refused(Refusal::Overloaded) => "overloaded",
         ErrorKind::Refused(Refusal::WindowFull) => "window_full",
         ErrorKind::Refused(Refusal::FundsReserved) => "funds_reserved",
-        ErrorKind::Refused(Refusal::FundsPending) => "funds_pending",
+        ErrorKind::Refused(Refusal::FundsPending(_)) => "funds_pending",
         ErrorKind::Refused(Refusal::Capped(_)) => "capped",
         ErrorKind::Refused(Refusal::Invalid(_)) => "invalid_input",
         ErrorKind::Refused(Refusal::Unauthenticated) => "unauthenticated",

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, TransferId};
+use tollgate_ledger::{Amount, ShardId, TransferId};
 
 use super::FundingQuery;
 
@@ -22,8 +22,8 @@ const REPEAT_AFTER: Duration = Duration::from_millis(100);
 pub(super) enum Prospect {
     /// It has arrived, or never will.
     Nothing,
-    /// Its shard cannot be asked.
-    Unreachable,
+    /// Its shard, which is this one, cannot be asked.
+    Unreachable(ShardId),
     /// Its shard has said that nothing is coming, and has yet to confirm that.
     Unconfirmed,
     /// It has been accepted, and may still arrive.
@@ -104,17 +104,22 @@ impl Fundings {
         true
     }
 
-    /// What a waiter that arrived at `since` can hope for.
-    pub fn prospect(&mut self, id: &TransferId, since: Instant, shard_is_absent: bool) -> Prospect {
-        if shard_is_absent {
+    /// What a waiter that arrived at `since` can hope for. `absent` is the funding's shard, if it is.
+    pub fn prospect(
+        &mut self,
+        id: &TransferId,
+        since: Instant,
+        absent: Option<ShardId>,
+    ) -> Prospect {
+        if absent.is_some() {
             self.set_coming(id, Amount::ZERO);
         }
         let funding = &self.named[id];
         // An earlier query may have overtaken a funding that was sent together with the waiter.
         if funding.ruled_out >= Some(since + GRACE) && !funding.is_live {
             Prospect::Nothing
-        } else if shard_is_absent {
-            Prospect::Unreachable
+        } else if let Some(shard) = absent {
+            Prospect::Unreachable(shard)
         } else if funding.answered < Some(since) {
             Prospect::Unanswered
         } else if funding.is_live {
