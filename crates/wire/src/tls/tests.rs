@@ -107,6 +107,38 @@ fn nothing_of_another_cluster_is_accepted() {
     assert!(matches!(ours.replica("a"), Err(TlsError::Foreign(..))));
 }
 
+/// The library would search a chain for a path, which a made-up one draws out for seconds. A genuine
+/// chain shows whether it is searched at all.
+#[test]
+fn neither_end_looks_at_intermediate_certificates() {
+    use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+
+    let authority = |name: &str| {
+        let mut params = CertificateParams::default();
+        params.distinguished_name.push(DnType::CommonName, name);
+        params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        (params, KeyPair::generate().unwrap())
+    };
+    let ((root, root_key), (middle, middle_key)) = (authority("root"), authority("middle"));
+    let roots = roots(root.self_signed(&root_key).unwrap().pem().as_bytes()).unwrap();
+    let root = Issuer::new(root, root_key);
+    let intermediate = middle.signed_by(&middle_key, &root).unwrap().pem();
+    let replica = |issuer: &Issuer<KeyPair>| {
+        let (params, key) =
+            (CertificateParams::new([REPLICA.into()]), KeyPair::generate().unwrap());
+        let own = params.unwrap().signed_by(&key, issuer).unwrap().pem();
+        let pem = own + &intermediate + &key.serialize_pem();
+        ReplicaTls::new(roots.clone(), Identity::from_pem(pem.as_bytes()).unwrap()).unwrap()
+    };
+    let (direct, indirect) = (replica(&root), replica(&Issuer::new(middle, middle_key)));
+    let connects = |from: &ReplicaTls, to: &ReplicaTls| {
+        shake(from.dial.clone(), replica_name(None), to.accept.clone()).is_ok()
+    };
+    assert!(connects(&direct, &direct));
+    assert!(!connects(&indirect, &direct));
+    assert!(!connects(&direct, &indirect));
+}
+
 #[test]
 fn a_machine_can_be_added_later_and_needs_only_its_own_keys() {
     let (dir, secrets) = secrets();
