@@ -17,6 +17,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tokio::{
     process::{Child, Command},
     sync::{mpsc, oneshot, watch},
+    task::spawn_blocking,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -28,8 +29,10 @@ const BACKOFF_MAX: Duration = Duration::from_secs(2);
 const STEADY: Duration = Duration::from_secs(10);
 /// How long a process may take to drain. It bounds that itself; this is for one that hangs.
 const DRAIN_MAX: Duration = Duration::from_secs(20);
-/// A log longer than this is set aside when its process starts, in place of the last such log.
+/// A log longer than this is set aside, in place of the last such log.
 const LOG_BYTES_MAX: u64 = 16 << 20;
+/// How often the length of a log is looked at.
+const LOG_CHECK_GAP: Duration = Duration::from_secs(1);
 const ORDERS_MAX: usize = 8;
 
 /// How to start a process.
@@ -156,8 +159,10 @@ pub(crate) struct Keeper {
 impl Keeper {
     /// Keeps the process until `end`'s sender is dropped, or every handle is.
     pub async fn run(mut self, mut end: watch::Receiver<()>) {
+        let log = self.recipe.log.clone();
         tokio::select! {
             () = self.keep() => {}
+            () = keep_short(log) => {}
             _ = end.changed() => {}
         }
         self.kill().await;
@@ -237,9 +242,6 @@ impl Keeper {
 
 impl Recipe {
     fn spawn(&self) -> io::Result<Child> {
-        if fs::metadata(&self.log).is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
-            fs::rename(&self.log, self.log.with_extension("log.old"))?;
-        }
         let log = File::options().create(true).append(true).open(&self.log)?;
         Command::new(&self.binary)
             .args(&self.arguments)
@@ -252,6 +254,27 @@ impl Recipe {
             .kill_on_drop(true)
             .spawn()
     }
+}
+
+/// Rotates a log whenever it has grown too long. This never ends.
+async fn keep_short(log: PathBuf) {
+    loop {
+        sleep(LOG_CHECK_GAP).await;
+        if fs::metadata(&log).is_ok_and(|log| log.len() > LOG_BYTES_MAX) {
+            let path = log.clone();
+            if let Ok(Err(error)) = spawn_blocking(move || rotate(&path)).await {
+                tracing::debug!(%error, "cannot rotate {}", log.display());
+            }
+        }
+    }
+}
+
+/// Copies and truncates, since the process keeps its log open. It appends, so it goes on at the new
+/// end. The log is truncated even if there was no room for the copy.
+fn rotate(log: &Path) -> io::Result<()> {
+    let file = File::options().write(true).open(log)?;
+    let copied = fs::copy(log, log.with_extension("log.old"));
+    file.set_len(0).and(copied.map(drop))
 }
 
 fn signal(pid: u32, signal: Signal) {
@@ -306,6 +329,25 @@ mod tests {
         process.kill().await;
         sleep(BACKOFF_MIN * 5).await;
         assert_eq!(process.state(), State::Stopped);
+    }
+
+    #[tokio::test]
+    async fn a_long_log_is_rotated_while_its_process_runs() {
+        let (spawner, dir) = (Spawner::new().unwrap(), tempfile::tempdir().unwrap());
+        let script =
+            format!("head -c {LOG_BYTES_MAX} /dev/zero; while echo alive; do sleep 0.1; done");
+        let process = shell(&spawner, dir.path(), &script);
+        process.start().await;
+        let pid = process.pid();
+        let length = |path: &Path| fs::metadata(path).map_or(0, |it| it.len());
+        let old = process.log().with_extension("log.old");
+        let rotated = async {
+            while length(&old) <= LOG_BYTES_MAX || !(1..1_000).contains(&length(process.log())) {
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(Duration::from_secs(30), rotated).await.expect("the log was not rotated");
+        assert_eq!(process.pid(), pid);
     }
 
     #[tokio::test]
