@@ -50,7 +50,7 @@ pub struct Output {
     pub peers: Vec<Envelope>,
     /// For clients, in order within each session unless their [`Haste`] says otherwise.
     pub clients: Vec<(Session, Response, Haste)>,
-    /// The valid tokens that clients have just shown.
+    /// The valid tokens with which clients have just called.
     pub tokens: Vec<(Session, TokenId)>,
     /// A fault of dev clusters: from now on, each sync is to take this much longer.
     pub disk_slowness: Option<Duration>,

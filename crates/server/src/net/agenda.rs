@@ -16,8 +16,8 @@ use super::{Id, connection::Connection, owner::Owner};
 /// The queues may name connections that have closed since; `wakes` never does.
 pub struct Agenda {
     pub peers_to_read: VecDeque<Id>,
-    /// Strangers too. Their owners take turns.
-    pub clients_to_read: FairQueue<Owner, (), Id>,
+    /// Strangers too. Their owners take turns, and within an owner the [levels](Connection::queue_level) do.
+    pub clients_to_read: FairQueue<Owner, Option<u32>, Id>,
     pub to_write: VecDeque<Id>,
     pub wakes: BTreeSet<(Instant, Id)>,
     /// All that is buffered for or from clients and strangers.
@@ -40,7 +40,7 @@ impl Agenda {
     pub fn new() -> Self {
         Self {
             peers_to_read: VecDeque::new(),
-            clients_to_read: FairQueue::new(0),
+            clients_to_read: FairQueue::new(1),
             to_write: VecDeque::new(),
             wakes: BTreeSet::new(),
             client_bytes: 0,
@@ -69,7 +69,7 @@ impl Agenda {
             if is_peer {
                 self.peers_to_read.push_back(id);
             } else {
-                self.clients_to_read.push_back(connection.owner, (), id);
+                self.clients_to_read.push_back(connection.owner, connection.queue_level(), id);
             }
         }
         let (peer_bytes, client_bytes) =

@@ -42,8 +42,7 @@ impl<M: Message> Network<M> {
 
     fn admit(&mut self, now: Instant, socket: TcpStream, from: SocketAddr) -> Result<(), Hangup> {
         if self.strangers.len() >= STRANGERS_MAX {
-            let oldest = *self.strangers.first().expect("there are many");
-            self.close(now, oldest, Hangup::Displaced);
+            self.close(now, self.weakest_stranger(), Hangup::Displaced);
         }
         let tls = self.tls.as_ref().map(|tls| ServerConnection::new(tls.accept.clone()));
         let tls = tls.transpose()?.map(Into::into);
@@ -52,10 +51,18 @@ impl<M: Message> Network<M> {
         Ok(())
     }
 
+    /// The oldest that has not begun a handshake, unless it is itself new. Otherwise the oldest.
+    fn weakest_stranger(&self) -> Id {
+        let mut older = self.strangers.iter().take(STRANGERS_MAX / 2);
+        let unanswered = older.find(|id| !self.connections[id].socket.has_written());
+        *unanswered.or(self.strangers.first()).expect("there are many")
+    }
+
     /// Makes a stranger a peer or a client, or turns it away, once its hello is there.
     pub(super) fn read_hello(&mut self, now: Instant, id: Id) -> Result<(), Hangup> {
-        let limit = GREETING_BYTES_MAX
-            + SEAT_BYTES_MAX * self.cluster.shards.len() * usize::from(self.cluster.seat_count());
+        let may_be_server = self.tls.is_none() || self.connection(id).socket.has_certificate();
+        let seats = self.cluster.shards.len() * usize::from(self.cluster.seat_count());
+        let limit = GREETING_BYTES_MAX + if may_be_server { SEAT_BYTES_MAX * seats } else { 0 };
         let input = &mut self.connection(id).input;
         let version = frame::version(input.bytes());
         let hello: Hello = match (input.pop_frame(limit), version) {

@@ -17,6 +17,7 @@ use tollgate_wire::{
 use super::{limits::*, *};
 
 mod shared;
+mod unauthenticated;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
