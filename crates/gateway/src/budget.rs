@@ -18,17 +18,11 @@ pub struct Budgets {
     pub writes: Budget,
     /// For the answers to reads.
     pub reads: Budget,
-    /// For the answers that need no token.
-    pub public: Budget,
 }
 
 impl Budgets {
     pub fn new() -> Self {
-        Self {
-            writes: Budget::new(64 << 20),
-            reads: Budget::new(16 << 20),
-            public: Budget::new(16 << 20),
-        }
+        Self { writes: Budget::new(64 << 20), reads: Budget::new(16 << 20) }
     }
 }
 

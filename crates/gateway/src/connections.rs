@@ -15,7 +15,7 @@ use std::{
 
 use tokio_util::sync::CancellationToken;
 
-use crate::routes::RouteClass;
+use crate::{listener::TOKEN_TRUSTED_FOR, routes::RouteClass};
 
 /// One in this many is evicted at a time, so that the search is shared by many newcomers.
 const EVICTED_ONE_IN: usize = 100;
@@ -69,9 +69,13 @@ impl Slot {
         }
     }
 
-    /// Whether a request that needs a token has succeeded on it.
-    pub fn is_authenticated(&self) -> bool {
-        !matches!(*self.usage(), Usage::Unauthenticated { .. })
+    /// Whether a request that needs a token has lately succeeded on it.
+    pub fn is_authenticated(&self, now: Instant) -> bool {
+        match *self.usage() {
+            Usage::Unauthenticated { .. } => false,
+            Usage::Authenticated { last_success } => now < last_success + TOKEN_TRUSTED_FOR,
+            Usage::Streaming { .. } => true,
+        }
     }
 
     #[cfg(test)]

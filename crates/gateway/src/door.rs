@@ -14,6 +14,8 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use tollgate_ledger::Scope;
+use tollgate_wire::Token;
 use tower_service::Service;
 
 use crate::{
@@ -24,6 +26,7 @@ use crate::{
     listener::Handler,
     origin,
     routes::RouteClass,
+    tokens,
 };
 
 /// Room for the largest batch, with the longest keys and numbers.
@@ -60,6 +63,15 @@ impl Handler for Door {
         }
         response
     }
+
+    async fn check_token(&self, token: Token) -> Option<bool> {
+        let caller = self.gateway.client.with_token(Some(token));
+        match tokens::authorize(&caller, Scope::Read).await.map_err(|problem| problem.code) {
+            Ok(()) | Err(Code::Forbidden) => Some(true),
+            Err(Code::Unauthenticated) => Some(false),
+            Err(_) => None,
+        }
+    }
 }
 
 impl Door {
@@ -71,15 +83,19 @@ impl Door {
         let request = Request::from_parts(parts, Body::from(body.bytes));
         let Ok(response) = self.router.clone().call(request).await;
         drop(body.charge);
+        let Some(budget) = budget else { return Ok(response) };
         charge_if_large(budget, response).await.map_err(|full| Problem { effect, ..full })
     }
 
-    fn budget_for_answer(&self, parts: &Parts) -> &Budget {
+    /// The large answers that need no token are shared by all who ask, and so are not charged.
+    fn budget_for_answer(&self, parts: &Parts) -> Option<&Budget> {
         let budgets = &self.gateway.budgets;
         match RouteClass::of(parts.uri.path()) {
-            RouteClass::Public => &budgets.public,
-            RouteClass::Protected | RouteClass::Stream if parts.method.is_safe() => &budgets.reads,
-            RouteClass::Protected | RouteClass::Stream => &budgets.writes,
+            RouteClass::Public => None,
+            RouteClass::Protected | RouteClass::Stream if parts.method.is_safe() => {
+                Some(&budgets.reads)
+            }
+            RouteClass::Protected | RouteClass::Stream => Some(&budgets.writes),
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     extract::{self, FromRequest, FromRequestParts, Request},
-    http::{HeaderMap, Method, header, request::Parts},
+    http::{HeaderMap, HeaderValue, Method, header, request::Parts},
 };
 use bytes::Bytes;
 use http_body_util::BodyExt;
@@ -50,18 +50,15 @@ impl FromRequestParts<Arc<Gateway>> for KnownCaller {
 
 /// The token that a request shows.
 pub fn bearer(headers: &HeaderMap) -> Result<Token, Problem> {
-    let shown = headers.get(header::AUTHORIZATION).and_then(|it| it.to_str().ok()?.split_once(' '));
-    match shown {
-        Some((scheme, token))
-            if scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX =>
-        {
-            Ok(token.into())
-        }
-        _ => {
-            let detail = "send a token, as `Authorization: Bearer <token>`";
-            Err(Problem::new(Code::Unauthenticated, detail))
-        }
-    }
+    headers.get(header::AUTHORIZATION).and_then(token_in).ok_or_else(|| {
+        Problem::new(Code::Unauthenticated, "send a token, as `Authorization: Bearer <token>`")
+    })
+}
+
+/// The token in the value of an `Authorization` header.
+pub fn token_in(authorization: &HeaderValue) -> Option<Token> {
+    let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
+    (scheme.eq_ignore_ascii_case("bearer") && token.len() <= TOKEN_BYTES_MAX).then(|| token.into())
 }
 
 /// Says that a request stopped at the gateway had no effect. Not of a read, lest that be taken as

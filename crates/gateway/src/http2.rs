@@ -6,13 +6,16 @@
 //!
 //! - A connection always has a place for one stream. Each further one takes a place that all
 //!   connections share, until its answer has been written. Without one it is refused.
+//! - Callers without a token can hold all the places that are meant for new connections. A stream that
+//!   then shows a token waits while that is checked, which its caller cannot draw out.
 //! - A connection that abandons many more requests than it waits for is closed ("rapid reset").
-//! - So is one that is idle, or that uses flow control to read nothing.
+//! - So is one that is idle, or that uses flow control to read next to nothing of any one answer.
 
 #[cfg(test)]
 mod tests;
 
 use std::{
+    collections::HashMap,
     pin::Pin,
     sync::{Arc, Mutex, MutexGuard},
     task::{Context, Poll},
@@ -25,6 +28,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep_until},
 };
+use tokio_util::sync::DropGuard;
 
 use crate::{
     connections::Slot,
@@ -36,12 +40,16 @@ pub const STREAMS_MAX: u32 = 256;
 /// How far the requests that a caller abandons may outnumber those that are answered. It is enough
 /// for a caller that gives up on all its streams at once.
 const ABANDONED_MAX: u32 = STREAMS_MAX;
+/// So much of an answer, or all that there is of it, must be read in every `UNREAD_TIME_MAX`.
+pub const PROGRESS_BYTES: usize = 4 << 10;
 
 /// The places for streams beyond each connection's first.
 pub struct StreamPlaces {
     authenticated: Arc<Semaphore>,
     /// Kept apart, so that callers without a token cannot use up the others.
     unauthenticated: Arc<Semaphore>,
+    /// Held only until a leader has said whether the stream's token is valid.
+    checking: Arc<Semaphore>,
 }
 
 impl StreamPlaces {
@@ -49,14 +57,36 @@ impl StreamPlaces {
         Self {
             authenticated: Semaphore::new(connections_max).into(),
             unauthenticated: Semaphore::new(connections_max / 4).into(),
+            checking: Semaphore::new(connections_max / 4).into(),
         }
     }
 
-    fn take(&self, slot: &Slot) -> Option<OwnedSemaphorePermit> {
-        let places =
-            if slot.is_authenticated() { &self.authenticated } else { &self.unauthenticated };
-        places.clone().try_acquire_owned().ok()
+    fn take(&self, slot: &Slot, has_token: bool) -> Result<Place, h2::Error> {
+        if slot.is_authenticated(Instant::now().into_std()) {
+            return take_from(&self.authenticated).map(|_permit| Place::Shared { _permit });
+        }
+        match take_from(&self.unauthenticated) {
+            Err(_) if has_token => {
+                take_from(&self.checking).map(|_permit| Place::Checking { _permit })
+            }
+            taken => taken.map(|_permit| Place::Shared { _permit }),
+        }
     }
+}
+
+fn take_from(places: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, h2::Error> {
+    places.clone().try_acquire_owned().map_err(|_| h2::Reason::REFUSED_STREAM.into())
+}
+
+enum Place {
+    /// The one that its connection always has.
+    Own,
+    Shared {
+        _permit: OwnedSemaphorePermit,
+    },
+    Checking {
+        _permit: OwnedSemaphorePermit,
+    },
 }
 
 /// The streams of one connection.
@@ -71,12 +101,19 @@ struct State {
     open: usize,
     /// When the last stream ended.
     idle_since: Instant,
-    /// How many chunks of answers are waiting to be written.
-    unwritten: usize,
-    /// When some of them was last written, or the first began to wait.
-    progress_at: Instant,
+    /// How many streams there have been.
+    opened: u64,
+    /// The answers that wait to be written, by the numbers of their streams.
+    unwritten: HashMap<u64, Unwritten>,
     /// Rises with each request that is abandoned, and falls with each that is answered.
     abandoned: u32,
+}
+
+struct Unwritten {
+    chunks: usize,
+    /// When the first began to wait, or the caller had last read another `PROGRESS_BYTES`.
+    progress_at: Instant,
+    written_since: usize,
 }
 
 impl Streams {
@@ -87,8 +124,8 @@ impl Streams {
             is_own_place_taken: false,
             open: 0,
             idle_since: now,
-            unwritten: 0,
-            progress_at: now,
+            opened: 0,
+            unwritten: HashMap::new(),
             abandoned: 0,
         };
         Arc::new(Self { slot, state: state.into() })
@@ -101,22 +138,27 @@ impl Streams {
 
     /// Admits a new stream, or gives the error with which to reset it. That error tells any client
     /// that the request had no effect, and unlike an answer it cannot be left unread.
-    pub fn open(self: &Arc<Self>, places: &StreamPlaces) -> Result<Stream, h2::Error> {
+    pub fn open(
+        self: &Arc<Self>,
+        places: &StreamPlaces,
+        has_token: bool,
+    ) -> Result<Stream, h2::Error> {
         let mut state = self.state();
         if state.abandoned > ABANDONED_MAX {
             return Err(h2::Reason::REFUSED_STREAM.into());
         }
-        let shared_place = if state.is_own_place_taken {
-            Some(places.take(&self.slot).ok_or(h2::Reason::REFUSED_STREAM)?)
+        let place = if state.is_own_place_taken {
+            places.take(&self.slot, has_token)?
         } else {
             state.is_own_place_taken = true;
-            None
+            Place::Own
         };
         state.open += 1;
-        Ok(Stream { streams: self.clone(), shared_place, answer: None })
+        state.opened += 1;
+        Ok(Stream { streams: self.clone(), number: state.opened, place, answer: None })
     }
 
-    /// Ends when the connection has been idle, or has read nothing, for too long.
+    /// Ends when the connection has been idle, or has left an answer unread, for too long.
     pub async fn timed_out(&self) {
         loop {
             let (now, deadline) = (Instant::now(), self.state().deadline());
@@ -136,8 +178,8 @@ impl Streams {
 
 impl State {
     fn deadline(&self) -> Option<Instant> {
-        if self.unwritten > 0 {
-            Some(self.progress_at + UNREAD_TIME_MAX)
+        if let Some(progress_at) = self.unwritten.values().map(|it| it.progress_at).min() {
+            Some(progress_at + UNREAD_TIME_MAX)
         } else if self.open == 0 && !self.is_http1 {
             Some(self.idle_since + IDLE_TIME_MAX)
         } else {
@@ -149,9 +191,22 @@ impl State {
 /// One request's place, which it keeps until its answer has been written or it is reset.
 pub struct Stream {
     streams: Arc<Streams>,
-    /// With none, it has its connection's own place.
-    shared_place: Option<OwnedSemaphorePermit>,
+    number: u64,
+    place: Place,
     answer: Option<AnswerKind>,
+}
+
+impl Stream {
+    /// Whether it may be served only once its token has been found valid.
+    pub fn awaits_token_check(&self) -> bool {
+        matches!(self.place, Place::Checking { .. })
+    }
+
+    /// Moves it to a place of those for authenticated callers, if one is free.
+    pub fn note_valid_token(&mut self, places: &StreamPlaces) -> Result<(), h2::Error> {
+        self.place = Place::Shared { _permit: take_from(&places.authenticated)? };
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -169,7 +224,7 @@ impl Drop for Stream {
         let mut state = self.streams.state();
         state.open -= 1;
         state.idle_since = now;
-        if self.shared_place.is_none() {
+        if matches!(self.place, Place::Own) {
             state.is_own_place_taken = false;
         }
         if self.answer.is_none() {
@@ -187,14 +242,21 @@ impl Drop for Stream {
 pub struct AnswerBody {
     body: Body,
     stream: Option<Arc<Stream>>,
+    /// Dropped once the body and all its chunks have been.
+    guard: Option<Arc<DropGuard>>,
 }
 
 impl AnswerBody {
-    pub fn new(body: Body, kind: AnswerKind, mut stream: Option<Stream>) -> Self {
+    pub fn new(
+        body: Body,
+        kind: AnswerKind,
+        mut stream: Option<Stream>,
+        guard: Option<DropGuard>,
+    ) -> Self {
         if let Some(stream) = &mut stream {
             stream.answer = Some(kind);
         }
-        Self { body, stream: stream.map(Arc::new) }
+        Self { body, stream: stream.map(Arc::new), guard: guard.map(Arc::new) }
     }
 }
 
@@ -207,7 +269,7 @@ impl HttpBody for AnswerBody {
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Chunk>, Self::Error>>> {
         let frame = Pin::new(&mut self.body).poll_frame(cx);
-        frame.map_ok(|frame| frame.map_data(|bytes| Chunk::new(bytes, self.stream.clone())))
+        frame.map_ok(|frame| frame.map_data(|bytes| Chunk::new(bytes, &self)))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -224,18 +286,16 @@ impl HttpBody for AnswerBody {
 pub struct Chunk {
     bytes: Bytes,
     stream: Option<Arc<Stream>>,
+    _guard: Option<Arc<DropGuard>>,
 }
 
 impl Chunk {
-    fn new(bytes: Bytes, stream: Option<Arc<Stream>>) -> Self {
-        if let Some(stream) = &stream {
-            let mut state = stream.streams.state();
-            if state.unwritten == 0 {
-                state.progress_at = Instant::now();
-            }
-            state.unwritten += 1;
+    fn new(bytes: Bytes, body: &AnswerBody) -> Self {
+        if let Some(stream) = &body.stream {
+            let first = || Unwritten { chunks: 0, progress_at: Instant::now(), written_since: 0 };
+            stream.streams.state().unwritten.entry(stream.number).or_insert_with(first).chunks += 1;
         }
-        Self { bytes, stream }
+        Self { bytes, stream: body.stream.clone(), _guard: body.guard.clone() }
     }
 }
 
@@ -251,7 +311,12 @@ impl Buf for Chunk {
     fn advance(&mut self, count: usize) {
         self.bytes.advance(count);
         if let Some(stream) = &self.stream {
-            stream.streams.state().progress_at = Instant::now();
+            let mut state = stream.streams.state();
+            let unwritten = state.unwritten.get_mut(&stream.number).expect("it has this chunk");
+            unwritten.written_since += count;
+            if unwritten.written_since >= PROGRESS_BYTES {
+                (unwritten.progress_at, unwritten.written_since) = (Instant::now(), 0);
+            }
         }
     }
 }
@@ -259,7 +324,12 @@ impl Buf for Chunk {
 impl Drop for Chunk {
     fn drop(&mut self) {
         if let Some(stream) = &self.stream {
-            stream.streams.state().unwritten -= 1;
+            let mut state = stream.streams.state();
+            let unwritten = state.unwritten.get_mut(&stream.number).expect("it has this chunk");
+            unwritten.chunks -= 1;
+            if unwritten.chunks == 0 {
+                state.unwritten.remove(&stream.number);
+            }
         }
     }
 }

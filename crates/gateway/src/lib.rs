@@ -21,6 +21,7 @@ mod listener;
 mod long_poll;
 mod metrics;
 mod origin;
+mod read_quota;
 mod routes;
 mod survey;
 mod tokens;
@@ -43,8 +44,8 @@ use tollgate_ledger::Tier;
 use tollgate_wire::{Cluster, tls::SecretsDir};
 
 use crate::{
-    budget::Budgets, door::Door, feed::Feeds, metrics::Meters, survey::Surveyor,
-    tokens::TransferTokens,
+    budget::Budgets, door::Door, feed::Feeds, metrics::Meters, routes::ClusterJson,
+    survey::Surveyor, tokens::TransferTokens,
 };
 
 /// How long a request may take. It outlasts a failover several times over.
@@ -82,6 +83,7 @@ struct Gateway {
     meters: Meters,
     budgets: Budgets,
     transfer_tokens: TransferTokens,
+    cluster_json: ClusterJson,
     /// Places for lookups that wait long. They may hold a fifth of the connections.
     long_polls: Semaphore,
     feeds: Feeds,
@@ -112,6 +114,7 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         meters: Meters::new(),
         budgets: Budgets::new(),
         transfer_tokens: TransferTokens::default(),
+        cluster_json: ClusterJson::default(),
         long_polls: Semaphore::new(connections_max / 5),
         feeds: Feeds::new(),
         stopping: CancellationToken::new(),

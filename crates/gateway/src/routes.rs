@@ -7,7 +7,7 @@ mod faults;
 pub mod transfers;
 pub mod wallets;
 
-pub(crate) use cluster::status_by;
+pub(crate) use cluster::{ClusterJson, status_by};
 use std::{net::SocketAddr, sync::Arc};
 
 use axum::{Extension, Router, http::header, routing::get};

@@ -21,16 +21,20 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
+use tollgate_wire::Token;
 
 use super::*;
-use crate::listener::{Endpoint, Handler};
+use crate::{
+    listener::{Endpoint, Handler, TOKEN_TRUSTED_FOR},
+    read_quota::with_quota,
+};
 
 const CONNECTIONS_MAX: usize = 8;
 const SECOND: Duration = Duration::from_secs(1);
 
-/// Counts the requests that reach it.
+/// Counts the requests that reach it, and has a list of valid tokens.
 #[derive(Default)]
-struct Routes(AtomicUsize);
+struct Routes(AtomicUsize, Mutex<Vec<Token>>);
 
 impl Handler for Routes {
     async fn handle(&self, request: Request<Incoming>) -> Response {
@@ -44,6 +48,10 @@ impl Handler for Routes {
             }
             _ => pending().await,
         }
+    }
+
+    async fn check_token(&self, token: Token) -> Option<bool> {
+        Some(self.1.lock().unwrap().contains(&token))
     }
 }
 
@@ -268,4 +276,118 @@ async fn an_evicted_connection_gives_its_places_back() {
     evicted.slot.closing.cancel();
     assert!(!evicted.is_open_after(2 * SECOND).await);
     assert_eq!(other.fill("/v1/hang").await.len(), 1 + CONNECTIONS_MAX / 4);
+}
+
+impl Gateway {
+    fn set_valid_tokens(&self, tokens: &[&str]) {
+        *self.0.handler.1.lock().unwrap() = tokens.iter().map(|&token| token.into()).collect();
+    }
+}
+
+impl Caller {
+    /// Sends a request with these headers, and does not let the gateway see it yet.
+    fn queue(&mut self, path: &str, headers: &[(&str, &str)]) -> ResponseFuture {
+        let request = Request::get(format!("http://localhost{path}"));
+        let request = headers.iter().fold(request, |it, &(name, value)| it.header(name, value));
+        self.requests.clone().send_request(request.body(()).unwrap(), true).unwrap().0
+    }
+}
+
+const VALID: (&str, &str) = ("authorization", "Bearer valid");
+
+#[tokio::test(start_paused = true)]
+async fn a_request_with_too_many_headers_is_refused_as_with_http1() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let mut caller = gateway.connect().await;
+    for (count, status) in [(100, 200), (101, 431)] {
+        let answer = caller.queue("/healthz", &vec![("a", ""); count]).await.unwrap();
+        assert_eq!(answer.status(), status);
+    }
+    assert_eq!(gateway.requests_seen(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_poll_reads_a_bounded_amount_however_much_has_arrived() {
+    let (ours, mut theirs) = duplex(1 << 20);
+    theirs.write_all(&[0; 1 << 20]).await.unwrap();
+    let reads = AtomicUsize::new(0);
+    let reading = with_quota(ours, async |mut socket| {
+        while reads.load(Relaxed) < 256 {
+            socket.read_exact(&mut [0; 4 << 10]).await.unwrap();
+            reads.fetch_add(1, Relaxed);
+        }
+    });
+    let mut reading = std::pin::pin!(reading);
+    assert!(futures::poll!(reading.as_mut()).is_pending());
+    assert_eq!(reads.load(Relaxed), 4);
+    reading.await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_connection_with_a_valid_token_gets_places_though_a_flood_holds_those_for_newcomers()
+{
+    let gateway = Gateway::new(10 * CONNECTIONS_MAX);
+    gateway.set_valid_tokens(&["valid"]);
+    let mut flooder = gateway.connect().await;
+    let _flood = flooder.fill("/v1/hang").await;
+    let guess = flooder.queue("/v1/hang", &[("authorization", "Bearer guess")]).await;
+    assert_eq!(guess.unwrap_err().reason(), Some(Reason::REFUSED_STREAM));
+
+    let (mut payer, seen) = (gateway.connect().await, gateway.requests_seen());
+    let _waiting: Vec<_> = (0..20).map(|_| payer.queue("/v1/hang", &[VALID])).collect();
+    settle().await;
+    assert_eq!(gateway.requests_seen(), seen + 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reading_other_answers_or_single_bytes_does_not_keep_an_unread_answer_alive() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let mut caller = gateway.connect_with(Builder::new().initial_window_size(2)).await;
+    let mut body = caller.send("/v1/large").await.await.unwrap().into_body();
+    for _ in 0..2 {
+        assert!(caller.is_open_after(UNREAD_TIME_MAX / 3).await);
+        caller.succeed("/healthz").await;
+        let length = body.data().await.unwrap().unwrap().len();
+        body.flow_control().release_capacity(length).unwrap();
+    }
+    assert!(!caller.is_open_after(UNREAD_TIME_MAX / 3 + 2 * SECOND).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_is_still_being_read_ends_with_its_token() {
+    for path in ["/v1/large", "/v1/events"] {
+        let gateway = Gateway::new(CONNECTIONS_MAX);
+        gateway.set_valid_tokens(&["valid"]);
+        let (ours, mut pipe) = duplex(100);
+        let slot = Slot::new(std::time::Instant::now(), CancellationToken::new());
+        let serving = tokio::spawn(gateway.0.clone().converse(ours, slot));
+        let request = format!("GET {path} HTTP/1.1\r\nAuthorization: Bearer valid\r\n\r\n");
+        pipe.write_all(request.as_bytes()).await.unwrap();
+        sleep(3 * TOKEN_TRUSTED_FOR + SECOND).await;
+        assert!(!serving.is_finished());
+        gateway.set_valid_tokens(&[]);
+        sleep(TOKEN_TRUSTED_FOR + 3 * SECOND).await;
+        assert!(serving.is_finished(), "{path}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_has_been_read_does_not_tie_its_connection_to_its_token() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let mut caller = gateway
+        .connect_with(
+            Builder::new().initial_connection_window_size(1 << 20).initial_window_size(1 << 20),
+        )
+        .await;
+    let _answer = caller.queue("/v1/large", &[VALID]).await.unwrap();
+    assert!(caller.is_open_after(3 * TOKEN_TRUSTED_FOR).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_whose_token_no_longer_succeeds_counts_as_new_again() {
+    let mut caller = Gateway::new(CONNECTIONS_MAX).connect().await;
+    caller.succeed("/v1/ok").await;
+    sleep(TOKEN_TRUSTED_FOR).await;
+    caller.succeed("/healthz").await;
+    assert_eq!(caller.fill("/v1/hang").await.len(), 1 + CONNECTIONS_MAX / 4);
 }

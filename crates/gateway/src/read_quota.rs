@@ -1,0 +1,85 @@
+//! Makes a connection's task yield once it has read a little.
+//!
+//! TLS and HTTP/2 go on reading for as long as the socket has bytes, and decode all of them before
+//! we see the first request. A byte of HPACK can become a header of 70, and a TLS key update takes
+//! as long as kilobytes of data do. The quota bounds the memory and the time that one poll can take.
+
+use std::{
+    future::poll_fn,
+    io::{self, IoSlice},
+    pin::{Pin, pin},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    task::{Context, Poll},
+};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+/// No read begins once a poll has read this much.
+const BYTES_PER_POLL: usize = 16 << 10;
+
+/// A socket that has a quota.
+pub struct Limited<S> {
+    socket: S,
+    read_bytes: Arc<AtomicUsize>,
+}
+
+/// Runs `serve` on the socket, with a new quota each time that it is polled.
+pub async fn with_quota<S, F: Future>(socket: S, serve: impl FnOnce(Limited<S>) -> F) -> F::Output {
+    let read_bytes = Arc::new(AtomicUsize::new(0));
+    let mut serving = pin!(serve(Limited { socket, read_bytes: read_bytes.clone() }));
+    poll_fn(|cx| {
+        read_bytes.store(0, Relaxed);
+        serving.as_mut().poll(cx)
+    })
+    .await
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Limited<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.read_bytes.load(Relaxed) >= BYTES_PER_POLL {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        let result = Pin::new(&mut self.socket).poll_read(cx, buffer);
+        self.read_bytes.fetch_add(buffer.filled().len() - before, Relaxed);
+        result
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Limited<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.socket).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_shutdown(cx)
+    }
+}
