@@ -10,9 +10,13 @@ use std::{
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_host::{Clock, Host, Output, Stop};
-use tollgate_ledger::{Archive, Books, Event, Mark, MemoryArchive, TransferId, WalletId};
-use tollgate_replica::{Boot, Replica};
-use tollgate_wire::{Call, Cluster, Machine, Node, Placement, Request, Settings, Shard, Trouble};
+use tollgate_ledger::{
+    Archive, Books, Event, Grant, Mark, MemoryArchive, Scope, TransferId, WalletId,
+};
+use tollgate_replica::{Boot, Replica, TokenId};
+use tollgate_wire::{
+    Call, Cluster, Machine, Node, Placement, Request, Settings, Shard, Token, Trouble,
+};
 
 const MS: Duration = Duration::from_millis(1);
 const A: Node = Node { shard: 0, seat: 0 };
@@ -78,7 +82,11 @@ struct Server {
 impl Server {
     /// It has run until every shard has a leader and the disk is at rest.
     fn new(shards: u16, seats: u8) -> Self {
-        let (cluster, now) = (Arc::new(cluster(shards, seats)), Instant::now());
+        Self::of(cluster(shards, seats))
+    }
+
+    fn of(cluster: Cluster) -> Self {
+        let (shards, cluster, now) = (cluster.shard_count(), Arc::new(cluster), Instant::now());
         let (mut host, is_broken) = (Host::new(cluster.clone(), now), Rc::new(Cell::new(false)));
         for (number, node) in (0..).zip(cluster.nodes()) {
             let (books, snapshot) = (Books::new(node.shard, shards), Position::default());
@@ -329,4 +337,20 @@ fn idle_leaders_wake_together_and_a_busy_one_does_not_wait_for_them() {
     // They still send a heartbeat every 50 ms or so.
     let idle_wakes = count_wakes(&mut server);
     assert!((18..40).contains(&idle_wakes), "{idle_wakes}");
+}
+
+#[test]
+fn a_token_that_was_shown_before_its_grant_is_reported_with_its_next_call() {
+    let (root, token) = (Token::from("root"), Token::from("late"));
+    let root_token_hash = Some(root.hash().iter().map(|byte| format!("{byte:02x}")).collect());
+    let mut server = Server::of(Cluster { root_token_hash, ..cluster(1, 1) });
+    server.host.handle_call(A, 1, Call::Token(Some(token.clone())));
+    assert_eq!(server.poll().tokens, []);
+
+    let grant = Grant { token: token.hash(), name: "late".into(), scopes: vec![Scope::Read] };
+    server.host.handle_call(A, 2, Call::Token(Some(root)));
+    server.host.handle_call(A, 2, Call::Request(1, Request::Grant(grant.into())));
+    server.run(100 * MS);
+    server.host.handle_call(A, 1, Call::Request(1, Request::Ping));
+    assert_eq!(server.poll().tokens, [(1, TokenId::of(&token.hash()))]);
 }

@@ -9,7 +9,7 @@ use tokio::{task::JoinSet, time::timeout};
 use tollgate_ledger::{Status, Tier};
 use tollgate_wire::{BATCH_MAX, Call, Node, Refusal, Request, frame::CALL_BYTES_MAX};
 
-use crate::harness::{Dev, Load, Raw, patiently, payment, until};
+use crate::harness::{Dev, Load, Raw, patiently, payment, peak_bytes, until};
 
 /// What a replica may take, whatever its clients do.
 const MEMORY_BYTES_MAX: u64 = 256 << 20;
@@ -32,9 +32,7 @@ impl Watched {
 
     fn assert_alive_and_small(&self, dev: &Dev) {
         assert_eq!(dev.pid_of(self.node), Some(self.pid), "it has crashed");
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap();
-        let peak = status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap();
-        let peak_bytes = peak.parse::<u64>().unwrap() << 10;
+        let peak_bytes = peak_bytes(self.pid);
         println!("replica {} peaked at {} MiB", self.node, peak_bytes >> 20);
         assert!(peak_bytes < MEMORY_BYTES_MAX);
     }
