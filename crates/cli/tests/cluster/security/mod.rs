@@ -5,6 +5,7 @@
 mod certificates;
 mod cluster_file;
 mod exposure;
+mod floods;
 mod tokens;
 
 use std::sync::Arc;
