@@ -67,6 +67,7 @@ pub enum Path {
     MoveRefused,
     NewcomerBelieved,
     TwinSuperseded,
+    ClusterFileUnsaved,
     OldCopyLeft,
     HealedWithBareMajority,
     SettledThroughRelays,
