@@ -22,7 +22,7 @@ use std::time::{Duration, Instant};
 use tollgate_consensus::Write;
 use tollgate_ledger::Books;
 use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
-use tollgate_wire::{Node, Response};
+use tollgate_wire::{Cluster, Node, Response};
 
 pub use self::{
     budget::{FROZEN_MAX, Pools},
@@ -46,6 +46,9 @@ pub trait Clock {
 pub struct Output {
     /// The cluster file has changed. Go by it at once, and save it before any of the snapshots below.
     pub cluster_changed: bool,
+    /// The cluster files of moves that have committed. Save each with the host's copy, before any of
+    /// the snapshots below, and only then give it to [`Host::handle_cluster`].
+    pub moves: Vec<Cluster>,
     /// For replicas on other servers. Any may be lost, repeated or overtaken.
     pub peers: Vec<Envelope>,
     /// For clients, in order within each session unless their [`Haste`] says otherwise.

@@ -2,11 +2,12 @@
 //!
 //! Replicas pass changes on among themselves, so the file that one is started with may be behind.
 //!
-//! Saving takes two syncs, so another thread does it, and the server acts on a change at once. That
+//! Saving takes two syncs, so another thread does it, and the server acts on a peer's news at once. That
 //! is safe, because consensus logs who holds each seat before it votes or acknowledges anything. A
 //! server that crashes in between only has to hear of the change again, so some disk must still have
-//! it. Two things therefore wait for the save:
+//! it. Three things therefore wait for the save:
 //!
+//! - A move that a replica has read in its log. Until then nobody acts on it, or is told of it.
 //! - A snapshot, since it lets a replica discard the log entry that made a move.
 //! - The answer to an operator who has changed the machines or the settings, which no log records.
 
@@ -93,10 +94,17 @@ impl SavedCluster {
 pub struct ClusterWriter {
     pub file: Arc<SavedCluster>,
     thread: Pool,
-    /// The answers that wait for the flush under way, if there is one.
-    current: Option<Vec<(Session, Response)>>,
-    /// Those that wait for another after it, if one is needed.
-    next: Option<Vec<(Session, Response)>>,
+    /// What waits for the flush under way, if there is one.
+    current: Option<Waiting>,
+    /// What waits for another after it, if one is needed.
+    next: Option<Waiting>,
+}
+
+/// What waits for one flush.
+#[derive(Default)]
+pub struct Waiting {
+    pub moves: Vec<Cluster>,
+    pub answers: Vec<(Session, Response)>,
 }
 
 impl ClusterWriter {
@@ -105,14 +113,22 @@ impl ClusterWriter {
         Ok(Self { file, thread, current: None, next: None })
     }
 
+    /// Saves `cluster` together with the moves that are still waiting.
     pub fn save(&mut self, cluster: &Arc<Cluster>) {
-        self.file.set(cluster);
+        let moves = self.current.iter().chain(&self.next).flat_map(|waiting| &waiting.moves);
+        self.file.set(&moves.fold(cluster.clone(), |all, file| all.merged(file).into()));
         self.next.get_or_insert_default();
+    }
+
+    /// Keeps the `file` of a move until it is on disk, as a part of `cluster`.
+    pub fn save_move(&mut self, cluster: &Arc<Cluster>, file: Cluster) {
+        self.next.get_or_insert_default().moves.push(file);
+        self.save(cluster);
     }
 
     /// Keeps an answer until all changes so far are on disk.
     pub fn hold(&mut self, session: Session, response: Response) {
-        self.next.get_or_insert_default().push((session, response));
+        self.next.get_or_insert_default().answers.push((session, response));
     }
 
     /// Begins a flush if one is needed and the last has ended. An [`Event::ClusterSaved`] follows.
@@ -124,8 +140,8 @@ impl ClusterWriter {
         }
     }
 
-    /// Ends the flush, and gives the answers that have waited for it.
-    pub fn note_saved(&mut self) -> Vec<(Session, Response)> {
+    /// Ends the flush, and gives what has waited for it.
+    pub fn note_saved(&mut self) -> Waiting {
         self.current.take().expect("a flush was under way")
     }
 }

@@ -94,7 +94,7 @@ impl<A: Archive> Replica<A> {
         }
         let Some(leader) = &mut self.leader else { return };
         leader.copy_progress = Some(report.progress);
-        if leader.is_leaving() {
+        if leader.is_leaving() || self.unsaved_move.is_some() {
             return;
         }
         let secret = self.state.books.secret().expect("a leader has one");

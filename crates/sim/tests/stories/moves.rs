@@ -14,6 +14,26 @@ stories! {
         pay alice bob 10 safe          => completed
         leader of alice                => seat 0
     "
+    a_strict_shard_returns_from_a_power_cut_just_after_a_move_has_committed: "
+        set strict true
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of bob
+        stop shard of carol
+        stop shard of dave
+        slow disks 0,1 of alice by 500ms
+        copy and move seat 2 of alice
+        # Only the old holder, whose disk is quick, could save the news in time.
+        wait for a move of alice; stop seat 2 of alice; save seat 0 of alice; save seat 1 of alice
+        wait 400ms
+        # The writes that were under way are lost.
+        roll back seat 0 of alice; roll back seat 1 of alice; start seat 2 of alice
+        wait 5000ms
+        balance alice                  => final 100
+        generations of alice           => 0 0 1
+    "
     of_two_operators_at_once_only_one_moves_a_seat: "
         fund alice 100
         move seats 1 and 2 of alice    => refused
