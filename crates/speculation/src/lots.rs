@@ -233,6 +233,7 @@ impl Speculation {
                 lot.spenders.push(number);
                 lot.unspent -= *part;
                 purse.pending -= *part;
+                purse.drawn += *part;
                 if lot.unspent == Pending::default() {
                     purse.lots.remove(id);
                 }
@@ -245,6 +246,7 @@ impl Speculation {
         self.purses.change(books, held.transfer.id.wallet, |purse| {
             purse.held -= 1;
             purse.reserved -= held.firm;
+            held.draws.iter().for_each(|&(_, part)| purse.drawn -= part);
         });
     }
 
@@ -267,9 +269,12 @@ impl Speculation {
         let Some(lot) = self.take_lot(books, id) else { return };
         for number in lot.spenders {
             let Some(held) = self.held.get_mut(&number) else { continue };
-            let part = held.take_draw(id).face_value();
-            held.firm += part;
-            self.purses.change(books, lot.payee, |purse| purse.reserved += part);
+            let part = held.take_draw(id);
+            held.firm += part.face_value();
+            self.purses.change(books, lot.payee, |purse| {
+                purse.reserved += part.face_value();
+                purse.drawn -= part;
+            });
             // One that has lost a lot can never get here: that part of it never becomes firm.
             if held.firm == held.transfer.amount {
                 let held = self.held.remove(&number).expect("it was just seen");
@@ -296,7 +301,8 @@ impl Speculation {
         self.effects.notice(Notice::Withdrawn, &lot.transfer);
         for number in lot.spenders {
             if let Some(held) = self.held.get_mut(&number) {
-                held.take_draw(id);
+                let part = held.take_draw(id);
+                self.purses.change(books, lot.payee, |purse| purse.drawn -= part);
                 self.doomed.push_back((number, lot.transfer.id.clone()));
             }
         }
