@@ -89,6 +89,42 @@ fn a_new_transfer_is_refused_while_200_000_are_under_way() {
     });
 }
 
+/// Commits the debits of so many payments to the other shard, which never answers.
+fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64) {
+    for number in 0..count {
+        let (id, payee) = (format!("2:{number}").parse().unwrap(), "1".parse().unwrap());
+        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let sender = desk::Watcher::new(cx.now, caller(number), tier, desk::Claim::Sender);
+        leader.desk.open_posted(transfer.clone(), sender);
+        leader.posted(cx, &transfer);
+    }
+}
+
+#[test]
+fn payments_to_a_dead_shard_leave_room_for_others() {
+    for (tier, is_known_dead) in [(Tier::Fast, true), (Tier::Fast, false), (Tier::Safe, false)] {
+        lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+            leader.set_allowance(4 << 20);
+            let pass_a_second = |leader: &mut Leader, cx: &mut Context| {
+                cx.now += Duration::from_secs(1);
+                leader.tick(cx);
+            };
+            if is_known_dead {
+                pass_a_second(leader, cx);
+            }
+            let count = leader.budgets.in_flight_max() as u64;
+            pay_into_escrow(leader, cx, tier, count);
+            if !is_known_dead {
+                pass_a_second(leader, cx);
+            }
+            assert!(!leader.is_overloaded(cx), "{tier:?}, {is_known_dead}");
+            // Each sender that was dropped has been told to ask again.
+            let told = cx.out.clients.iter().filter(|it| it.1.result == Err(Refusal::Undecided));
+            assert_eq!(told.count() + leader.desk.len(), count as usize);
+        });
+    }
+}
+
 /// Sends payments of 1 from these wallets in turn until one is refused, and says how many now wait.
 fn flood(
     leader: &mut Leader,
