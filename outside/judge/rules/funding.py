@@ -1,6 +1,5 @@
 """A payment finds the money that its payer had been acknowledged, however late the news of it is."""
 
-from bisect import bisect_left
 from collections import defaultdict
 
 from .rule import rule
@@ -22,28 +21,19 @@ def names(spend, paid):
 
 
 class Funding:
-    """What each wallet that lives on pending value was paid and asked to pay, and when shards were in touch."""
+    """What each wallet that lives on pending value was paid and asked to pay."""
 
     def __init__(self, history):
-        self.history, self.wait_s = history, history.settings["funds_wait_ms"] / 1000
-        self.credits, self.debits, self.crossings = defaultdict(list), defaultdict(list), defaultdict(list)
+        self.credits, self.debits = defaultdict(list), defaultdict(list)
         for transfer in sorted(history.transfers.values(), key=lambda transfer: transfer.sent):
             if transfer.outcome == "completed" and transfer.payee:
                 self.credits[transfer.payee].append((acknowledged(transfer), transfer))
-                crossing = transfer.sent, credit(transfer).latest
-                self.crossings[history.home(transfer), history.shard(transfer.payee)].append(crossing)
             if transfer.payer and transfer.outcome != "rejected":
                 self.debits[transfer.payer].append((transfer.sent, transfer))
 
-    def in_reach(self, source, target, sent, decided):
-        """Whether a payment got across before `sent`, too recently for the source to be given up by `decided`."""
-        crossings = self.crossings[source, target]
-        recent = crossings[bisect_left(crossings, (decided - 4 * self.wait_s,)) : bisect_left(crossings, (sent,))]
-        return source == target or any(arrived < sent for _, arrived in recent)
-
     def surely_had(self, spend):
         """The least that it can have found: what was known to be final, and that with what was only acknowledged."""
-        sent, home = spend.sent, self.history.home(spend)
+        sent = spend.sent
         decided = min(spend.events[0].latest, spend.first_told("rejected"))
         rivals = [t for at, t in self.debits[spend.payer] if at < decided and t is not spend]
         # One that has come to nothing had let go of the money by the time that this was known.
@@ -52,7 +42,7 @@ class Funding:
         for told, paid in self.credits[spend.payer]:
             if credit(paid).latest < sent:
                 final += paid.amount
-            elif told < sent and (names(spend, paid) or self.in_reach(self.history.home(paid), home, sent, decided)):
+            elif told < sent:
                 news += paid.amount
         return final, final + news
 
