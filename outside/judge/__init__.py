@@ -6,6 +6,7 @@ import re
 from collections import Counter
 
 from .history import History
+from .loss import forget
 from .rules import RULES
 
 SHOWN_PER_RULE = 3
@@ -15,7 +16,7 @@ def read(path):
     # Judging makes millions of objects and no cycles, and the collector would double its time.
     gc.disable()
     with open(path) as file:
-        return [json.loads(line) for line in file]
+        return forget([json.loads(line) for line in file])
 
 
 def report(lines):

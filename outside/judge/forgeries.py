@@ -4,11 +4,13 @@ A forgery alters a fresh copy of a real record. It raises StopIteration if the r
 the kind to alter.
 """
 
+import math
 import pickle
 
 from .history import History
 from .rules import RULES
 from .rules.funding import awaited, covered, credit
+from .rules.hostile import dated_with_right_clocks
 from .rules.outages import returns
 from .rules.reverts import accepted_once, spent
 
@@ -25,6 +27,8 @@ def report(lines):
     original = pickle.dumps(lines)
     print("\nDoctored records:")
     for name, rule, forgery in ((name, rule, forgery) for name, rule in RULES.items() for forgery in FORGERIES[name]):
+        if rule.needs_memory and honest.retention_s:
+            continue
         copy = pickle.loads(original)
         try:
             forgery(History(copy), copy)
@@ -326,6 +330,70 @@ def a_forgetful_majority_acknowledges_a_debit(history, _):
 @forges("other_shards_know_better")
 def a_shard_of_old_copies_acknowledges_a_debit(history, _):
     answer_during(history, "rolled back")
+
+
+@forges("reverted_volume_waits")
+def a_reverted_volume_helps_to_acknowledge_a_debit(history, _):
+    answer_during(history, "reverted volume")
+
+
+@forges("old_copies_wait")
+def a_majority_of_old_copies_acknowledges_a_debit(history, _):
+    answer_during(history, "old copies")
+
+
+@forges("founding_forgets_nothing")
+def a_shard_that_was_founded_again_acknowledges_a_debit(history, _):
+    answer_during(history, "founded again")
+
+
+@forges("good_majority_serves")
+def a_majority_was_back_long_before_it_served(history, _):
+    line = next(iter(history.lines["majority"]))
+    for call in history.lines["send"] + history.lines["lookup"]:
+        call["answered"] += 11 * (call["answered"] > line["began"])
+
+
+@forges("terms_only_rise")
+def a_term_before_the_loss_was_higher(history, _):
+    next(iter(history.lines["loss"]))["terms"][0] = 2**64
+
+
+@forges("stale_replicas_refuse")
+def a_stale_replica_serves_a_revoked_token(history, _):
+    next(line for line in history.lines["revoked"] if not line["served"])["served"] = True
+
+
+@forges("floods_stop_nothing")
+def a_flood_keeps_an_operator_out(history, _):
+    next(line for line in history.lines["flood"] if line["revoked"])["revoked"] = False
+
+
+@forges("events_are_dated_truly")
+def an_event_is_dated_a_day_ahead(history, _):
+    next(event for event in dated_with_right_clocks(history) if event.latest < math.inf).body["at_ms"] += 86_400_000
+
+
+@forges("hung_disks_are_shown")
+def the_check_passes_with_hung_disks(history, _):
+    next(line for line in history.lines["hang"] if line["check"] == 3)["check"] = 0
+
+
+@forges("operations_finish")
+def a_command_succeeds_and_leaves_its_work_undone(history, _):
+    next(line for line in history.lines["operation"] if line["done"] and line["codes"][-1] == 0)["done"] = False
+
+
+@forges("keys_last_their_retention")
+def a_new_key_has_expired(history, _):
+    new = some(history, lambda t: history.retention_s and t.sends[0]["code"] == 200)
+    new.sends[0].update(code=410, body={"code": "expired"})
+
+
+@forges("expired_is_for_good")
+def a_transfer_is_paid_after_it_has_expired(history, _):
+    paid = some(history, lambda t: history.retention_s and t.outcome == "completed" and t.payer)
+    paid.sends[0].update(code=410, body={"code": "expired"}, answered=0)
 
 
 @forges("other_shards_go_on")

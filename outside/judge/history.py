@@ -2,7 +2,8 @@
 
 The committed events that were replayed after healing are taken as what the cluster finally says
 happened. They are not trusted: the rules hold them against each other, against what was sent, and
-against everything that was said at the time.
+against everything that was said at the time. With a retention nothing can be replayed, so the events are those that
+were heard as they happened.
 """
 
 import math
@@ -80,6 +81,7 @@ class History:
         (self.header,) = self.lines["header"]
         self.whole = bool(self.lines["end"])
         self.settings, self.shards = self.header["cluster"]["settings"], len(self.header["cluster"]["shards"])
+        self.retention_s = 3600 * (self.settings.get("retention_hours") or 0)
         self.steps = {line["name"]: line["at"] for line in self.lines["step"]}
         self.at_rest = self.steps.get("asking", math.inf)
         self.streamed = [line for line in lines if line["line"] in ("event", "notice")]
@@ -120,7 +122,7 @@ class History:
     def _index_events(self):
         for line in self.lines["event"]:
             self.readers[line["reader"]].append(line)
-        for body in (line["event"] for line in self.readers["replay"]):
+        for body in (line["event"] for line in self.readers["live" if self.retention_s else "replay"]):
             transfer = self.transfers.get(body.get("id"))
             event = Event(body, transfer.sent if transfer else 0)
             self.logs[body["shard"]].append(event)

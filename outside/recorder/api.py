@@ -8,6 +8,7 @@ import asyncio
 import copy
 import json
 import time
+from collections import Counter
 from urllib.parse import urlencode
 
 from .web import LOST, Gateway
@@ -37,10 +38,14 @@ class Record:
 
 class Api:
     def __init__(self, urls, ca, token, record, rng):
-        self.gateways = [Gateway(url, ca) for url in urls]
+        self.connect(urls, ca, token)
         self.failed_at = [-SHUN_S] * len(urls)
         self.usable = range(len(urls))
-        self.token, self.record, self.rng = token, record, rng
+        self.record, self.rng = record, rng
+        self.terms = Counter()  # by shard: the highest in which a status has shown a leader
+
+    def connect(self, urls, ca, token):
+        self.gateways, self.token = [Gateway(url, ca) for url in urls], token
 
     def through(self, gateways):
         narrowed = copy.copy(self)
@@ -110,6 +115,8 @@ class Api:
     async def status(self):
         call = await self.exchange("GET", "/v1/status", limit_s=3)
         for shard in call["body"].get("shards", []):
+            if shard["leader"] is not None:
+                self.terms[shard["shard"]] = max(self.terms[shard["shard"]], shard["term"])
             for replica in shard["replicas"]:
                 del replica["activity"]
         return self.record.write("status", **call)

@@ -6,13 +6,22 @@ value, and a revert upstream has something to cascade through.
 
 import asyncio
 import itertools
+import secrets
+import time
+import uuid
 from collections import Counter, deque
 
 from .api import insist, is_terminal, transfer_id
 
 STORIES_PER_SHARD = 120
+BULK_ROWS = 1_000
 TIERS = ["instant", "fast", "safe"]
 RICH, POOR, CLOSING, UNOPENED = 8, 60, 40, 2  # wallets on each shard
+
+
+def dated_key():
+    """A UUIDv7."""
+    return str(uuid.UUID(int=time.time_ns() // 10**6 << 80 | 7 << 76 | 2 << 62 | secrets.randbits(62)))
 
 
 class Wallets:
@@ -30,8 +39,10 @@ class Load:
     def __init__(self, api, wallets, cluster, rng):
         self.api, self.wallets, self.rng = api, wallets, rng
         self.shards, self.caps = len(cluster["shards"]), cluster["settings"]["caps"]
-        self.keys = (f"k{n}" for n in itertools.count())
+        self.forgets = bool(cluster["settings"].get("retention_hours"))
+        self.keys = (dated_key() if self.forgets else f"k{n}" for n in itertools.count())
         self.tickets = {}  # of every ID that was sent; None if it was never given one
+        self.requests = {}  # the first of each ID, with its kind, in the order of their answers
         self.recent = deque(maxlen=50)  # payments known to be committed
         self.closing = deque(wallets.closing)
 
@@ -65,11 +76,15 @@ class Load:
         request = {"key": next(self.keys), "from": payer, "to": payee, "amount": amount, "tier": tier}
         return {**request, "downgrade": False} if tier == "instant" and self.rng.random() < 0.2 else request
 
+    def on_shard(self, wallets, shard):
+        return [wallet for wallet in wallets if wallet % self.shards == shard]
+
     def other(self, wallets, but):
         return self.rng.choice([wallet for wallet in self.rng.sample(wallets, 2) if wallet != but])
 
     def remember(self, call):
         id = transfer_id(call["kind"], call["request"])
+        self.requests.setdefault(id, (call["kind"], call["request"]))
         self.tickets[id] = call["body"].get("ticket") or self.tickets.get(id)
         if call["kind"] == "payment" and call["code"] == 200 and call["body"]["status"] != "tentative":
             self.recent.append(call["request"])
@@ -177,6 +192,12 @@ class Load:
         requests = [self.payment(payer, self.other(self.wallets.rich, payer), tier=tier) for _ in range(40)]
         for call in await self.api.send_batch(requests):
             self.remember(call)
+
+    async def pay_in_bulk(self, count):
+        for _ in range(count // BULK_ROWS):
+            requests = [self.payment(*self.rng.sample(self.wallets.rich, 2), 1, "safe") for _ in range(BULK_ROWS)]
+            for call in await self.api.send_batch(requests):
+                self.remember(call)
 
     async def close(self, payer):
         """A payment races the closing of its payee. Then the wallet is paid, and opened, once more."""

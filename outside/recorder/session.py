@@ -7,7 +7,7 @@ import time
 
 from . import probes
 from .api import insist, is_terminal
-from .load import Load, Wallets
+from .load import BULK_ROWS, Load, Wallets
 from .streams import Reader, witness
 
 CALLS_AT_ONCE = 32
@@ -15,17 +15,26 @@ CALLS_AT_ONCE = 32
 QUIET_S = 6
 
 
-async def record(api, seconds, rate, patience_s, trouble=None):
-    """`trouble(load, seconds)`, if given, breaks the cluster meanwhile and returns having healed it."""
+async def record(api, seconds, rate, patience_s, trouble=None, disaster=None):
+    """`trouble(load, seconds)`, if given, breaks the cluster meanwhile and returns having healed it.
+
+    `disaster(load, stop_load)`, if given, comes first. It returns the time before which it has lost no commit.
+    """
     async with asyncio.timeout(patience_s):
         load, cursor = await set_up(api)
+    if disaster:
+        try:
+            await survive(api, load, rate, patience_s, disaster)
+        except TimeoutError:
+            return say(api, "gave up waiting")
+        cursor = "start"
     readers = [Reader(api, "live", cursor), Reader(api, "wallet", cursor, load.wallets.rich[0])]
     stop = asyncio.Event()
     async with asyncio.TaskGroup() as group:
         watchers = [group.create_task(reader.run(stay_s=2)) for reader in readers]
         watchers.append(group.create_task(every(0.25, api.status)))
         watchers += [group.create_task(witness(api, n, load.wallets.huge)) for n in api.usable]
-        auditor = group.create_task(audit_until(api, stop))
+        auditor = group.create_task(until(stop, api.audit))
         traffic = group.create_task(load.run(rate, stop))
         say(api, "load begins")
         await (trouble(load, seconds) if trouble else asyncio.sleep(seconds))
@@ -57,6 +66,43 @@ async def set_up(api):
     return load, cursor
 
 
+async def survive(api, load, rate, patience_s, disaster):
+    """Runs the load into the disaster. Then it sends everything again, as the documents advise."""
+    stop = asyncio.Event()
+    traffic = asyncio.gather(load.run(rate, stop), until(stop, api.status))
+
+    async def stop_load():
+        stop.set()
+        await traffic
+        terms[:] = [api.terms[shard] for shard in range(load.shards)]
+
+    terms = []
+    async with asyncio.timeout(patience_s):
+        kept_until = await disaster(load, stop_load)
+    api.record.write("loss", kept_until=kept_until, terms=terms)
+    load.tickets = dict.fromkeys(load.tickets)
+    load.recent.clear()
+    say(api, f"sending {len(load.requests)} keys again")
+    async with asyncio.timeout(patience_s):
+        await insist(api.status, is_healthy)
+        opening = {"ids": load.wallets.opened}
+        await insist(lambda: api.exchange("POST", "/v1/wallets", opening), lambda call: call["code"] in (200, 409))
+        await send_again(api, load)
+
+
+async def send_again(api, load):
+    """Every key goes twice: once to make what was lost, and once more to pay nothing."""
+    payments = []
+    for kind, request in list(load.requests.values()):
+        if kind == "payment":
+            payments.append({**request, "tier": "safe"})
+        else:
+            await insist(lambda: api.send(kind, request), lambda call: call["code"] in (200, 410, 429))
+    for first in range(0, len(payments), BULK_ROWS):
+        for _ in range(2):
+            await api.send_batch(payments[first : first + BULK_ROWS])
+
+
 async def read_back(api, load, cursor, readers, patience_s):
     async def step(name, work):
         say(api, name)
@@ -64,6 +110,9 @@ async def read_back(api, load, cursor, readers, patience_s):
         return await asyncio.wait_for(work, patience_s)
 
     await step("healing", settle(api))
+    if load.forgets:
+        await step("resending", send_again(api, load))
+        await step("settling", settle(api))
     await step("asking", each(list(load.tickets), lambda id: conclude(api, id, load.tickets[id])))
     await step("probing", probe(api, load))
     await step("replaying", replay(api, load, cursor, readers))
@@ -78,7 +127,10 @@ async def settle(api):
 
 
 async def conclude(api, id, ticket):
-    await insist(lambda: api.look_up(id, ticket, "safe"), lambda call: is_terminal(call) or call["code"] in (404, 409))
+    def is_over(call):
+        return is_terminal(call) or call["code"] in (404, 409, 410)
+
+    await insist(lambda: api.look_up(id, ticket, "safe"), is_over)
 
 
 async def probe(api, load):
@@ -92,8 +144,9 @@ async def probe(api, load):
 async def replay(api, load, cursor, readers):
     """Marks the end of each shard's events with an issue, and reads them all afresh up to the marks."""
     marks = [(await load.fund(wallet, 1))["body"]["id"] for wallet in load.wallets.rich[: load.shards]]
-    again = Reader(api, "replay", cursor)
-    await again.run(stay_s=600, until=lambda: again.seen.issuperset(marks))
+    if not load.forgets:
+        again = Reader(api, "replay", cursor)
+        await again.run(stay_s=600, until=lambda: again.seen.issuperset(marks))
     live, wallet = readers
     while not (live.seen.issuperset(marks) and marks[0] in wallet.seen):
         await asyncio.sleep(0.1)
@@ -109,9 +162,9 @@ async def read_wallet(api, wallet):
     api.record.write("history", wallet=wallet, events=events)
 
 
-async def audit_until(api, stop):
+async def until(stop, action):
     while not stop.is_set():
-        await api.audit()
+        await action()
         await asyncio.sleep(0.5)
 
 

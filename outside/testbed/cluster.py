@@ -4,11 +4,13 @@ import asyncio
 import ctypes
 import os
 import random
+import shutil
 import signal
 import subprocess
 import time
 import tomllib
 
+from . import disks
 from .network import Network
 
 FOUNDING_LIMIT_S = 120
@@ -23,14 +25,14 @@ class Process:
         self.folder = folder
         self.group = self.child = None
         self.damaged = False
+        self.environment = dict(os.environ)
 
     def start(self):
         if self.child:
             return self.signal(signal.SIGCONT)
         with open(self.log, "a") as log:
-            self.child = subprocess.Popen(
-                self.command, stdout=log, stderr=log, group=self.group, preexec_fn=_die_with_parent
-            )
+            options = {"env": self.environment, "group": self.group, "preexec_fn": _die_with_parent}
+            self.child = subprocess.Popen(self.command, stdout=log, stderr=log, **options)
 
     def signal(self, number):
         if self.child:
@@ -54,17 +56,17 @@ class Process:
 class Cluster:
     """`shards` has each shard's servers by seat. With `shared`, a server is in several of those lists."""
 
-    def __init__(self, binary, folder, shards, replicas, settings, may_cut, shared=False):
+    def __init__(self, binary, folder, shards, replicas, settings, may_cut, shared=False, machine_count=None):
         self.binary, self.folder, self.shared = binary, folder, shared
         # Addresses of its own keep it from other runs, where there is no namespace to do so.
         net = f"127.{random.SystemRandom().randint(1, 254)}.{os.getpid() % 256}"
         # Shared servers make two groups, so that some shards go on while others have no majority.
-        machines = [f"m{n}={net}.{n + 1}:17400" for n in range(replicas * (2 if shared else 1))]
-        options = [f"--shards={shards}", f"--replicas={replicas}", "--base-port=17401", f"--out={folder}"]
+        machines = [f"m{n}={net}.{n + 1}:17400" for n in range(machine_count or replicas * (2 if shared else 1))]
+        options = [f"--replicas={replicas}", "--base-port=17401", f"--out={folder}"]
         options += [f"--set={setting}" for setting in settings]
-        subprocess.run([binary, "init", *options, *machines], check=True, stdout=subprocess.DEVNULL)
-        self.file = tomllib.loads((folder / "cluster.toml").read_text())
-        self.ca, self.token = folder / "secrets/ca.pem", (folder / "secrets/root.token").read_text().strip()
+        self.layout = [] if shared else ["--process-per-replica"]
+        self.init_options = [*options, *machines]
+        self._init(f"--shards={shards}")
         self.gateways = [self._gateway(machine) for machine in self.file["machines"]]
         if shared:
             servers = {machine["name"]: self._server(machine) for machine in self.file["machines"]}
@@ -78,14 +80,18 @@ class Cluster:
             process.group = group if may_cut else None
         self.network = Network(self.processes) if may_cut else None
 
-    def found(self):
-        supervisors = []
+    def found_with_retention(self, seconds):
+        """Only a dev cluster may have a retention of less than a day. `up` runs none, so this does without it."""
+        path = self.folder / "cluster.toml"
+        text = path.read_text().replace("dev = false", "dev = true")
+        path.write_text(text.replace("[settings]\n", f"[settings]\nretention_hours = {seconds / 3600}\n"))
         for machine in self.file["machines"]:
-            name = machine["name"]
-            command = self._command("up", "--found", f"--machine={name}", f"--dir={self.folder / name}")
-            command += [] if self.shared else ["--process-per-replica"]
-            supervisors.append(Process(name, command, machine, [], self.folder / f"up-{name}.log"))
-            supervisors[-1].start()
+            self._on_machine(machine["name"], self.folder / machine["name"], "found")
+
+    def found(self):
+        supervisors = [self._up(machine, "--found") for machine in self.file["machines"]]
+        for supervisor in supervisors:
+            supervisor.start()
         deadline = time.monotonic() + FOUNDING_LIMIT_S
         while self.operate("status", "--check").returncode:
             if time.monotonic() > deadline:
@@ -96,10 +102,38 @@ class Cluster:
         for supervisor in supervisors:
             supervisor.child.wait()
 
-    def operate(self, *arguments):
+    def format(self, server):
+        """Gives a server whose folder is missing the one that `up --found` would make on an empty machine."""
+        blank = self.folder / "blank"
+        self._on_machine(server.machine, blank, "found")
+        (blank / server.folder.relative_to(self.folder / server.machine)).rename(server.folder)
+        shutil.rmtree(blank)
+
+    def restore(self, backup):
+        """Makes a new cluster at the same addresses. The old one must be stopped."""
+        names = [machine["name"] for machine in self.file["machines"]]
+        for name in ["secrets", *names]:
+            shutil.rmtree(self.folder / name)
+        (self.folder / "cluster.toml").unlink()
+        self._init(f"--restore={backup}")
+        for name in names:
+            self._on_machine(name, self.folder / name, "restore", backup)
+
+    def override(self, shard, seat):
+        """Builds before the mark took the command over the network, and they are worth checking too."""
+        is_local = "--dir" in self.operate("trust-disk", "--help").stdout
+        place = [f"--dir={self.shards[shard][seat].folder}"] if is_local else []
+        return self.operate("trust-disk", f"{shard}.{seat}", "--yes", *place)
+
+    def address(self, shard, seat):
+        return self.shards[shard][seat].host, self.file["shards"][shard]["seats"][seat]["port"]
+
+    def operate(self, *arguments, token=None):
+        return subprocess.run([self.binary, *arguments], env=self.environment(token), capture_output=True, text=True)
+
+    def environment(self, token=None):
         connection = {"TOLLGATE_CLUSTER": self.folder / "cluster.toml", "TOLLGATE_CA": self.ca}
-        environment = {**os.environ, **connection, "TOLLGATE_TOKEN": self.token}
-        return subprocess.run([self.binary, *arguments], env=environment, capture_output=True, text=True)
+        return {**os.environ, **connection, "TOLLGATE_TOKEN": token or self.token}
 
     def apart_from(self, shard):
         """The shards that share no server with this one."""
@@ -115,6 +149,11 @@ class Cluster:
         for process in self.processes:
             process.kill()
 
+    def power_off(self):
+        self.stop()
+        for log in self.folder.glob("**/*.log"):
+            disks.remove_marks(log)
+
     async def supervise(self, record):
         """Restarts what stops by itself, as `tollgate up` would, and writes that down."""
         while True:
@@ -126,8 +165,22 @@ class Cluster:
                     process.child = None
                     process.start()
 
+    def _init(self, *options):
+        subprocess.run([self.binary, "init", *options, *self.init_options], check=True, stdout=subprocess.DEVNULL)
+        self.file = tomllib.loads((self.folder / "cluster.toml").read_text())
+        self.ca, self.token = self.folder / "secrets/ca.pem", (self.folder / "secrets/root.token").read_text().strip()
+
+    def _on_machine(self, name, folder, *arguments):
+        place = [f"--cluster={self.folder}/cluster.toml", f"--machine={name}", f"--dir={folder}", *self.layout]
+        subprocess.run([self.binary, *arguments, *place], check=True, stdout=subprocess.DEVNULL)
+
     def _command(self, *arguments):
         return [self.binary, *arguments, f"--cluster={self.folder}/cluster.toml", f"--secrets={self.folder}/secrets"]
+
+    def _up(self, machine, *options):
+        name = machine["name"]
+        command = self._command("up", *options, *self.layout, f"--machine={name}", f"--dir={self.folder / name}")
+        return Process(name, command, machine, [], self.folder / f"up-{name}.log")
 
     def _gateway(self, machine):
         name, command = f"gateway-{machine['name']}", self._command("gateway", f"--machine={machine['name']}")

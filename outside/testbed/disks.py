@@ -1,6 +1,12 @@
 """What can happen to a stopped server's folder, with one replica in it or several."""
 
+import asyncio
+import os
+import re
 import shutil
+from pathlib import Path
+
+MARK = re.compile(r"keeping a mark.*?(/[\w/.-]+\.mark)")
 
 
 def keep_copy(replica):
@@ -22,12 +28,16 @@ def put_back_copy(replica, _rng):
 
 def swap_for_copy(replica):
     """Like `put_back_copy`, but keeps the true folder for `swap_back`."""
-    replica.folder.rename(_aside(replica))
+    set_aside(replica)
     shutil.copytree(_copy(replica), replica.folder)
 
 
+def set_aside(replica):
+    replica.folder.rename(_aside(replica))
+
+
 def swap_back(replica):
-    shutil.rmtree(replica.folder)
+    shutil.rmtree(replica.folder, ignore_errors=True)
     _aside(replica).rename(replica.folder)
 
 
@@ -43,13 +53,57 @@ def roll_back_in_place(replica, _rng):
             shutil.copyfile(_copy(replica) / name, replica.folder / name)
 
 
+async def snapshot_volume(replica):
+    """Copies a running replica's folder. A link to each file keeps its inode alive, as a volume's snapshot does."""
+    replica.pause()
+    await asyncio.sleep(0.05)
+    for place in (_copy(replica), _links(replica)):
+        shutil.rmtree(place, ignore_errors=True)
+    shutil.copytree(replica.folder, _copy(replica))
+    # A link would alter the change time of an identity file, which only a start writes.
+    shutil.copytree(replica.folder, _links(replica), copy_function=os.link, ignore=shutil.ignore_patterns("identity"))
+    replica.start()
+
+
+def revert_volume(replica):
+    """Every file is again what it was at `snapshot_volume`, with the same inode and birth time."""
+    for path in sorted(replica.folder.rglob("*"), reverse=True):
+        if path.is_file() and path.name != "identity":
+            path.unlink()
+        elif path.is_dir() and not any(path.iterdir()):
+            path.rmdir()
+    shutil.copytree(_links(replica), replica.folder, copy_function=os.link, dirs_exist_ok=True)
+    for name in (path.relative_to(_links(replica)) for path in _files(_links(replica))):
+        shutil.copyfile(_copy(replica) / name, replica.folder / name)
+    shutil.rmtree(_links(replica))
+
+
+def reboot(server):
+    """Removes the one thing that a stopped server keeps in memory: the mark of how far its log was synced."""
+    remove_marks(server.log)
+
+
+def remove_marks(log):
+    for path in set(MARK.findall(log.read_text(errors="replace"))):
+        Path(path).unlink(missing_ok=True)
+
+
+def damage_log(replica):
+    """Flips a byte near the start of the log, so that none of it can be used."""
+    _flip(replica, min(replica.folder.glob("log-*")), 100)
+
+
 def damage(replica, rng):
     """Flips a byte among those that are written, in a snapshot or a log segment."""
     files = sorted(path for name in ("log-*", "snapshot*", "*.*/snapshot*") for path in replica.folder.glob(name))
     written = [(path, size) for path in files if (size := len(path.read_bytes().rstrip(b"\0")))]
     path, size = rng.choice(written)
+    _flip(replica, path, rng.randrange(size))
+
+
+def _flip(replica, path, at):
     with open(path, "r+b") as file:
-        file.seek(at := rng.randrange(size))
+        file.seek(at)
         byte = file.read(1)[0]
         file.seek(at)
         file.write(bytes([byte ^ 0xFF]))
@@ -58,6 +112,10 @@ def damage(replica, rng):
 
 def _copy(replica):
     return replica.log.with_suffix(".copy")
+
+
+def _links(replica):
+    return replica.log.with_suffix(".links")
 
 
 def _aside(replica):

@@ -9,16 +9,24 @@ shared, it strikes their other shards too.
 
 import asyncio
 import contextlib
+import itertools
 import json
 import signal
+from types import MethodType
 
 from recorder import probes
 from recorder.api import insist, transfer_id
 from recorder.session import is_healthy, say
 
-from . import disks
+from . import disks, floods, fundings, hardware, moves, rollbacks, tokens
 
 RECOVERY_LIMIT_S = 60
+OVERRIDE_AFTER_S = 5
+# These come only if they are asked for, by their own names or by their group's.
+GROUPS = {
+    module.__name__.rpartition(".")[2]: module.FAULTS
+    for module in (rollbacks, fundings, tokens, floods, hardware, moves)
+}
 
 
 class Faults:
@@ -35,27 +43,53 @@ class Faults:
             self.kinds += [self.isolate_leader, self.wake_old_leader, self.split_machines]
             self.kinds += [self.cut_one_way, self.cut_shards, self.lose_packets]
             self.kinds += [self.reset_leader, self.delay_news]
-        self.kinds = [kind for kind in self.kinds if not only or kind.__name__ in only]
+        self.finishes_round = bool(only)
+        if only:
+            self.kinds = self.choose(only)
+        self.token_names = (f"token{n}" for n in itertools.count())
+        self.revoked = []  # tokens to be tried again at the end
+
+    def choose(self, names):
+        groups = {name: [MethodType(fault, self) for fault in faults] for name, faults in GROUPS.items()}
+        groups["usual"] = self.kinds
+        known = groups | {kind.__name__: [kind] for kinds in groups.values() for kind in kinds}
+        return [kind for name in names for kind in known[name]]
 
     async def run(self, load, seconds):
         self.load = load
         end, queue = self.record.now() + seconds, []
         await asyncio.sleep(1)
-        while (status := await self.recover()) and self.record.now() < end:
+        while (status := await self.recover()) and (self.record.now() < end or (queue and self.finishes_round)):
             queue = queue or self.rng.sample(self.kinds, len(self.kinds))
-            fault, shard = queue.pop(), self.rng.choice(status["shards"])
-            self.shard, self.term = shard["shard"], shard["term"]
-            followers = list(self.cluster.shards[self.shard])
-            leader = followers.pop(shard["leader"])
-            self.rng.shuffle(followers)
-            say(self.api, f"{fault.__name__}, {leader.name} leading")
-            self.record.write("fault", name=fault.__name__, leader=leader.name)
-            await fault(leader, followers)
+            fault = queue.pop()
+            await fault(*self.aim(fault, status))
             self.cluster.heal()
             self.record.write("healed")
             await self.wait(0.7, 1.2)
         if status:
             await self.misuse_tokens()
+
+    async def strike(self, disaster, load, stop_load):
+        """Runs one of disasters.py."""
+
+        async def halt(processes):
+            for process in processes:
+                process.kill()
+            await stop_load()
+
+        self.load = load
+        return await disaster(self, *self.aim(disaster, (await insist(self.api.status, is_healthy))["body"]), halt)
+
+    def aim(self, fault, status):
+        """Chooses a shard, and returns the servers of its leader and its followers."""
+        shard = self.rng.choice(status["shards"])
+        self.shard, self.term = shard["shard"], shard["term"]
+        followers = list(self.cluster.shards[self.shard])
+        leader = followers.pop(shard["leader"])
+        self.rng.shuffle(followers)
+        say(self.api, f"{fault.__name__}, {leader.name} leading")
+        self.record.write("fault", name=fault.__name__, leader=leader.name)
+        return leader, followers
 
     async def recover(self):
         def recovered(call):
@@ -66,6 +100,15 @@ class Faults:
         except TimeoutError:
             self.record.write("stuck", limit_s=RECOVERY_LIMIT_S)
 
+    async def recover_leaders(self):
+        """Waits a while for every shard to have a leader."""
+
+        def is_led(call):
+            return call["code"] == 200 and all(shard["leader"] is not None for shard in call["body"]["shards"])
+
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(insist(self.api.status, is_led), RECOVERY_LIMIT_S)
+
     async def wait(self, least_s, most_s):
         await asyncio.sleep(self.rng.uniform(least_s, most_s))
 
@@ -75,6 +118,48 @@ class Faults:
         began = self.record.now()
         yield
         self.record.write("outage", shard=shard, why=why, began=began)
+
+    def cut_from_other_shards(self):
+        own = self.cluster.shards[self.shard]
+        if others := [server for server in self.cluster.servers if server not in own]:
+            self.network.cut(own, others)
+
+    async def pay_within(self):
+        """Returns a safe payment within the shard once it has completed. No other shard hears of it."""
+        request = self.load.payment(*self.load.on_shard(self.load.wallets.rich, self.shard)[:2], tier="safe")
+        await insist(lambda: self.load.send(request))
+        return request
+
+    async def pay_witnesses(self):
+        """Each shard on this one's disks pays a shard that is not on them. Returns whether all completed."""
+        load, apart = self.load, self.cluster.apart_from(self.shard)
+        payee = next(wallet for wallet in load.wallets.rich if wallet % load.shards in apart)
+        for shard in set(range(load.shards)).difference(apart):
+            payer = load.on_shard(load.wallets.rich, shard)[0]
+            if (await load.send(load.payment(payer, payee, tier="safe")))["body"].get("status") != "completed":
+                return False
+        return True
+
+    async def override_unless_healthy(self):
+        """As an operator would, with every replica of the shard up."""
+        with contextlib.suppress(TimeoutError):
+            return await asyncio.wait_for(insist(self.api.status, is_healthy), OVERRIDE_AFTER_S)
+        for shard in set(range(self.load.shards)).difference(self.cluster.apart_from(self.shard)):
+            for seat in range(len(self.cluster.shards[shard])):
+                done = await asyncio.to_thread(self.cluster.override, shard, seat)
+                said = done.stdout + done.stderr
+                self.record.write("override", shard=shard, seat=seat, code=done.returncode, said=said)
+
+    async def create_token(self, scopes):
+        """Returns its name and its secret."""
+        name = next(self.token_names)
+        done = await asyncio.to_thread(self.cluster.operate, "token", "create", name, f"--scopes={scopes}", "--json")
+        done.check_returncode()
+        return name, json.loads(done.stdout)["token"]
+
+    async def revoke_token(self, name):
+        """Returns whether the command succeeded."""
+        return not (await asyncio.to_thread(self.cluster.operate, "token", "revoke", name)).returncode
 
     async def isolate_leader(self, leader, followers):
         self.network.cut([leader], followers)
@@ -206,19 +291,14 @@ class Faults:
 
     async def roll_back_shard(self, leader, followers):
         """Every folder of a shard is an old copy, so only other shards know better. Then the true ones return."""
-        replicas, load = [leader, *followers], self.load
+        replicas = [leader, *followers]
         for replica in replicas:
             replica.kill()
         for replica in replicas:
             disks.keep_copy(replica)
         await self.recover()
-        apart = self.cluster.apart_from(self.shard)
-        payee = next(wallet for wallet in load.wallets.rich if wallet % load.shards in apart)
-        # Each shard on these disks needs a witness that is not on them.
-        for shard in set(range(load.shards)).difference(apart):
-            payer = next(wallet for wallet in load.wallets.rich if wallet % load.shards == shard)
-            if (await load.send(load.payment(payer, payee, tier="safe")))["body"].get("status") != "completed":
-                return
+        if not await self.pay_witnesses():
+            return
         for replica in replicas:
             replica.kill()
             disks.swap_for_copy(replica)
@@ -295,12 +375,9 @@ class Faults:
         await self.wait(2, 4)
 
     async def misuse_tokens(self):
-        async def token(*arguments):
-            done = await asyncio.to_thread(self.cluster.operate, "token", *arguments, "--json")
-            done.check_returncode()
-            return done.stdout
-
-        reader = json.loads(await token("create", "reader", "--scopes=read"))["token"]
+        name, reader = await self.create_token("read")
         await probes.bad_token(self.api, self.load, reader, "forbidden")
-        await token("revoke", "reader")
-        await probes.bad_token(self.api, self.load, reader, "unauthenticated")
+        if not await self.revoke_token(name):
+            raise RuntimeError("a healthy cluster did not revoke a token")
+        for token in [reader, *self.revoked]:
+            await probes.bad_token(self.api, self.load, token, "unauthenticated")

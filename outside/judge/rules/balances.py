@@ -59,7 +59,7 @@ def supply_is_ours(history, check):
         check(least <= int(audit["body"]["issued"]) <= most, f"issued should be from {least} to {most}", audit)
 
 
-@rule("P1", "wallets read at rest")
+@rule("P1", "wallets read at rest", needs_memory=True)
 def wallets_add_up(history, check):
     """By the recorder's own sums, each wallet holds just what its completed transfers left there."""
     owed = defaultdict(int)

@@ -49,7 +49,7 @@ def streams_resume_exactly(history, check):
         check(True, "the comparisons above span it")
 
 
-@rule("F9", "wallets that have a history")
+@rule("F9", "wallets that have a history", needs_memory=True)
 def history_matches_stream(history, check):
     places = by_wallet(history)
     for line in history.lines["history"]:
@@ -113,7 +113,7 @@ def bad_input_is_refused(history, check):
     check_probes(history, check, "input")
 
 
-@rule("F11", "altered or borrowed tickets", needs_whole=False)
+@rule("F11", "altered or borrowed tickets", needs_whole=False, needs_memory=True)
 def tickets_are_sealed(history, check):
     check_probes(history, check, "ticket")
 

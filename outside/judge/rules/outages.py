@@ -76,6 +76,37 @@ def other_shards_know_better(history, check):
     check_silence(history, check, "rolled back")
 
 
+@rule("P12", "requests to a shard whose majority needed a volume that was reverted in place", needs_whole=False)
+def reverted_volume_waits(history, check):
+    check_silence(history, check, "reverted volume")
+
+
+@rule("P12", "requests to a shard with old copies for a majority of its folders", needs_whole=False)
+def old_copies_wait(history, check):
+    check_silence(history, check, "old copies")
+
+
+@rule("D34", "requests to a shard whose lost disks were founded again", needs_whole=False)
+def founding_forgets_nothing(history, check):
+    check_silence(history, check, "founded again")
+
+
+@rule("P10", "returns of a bare majority, or of a whole shard after a reboot", needs_whole=False)
+def good_majority_serves(history, check):
+    for line in history.lines["majority"]:
+        own = (t for t in history.transfers.values() if history.home(t) == line["shard"] and line["began"] < t.sent)
+        served = any(t.first_told(*COMMITTED) <= min(line["at"], line["began"] + RESOLVE_LIMIT_S) for t in own)
+        check(served, f"it committed nothing for {RESOLVE_LIMIT_S} s", line)
+
+
+@rule("D16", "statuses after a restore or an override", needs_whole=False)
+def terms_only_rise(history, check):
+    for loss in history.lines["loss"]:
+        for shard in (shard for call in history.answered("status") for shard in call["body"]["shards"]):
+            if shard["leader"] is not None:
+                check(shard["term"] >= loss["terms"][shard["shard"]], "its term went back", loss, shard)
+
+
 @rule("P12", "statuses after a disk was spoiled", needs_whole=False)
 def replicas_agree(history, check):
     spoiled = min((line["at"] for line in history.lines["disk"]), default=float("inf"))
@@ -97,6 +128,12 @@ def cluster_recovers(history, check):
         # Every error exits with 1, so only its last words show that the damage was the cause.
         is_excused = line["damaged"] and line["code"] == 1 and any(ARCHIVE_FAILED.search(it) for it in line["words"])
         check(is_excused, "a process stopped by itself", line, telling=False)
+
+
+@rule("D46", "commands that move seats, while machines or the command died", needs_whole=False)
+def operations_finish(history, check):
+    for line in history.lines["operation"]:
+        check(line["codes"][-1] == 0 and line["done"], "it did not do its work", line)
 
 
 @rule("F24", "times that every replica and gateway was sent SIGHUP", needs_whole=False)

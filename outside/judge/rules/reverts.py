@@ -29,7 +29,7 @@ def payee_closed_meanwhile(history, transfer):
     return len(history.touches(transfer)) == 1 and held and in_time and not too_early
 
 
-@rule("P6", "tentative answers that were reverted")
+@rule("P6", "tentative answers that were reverted", needs_memory=True)
 def reverts_are_told(history, check):
     """A ticket always gets a verdict, and a revert has a reason and has moved nothing."""
     for transfer in (t for t in history.transfers.values() if t.told("tentative")):

@@ -52,7 +52,7 @@ def nothing_invented(history, check):
             check(same, "the answer is about another transfer", call)
 
 
-@rule("P3", "transfers with an answer that was lost, unknown or not terminal")
+@rule("P3", "transfers with an answer that was lost, unknown or not terminal", needs_memory=True)
 def outcomes_agree(history, check):
     """Whatever was acknowledged has ended, and everybody who was told how was told the same.
 

@@ -1,0 +1,86 @@
+"""Just enough of the replicas' own protocol to be a hostile caller, who has no certificate and no `ca.pem`."""
+
+import socket
+import ssl
+import struct
+
+LIMIT_S = 10
+# Whether a seat serves, which anybody may ask.
+SERVES = b"\x17\0"
+
+
+def guarded_requests(wallet, checkpoint):
+    """Requests that need a token, by what they ask for."""
+    return {
+        "balances": b"\4\1" + varint(wallet),
+        "feed": b"\6\1\0\0\0\0\x10",
+        "checkpoint": b"\7" + varint(checkpoint),
+        "pages": b"\x08" + varint(checkpoint) + b"\0",
+        "grants": b"\x0b",
+    }
+
+
+def unchecked_tls():
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    return tls
+
+
+def connect(address, tls):
+    plain = socket.create_connection(address, LIMIT_S)
+    plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    return tls.wrap_socket(plain)
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def sized(content):
+    return varint(len(content)) + content
+
+
+class Connection:
+    def __init__(self, address, tls=unchecked_tls()):
+        self.socket = connect(address, tls)
+
+    def write(self, *frames):
+        self.socket.sendall(b"".join(struct.pack("<I", len(frame)) + frame for frame in frames))
+
+    def read(self):
+        return self._exactly(struct.unpack("<I", self._exactly(4))[0])
+
+    def open(self, version, shard, seat, token=None):
+        """Greets the server, and opens a stream to one of its replicas."""
+        self.write(varint(version) + bytes(5), b"\1\1" + varint(shard) + bytes([seat]))
+        self.read()
+        if token:
+            self.write(b"\0\1\1\1" + sized(token.encode()))
+        return self
+
+    def ask(self, request):
+        self.write(b"\0\1\0\1" + request)
+
+    def is_served(self):
+        """Whether the next answer is a reply, as opposed to a refusal or no answer. It then hangs up."""
+        try:
+            with self.socket:
+                return self.read()[3:4] == b"\0"
+        except OSError:
+            return False
+
+    def _exactly(self, count):
+        content = b""
+        while len(content) < count:
+            if not (more := self.socket.recv(count - len(content))):
+                raise ConnectionResetError
+            content += more
+        return content
+
+
+def version_of(address):
+    """A server names its version when it turns another away."""
+    connection = Connection(address)
+    with connection.socket:
+        connection.write(bytes(6))
+        return int(connection.read().split(b"speaks version ")[1].split()[0])
