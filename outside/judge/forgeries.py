@@ -123,7 +123,8 @@ def a_fast_payment_spends_pending_value(history, _):
 
 @forges("rejections_are_true")
 def a_rich_wallet_is_told_that_it_lacks_funds(history, _):
-    paid = some(history, lambda t: t.payer in history.header["rich"] and len(t.events) == 1)
+    rich = history.header["rich"]
+    paid = some(history, lambda t: t.payer in rich and len(t.events) == 1 and t.sends[0]["code"] == 200)
     paid.events[0].body.update(type="rejected", reason="insufficient_funds", debit=None, credit=None)
 
 
@@ -161,7 +162,7 @@ def a_rejection_is_told_of_a_completed_transfer(history, _):
 @forges("status_moves_forward")
 def a_completed_transfer_is_debited_again(history, _):
     asked = some(history, lambda t: t.lookups and t.first_told("completed") < t.lookups[-1]["sent"])
-    asked.lookups[-1]["body"]["status"] = "debited"
+    asked.lookups[-1].update(code=200, body={**asked.lookups[-1]["body"], "status": "debited"})
 
 
 @forges("conflicts_are_refused")
