@@ -11,7 +11,8 @@ use crate::{Cap, Mark, Reason, Term, Transfer, TransferId, WalletId};
 /// One committed fact.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Event {
-    /// The leader's clock when it proposed the fact, in Unix time. Never goes back.
+    /// The shard's time when the fact was proposed, in Unix time. It goes back only when clocks
+    /// that were wrong by several seconds are put right.
     pub at_ms: u64,
     /// What happened.
     pub fact: Fact,

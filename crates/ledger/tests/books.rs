@@ -289,3 +289,14 @@ fn books_that_go_on_from_an_earlier_state_replace_the_events_that_were_lost() {
     assert!(!shard.books.knows(&"2:lost-too".parse().unwrap(), &shard.archive));
     assert_eq!(shard.balance(BOB), 30);
 }
+
+#[test]
+fn time_stands_still_for_a_little_skew_and_goes_back_after_a_wrong_clock() {
+    let (mut shard, _) = Shard::pair();
+    let dates = [10_000, 9_900, 99_000_000, 11_000].map(|at_ms| {
+        let payment = post(pay(ALICE, &at_ms.to_string(), BOB, 1));
+        shard.books.apply(&payment, at_ms, &mut shard.archive).unwrap();
+        shard.archive.read(shard.books.last_event(), 1)[0].at_ms
+    });
+    assert_eq!((dates, shard.cut().at_ms), ([10_000, 10_000, 99_000_000, 11_000], 11_000));
+}

@@ -14,8 +14,8 @@ pub struct PeerMessage(pub(crate) Body);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
-    /// Within a shard.
-    Consensus(tollgate_consensus::Message),
+    /// Within a shard. With the sender's clock, in Unix time.
+    Consensus(tollgate_consensus::Message, u64),
     /// Within a shard: catching up on more than the log still holds.
     CatchUp(CatchUp),
     /// Within a shard: what the sender's books hashed to at a checkpoint.
@@ -59,7 +59,7 @@ impl PeerMessage {
     /// The message inside, if it belongs to consensus.
     pub fn consensus(&self) -> Option<&tollgate_consensus::Message> {
         match &self.0 {
-            Body::Consensus(message) => Some(message),
+            Body::Consensus(message, _) => Some(message),
             _ => None,
         }
     }

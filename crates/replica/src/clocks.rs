@@ -1,0 +1,120 @@
+//! The shard's time of day: the median of its replicas' clocks.
+//!
+//! Events are dated, keys are judged and history is forgotten by the leader's idea of the time, and
+//! what it commits cannot be taken back. So every message of consensus carries its sender's clock,
+//! and a replica goes by its own only while most of the others agree with it. A new leader has just
+//! heard from a majority, and a minority of wrong clocks never moves the median.
+
+use std::time::{Duration, Instant};
+
+use tollgate_consensus::MAX_SEATS;
+use tollgate_wire::Seat;
+
+/// Clocks that are this close agree. That allows for the time that a message takes.
+const TOLERANCE_MS: u64 = 1_000;
+/// A message that was held up looks like a clock that has gone back, so that must last this long.
+const SETBACK_WAIT: Duration = Duration::from_secs(1);
+
+/// A wall clock as it was at one moment. The monotonic clock carries it forward.
+#[derive(Clone, Copy)]
+struct Reading {
+    at: Instant,
+    wall_ms: u64,
+    /// When the clock first seemed to have gone back since.
+    setback_at: Option<Instant>,
+}
+
+impl Reading {
+    fn wall_ms(&self, now: Instant) -> u64 {
+        self.wall_ms.saturating_add((now - self.at).as_millis() as u64)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Clocks {
+    own: Option<Reading>,
+    peers: [Option<Reading>; MAX_SEATS],
+    is_overruled: bool,
+}
+
+impl Clocks {
+    /// Notes the time in a message that has just arrived.
+    pub fn hear(&mut self, now: Instant, from: Seat, wall_ms: u64) {
+        let is_ours = self.own.is_some_and(|own| agree(own.wall_ms(now), wall_ms));
+        let peer = &mut self.peers[usize::from(from)];
+        if let Some(last) = peer
+            && !is_ours
+            && last.wall_ms(now).saturating_sub(wall_ms) > TOLERANCE_MS
+            && now < *last.setback_at.get_or_insert(now) + SETBACK_WAIT
+        {
+            return;
+        }
+        *peer = Some(Reading { at: now, wall_ms, setback_at: None });
+    }
+
+    /// This machine's clock at the last call of [`Self::read`], which is what peers are told.
+    pub fn own_ms(&self) -> u64 {
+        self.own.map_or(0, |own| own.wall_ms)
+    }
+
+    /// The shard's time, given this machine's. If as many clocks say one thing as another, the
+    /// time of the last commit decides.
+    pub fn read(&mut self, now: Instant, own_ms: u64, committed_ms: u64) -> u64 {
+        self.own = Some(Reading { at: now, wall_ms: own_ms, setback_at: None });
+        let (mut all, mut count) = ([own_ms; MAX_SEATS + 1], 1);
+        for peer in self.peers.iter().flatten() {
+            all[count] = peer.wall_ms(now);
+            count += 1;
+        }
+        all[..count].sort_unstable();
+        let (low, high) = (all[(count - 1) / 2], all[count / 2]);
+        let median_ms = std::cmp::min_by_key(low, high, |ms| ms.abs_diff(committed_ms));
+        let is_overruled = !agree(own_ms, median_ms);
+        if is_overruled && !self.is_overruled {
+            tracing::warn!(own_ms, median_ms, "this machine's clock differs from its peers'");
+        }
+        self.is_overruled = is_overruled;
+        if is_overruled { median_ms } else { own_ms }
+    }
+}
+
+fn agree(one_ms: u64, other_ms: u64) -> bool {
+    one_ms.abs_diff(other_ms) <= TOLERANCE_MS
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const YEAR: u64 = 365 * 86_400_000;
+    const NOW: u64 = 50 * YEAR;
+
+    fn time(own_ms: u64, peers_ms: &[u64]) -> u64 {
+        let (mut clocks, now) = (Clocks::default(), Instant::now());
+        (1..).zip(peers_ms).for_each(|(seat, &wall_ms)| clocks.hear(now, seat, wall_ms));
+        clocks.read(now, own_ms, NOW - 60_000)
+    }
+
+    #[test]
+    fn wrong_clocks_are_outvoted_and_a_right_one_is_used_as_it_is() {
+        for wrong in [0, NOW - YEAR, NOW + YEAR, u64::MAX] {
+            assert_eq!(time(wrong, &[NOW, wrong, NOW, NOW]), NOW);
+            assert_eq!(time(NOW, &[NOW - 80, wrong, NOW - 90, wrong]), NOW);
+            assert_eq!((time(wrong, &[NOW]), time(NOW, &[wrong])), (NOW, NOW));
+        }
+    }
+
+    #[test]
+    fn messages_that_waited_out_a_pause_do_not_set_the_time_back() {
+        let (mut clocks, start) = (Clocks::default(), Instant::now());
+        let mut hear = |after_ms, peers_ms| {
+            let now = start + Duration::from_millis(after_ms);
+            (1..=2).for_each(|seat| clocks.hear(now, seat, peers_ms));
+            clocks.read(now, NOW + after_ms, NOW) - NOW
+        };
+        assert_eq!([hear(0, NOW), hear(9_000, NOW + 50)], [0, 9_000]);
+        assert_eq!(hear(9_100, NOW + 9_100), 9_100);
+        // Clocks that stay behind are believed.
+        assert_eq!([hear(20_000, NOW), hear(21_000, NOW + 1_000)], [20_000, 1_000]);
+    }
+}
