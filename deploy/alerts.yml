@@ -22,7 +22,11 @@ groups:
         expr: max by (shard) (tollgate_leader or 0 * tollgate_replica_up) == 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "Shard {{ $labels.shard }} has no leader"}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader"
+          description: >-
+            Bring its replicas back. If `tollgate status` says that some have started without a mark, and
+            no volume was rolled back, run `tollgate vouch --dir /var/lib/tollgate` on their machines.
 
       - alert: TollgateEscrowStuck
         expr: max by (shard) (tollgate_escrow_age_seconds) > 10

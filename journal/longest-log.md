@@ -28,7 +28,7 @@ its floor, because its log as it was found is what its peers' evidence is compar
 ## A peer that sends nothing
 
 A peer that is heard but cannot hear can never be copied from. After a grace it counts as cut off, which
-[the promise](../docs/disks.md#what-the-default-cannot-detect) has always allowed for. It still raises the floor by what it knows to be
+[the promise](../docs/disks.md#what-a-trusted-disk-can-hide) has always allowed for. It still raises the floor by what it knows to be
 committed, which costs nothing, since every honest majority holds that. Under `strict` no peer is ever left out.
 
 **A wrong first version** also gave up on a peer whose log no longer reached back to ours. That was weaker than what it replaced: a

@@ -253,6 +253,7 @@ impl Books {
                 wallets: 0,
                 checkpoint: 6,
                 diverged: false,
+                keeps_mark: true,
                 leader: Some(LeaderStatus { halted: self.halted, ..LeaderStatus::default() }),
                 counters: Default::default(),
             })),

@@ -17,6 +17,8 @@ pub enum Disk {
     Intact,
     /// Valid, but with other inodes or change times: perhaps an old copy.
     Copied,
+    /// The very files that this replica wrote, but without some writes that were synced.
+    Old,
     /// Empty or damaged.
     Lost,
 }
@@ -117,7 +119,7 @@ impl Recovered {
         match (self.disk, &self.standing) {
             _ if incomplete => Disk::Lost,
             (Disk::Founding, Some(_)) => Disk::Intact,
-            (Disk::Intact | Disk::Copied, None) => Disk::Lost,
+            (Disk::Intact | Disk::Copied | Disk::Old, None) => Disk::Lost,
             (disk, _) => disk,
         }
     }
@@ -127,7 +129,7 @@ impl Recovered {
         let found = match self.disk() {
             Disk::Founding | Disk::Intact => Doubt::None,
             Disk::Copied => Doubt::Copied,
-            Disk::Lost => Doubt::Forgot,
+            Disk::Old | Disk::Lost => Doubt::Forgot,
         };
         self.standing.as_ref().map_or(found, |standing| standing.doubt.max(found))
     }

@@ -44,7 +44,7 @@ impl Roster {
         let configured = Holder::first(config.generations.get(own).copied().unwrap_or(0));
         let holder = match (&recovered.standing, recovered.disk()) {
             // The replaced replica, restarted with the new settings, must not pass for its heir.
-            (Some(standing), Disk::Intact) => standing.holder,
+            (Some(standing), Disk::Intact | Disk::Old) => standing.holder,
             (Some(standing), _) if standing.holder.generation == configured.generation => {
                 standing.holder
             }
@@ -188,6 +188,11 @@ impl Roster {
     /// The latest position that any seat is known to have seen committed.
     pub fn latest_commit(&self) -> Position {
         self.known.iter().map(|seat| seat.reached).max().unwrap_or_default()
+    }
+
+    /// Whether no seat is known to have ever taken part, as at a shard's first start.
+    pub fn is_new(&self) -> bool {
+        self.known.iter().all(|seat| seat.boots == 0)
     }
 
     pub fn count_boot(&mut self) {

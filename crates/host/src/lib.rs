@@ -49,6 +49,8 @@ pub struct Output {
     /// The cluster files of moves that have committed. Save each with the host's copy, before any of
     /// the snapshots below, and only then give it to [`Host::handle_cluster`].
     pub moves: Vec<Cluster>,
+    /// From now on the mark is to vouch for these replicas.
+    pub vouched_for: Vec<Node>,
     /// For replicas on other servers. Any may be lost, repeated or overtaken.
     pub peers: Vec<Envelope>,
     /// For clients, in order within each session unless their [`Haste`] says otherwise.

@@ -12,7 +12,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
-    io::Write,
+    io::{self, Write},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -75,6 +75,22 @@ impl Folder {
                 self.data(Layout::ProcessPerReplica).join(replica_name(cluster, *node))
             }
         }
+    }
+
+    /// The data folder of every server that has run here, in either layout. The path may also be that of
+    /// a single server's.
+    pub fn server_folders(&self) -> io::Result<Vec<PathBuf>> {
+        // Each has a file of this name, which says whose it is.
+        let is_of_server = |dir: &PathBuf| dir.join("server").is_file();
+        fs::read_dir(&self.0)?;
+        let mut folders = vec![self.0.clone(), self.data(Layout::Shared)];
+        for data in [Layout::Shared, Layout::ProcessPerReplica].map(|it| self.data(it)) {
+            if data.is_dir() {
+                folders.extend(fs::read_dir(data)?.flatten().map(|entry| entry.path()));
+            }
+        }
+        folders.retain(is_of_server);
+        Ok(folders)
     }
 
     /// One replica's snapshot and archive.

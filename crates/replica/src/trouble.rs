@@ -41,7 +41,9 @@ pub(crate) fn diagnose(
             true => Trouble::DoubtedMajority,
             false => Trouble::Grace { silent },
         },
-        Mute::Greeting if cluster.settings.strict => Trouble::Strict { silent },
+        Mute::Greeting if cluster.settings.strict && !consensus.is_vouched_for() => {
+            Trouble::Strict { silent }
+        }
         Mute::Greeting if !peers.has_sound_majority => Trouble::NoMajority { silent },
         Mute::Greeting => Trouble::Grace { silent },
         Mute::Suspect => {

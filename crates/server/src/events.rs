@@ -13,7 +13,7 @@ use tollgate_consensus::Position;
 use tollgate_ledger::Cut;
 use tollgate_wire::{Cluster, Node};
 
-use crate::lifecycle::Loaded;
+use crate::{Order, lifecycle::Loaded};
 
 pub enum Event {
     /// The log has synced its batch.
@@ -29,6 +29,8 @@ pub enum Event {
     Cluster(Box<Cluster>),
     /// The server's own copy of the cluster file has been flushed.
     ClusterSaved(anyhow::Result<()>),
+    /// An operator has spoken of the disk, and waits to hear which replicas that has reached.
+    Order(Order, Sender<Vec<Node>>),
     /// A thread has panicked, and somebody may be waiting for its work.
     ThreadDied,
 }

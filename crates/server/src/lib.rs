@@ -13,6 +13,7 @@
 //! | `loader`   | reading a replica's folder, and saving a snapshot that a replica awaits   |
 //! | `snapshot` | saving the other snapshots, at leisure                                    |
 //! | `watch`    | noticing that the cluster file has changed                                |
+//! | `orders`   | noticing what an operator has said of the disk                            |
 //! | `dns`      | one lookup of a host's name                                               |
 
 mod boot;
@@ -21,6 +22,7 @@ mod lifecycle;
 mod log_writer;
 mod memory;
 mod net;
+mod orders;
 mod pool;
 mod saved_cluster;
 mod server;
@@ -30,7 +32,10 @@ use std::path::PathBuf;
 
 use tollgate_wire::{Cluster, ServerId};
 
-pub use self::memory::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN};
+pub use self::{
+    memory::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN},
+    orders::{GivenOrder, Order},
+};
 
 /// Which server to run, and with what.
 #[derive(Clone, Debug)]

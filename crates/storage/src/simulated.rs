@@ -11,11 +11,15 @@ use crate::{
     Error, Folder, FolderState, Log, MemoryDisk, Store,
     error::{Result, damaged},
     files::Files,
+    identity::Identity,
     log::{GroupId, segment_number},
+    mark::MarkFile,
     recovery::ARCHIVE,
     store::{self, Founding},
     whole::{Draft, verified},
 };
+
+const MARK: &str = "mark";
 
 impl MemoryDisk {
     /// As [`found`](crate::found).
@@ -47,17 +51,33 @@ impl MemoryDisk {
         store::inspect(self)
     }
 
-    /// As [`open`](crate::open). A replica's archive is the one [last saved](Folder::save_archive).
+    /// As [`open`](crate::open), on a machine that has just booted. A replica's archive is the one
+    /// [last saved](Folder::save_archive).
     pub fn open(
         &self,
         cluster: &Cluster,
         server: &ServerId,
     ) -> Result<(Store<MemoryArchive>, Log)> {
+        self.open_with_mark(cluster, server, &Self::default())
+    }
+
+    /// The same, on a machine that keeps the server's mark in `memory`.
+    pub fn open_with_mark(
+        &self,
+        cluster: &Cluster,
+        server: &ServerId,
+        memory: &Self,
+    ) -> Result<(Store<MemoryArchive>, Log)> {
+        let claim_mark = |_: &Identity| {
+            let found = memory.read(MARK)?.unwrap_or_default();
+            Ok(Some(MarkFile { file: Files::open(memory, MARK)?, offset: 0, found }))
+        };
         let open_archive = |_: &str, folder: &Folder| Ok((folder.load_archive()?, None));
         Store::open(
             Arc::new(self.clone()),
             cluster,
             server,
+            claim_mark,
             Box::new(open_archive),
             Box::new(|_| Ok(())),
         )

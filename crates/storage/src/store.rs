@@ -6,6 +6,7 @@
 
 use std::{
     collections::BTreeMap,
+    io,
     sync::{Arc, Mutex, Weak},
 };
 
@@ -19,6 +20,7 @@ use crate::{
     files::{ASIDE, Files, Stamp},
     identity::{IDENTITY, Identity, SERVER},
     log::{self, Contents, GroupId, SharedLog},
+    mark::MarkFile,
     recovery::{self, Recovery},
 };
 
@@ -57,6 +59,7 @@ impl<A: Archive> Store<A> {
         files: Arc<dyn Files>,
         cluster: &Cluster,
         server: &ServerId,
+        claim_mark: impl FnOnce(&Identity) -> io::Result<Option<MarkFile>>,
         open_archive: Box<OpenArchive<A>>,
         wait_until_closed: Box<WaitUntilClosed>,
     ) -> Result<(Self, Log)> {
@@ -75,7 +78,7 @@ impl<A: Archive> Store<A> {
             }
             contents => (contents?, None),
         };
-        let log = Arc::new(SharedLog::resume(files.clone(), contents)?);
+        let log = Arc::new(SharedLog::resume(files.clone(), contents, claim_mark(&identity)?)?);
         // A seat may have moved while this server was down, or just before its tombstone was synced.
         let has_moved = |id: &GroupId| cluster.generation(id.node) > Some(id.generation);
         log.groups().into_iter().filter(has_moved).for_each(|id| log.retire(id));
@@ -110,6 +113,29 @@ impl<A: Archive> Store<A> {
         if let Ok(id) = GroupId::new(cluster, node) {
             self.0.log.retire(id);
         }
+    }
+
+    /// Whether the mark will outlive this process. If not, its next start counts as a reboot.
+    pub fn keeps_mark(&self) -> bool {
+        self.0.log.mark().is_kept()
+    }
+
+    /// Whether the mark says that the log holds all that this open replica has promised.
+    pub fn vouches_for(&self, node: Node) -> bool {
+        self.0.log.open_group(node).is_some_and(|id| self.0.log.mark().vouches_for(id))
+    }
+
+    /// Makes the mark say so of these open replicas. This never waits for the disk, and after an error
+    /// the server must stop.
+    pub fn vouch_for(&self, nodes: &[Node]) -> io::Result<()> {
+        let groups = Vec::from_iter(nodes.iter().filter_map(|&node| self.0.log.open_group(node)));
+        self.0.log.mark().vouch_for(groups)
+    }
+
+    /// The same for every replica in the log, open or not, on an operator's word.
+    pub fn vouch_for_all(&self) -> io::Result<()> {
+        let groups = self.0.log.groups();
+        self.0.log.mark().vouch_for(groups)
     }
 
     /// Two archives on the same files would destroy each other, so a folder has one user at a time.

@@ -16,7 +16,7 @@ pub struct Settings {
     pub heartbeat_ms: u64,
     /// The least silence after which a leader is replaced.
     pub election_timeout_ms: u64,
-    /// Never trust a restarted replica's disk without its peers' word.
+    /// Never trust a restarted replica's disk without its peers' word or its mark.
     pub strict: bool,
     /// How long a restarted replica waits for absent peers before it weighs trusting its disk.
     pub rejoin_grace_ms: u64,
@@ -69,7 +69,7 @@ impl Default for Settings {
         Self {
             heartbeat_ms: 50,
             election_timeout_ms: 300,
-            strict: false,
+            strict: true,
             rejoin_grace_ms: 2_000,
             pending_timeout_ms: 5_000,
             funds_wait_ms: 250,

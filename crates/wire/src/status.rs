@@ -43,6 +43,8 @@ pub struct ReplicaStatus {
     pub checkpoint: u64,
     /// Whether most of its peers have other books than its own.
     pub diverged: bool,
+    /// Whether its server keeps a mark outside the volume. If not, each restart counts as a reboot.
+    pub keeps_mark: bool,
     /// What it goes by: the cluster file's settings when it started, and its books' overrides.
     pub settings: Settings,
     /// The names of the settings that are overridden.

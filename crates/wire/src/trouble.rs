@@ -18,7 +18,7 @@ pub enum Trouble {
     NoMajority { silent: Vec<Node> },
     /// It hears from a majority, and gives the others `rejoin_grace_ms` to answer.
     Grace { silent: Vec<Node> },
-    /// It hears from a majority, but `strict` forbids trusting its own disk.
+    /// It hears from a majority, but has no mark, and `strict` forbids trusting its disk without one.
     Strict { silent: Vec<Node> },
     /// Its disk is empty, copied or old, so it needs a leader or a report from every peer.
     DoubtedDisk { evidence: DiskEvidence, silent: Vec<Node> },
@@ -114,13 +114,18 @@ impl Trouble {
             Self::CopyingHistory { .. } => {
                 "Wait, and keep the shard's other replicas up. It cannot lead until it has finished."
             }
-            Self::Strict { .. } | Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
+            Self::Strict { .. } => {
+                "Bring the silent replicas back. Or, if its machine has only rebooted and its volume \
+                 was not restored or rolled back, run `tollgate vouch --dir DIR` on that machine."
+            }
+            Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \
-                 goes on without them, and loses any commit that only they held."
+                 on its machine goes on without them, and loses any commit that only they held."
             }
             Self::DoubtedMajority => {
-                "Restore the cluster from a backup, or go on with what is left by running \
-                 `tollgate trust-disk`, which loses any commit that was only on those disks."
+                "If you have moved their folders while they were stopped, run `tollgate trust-disk` \
+                 on each of their machines. Otherwise restore the cluster from a backup, since that \
+                 command loses any commit that was only on those disks."
             }
             Self::NeverFounded { .. } => {
                 "If this cluster is new, restart its machine once with `tollgate up --found`. If \
@@ -171,8 +176,8 @@ impl fmt::Display for Trouble {
                 ("It has restarted, and waits a moment for its peers to answer.", silent)
             }
             Self::Strict { silent } => (
-                "It has restarted, and with `strict` set it needs a leader or every peer to \
-                 confirm that its disk is up to date.",
+                "It has started without a mark, as after a reboot, and needs a leader or every \
+                 peer to confirm that its disk is up to date.",
                 silent,
             ),
             Self::DoubtedDisk { evidence, silent } => {

@@ -77,7 +77,9 @@ pub enum Command {
     Replace(relocate::ReplaceArgs),
     /// Make new certificates for machines whose hosts have changed
     Certify(certify::Args),
-    /// Let a replica that cannot reach its peers go by its own disk
+    /// Say that this machine has only rebooted, so that its replicas need not wait for absent peers
+    Vouch(trust_disk::Machine),
+    /// Make this machine's replicas go by their disks, whatever speaks against that. Can lose transfers
     TrustDisk(trust_disk::Args),
     /// Make trouble for a shard of a dev cluster
     Fault(fault::Args),
@@ -131,7 +133,8 @@ impl Command {
             Self::Move(args) => light(relocate::run_move(args)),
             Self::Replace(args) => light(relocate::replace(args)),
             Self::Certify(args) => certify::run(args),
-            Self::TrustDisk(args) => light(trust_disk::run(args)),
+            Self::Vouch(args) => trust_disk::vouch(args),
+            Self::TrustDisk(args) => trust_disk::run(args),
             Self::Fault(args) => light(fault::run(args)),
             Self::Bench(args) => light(async { bench::run(&args).await.map(Exit::unless) }),
             Self::Echo(args) => echo::run(&args).map(|()| Exit::Done),

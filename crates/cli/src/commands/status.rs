@@ -113,7 +113,8 @@ fn seat(shard: &Shard, replica: &Replica, named: bool) -> Cell {
     }
 }
 
-/// One paragraph for each reason why replicas are not serving, with the replicas that it applies to.
+/// One paragraph for each reason why replicas are not serving, with the replicas that it applies to,
+/// and one for each warning.
 fn troubles(status: &ClusterStatus) -> String {
     let mut groups = BTreeMap::<_, Vec<String>>::new();
     for shard in &status.shards {
@@ -126,7 +127,8 @@ fn troubles(status: &ClusterStatus) -> String {
     let paragraphs = groups.into_iter().map(|((reason, remedy), names)| {
         format!("{YELLOW}{}{YELLOW:#}: {reason}\n  {remedy}\n\n", names.join(", "))
     });
-    paragraphs.collect()
+    let warnings = status.warnings.iter().map(|it| format!("{YELLOW}Warning{YELLOW:#}: {it}\n\n"));
+    paragraphs.chain(warnings).collect()
 }
 
 fn summary(status: &ClusterStatus) -> String {

@@ -16,6 +16,7 @@ mod failover;
 mod harness;
 mod http;
 mod machines;
+mod marks;
 mod readme;
 mod rollback;
 mod security;

@@ -469,6 +469,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             wallets: 0,
             checkpoint: 0,
             diverged: false,
+            keeps_mark: true,
             leader,
             counters: Counters::default(),
         }))

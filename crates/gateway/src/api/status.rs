@@ -19,6 +19,8 @@ pub struct ClusterStatus {
     /// Whether every shard has a leader, every replica serves without a `trouble`, every link is up,
     /// and no channel has halted.
     pub healthy: bool,
+    /// What an operator should put right, though it leaves the cluster healthy for now.
+    pub warnings: Vec<String>,
     /// The caps in force. Where shards differ, as in the middle of a change, it is the loosest.
     pub caps: Limits,
     /// In order.

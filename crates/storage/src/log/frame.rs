@@ -11,7 +11,8 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::files::SECTOR_BYTES;
 
@@ -48,6 +49,21 @@ pub(super) fn encode(segment: u64, end: usize, mut payload: &[u8], out: &mut Vec
         out.extend_from_slice(piece);
         let checksum = checksum(segment, offset, &out[at + 4..]);
         out[at..at + 4].copy_from_slice(&checksum);
+    }
+}
+
+/// Names a frame by its position and its checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FrameId {
+    /// Its segment, and its offset there.
+    pub start: (u64, usize),
+    checksum: u64,
+}
+
+impl FrameId {
+    /// The frame with this payload that was written at `start`.
+    pub(super) fn new(segment: u64, start: usize, payload: &[u8]) -> Self {
+        Self { start: (segment, align(start)), checksum: xxh3_64(payload) }
     }
 }
 

@@ -65,6 +65,7 @@ impl Group {
     /// How far the records can be believed, beside an identity file with this stamp.
     pub fn verdict(&self, identity: Stamp) -> Disk {
         match self.state.evidence {
+            Evidence::Old => Disk::Old,
             _ if identity != self.state.identity => Disk::Copied,
             Evidence::Copied => Disk::Copied,
             Evidence::Founding => Disk::Founding,
@@ -110,8 +111,20 @@ impl Index {
         self.groups.iter().map(|(&id, group)| (id, group))
     }
 
-    pub fn mark_all_copied(&mut self) {
-        self.groups.values_mut().for_each(|group| group.state.evidence = Evidence::Copied);
+    /// Holds `evidence` against every group that is not already known to be old, from the next frame on.
+    pub fn accuse_all(&mut self, evidence: Evidence) {
+        for (id, group) in &mut self.groups {
+            if group.state.evidence != Evidence::Old {
+                group.state.evidence = evidence;
+                self.unsaved.insert(*id);
+            }
+        }
+    }
+
+    /// The group that has the writes of this node.
+    pub fn open_group(&self, node: Node) -> Option<GroupId> {
+        let session = self.sessions.get(&node).filter(|session| !session.is_retired)?;
+        Some(GroupId { node, generation: session.generation })
     }
 
     /// From now on the writes of this node are this group's.

@@ -74,6 +74,8 @@ pub(super) enum Evidence {
     Founding,
     /// The log's files were found to be copies.
     Copied,
+    /// The log was found without the frame that its mark names.
+    Old,
 }
 
 pub(super) fn encode(value: &impl Serialize, out: &mut Vec<u8>) {

@@ -12,7 +12,7 @@ use std::{
 use tollgate_consensus::Record;
 
 use super::{
-    frame::{self, BadBytes, Place, Tail},
+    frame::{self, BadBytes, FrameId, Place, Tail},
     index::{Group, Index, LiveBatch},
     item::{self, Evidence, GroupId, Item, State},
     segment::{Head, Segment, segment_name, segment_number},
@@ -37,6 +37,8 @@ pub(crate) struct Contents {
     pub(super) active: Option<Active>,
     /// The segments that have none.
     pub(super) unused: Vec<u64>,
+    /// The last whole frame but one, and the last.
+    pub(super) last_frames: [Option<FrameId>; 2],
     /// Writes that leave the last frame as it is and nothing but zeros after it.
     pub(super) repairs: Vec<Repair>,
 }
@@ -106,7 +108,8 @@ impl Contents {
         let states: Vec<_> = self.index.groups().map(|(_, group)| &group.state).collect();
         let is_blank =
             |state: &&State| state.next_batch == 0 && state.standing.iter().all(|it| it.is_blank());
-        if self.has_forgotten || !states.iter().all(is_blank) {
+        let is_old = states.iter().any(|state| state.evidence == Evidence::Old);
+        if self.has_forgotten || is_old || !states.iter().all(is_blank) {
             FolderState::Used
         } else if states.iter().any(|state| state.evidence == Evidence::Founding) {
             FolderState::Founded
@@ -187,6 +190,7 @@ impl Contents {
                 }
             }
         }
+        self.last_frames = [self.last_frames[1], Some(FrameId::new(segment, start, payload))];
         latest.map(drop)
     }
 }

@@ -6,6 +6,7 @@ mod folder;
 mod forgetting;
 mod kills;
 mod lost_history;
+mod marks;
 mod mutations;
 mod shared;
 mod shared_crashes;

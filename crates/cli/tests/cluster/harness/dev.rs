@@ -1,7 +1,9 @@
 //! A dev cluster in a temporary folder, with the verbs that scenarios are told in.
 
 use std::{
+    fs,
     ops::Deref,
+    path::PathBuf,
     sync::atomic::{AtomicU64, Ordering},
 };
 
@@ -122,6 +124,16 @@ impl Dev {
         let hold_ms = Some(3_600_000);
         let fault = FaultRequest { hold_ms, ..FaultRequest::new(Action::IsolateLeader, shard) };
         self.fault_with(fault).await.unwrap();
+    }
+
+    /// The file in which a replica's server keeps its mark.
+    pub fn mark_of(&self, node: Node) -> PathBuf {
+        tollgate_storage::mark_path(self.cluster(), &self.server_of(node)).unwrap()
+    }
+
+    /// Makes the next start of a replica's server one after a reboot.
+    pub fn forget_mark(&self, node: Node) {
+        fs::remove_file(self.mark_of(node)).unwrap();
     }
 
     /// What a replica says of itself, if it answers.

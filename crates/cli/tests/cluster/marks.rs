@@ -1,0 +1,163 @@
+//! With the default settings: the mark outside the volume, and the operator's word in its place.
+//!
+//! Each shard has three replicas, and in most tests a payment is on A and B alone.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use tollgate_ledger::{Status, Tier, WalletId};
+use tollgate_server::{GivenOrder, Order};
+use tollgate_wire::{Node, ReplicaStatus};
+
+use crate::harness::{Dev, copy_folder, files_in, in_both_layouts, until};
+
+const A: Node = Node { shard: 0, seat: 0 };
+const B: Node = Node { shard: 0, seat: 1 };
+const C: Node = Node { shard: 0, seat: 2 };
+
+/// Alice has 100 and Bob nothing, and C is down.
+async fn start(machines: Option<u16>) -> (Dev, [WalletId; 2]) {
+    let dev = Dev::start_with(1, 3, |config| {
+        config.machines = machines;
+        (config.settings.rejoin_grace_ms, config.settings.election_timeout_ms) = (200, 500);
+    })
+    .await;
+    let wallets = [dev.wallet(0, 100).await, dev.wallet(0, 0).await];
+    for node in [A, B, C] {
+        dev.caught_up(node).await;
+    }
+    dev.kill(C).await;
+    (dev, wallets)
+}
+
+async fn pay_and_kill(dev: &Dev, [alice, bob]: [WalletId; 2]) {
+    assert_eq!(dev.pay(alice, bob, 70, Tier::Safe).await.0.status, Status::Completed);
+    for node in [A, B] {
+        dev.kill(node).await;
+    }
+}
+
+/// Waits until the replica gives this reason for not serving, and then for several graces more.
+async fn assert_waits(dev: &Dev, node: Node, code: &str) {
+    let says = |status: &Option<ReplicaStatus>| {
+        status.as_ref().and_then(|it| it.trouble.as_ref()).is_some_and(|it| it.code() == code)
+    };
+    until(async || dev.status(node).await, says).await;
+    let client = dev.client.with_deadline(Duration::from_secs(2));
+    let answer = client.balance(dev.unopened(0)).await;
+    assert!(answer.is_err(), "{answer:?}");
+}
+
+/// The segments of a server's log. Written over in place, they are the very files that it wrote.
+fn read_log(dev: &Dev, node: Node) -> Vec<(PathBuf, Vec<u8>)> {
+    let mut files = files_in(&dev.server_dir_of(node));
+    files.retain(|file| file.file_name().unwrap().to_string_lossy().starts_with("log-"));
+    files.into_iter().map(|file| (file.clone(), fs::read(file).unwrap())).collect()
+}
+
+async fn a_volume_that_goes_back_loses_nothing(reboots: bool) {
+    let (dev, wallets) = start(None).await;
+    dev.kill(B).await;
+    let before = read_log(&dev, B);
+    dev.resume(B).await;
+    pay_and_kill(&dev, wallets).await;
+    before.into_iter().for_each(|(file, old)| fs::write(file, old).unwrap());
+    if reboots {
+        dev.forget_mark(B);
+    }
+    for node in [B, C] {
+        dev.resume(node).await;
+    }
+    assert_waits(&dev, B, if reboots { "strict" } else { "doubted_disk" }).await;
+    if reboots {
+        // A mark that is begun after the rollback must not vouch for it.
+        dev.restart(B).await;
+        assert_waits(&dev, B, "strict").await;
+    } else {
+        dev.run("vouch --dir replicas/0.1").await.says(0, "0.1");
+        assert_waits(&dev, B, "doubted_disk").await;
+    }
+    dev.resume(A).await;
+    assert_eq!(dev.finals(wallets).await, [30, 70]);
+}
+
+mod a_volume_that_goes_back_loses_nothing {
+    #[tokio::test]
+    async fn across_a_reboot() {
+        super::a_volume_that_goes_back_loses_nothing(true).await;
+    }
+
+    #[tokio::test]
+    async fn without_one() {
+        super::a_volume_that_goes_back_loses_nothing(false).await;
+    }
+}
+
+in_both_layouts!(
+    a_bare_majority_returns_after_kills_and_after_a_reboot_once_vouched_for,
+    None,
+    Some(3)
+);
+async fn a_bare_majority_returns_after_kills_and_after_a_reboot_once_vouched_for(
+    machines: Option<u16>,
+) {
+    let (dev, wallets) = start(machines).await;
+    pay_and_kill(&dev, wallets).await;
+    for node in [A, B] {
+        dev.resume(node).await;
+    }
+    assert_eq!(dev.finals(wallets).await, [30, 70]);
+
+    dev.kill(B).await;
+    dev.forget_mark(B);
+    // An order from before the start, as a volume that is rolled back might hold, counts for nothing.
+    let _stale = GivenOrder::new(&dev.server_dir_of(B), &Order::Vouch).unwrap();
+    dev.resume(B).await;
+    assert_waits(&dev, B, "strict").await;
+    dev.run("status").await.says(0, "tollgate vouch");
+    let vouch = format!("vouch --dir {}", dev.server_dir_of(B).display());
+    dev.run(&vouch).await.says(0, "Vouched for the disk of 0.1");
+    assert_eq!(dev.finals(wallets).await, [30, 70]);
+}
+
+in_both_layouts!(old_copies_of_most_folders_wait_for_the_operator, None, Some(3));
+async fn old_copies_of_most_folders_wait_for_the_operator(machines: Option<u16>) {
+    let (dev, wallets) = start(machines).await;
+    let copy_of = |node: Node| dev.folder().path().join(format!("copy-{node}"));
+    [A, B].into_iter().for_each(|node| copy_folder(&dev.server_dir_of(node), &copy_of(node)));
+    pay_and_kill(&dev, wallets).await;
+    for node in [A, B] {
+        fs::remove_dir_all(dev.server_dir_of(node)).unwrap();
+        copy_folder(&copy_of(node), &dev.server_dir_of(node));
+    }
+    for node in [A, B, C] {
+        dev.resume(node).await;
+    }
+    assert_waits(&dev, C, "doubted_majority").await;
+    dev.run("vouch --dir .").await.says(0, "0.0, 0.1, 0.2");
+    assert_waits(&dev, A, "doubted_majority").await;
+
+    dev.run("trust-disk --dir .").await.says(1, "LOSE COMMITTED TRANSFERS");
+    dev.run("trust-disk --dir . --yes").await.says(0, "Replica 0.0 will go by its disk");
+    assert_eq!(dev.finals(wallets).await, [100, 0]);
+}
+
+#[tokio::test]
+async fn the_status_warns_if_strict_is_off_or_a_server_has_no_place_for_a_mark() {
+    let dev = Dev::start_with(1, 1, |config| config.settings.strict = false).await;
+    dev.run("status --check").await.says(0, "`strict` is off");
+
+    // A stranger's file cannot be staged without root, and a folder of our own stops the server.
+    dev.kill(A).await;
+    dev.forget_mark(A);
+    fs::create_dir(dev.mark_of(A)).unwrap();
+    let is_root = std::os::unix::fs::chown(dev.mark_of(A), Some(65_534), None).is_ok();
+    let line = "replica --shard 0 --seat 0 --dir replicas/0.0";
+    if is_root {
+        dev.resume(A).await;
+        dev.caught_up(A).await;
+        dev.run("status --check").await.says(0, "no place for a mark");
+    } else {
+        dev.run(line).await.says(1, "cannot update or remove its mark");
+    }
+    fs::remove_dir(dev.mark_of(A)).unwrap();
+}

@@ -1,0 +1,99 @@
+//! With the default settings, a disk is trusted only on its peers' word or its mark.
+
+stories! {
+    a_bare_majority_returns_if_only_its_processes_were_killed: "
+        fund alice 100
+        stop seat 0 of alice
+        kill seat 1 of alice; kill seat 2 of alice
+        launch seat 1 of alice
+        launch seat 2 of alice
+        wait 1000ms
+        launch seat 1 of alice         # before it has rejoined
+        balance alice                  => final 100
+    "
+    a_volume_that_goes_back_across_a_reboot_is_not_trusted: "
+        fund alice 100
+        cut off seat 2 of alice
+        save seat 1 of alice
+        redeem alice 70                => completed
+        stop seat 0 of alice
+        roll back seat 1 of alice
+        reconnect
+        wait 5000ms
+        trouble of seat 1 of alice     => strict
+        launch seat 1 of alice         # nor after one more restart
+        balance alice                  => no answer
+        heal
+        balances                       => alice 30
+    "
+    a_volume_that_goes_back_without_a_reboot_is_known_to_be_old: "
+        fund alice 100
+        cut off seat 2 of alice
+        save seat 1 of alice
+        redeem alice 70                => completed
+        stop seat 0 of alice
+        revert seat 1 of alice
+        reconnect
+        disk of seat 1 of alice        => old
+        start seat 1 of alice          # a reboot does not clear that
+        vouch for seat 1 of alice      # nor does an operator who vouches
+        balance alice                  => no answer
+        trouble of seat 1 of alice     => doubted_disk
+        heal
+        balances                       => alice 30
+    "
+    it_is_even_without_strict: "
+        set strict false
+        fund alice 100
+        cut off seat 2 of alice
+        save seat 1 of alice
+        redeem alice 70                => completed
+        stop seat 0 of alice
+        revert seat 1 of alice
+        reconnect
+        balance alice                  => no answer
+        heal
+        balances                       => alice 30
+    "
+    an_operator_who_vouches_ends_the_wait_after_a_reboot: "
+        fund alice 100
+        stop seat 0 of alice
+        start seat 1 of alice
+        balance alice                  => no answer
+        vouch for seat 1 of alice
+        balance alice                  => final 100
+    "
+    but_does_not_overrule_another_shard: "
+        fund alice 100
+        fund bob 1
+        cut off seat 2 of alice
+        save seat 1 of alice
+        pay alice bob 80 safe          => completed
+        stop seat 0 of alice
+        roll back seat 1 of alice
+        reconnect
+        vouch for seat 1 of alice
+        balance alice                  => no answer
+        trouble of seat 1 of alice     => missing_commit
+        heal
+        balances                       => alice 20, bob 81
+    "
+}
+
+/// The promise of service within 10 s is missed here, since the very same disks and messages could
+/// follow from a rollback that has lost a commit. See "After a reboot" in `docs/disks.md`.
+#[test]
+#[should_panic(expected = "left: \"strict\"")]
+fn a_bare_majority_serves_within_10_s_of_a_reboot() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        stop shard of alice
+        start seat 1 of alice
+        start seat 2 of alice
+        wait 10000ms
+        trouble of seat 1 of alice     => none
+        balance alice                  => final 100
+        ",
+    );
+}
