@@ -184,8 +184,6 @@ fn is_harmless(request: &Request) -> bool {
         Request::Ping | Request::Describe | Request::Serves(_) => true,
         // It holds no balance and no secret, and is most needed from a replica that is cut off.
         Request::Status => true,
-        // A token is not enough for these, as tests of their own show.
-        Request::TrustDisk => true,
         Request::Submit { .. }
         | Request::Lookup { .. }
         | Request::Open(_)
@@ -231,7 +229,6 @@ fn requests() -> Vec<Request> {
         Request::Status,
         Request::Describe,
         Request::Reconfigure(forged.into()),
-        Request::TrustDisk,
         Request::Fault(Fault::Isolate),
         Request::Set(vec![("caps.amount".into(), Some(1))]),
         Request::Authorize(Scope::Admin),

@@ -94,7 +94,7 @@ impl Trap {
 #[tokio::test]
 async fn an_honest_disk_carries_on() {
     let trap = Trap::new(false).await;
-    trap.spring(|_| {}).await;
+    trap.spring(|_| trap.dev.forget_mark(C)).await;
     trap.assert_remembers().await;
 }
 
@@ -126,7 +126,8 @@ async fn strict_waits_even_after_a_perfect_rollback() {
 
     // Written over in place, the files are the very ones that C wrote.
     trap.spring(|_| {
-        segments.iter().zip(before).for_each(|(file, old)| fs::write(file, old).unwrap())
+        segments.iter().zip(before).for_each(|(file, old)| fs::write(file, old).unwrap());
+        trap.dev.forget_mark(C);
     })
     .await;
     trap.assert_waits().await;
@@ -141,10 +142,10 @@ async fn strict_waits_even_after_a_perfect_rollback() {
 #[tokio::test]
 async fn strict_waits_with_an_honest_disk_until_an_operator_vouches_for_it() {
     let trap = Trap::new(true).await;
-    trap.spring(|_| {}).await;
+    trap.spring(|_| trap.dev.forget_mark(C)).await;
     trap.assert_waits().await;
-    trap.dev.run("trust-disk 0.2").await.says(1, "pass --yes");
-    trap.dev.run("trust-disk 0.2 --yes").await.says(0, "go by its disk");
+    trap.dev.run("trust-disk 0.2 --dir .").await.says(1, "pass --yes");
+    trap.dev.run("trust-disk 0.2 --yes --dir .").await.says(0, "go by its disk");
     trap.assert_remembers().await;
 }
 
@@ -178,7 +179,7 @@ async fn a_replica_with_lost_commits_stops_even_if_the_log_has_moved_on() {
         dev.resume(node).await;
     }
     until(async || dev.status(B).await, Option::is_some).await;
-    dev.run("trust-disk 0.1 --yes").await.says(0, "go by its disk");
+    dev.run("trust-disk 0.1 --yes --dir .").await.says(0, "go by its disk");
     for _ in 0..lost {
         pay().await;
     }
@@ -226,7 +227,7 @@ async fn after_the_override_no_replica_takes_a_lost_event_for_a_new_one() {
         until(async || dev.status(node).await, Option::is_some).await;
     }
     for node in [A, B, C] {
-        dev.run(&format!("trust-disk {node} --yes")).await;
+        dev.run(&format!("trust-disk {node} --yes --dir .")).await;
     }
 
     dev.client.open([alice, bob]).await.unwrap();

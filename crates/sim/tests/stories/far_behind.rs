@@ -3,6 +3,7 @@
 
 stories! {
     it_makes_a_majority_before_it_has_the_history: "
+        set strict false
         keep a short log
         fund alice 100
         stop seat 2 of alice
@@ -49,6 +50,7 @@ stories! {
         balance alice                          => final 60
     "
     if_it_has_the_longest_log_a_complete_replica_copies_that_and_leads: "
+        set strict false
         keep a short log
         fund alice 100
         stop seat 2 of alice
@@ -85,6 +87,7 @@ stories! {
         balance alice                          => final 60
     "
     nothing_is_lost_with_the_disk_of_the_only_complete_replica_that_is_up: "
+        set strict false
         keep a short log
         fund alice 100
         stop seat 2 of alice

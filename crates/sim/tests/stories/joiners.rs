@@ -132,6 +132,7 @@ stories! {
         generations of alice           => 0 0 1
     "
     a_joiner_that_restarts_goes_on_and_a_dead_holder_does_not_stop_it: "
+        set strict false
         five seats
         fund alice 100
         stop seat 4 of alice

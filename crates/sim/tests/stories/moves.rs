@@ -77,6 +77,7 @@ stories! {
         outdated replicas              => none
     "
     a_client_finds_a_leader_whose_new_address_the_shard_never_accepted: "
+        set strict false
         fund alice 100
         fund bob 1
         fund carol 1
@@ -99,6 +100,7 @@ stories! {
         pay alice bob 10 safe          => completed
     "
     a_replica_that_missed_two_moves_makes_a_majority_with_the_newcomers: "
+        set strict false
         five seats
         fund alice 100
         stop seat 4 of alice

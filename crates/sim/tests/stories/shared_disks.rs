@@ -68,6 +68,7 @@ stories! {
     "
     a_witness_on_other_machines_knows_that_a_shared_disk_is_old: "
         machines in groups
+        set strict false
         fund alice 100
         fund bob 1
         fund carol 1
@@ -86,6 +87,7 @@ stories! {
     "
     a_witness_on_the_same_machines_forgets_with_it: "
         machines in groups
+        set strict false
         fund alice 100
         fund bob 1
         cut off seat 2 of alice
