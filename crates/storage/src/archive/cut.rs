@@ -54,13 +54,13 @@ pub(super) fn carry_out(folder: &Folder, store: &Store, writer: &mut Writer) -> 
 /// Writes the events from `first` through `last` as lines of text, and gives the file's name.
 fn save_lost_events(files: &dyn Files, store: &Store, first: u64, last: u64) -> Result<String> {
     let mut events = Vec::new();
-    store.read(first..first + 1, &mut events)?;
+    store.events.read(first..first + 1, &mut events)?;
     // A shard can lose the events after one number more than once.
     let name = format!("lost-events-{first}-{}.txt", events[0].at_ms);
     let (mut draft, mut next) = (Draft::new(files, &name)?, first);
     while next <= last {
         events.clear();
-        store.read(next..last + 1, &mut events)?;
+        store.events.read(next..last + 1, &mut events)?;
         next += events.len() as u64;
         for event in &events {
             draft.push(format!("{event:?}\n").as_bytes())?;

@@ -1,26 +1,16 @@
-//! Has the engine's tables reach the disk a gulp at a time.
+//! The pace at which the archive's files reach the disk: a gulp at a time.
 //!
-//! The engine syncs a table once, when all of it is written. But every entry passes through our
-//! hands on its way, in an ingestion and, as a filter that drops nothing, in a compaction. After
-//! each gulp of entries we sync whichever new tables have grown, by their paths. The rest that goes
-//! with a gulp is taken in short naps, so that a waking event loop never finds its core long taken.
+//! The rest that goes with a gulp is taken in short naps, so that a waking event loop never finds
+//! its core long taken.
 
 use std::{
-    collections::BTreeMap,
-    fs,
-    io::{self, ErrorKind},
-    path::PathBuf,
+    io,
     sync::{
-        Arc, Mutex, MutexGuard, OnceLock,
+        Arc, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
     time::{Duration, Instant},
-};
-
-use lsm_tree::{
-    SequenceNumberCounter, TableId,
-    compaction::{CompactionFilter, Factory, ItemAccessor, Verdict, filter::Context},
 };
 
 use super::{JOB_CANCELLED, pool::Pool};
@@ -33,8 +23,6 @@ const NAP_MIN: Duration = Duration::from_micros(500);
 /// How many times longer a compaction rests, at first: it comes only once in so many batches. That
 /// halves with each batch that fills meanwhile.
 pub(super) const COMPACTION_LEISURE: u32 = 8;
-/// So many of the newest tables may have a number and no file yet: one for each thread that writes.
-const UNMADE_MAX: TableId = 3;
 
 /// The pace of all a pool's writing, which follows how quickly batches fill in all its archives.
 pub(super) struct Tempo(Mutex<Beat>);
@@ -77,6 +65,10 @@ pub(super) struct Pacing {
 }
 
 impl Pacing {
+    pub fn new(pool: &Arc<Pool>, is_stopped: &Arc<AtomicBool>) -> Self {
+        Self { pool: pool.clone(), is_stopped: is_stopped.clone(), is_pressed: Arc::default() }
+    }
+
     /// For one job, whose rests are `leisure` times the usual.
     pub fn rests(&self, leisure: u32) -> Rests {
         let first_batch = self.pool.tempo.lock().batches;
@@ -124,85 +116,5 @@ impl Rests {
                 thread::sleep(rest);
             }
         }
-    }
-}
-
-/// Where one tree's tables appear.
-#[derive(Clone)]
-pub(super) struct Tables {
-    pub dir: PathBuf,
-    /// The number of the next. The tree has one only once it is open.
-    pub next_id: Arc<OnceLock<SequenceNumberCounter>>,
-    pub pacing: Pacing,
-}
-
-impl Tables {
-    /// For an ingestion or a compaction, which may have just made its first table. Its rests are
-    /// `leisure` times the usual.
-    pub fn gulps(&self, leisure: u32) -> Gulps {
-        Gulps {
-            tables: self.clone(),
-            first_id: self.next_id().saturating_sub(1),
-            synced: BTreeMap::new(),
-            rests: self.pacing.rests(leisure),
-        }
-    }
-
-    fn next_id(&self) -> TableId {
-        self.next_id.get().expect("the tree is open").get()
-    }
-}
-
-pub(super) struct Gulps {
-    tables: Tables,
-    /// Tables below this are looked at only if they are in `synced`.
-    first_id: TableId,
-    /// The length of each table when it was last synced.
-    synced: BTreeMap<TableId, u64>,
-    rests: Rests,
-}
-
-impl Gulps {
-    /// An entry of so many bytes is being written.
-    pub fn take(&mut self, bytes: usize) -> io::Result<()> {
-        if self.rests.take(bytes)? { self.sync_grown() } else { Ok(()) }
-    }
-
-    /// Thousands of tables come and go during a long merge, so those that have gone are forgotten.
-    fn sync_grown(&mut self) -> io::Result<()> {
-        let next_id = self.tables.next_id();
-        let older: Vec<_> = self.synced.range(..self.first_id).map(|(&id, _)| id).collect();
-        older.into_iter().chain(self.first_id..next_id).try_for_each(|id| self.sync(id))?;
-        self.first_id = self.first_id.max(next_id.saturating_sub(UNMADE_MAX));
-        Ok(())
-    }
-
-    fn sync(&mut self, id: TableId) -> io::Result<()> {
-        let file = match fs::File::open(self.tables.dir.join(id.to_string())) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                self.synced.remove(&id);
-                return Ok(());
-            }
-            file => file?,
-        };
-        let length = file.metadata()?.len();
-        if self.synced.insert(id, length) == Some(length) { Ok(()) } else { file.sync_data() }
-    }
-}
-
-impl Factory for Tables {
-    fn name(&self) -> &str {
-        "gulps"
-    }
-
-    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(self.gulps(COMPACTION_LEISURE))
-    }
-}
-
-impl CompactionFilter for Gulps {
-    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        self.take(item.key().len() + item.value()?.len())?;
-        Ok(Verdict::Keep)
     }
 }

@@ -15,7 +15,6 @@ pub(super) enum Kind {
     Read,
     Write,
     Compact,
-    LongMerge,
     BuildFilter,
     Scrub,
     MarkDamaged,

@@ -11,10 +11,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lsm_tree::Cache;
-
 use super::{
     budget::{BASE_BYTES_MAX, SHARE_BYTES_MAX, Share, Verified, cache_bytes},
+    disk::{self, Cache},
     gulps::Tempo,
     jobs::{Job, JobQueue, Kind},
 };
@@ -80,7 +79,7 @@ impl ArchivePool {
         let shared = Arc::new(Pool {
             memory_bytes,
             replicas,
-            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes(memory_bytes, replicas))),
+            cache: Arc::new(disk::new_cache(cache_bytes(memory_bytes, replicas))),
             tempo: Tempo::new(),
             writes: JobQueue::default(),
             upkeep: JobQueue::default(),
@@ -146,7 +145,7 @@ impl Pool {
             Kind::Read => &self.reads,
             Kind::Write | Kind::MarkDamaged | Kind::Close => &self.writes,
             Kind::Compact | Kind::Scrub => &self.upkeep,
-            Kind::LongMerge | Kind::BuildFilter => &self.long_jobs,
+            Kind::BuildFilter => &self.long_jobs,
         };
         queue.submit(Job { archive, kind, due, run: Box::new(run) });
     }

@@ -16,12 +16,11 @@
 
 use std::{
     fs::{self, File},
-    io,
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
@@ -29,9 +28,9 @@ use std::{
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
+    disk::{self, classify},
     gulps::Rests,
     key::{FINGERPRINT_BITS, SCATTER, Secret},
-    lsm::classify,
 };
 use crate::error::{Result, damaged};
 
@@ -76,7 +75,7 @@ pub(super) struct Run {
     pub writes: Range<u64>,
     pub entries: u64,
     path: PathBuf,
-    /// Opened by the first read, so that an idle archive keeps no file open.
+    /// Unset until [`keep_open`](Self::keep_open). Each read opens the file for itself meanwhile.
     file: OnceLock<File>,
     /// Empty unless it is small, and was written since the start.
     records: Vec<u8>,
@@ -105,52 +104,6 @@ impl Run {
         Ok((run, *secret))
     }
 
-    /// Writes a run of so many `entries`, and syncs it under its name. The folder is left to the caller.
-    /// Its records stay in memory if they take no more than `kept_bytes_max`.
-    ///
-    /// Each call of `fill` adds, in any order, all that are left with fingerprints below a bound.
-    pub fn write(
-        (dir, writes, secret): (&Path, Range<u64>, &Secret),
-        entries: u64,
-        (mut rests, kept_bytes_max): (Rests, usize),
-        mut fill: impl FnMut(u64, &mut Vec<Entry>) -> Result<()>,
-    ) -> Result<Self> {
-        let mut run = Self::new(dir, writes, entries);
-        let records_bytes = run.buckets() as usize * RECORD_BYTES;
-        let keeps_records = records_bytes <= kept_bytes_max;
-        run.records.reserve_exact(if keeps_records { records_bytes } else { 0 });
-        let draft = run.path.with_extension("draft");
-        let mut options = File::options();
-        let file = options.read(true).write(true).create(true).truncate(true).open(&draft);
-        let file = file.map_err(classify)?;
-        let mut header = [&secret[..], &entries.to_le_bytes()].concat();
-        header.extend(run.checksum(&header, 0).to_le_bytes());
-        file.write_all_at(&header, 0)?;
-
-        let (mut chunk, mut written) = (Vec::new(), 0);
-        for buckets in run.chunks() {
-            chunk.clear();
-            fill(run.lowest_of(buckets.end), &mut chunk)?;
-            // This sort merges the stretches that are in order already.
-            chunk.sort();
-            let (records, bytes) = run.encode(buckets.clone(), written, &chunk);
-            file.write_all_at(&records, record_at(buckets.start))?;
-            file.write_all_at(&bytes, run.entry_at(written))?;
-            if keeps_records {
-                run.records.extend_from_slice(&records);
-            }
-            written += chunk.len() as u64;
-            if rests.take(records.len() + bytes.len())? {
-                file.sync_data()?;
-            }
-        }
-        assert_eq!(written, entries, "a run gets all its entries");
-        file.sync_all()?;
-        fs::rename(draft, &run.path).map_err(classify)?;
-        run.file.get_or_init(|| file);
-        Ok(run)
-    }
-
     /// Adds the numbers of the events whose keys have this fingerprint.
     pub fn find(&self, fingerprint: u64, numbers: &mut Vec<u64>) -> Result<()> {
         let (bucket, mut record) = (self.bucket_of(fingerprint), [0; RECORD_BYTES]);
@@ -177,6 +130,11 @@ impl Run {
         starts.map(move |start| start..buckets.min(start + CHUNK_BUCKETS))
     }
 
+    /// The chunk that begins with this bucket, if there is one.
+    fn chunk_from(&self, start: u64) -> Option<Range<u64>> {
+        (start < self.buckets()).then(|| start..self.buckets().min(start + CHUNK_BUCKETS))
+    }
+
     /// Adds the entries of these buckets in order, having verified them. Says how many bytes it read.
     pub fn read(&self, buckets: Range<u64>, entries: &mut Vec<Entry>) -> Result<u64> {
         let mut bytes = vec![0; (buckets.end - buckets.start) as usize * RECORD_BYTES];
@@ -187,9 +145,12 @@ impl Run {
         Ok((bytes.len() + self.read_entries(&extents, entries)?) as u64)
     }
 
-    /// The same run with a file of its own, which closes when that is dropped.
-    pub fn reopened(&self) -> Self {
-        Self::new(self.path.parent().expect("it is in one"), self.writes.clone(), self.entries)
+    pub fn keep_open(&self) -> Result<()> {
+        if self.file.get().is_none() {
+            let file = File::open(&self.path).map_err(classify)?;
+            self.file.get_or_init(|| file);
+        }
+        Ok(())
     }
 
     pub fn make_obsolete(&self) {
@@ -259,9 +220,12 @@ impl Run {
     }
 
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        let open = || File::open(&self.path).map(|file| self.file.get_or_init(|| file));
-        let file: io::Result<_> = self.file.get().map_or_else(open, Ok);
-        file.and_then(|file| file.read_exact_at(bytes, offset)).map_err(classify)
+        let mut read = |file: &File| file.read_exact_at(bytes, offset);
+        match self.file.get() {
+            Some(file) => read(file),
+            None => File::open(&self.path).and_then(|file| read(&file)),
+        }
+        .map_err(classify)
     }
 
     /// Verifies bytes that end with their checksum, and gives the rest.
@@ -295,6 +259,109 @@ impl Run {
     fn entry_at(&self, place: u64) -> u64 {
         record_at(self.buckets()) + place * ENTRY_BYTES as u64
     }
+}
+
+/// A run that is being written, a chunk at a time.
+pub(super) struct Draft {
+    run: Run,
+    file: File,
+    rests: Rests,
+    keeps_records: bool,
+    /// How many buckets and entries it has so far.
+    buckets: u64,
+    entries: u64,
+}
+
+impl Draft {
+    /// For a run of so many `entries`. Its records stay in memory if they take no more than `kept_bytes_max`.
+    pub fn new(
+        (dir, writes, secret): (&Path, Range<u64>, &Secret),
+        entries: u64,
+        (rests, kept_bytes_max): (Rests, usize),
+    ) -> Result<Self> {
+        let mut run = Run::new(dir, writes, entries);
+        let records_bytes = run.buckets() as usize * RECORD_BYTES;
+        let keeps_records = records_bytes <= kept_bytes_max;
+        run.records.reserve_exact(if keeps_records { records_bytes } else { 0 });
+        let file = File::create(disk::draft_of(&run.path)).map_err(classify)?;
+        let mut header = [&secret[..], &entries.to_le_bytes()].concat();
+        header.extend(run.checksum(&header, 0).to_le_bytes());
+        file.write_all_at(&header, 0)?;
+        Ok(Self { run, file, rests, keeps_records, buckets: 0, entries: 0 })
+    }
+
+    /// Writes about so many more entries, and says whether any are left.
+    ///
+    /// Each call of `fill` adds, in any order, all that are left with fingerprints below a bound.
+    pub fn write(
+        &mut self,
+        entries: u64,
+        mut fill: impl FnMut(u64, &mut Vec<Entry>) -> Result<()>,
+    ) -> Result<bool> {
+        let (run, until, mut chunk) = (&mut self.run, self.entries + entries, Vec::new());
+        while let Some(buckets) = run.chunk_from(self.buckets) {
+            if self.entries > until {
+                return Ok(true);
+            }
+            chunk.clear();
+            fill(run.lowest_of(buckets.end), &mut chunk)?;
+            // This sort merges the stretches that are in order already.
+            chunk.sort();
+            let (records, bytes) = run.encode(buckets.clone(), self.entries, &chunk);
+            self.file.write_all_at(&records, record_at(buckets.start))?;
+            self.file.write_all_at(&bytes, run.entry_at(self.entries))?;
+            if self.keeps_records {
+                run.records.extend_from_slice(&records);
+            }
+            (self.buckets, self.entries) = (buckets.end, self.entries + chunk.len() as u64);
+            if self.rests.take(records.len() + bytes.len())? {
+                self.file.sync_data()?;
+            }
+        }
+        Ok(false)
+    }
+
+    /// Gives the run its name, durably.
+    pub fn finish(self) -> Result<Run> {
+        assert_eq!(self.entries, self.run.entries, "a run gets all its entries");
+        self.file.sync_all()?;
+        disk::publish(&self.run.path)?;
+        Ok(self.run)
+    }
+}
+
+/// Reads a run's entries in order.
+pub(super) struct Reader {
+    pub run: Arc<Run>,
+    /// How many buckets have been read, the last of them into `chunk`, and how much of that was taken.
+    buckets: u64,
+    chunk: Vec<Entry>,
+    taken: usize,
+}
+
+impl Reader {
+    pub fn new(run: Arc<Run>) -> Self {
+        Self { run, buckets: 0, chunk: Vec::new(), taken: 0 }
+    }
+
+    /// Adds the next entries, as far as a bound on their fingerprints.
+    pub fn read_below(&mut self, bound: u64, entries: &mut Vec<Entry>) -> Result<()> {
+        loop {
+            let below = take_below(&mut &self.chunk[self.taken..], bound);
+            entries.extend_from_slice(below);
+            self.taken += below.len();
+            let next = self.run.chunk_from(self.buckets).filter(|_| self.taken == self.chunk.len());
+            let Some(buckets) = next else { return Ok(()) };
+            self.chunk.clear();
+            (self.buckets, self.taken) = (buckets.end, 0);
+            self.run.read(buckets, &mut self.chunk)?;
+        }
+    }
+}
+
+pub(super) fn take_below<'a>(entries: &mut &'a [Entry], bound: u64) -> &'a [Entry] {
+    let count = entries.partition_point(|entry| entry.fingerprint() < bound);
+    entries.split_off(..count).expect("there are that many")
 }
 
 impl Drop for Run {

@@ -2,13 +2,14 @@
 //!
 //! Each write adds a run. Once a run is no larger than all the newer ones together, they are merged.
 //! So both the number of runs and the times that a key is rewritten grow with the logarithm of the history.
+//! A merge goes a step at a time, and gives way to merges of newer runs. So no write waits for a long one.
 //!
 //! The folder needs no manifest. A run is named for the writes that it holds, and gets that name only
 //! when it is whole. Opening keeps the widest runs, which must cover all writes without a gap.
 
 use std::{
     cmp::Reverse,
-    fs::{self, File},
+    fs,
     io::ErrorKind,
     ops::Range,
     path::{Path, PathBuf},
@@ -19,18 +20,20 @@ use std::{
 };
 
 use super::{
+    disk::{make_folder, sync_folder},
     gulps::{COMPACTION_LEISURE, Pacing, Rests},
     key::Secret,
-    lsm::{Resources, classify},
     published::Published,
-    run::{Entry, Run},
+    run::{Draft, Entry, Reader, Run, take_below},
 };
 use crate::error::{Result, damaged};
 
 /// A merge costs two syncs, so it waits for a third run.
 const MERGED_MIN: usize = 3;
-/// A merge of more entries is a long one, beside which short ones go on.
-const SHORT_MERGE_MAX: u64 = if cfg!(test) { 1 << 11 } else { 1 << 21 };
+/// About the most entries in one step of a merge.
+const STEP_ENTRIES: u64 = if cfg!(test) { 1 << 11 } else { 1 << 20 };
+/// So many of the oldest runs keep their files open, since they are asked for every key.
+const OPEN_MAX: usize = 16;
 /// With this many runs merging is falling behind, and takes no more rests.
 const RUNS_PRESSED: usize = 16;
 /// With this many, writing must wait for it.
@@ -46,35 +49,28 @@ pub(super) struct Runs {
     pacing: Pacing,
     /// Oldest first.
     runs: Published<Vec<Arc<Run>>>,
-    /// The writes whose runs are being merged. Held while the list changes.
-    merging: Mutex<Vec<Range<u64>>>,
+    /// Held while the list changes.
+    changing: Mutex<()>,
+    /// Those under way. Each is of newer runs than the one before.
+    merges: Mutex<Vec<Merge>>,
     /// Whether the folder is known to be there for good.
     is_named: AtomicBool,
 }
 
+struct Merge {
+    writes: Range<u64>,
+    inputs: Vec<Reader>,
+    output: Draft,
+}
+
 impl Runs {
     /// Opens a folder that has had at least so many `writes`, or empties one that is no longer needed.
-    pub fn open(dir: &Path, writes: Option<u64>, resources: Resources) -> Result<Self> {
-        let mut files = Vec::new();
-        match fs::read_dir(dir) {
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            entries => {
-                for entry in entries? {
-                    let entry = entry?;
-                    files
-                        .push((entry.file_name().to_str().and_then(Run::parse_name), entry.path()));
-                }
-            }
-        }
-        files.sort_by_key(|(held, _)| held.as_ref().map(|it| (it.start, Reverse(it.end))));
-        let (mut runs, mut needless, mut secret, mut end) = (Vec::new(), Vec::new(), None, 0);
-        for (held, path) in files {
-            let Some(held) = held.filter(|held| held.end > end && writes.is_some()) else {
-                needless.push(path);
-                continue;
-            };
+    pub fn open(dir: &Path, writes: Option<u64>, pacing: Pacing) -> Result<Self> {
+        let (held, needless) = list(dir, writes.is_some())?;
+        let (mut runs, mut secret, mut end) = (Vec::new(), None, 0);
+        for held in held {
             let (run, own_secret) = Run::open(dir, held)?;
-            if run.writes.start != end || *secret.get_or_insert(own_secret) != own_secret {
+            if *secret.get_or_insert(own_secret) != own_secret {
                 return damaged("the archive's index has lost some of its keys");
             }
             end = run.writes.end;
@@ -83,27 +79,21 @@ impl Runs {
         if writes.is_some_and(|writes| end < writes) {
             return damaged("the archive's index is behind its events");
         }
-        if !needless.is_empty() {
-            // A process that was killed may not have synced the name of the run that replaced them.
-            sync_folder(dir)?;
-            needless.into_iter().try_for_each(fs::remove_file)?;
-        }
+        delete(dir, needless)?;
         let (dir, secret) = (dir.to_owned(), secret.unwrap_or_else(rand::random));
-        let (merging, is_named) = Default::default();
-        Ok(Self {
-            dir,
-            secret,
-            pacing: resources.pacing(),
-            runs: Published::new(runs),
-            merging,
-            is_named,
-        })
+        let (changing, merges, is_named) = Default::default();
+        Ok(Self { dir, secret, pacing, runs: Published::new(runs), changing, merges, is_named })
     }
 
     /// The numbers of the events whose keys have this fingerprint.
     pub fn find(&self, fingerprint: u64) -> Result<Vec<u64>> {
         let mut numbers = Vec::new();
-        self.runs.get().iter().try_for_each(|run| run.find(fingerprint, &mut numbers))?;
+        for (place, run) in self.runs.get().iter().enumerate() {
+            if place < OPEN_MAX {
+                run.keep_open()?;
+            }
+            run.find(fingerprint, &mut numbers)?;
+        }
         Ok(numbers)
     }
 
@@ -114,70 +104,57 @@ impl Runs {
     /// Adds some entries durably, and says how many writes there have now been.
     pub fn add(&self, mut entries: Vec<Entry>) -> Result<u64> {
         if !self.is_named.swap(true, Relaxed) {
-            fs::create_dir_all(&self.dir)?;
-            std::path::absolute(&self.dir)?
-                .ancestors()
-                .skip(1)
-                .take(2)
-                .try_for_each(sync_folder)?;
+            make_folder(&self.dir, 2)?;
         }
         entries.sort_unstable();
         let (mut rest, start) =
             (&entries[..], self.runs.get().last().map_or(0, |it| it.writes.end));
         let place = (&*self.dir, start..start + 1, &self.secret);
-        let run = Run::write(place, entries.len() as u64, self.limits(1), |bound, chunk| {
+        let mut draft = Draft::new(place, entries.len() as u64, self.limits(1))?;
+        draft.write(entries.len() as u64, |bound, chunk| {
             chunk.extend_from_slice(take_below(&mut rest, bound));
             Ok(())
         })?;
-        sync_folder(&self.dir)?;
-        self.change(&self.merging(), |runs| runs.push(Arc::new(run)));
+        let run = Arc::new(draft.finish()?);
+        self.change(|runs| runs.push(run));
         Ok(start + 1)
     }
 
-    /// Makes one merge that does not take long, and says whether there was one.
+    /// Takes one step of a merge, and says whether there was one to take.
     pub fn tidy(&self) -> Result<bool> {
-        self.merge(SHORT_MERGE_MAX)
-    }
-
-    pub fn needs_long_merge(&self) -> bool {
-        let runs = self.plan(&self.merging(), u64::MAX);
-        runs.iter().map(|run| run.entries).sum::<u64>() > SHORT_MERGE_MAX
-    }
-
-    /// Makes the largest merge that is due and has at most so many entries, and says whether there was one.
-    pub fn merge(&self, entries_max: u64) -> Result<bool> {
-        let mut merging = self.merging();
-        let inputs = self.plan(&merging, entries_max);
-        let [first, .., last] = &inputs[..] else { return Ok(false) };
-        let writes = first.writes.start..last.writes.end;
-        merging.push(writes.clone());
-        drop(merging);
-
-        let entries = inputs.iter().map(|run| run.entries).sum();
-        let mut readers: Vec<_> = inputs.iter().map(|run| reader(run)).collect();
-        let place = (&*self.dir, writes.clone(), &self.secret);
-        let merged =
-            Run::write(place, entries, self.limits(COMPACTION_LEISURE), |bound, chunk| {
-                readers.iter_mut().try_for_each(|read_below| read_below(bound, chunk))
-            })?;
-        sync_folder(&self.dir)?;
-
-        let mut merging = self.merging();
-        merging.retain(|other| *other != writes);
-        self.change(&merging, |runs| {
-            let first = runs.partition_point(|run| run.writes.start < writes.start);
-            runs.splice(first..first + inputs.len(), [Arc::new(merged)]);
-        });
-        drop(merging);
-        inputs.iter().for_each(|run| run.make_obsolete());
+        let mut merges = self.merges();
+        let inputs = self.plan(merges.last().map_or(0, |merge| merge.writes.end));
+        if let [first, .., last] = &inputs[..] {
+            let writes = first.writes.start..last.writes.end;
+            let entries = inputs.iter().map(|run| run.entries).sum();
+            let place = (&*self.dir, writes.clone(), &self.secret);
+            let output = Draft::new(place, entries, self.limits(COMPACTION_LEISURE))?;
+            merges.push(Merge {
+                writes,
+                inputs: inputs.into_iter().map(Reader::new).collect(),
+                output,
+            });
+        }
+        let Some(Merge { inputs, output, .. }) = merges.last_mut() else { return Ok(false) };
+        let has_more = output.write(STEP_ENTRIES, |bound, chunk| {
+            inputs.iter_mut().try_for_each(|input| input.read_below(bound, chunk))
+        })?;
+        if let Some(Merge { writes, inputs, output }) = merges.pop_if(|_| !has_more) {
+            let merged = Arc::new(output.finish()?);
+            self.change(|runs| {
+                let first = runs.partition_point(|run| run.writes.start < writes.start);
+                runs.splice(first..first + inputs.len(), [merged]);
+            });
+            inputs.iter().for_each(|input| input.run.make_obsolete());
+        }
         Ok(true)
     }
 
     /// Deletes all runs, unless some are being merged. Nothing may be added afterwards.
     pub fn clear(&self) {
-        let merging = self.merging();
-        if merging.is_empty() && self.len() > 0 {
-            self.change(&merging, |runs| runs.drain(..).for_each(|run| run.make_obsolete()));
+        let merges = self.merges();
+        if merges.is_empty() && self.len() > 0 {
+            self.change(|runs| runs.drain(..).for_each(|run| run.make_obsolete()));
         }
     }
 
@@ -207,9 +184,9 @@ impl Runs {
         let Some(run) = run else { return Ok(None) };
         let pieces = run.chunks().count().div_ceil(VERIFIED_CHUNKS) as u64;
         let piece = pieces.min(below - first_piece(&run)) - 1;
-        let (own, mut bytes) = (run.reopened(), 0);
+        let mut bytes = 0;
         for buckets in run.chunks().skip(piece as usize * VERIFIED_CHUNKS).take(VERIFIED_CHUNKS) {
-            bytes += own.read(buckets, &mut Vec::new())?;
+            bytes += run.read(buckets, &mut Vec::new())?;
         }
         Ok(Some((first_piece(&run) + piece, bytes)))
     }
@@ -220,52 +197,63 @@ impl Runs {
         (self.pacing.rests(leisure), self.pacing.pool.share().run_filter_bytes() / 3)
     }
 
-    /// The runs of the largest merge that is due, among those that are not being merged.
-    fn plan(&self, merging: &[Range<u64>], entries_max: u64) -> Vec<Arc<Run>> {
+    /// The runs of the largest merge that is due, among those from write `free_from` on.
+    fn plan(&self, free_from: u64) -> Vec<Arc<Run>> {
         let runs = self.runs.get();
-        let is_busy = |run: &Arc<Run>| merging.iter().any(|it| it.contains(&run.writes.start));
-        let is_due = |runs: &&[Arc<Run>]| {
-            let entries: u64 = runs.iter().map(|run| run.entries).sum();
-            runs.len() >= MERGED_MIN && (2 * runs[0].entries..=entries_max).contains(&entries)
+        let is_due = |tail: &&[Arc<Run>]| {
+            let entries: u64 = tail.iter().map(|run| run.entries).sum();
+            tail[0].writes.start >= free_from
+                && tail.len() >= MERGED_MIN
+                && entries >= 2 * tail[0].entries
         };
-        let mut tails = runs.split(is_busy).flat_map(|free| (0..free.len()).map(|at| &free[at..]));
-        tails.find(is_due).unwrap_or_default().to_vec()
+        (0..runs.len()).map(|first| &runs[first..]).find(is_due).unwrap_or_default().to_vec()
     }
 
-    fn change(&self, _turn: &MutexGuard<Vec<Range<u64>>>, change: impl FnOnce(&mut Vec<Arc<Run>>)) {
+    fn change(&self, change: impl FnOnce(&mut Vec<Arc<Run>>)) {
+        let _turn = self.changing.lock().expect("no job follows one that panics");
         let mut runs = self.runs.get().to_vec();
         change(&mut runs);
         self.pacing.is_pressed.store(runs.len() >= RUNS_PRESSED, Relaxed);
         self.runs.replace(runs);
     }
 
-    fn merging(&self) -> MutexGuard<'_, Vec<Range<u64>>> {
-        self.merging.lock().expect("no job follows one that panics")
+    fn merges(&self) -> MutexGuard<'_, Vec<Merge>> {
+        self.merges.lock().expect("no job follows one that panics")
     }
 }
 
-/// Each call of what this gives adds the next entries of `run`, as far as a bound on their fingerprints.
-fn reader(run: &Run) -> impl FnMut(u64, &mut Vec<Entry>) -> Result<()> {
-    let (mut chunks, mut chunk, mut taken) = (run.chunks(), Vec::new(), 0);
-    move |bound, entries| {
-        loop {
-            let below = take_below(&mut &chunk[taken..], bound);
-            entries.extend_from_slice(below);
-            taken += below.len();
-            let next = if taken == chunk.len() { chunks.next() } else { None };
-            let Some(buckets) = next else { return Ok(()) };
-            chunk.clear();
-            taken = 0;
-            run.read(buckets, &mut chunk)?;
+/// The writes of the widest runs in a folder, if any `is_needed`, and the paths of all other files.
+pub(super) fn list(dir: &Path, is_needed: bool) -> Result<(Vec<Range<u64>>, Vec<PathBuf>)> {
+    let mut files = Vec::new();
+    match fs::read_dir(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        entries => {
+            for entry in entries? {
+                let entry = entry?;
+                files.push((entry.file_name().to_str().and_then(Run::parse_name), entry.path()));
+            }
         }
     }
+    files.sort_by_key(|(held, _)| held.as_ref().map(|it| (it.start, Reverse(it.end))));
+    let (mut widest, mut needless, mut end) = (Vec::new(), Vec::new(), 0);
+    for (held, path) in files {
+        match held.filter(|held| held.end > end && is_needed) {
+            None => needless.push(path),
+            Some(held) if held.start == end => {
+                end = held.end;
+                widest.push(held);
+            }
+            Some(_) => return damaged("the archive's index has lost some of its keys"),
+        }
+    }
+    Ok((widest, needless))
 }
 
-fn take_below<'a>(entries: &mut &'a [Entry], bound: u64) -> &'a [Entry] {
-    let count = entries.partition_point(|entry| entry.fingerprint() < bound);
-    entries.split_off(..count).expect("there are that many")
-}
-
-fn sync_folder(dir: &Path) -> Result<()> {
-    File::open(dir).and_then(|dir| dir.sync_all()).map_err(classify)
+/// Deletes the files of `dir` that [`list`] found needless.
+pub(super) fn delete(dir: &Path, needless: Vec<PathBuf>) -> Result<()> {
+    if !needless.is_empty() {
+        // A process that was killed may not have synced the name of the run that replaced them.
+        sync_folder(dir)?;
+    }
+    Ok(needless.into_iter().try_for_each(fs::remove_file)?)
 }

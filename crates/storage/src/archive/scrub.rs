@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use super::{
     budget::Verified,
-    lsm::TABLE_BYTES,
     pool::Pool,
     store::{PARTS, Store},
 };
@@ -12,6 +11,8 @@ use crate::error::Result;
 
 /// Between the end of one pass over the files and the start of the next.
 const PAUSE: Duration = Duration::from_secs(3_600);
+/// About what one step verifies.
+const STEP_BYTES: u64 = 8 << 20;
 
 pub(super) struct Scrub {
     /// For each part of the store, the number of the file or the piece last verified.
@@ -35,7 +36,7 @@ impl Scrub {
             pool.note_verified(more);
         }
         // A usual step is booked, so that the archives of a pool do not all begin at once.
-        scrub.due = pool.book_scrub(2 * TABLE_BYTES);
+        scrub.due = pool.book_scrub(STEP_BYTES);
         Ok(scrub)
     }
 

@@ -1,0 +1,299 @@
+//! The events on disk, in tables that are only ever appended to.
+//!
+//! A table holds a fixed range of blocks, so an event's number says which file has it, and nothing
+//! lists the tables. A full table ends with the offsets of its blocks.
+//!
+//! One small file, the [`Head`], says where the archive ends. It has the offsets of the last table
+//! and the events of the last block, neither of which is full yet. A write syncs its blocks and then
+//! replaces the head, so a crash leaves all of it or nothing.
+//!
+//! The head also carries the [`Floor`], and no table is deleted before a durable head says that it
+//! may be. So what was dropped is never mistaken for what was lost.
+
+use std::{
+    fs,
+    io::ErrorKind,
+    ops::Range,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
+
+use serde::{Deserialize, Serialize};
+use tollgate_ledger::Event;
+
+use super::{
+    disk::{self, Appender, CHECKSUM_BYTES, Disk, EVENT_TABLES, Name, unreadable},
+    gulps::{Pacing, Rests},
+    published::Published,
+    store::{BLOCK_EVENTS, Floor},
+};
+use crate::error::{Result, damaged};
+
+/// A table has about 3 MB.
+const TABLE_BLOCKS: u64 = if cfg!(test) { 16 } else { 1 << 10 };
+const TABLE_EVENTS: u64 = TABLE_BLOCKS * BLOCK_EVENTS;
+/// The piece after a table's blocks, which has the end of each.
+const OFFSETS: u64 = TABLE_BLOCKS;
+const OFFSETS_BYTES: usize = TABLE_BLOCKS as usize * size_of::<u32>() + CHECKSUM_BYTES;
+/// More tables than this are deleted from a list of the folder, since a copy may skip very many.
+const DELETED_BLINDLY_MAX: u64 = 1 << 10;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub last: u64,
+    /// The last event with a dated key.
+    pub anchor: u64,
+    pub undated_writes: u64,
+    pub floor: Floor,
+    /// Where each full block of the last table ends. One that was skipped is empty.
+    offsets: Vec<u32>,
+    /// Each event after the last full block, behind its length (2 bytes).
+    partial: Vec<u8>,
+}
+
+pub(super) struct Events {
+    disk: Disk,
+    pacing: Pacing,
+    head: Published<Head>,
+    /// Whether the folders are known to be there for good, and the same for the head's name.
+    is_named: AtomicBool,
+    is_confirmed: AtomicBool,
+    /// The tables below this number have been deleted since the opening.
+    deleted_below: Mutex<Option<u64>>,
+}
+
+impl Events {
+    pub fn open(disk: Disk, pacing: Pacing) -> Result<Self> {
+        let head: Head = match fs::read(disk.path(Name::Head)) {
+            Ok(file) => {
+                postcard::from_bytes(disk.unseal(Name::Head, 0, &file)?).map_err(unreadable)?
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                // There is a head before there is any table.
+                if fs::read_dir(disk.dir.join(EVENT_TABLES)).is_ok_and(|mut it| it.next().is_some())
+                {
+                    return damaged("the head of the archive's events is missing");
+                }
+                Head::default()
+            }
+            Err(error) => return Err(error.into()),
+        };
+        // The next write goes on from there, and must not fill a hole with zeros.
+        if let Some(&end @ 1..) = head.offsets.last() {
+            disk.read(Name::Events(head.table()), u64::from(end) - 1..end.into())?;
+        }
+        let is_confirmed = (!disk.path(Name::Head).try_exists()?).into();
+        let (head, (is_named, deleted_below)) = (Published::new(head), Default::default());
+        Ok(Self { disk, pacing, head, is_named, is_confirmed, deleted_below })
+    }
+
+    pub fn head(&self) -> Head {
+        Head::clone(&self.head.get())
+    }
+
+    /// Makes the head that was found on opening durable. A process that was killed may not have.
+    pub fn confirm(&self) -> Result<()> {
+        if !self.is_confirmed.load(SeqCst) {
+            disk::sync_folder(self.disk.path(Name::Head).parent().expect("it is in one"))?;
+            self.is_confirmed.store(true, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Adds the first of `wanted` to `events`, and any more that are in its block.
+    pub fn read(&self, wanted: Range<u64>, events: &mut Vec<Event>) -> Result<()> {
+        let (number, skipped) =
+            ((wanted.start - 1) / BLOCK_EVENTS, (wanted.start - 1) % BLOCK_EVENTS);
+        let (block, before) = (self.block(&self.head.get(), number)?, events.len());
+        for event in Encoded(&block).skip(skipped as usize).take(wanted.count()) {
+            events.push(postcard::from_bytes(event).map_err(unreadable)?);
+        }
+        if events.len() > before { Ok(()) } else { damaged("a block of events is short") }
+    }
+
+    /// Adds encoded events to those of `head`, each with its number, and makes that the durable head.
+    pub fn append<'a>(
+        &self,
+        head: &mut Head,
+        events: impl Iterator<Item = (u64, &'a [u8])>,
+    ) -> Result<()> {
+        let (folder, mut rests) = (self.disk.dir.join(EVENT_TABLES), self.pacing.rests(1));
+        if !self.is_named.swap(true, SeqCst) {
+            disk::make_folder(&folder, 3)?;
+            self.confirm()?;
+            if !self.disk.path(Name::Head).try_exists()? {
+                self.save(&Head::default(), &mut rests)?;
+            }
+        }
+        let (mut open, mut has_new_table) = (None, false);
+        for (number, event) in events {
+            if number != head.last + 1 {
+                // Whatever was written before the gap is below the floor.
+                open.take().map_or(Ok(()), |mut file: Appender| file.sync())?;
+                head.skip_to(number);
+            }
+            let name = Name::Events(head.table());
+            let length = u16::try_from(event.len()).expect("an event is small");
+            head.partial.extend_from_slice(&length.to_le_bytes());
+            head.partial.extend_from_slice(event);
+            head.last += 1;
+            if !head.last.is_multiple_of(BLOCK_EVENTS) {
+                continue;
+            }
+            let file = match &mut open {
+                Some(file) => file,
+                None => {
+                    let offset = head.offsets.last().copied().unwrap_or(0);
+                    has_new_table |= offset == 0;
+                    open.insert(Appender::new(&self.disk.path(name), name, offset.into())?)
+                }
+            };
+            file.push(head.offsets.len() as u64, &head.partial, &mut rests)?;
+            head.partial.clear();
+            head.offsets.push(file.len().try_into().expect("a table is small"));
+            if head.last.is_multiple_of(TABLE_EVENTS) {
+                let offsets: Vec<_> = head.offsets.drain(..).flat_map(u32::to_le_bytes).collect();
+                file.push(OFFSETS, &offsets, &mut rests)?;
+                file.sync()?;
+                open = None;
+            }
+        }
+        open.map_or(Ok(()), |mut file| file.sync())?;
+        if has_new_table {
+            disk::sync_folder(&folder)?;
+        }
+        self.save(head, &mut rests)
+    }
+
+    /// Makes event number `last` the last of `head`, and that the durable head. Nobody may be reading.
+    /// The later blocks stay in their files until they are overwritten.
+    pub fn cut_back(&self, head: &mut Head, last: u64) -> Result<()> {
+        let (mut offsets, mut partial) = (Vec::new(), Vec::new());
+        if !last.is_multiple_of(TABLE_EVENTS) {
+            offsets = self.offsets(head, last / TABLE_EVENTS)?;
+            offsets.truncate((last % TABLE_EVENTS / BLOCK_EVENTS) as usize);
+        }
+        if let Some(earlier) = (last % BLOCK_EVENTS).checked_sub(1) {
+            let block = self.block(head, last / BLOCK_EVENTS)?;
+            let mut rest = Encoded(&block);
+            rest.nth(earlier as usize).ok_or_else(|| unreadable(()))?;
+            partial = block[..block.len() - rest.0.len()].to_vec();
+        }
+        let anchor = if head.anchor <= last { head.anchor } else { 0 };
+        *head = Head { last, anchor, offsets, partial, ..*head };
+        self.disk.cache.retain(|&(archive, ..), _| archive != self.disk.archive);
+        self.save(head, &mut self.pacing.rests(1))
+    }
+
+    /// Deletes the tables that hold nothing after event `dropped`, which a durable head allows.
+    pub fn drop_through(&self, dropped: u64) -> Result<()> {
+        let mut deleted_below = self.deleted_below.lock().expect("no job follows one that panics");
+        if let end @ 1.. = dropped / TABLE_EVENTS {
+            let start = deleted_below.filter(|start| end <= start + DELETED_BLINDLY_MAX);
+            self.disk.delete(EVENT_TABLES, start, end)?;
+            *deleted_below = Some(end);
+        }
+        Ok(())
+    }
+
+    /// Verifies the last table with a number below `below`, and gives its number and size.
+    pub fn verify(&self, below: u64) -> Result<Option<(u64, u64)>> {
+        let head = self.head();
+        let is_begun = head.offsets.last().is_some_and(|&end| end > 0);
+        let mut kept =
+            head.floor.dropped / TABLE_EVENTS..below.min(head.table() + u64::from(is_begun));
+        let Some(table) = kept.next_back() else { return Ok(None) };
+        let name = Name::Events(table);
+        let mut offsets = head.offsets;
+        if table < head.last / TABLE_EVENTS {
+            let sealed = self.disk.read_end(name, OFFSETS_BYTES)?;
+            offsets = decode_offsets(self.disk.unseal(name, OFFSETS, &sealed)?);
+        }
+        let bytes = self.disk.read(name, 0..offsets.last().copied().unwrap_or(0).into())?;
+        for place in 0..offsets.len() {
+            let Some(Range { start, end }) = extent(&offsets, place) else { continue };
+            self.disk.unseal(name, place as u64, &bytes[start as usize..end as usize])?;
+        }
+        Ok(Some((table, bytes.len() as u64)))
+    }
+
+    fn block(&self, head: &Head, number: u64) -> Result<Arc<[u8]>> {
+        if number == head.last / BLOCK_EVENTS {
+            return Ok(head.partial[..].into());
+        }
+        let (table, place) = (number / TABLE_BLOCKS, number % TABLE_BLOCKS);
+        self.disk.cached(Name::Events(table), place, || {
+            let range = extent(&self.offsets(head, table)?, place as usize);
+            self.disk.read(Name::Events(table), range.ok_or_else(|| unreadable(()))?)
+        })
+    }
+
+    fn offsets(&self, head: &Head, table: u64) -> Result<Vec<u32>> {
+        if table == head.table() {
+            return Ok(head.offsets.clone());
+        }
+        let name = Name::Events(table);
+        let bytes = self.disk.cached(name, OFFSETS, || self.disk.read_end(name, OFFSETS_BYTES))?;
+        Ok(decode_offsets(&bytes))
+    }
+
+    fn save(&self, head: &Head, rests: &mut Rests) -> Result<()> {
+        let path = self.disk.path(Name::Head);
+        let mut draft = Appender::new(&disk::draft_of(&path), Name::Head, 0)?;
+        draft.push(0, &postcard::to_stdvec(head).expect("it is plain data"), rests)?;
+        draft.sync()?;
+        disk::publish(&path)?;
+        self.is_confirmed.store(true, SeqCst);
+        self.head.replace(head.clone());
+        Ok(())
+    }
+}
+
+impl Head {
+    /// The table of the next event.
+    fn table(&self) -> u64 {
+        self.last / TABLE_EVENTS
+    }
+
+    /// Leaves a gap. The missing events of the block of `first` are left empty, and so are the
+    /// missing blocks of its table.
+    fn skip_to(&mut self, first: u64) {
+        assert!(
+            self.last < first && first - 1 <= self.floor.dropped,
+            "batches are written in order"
+        );
+        if (first - 1) / TABLE_EVENTS != self.table() {
+            self.offsets.clear();
+        }
+        self.last = first - 1;
+        let end = self.offsets.last().copied().unwrap_or(0);
+        self.offsets.resize((self.last % TABLE_EVENTS / BLOCK_EVENTS) as usize, end);
+        self.partial = vec![0; 2 * (self.last % BLOCK_EVENTS) as usize];
+    }
+}
+
+/// Where a block is in its table, unless it was skipped or has not been written.
+fn extent(offsets: &[u32], place: usize) -> Option<Range<u64>> {
+    let end = *offsets.get(place)?;
+    let start = place.checked_sub(1).map_or(0, |before| offsets[before]);
+    (start < end).then(|| start.into()..end.into())
+}
+
+fn decode_offsets(bytes: &[u8]) -> Vec<u32> {
+    bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes).collect()
+}
+
+struct Encoded<'a>(&'a [u8]);
+
+impl<'a> Iterator for Encoded<'a> {
+    type Item = &'a [u8];
+
+    fn next(&mut self) -> Option<&'a [u8]> {
+        let (length, rest) = self.0.split_first_chunk()?;
+        let event;
+        (event, self.0) = rest.split_at_checked(u16::from_le_bytes(*length).into())?;
+        Some(event)
+    }
+}
