@@ -3,12 +3,10 @@
 use std::collections::HashMap;
 
 use super::*;
-use crate::archive::{lsm::Resources, run::Entry, runs::Runs};
+use crate::archive::{gulps::Pacing, run::Entry, runs::Runs};
 
 fn open(server: &Server, writes: Option<u64>) -> Result<Runs> {
-    let (pool, open_files) =
-        (server.pool.shared.clone(), lsm_tree::DescriptorTable::new(16).into());
-    Runs::open(&server.dir(0), writes, Resources { pool, open_files, is_stopped: Arc::default() })
+    Runs::open(&server.dir(0), writes, Pacing::new(&server.pool.shared, &Arc::default()))
 }
 
 fn fingerprint(number: u64) -> u64 {
@@ -38,13 +36,37 @@ fn merging_keeps_every_key_in_few_files() {
     let runs = open(&server, Some(0)).unwrap();
     for _ in 0..100 {
         add(&runs, 300);
-        while runs.tidy().unwrap() || (runs.needs_long_merge() && runs.merge(u64::MAX).unwrap()) {}
+        while runs.tidy().unwrap() {}
         assert!(names(&server).len() <= 8, "{:?}", names(&server));
     }
     assert_holds(&runs, 30_000);
     assert_holds(&open(&server, Some(100)).unwrap(), 30_000);
     runs.clear();
     assert!(names(&server).is_empty());
+}
+
+#[test]
+fn a_long_merge_gives_way_to_those_of_newer_runs() {
+    let server = Server::new(MIB, 1);
+    let runs = open(&server, Some(0)).unwrap();
+    (0..3).for_each(|_| add(&runs, 40_000));
+    assert!(runs.tidy().unwrap());
+    (0..3).for_each(|_| add(&runs, 100));
+    assert!(runs.tidy().unwrap());
+    assert_eq!(names(&server), ["0-1", "0-3.draft", "1-2", "2-3", "3-6"]);
+    while runs.tidy().unwrap() {}
+    assert_eq!(names(&server), ["0-3", "3-6"]);
+    assert_holds(&runs, 120_300);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn few_files_stay_open_however_many_runs_there_are() {
+    let server = Server::new(MIB, 1);
+    let runs = open(&server, Some(0)).unwrap();
+    (0..40).for_each(|_| add(&runs, 10));
+    assert_holds(&runs, 400);
+    assert_eq!(open_files_under(&server.dir(0)), 16);
 }
 
 #[test]
