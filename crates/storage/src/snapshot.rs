@@ -1,9 +1,12 @@
 //! The books at one position of the log: the position, each page behind its length, a checksum.
+//!
+//! Before the checksum there may be the [`seam`] of the archive that the books were saved beside.
 
 use std::{io, mem, sync::Arc, time::Instant};
 
 use tollgate_consensus::Position;
-use tollgate_ledger::{Binder, Books, PAGES};
+use tollgate_ledger::{Binder, Books, Event, PAGES};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     ArchiveHandle,
@@ -39,20 +42,30 @@ impl Snapshots {
     /// can be tried again unless the archive has failed.
     pub fn save(&mut self, position: Position, books: &Books) -> io::Result<()> {
         let pace = Pace::since(mem::replace(&mut self.begun_at, Instant::now()));
+        let mut last_event = None;
         if let Some(archive) = &self.archive {
             archive.make_durable(books.last_event())?;
+            last_event = archive.event(books.last_event())?;
         }
-        write(&*self.files, position, books, pace)?;
+        write(&*self.files, position, books, last_event.as_ref().map(seam), pace)?;
         self.archive.iter().for_each(|archive| archive.forget(books.horizon()));
         self.log.note_snapshot(self.group, position.index);
         self.log.remove_dead_segments()
     }
 }
 
+/// A hash of the books' last event, which tells their archive from that of another shard or history.
+pub(crate) fn seam(last_event: &Event) -> Seam {
+    xxh3_64(&postcard::to_stdvec(last_event).expect("events can be encoded")).to_le_bytes()
+}
+
+pub(crate) type Seam = [u8; 8];
+
 pub(crate) fn write(
     files: &dyn Files,
     position: Position,
     books: &Books,
+    seam: Option<Seam>,
     pace: Pace,
 ) -> io::Result<()> {
     let mut draft = Draft::new(files, SNAPSHOT)?.at(pace);
@@ -61,15 +74,16 @@ pub(crate) fn write(
         draft.push(&postcard::to_stdvec(&page.len()).expect("numbers can be encoded"))?;
         draft.push(&page)?;
     }
+    seam.iter().try_for_each(|seam| draft.push(seam))?;
     draft.push_checksum()?;
     draft.publish()
 }
 
-pub(crate) fn decode(file: &[u8]) -> Option<(Position, Books)> {
+pub(crate) fn decode(file: &[u8]) -> Option<(Position, Books, Option<Seam>)> {
     decode_body(verified(file)?)
 }
 
-fn decode_body(body: &[u8]) -> Option<(Position, Books)> {
+fn decode_body(body: &[u8]) -> Option<(Position, Books, Option<Seam>)> {
     let (position, mut rest) = postcard::take_from_bytes(body).ok()?;
     let mut binder = Binder::default();
     for _ in 0..PAGES {
@@ -77,5 +91,6 @@ fn decode_body(body: &[u8]) -> Option<(Position, Books)> {
         (page, rest) = postcard::take_from_bytes(rest).ok()?;
         binder.add(page).ok()?;
     }
-    rest.is_empty().then_some((position, binder.finish().ok()?))
+    let seam = if rest.is_empty() { None } else { Some(rest.try_into().ok()?) };
+    Some((position, binder.finish().ok()?, seam))
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tempfile::TempDir;
-use tollgate_ledger::{Key, Mark};
+use tollgate_ledger::{Event, Fact, Key, Mark};
 use uuid::Builder;
 
 use super::{
@@ -105,4 +105,39 @@ fn an_index_that_a_crash_left_ahead_of_its_events_invents_no_decision() {
     drop(archive);
     shell(root.path(), "rm -r archive/events && mv before archive/events");
     goes_on_as_if_nothing_was_ahead(root.path(), 70);
+}
+
+#[test]
+fn an_archive_that_was_copied_from_another_history_is_damage() {
+    let (other, root) = (ahead(70, 500), ahead(70, 70));
+    let mut opened = open(root.path());
+    issue(&mut opened.books, &mut opened.archive, 9_000..9_100);
+    opened.snapshots.save(position(2), &opened.books).unwrap();
+    drop(opened);
+    shell(root.path(), &format!("rm -r archive && cp -a {}/archive .", other.path().display()));
+    let opened = open(root.path());
+    assert_eq!(opened.damage.as_deref(), Some("the archive is not the snapshot's"));
+    assert_eq!((opened.books.last_event(), opened.archive.last()), (0, 0));
+}
+
+/// A copy from a peer has skipped ahead, and the shard then goes on from before the gap.
+#[test]
+fn an_archive_that_keeps_nothing_but_lost_events_is_rebuilt() {
+    let root = ahead(70, 70);
+    let mut archive = open(root.path()).archive;
+    archive.skip_to(101);
+    archive.append(Event { at_ms: 1, fact: Fact::Term(1) });
+    archive.handle().make_durable(101).unwrap();
+    drop(archive);
+
+    let Single { mut books, mut archive, .. } = open(root.path());
+    issue(&mut books, &mut archive, 70..100);
+    assert!(archive.has_dropped_beyond(books.horizon()));
+    assert!(
+        panic::catch_unwind(AssertUnwindSafe(|| issue(&mut books, &mut archive, 100..101)))
+            .is_err()
+    );
+    drop(archive);
+    let opened = open(root.path());
+    assert!(opened.damage.is_some() && opened.archive.last() == 0);
 }

@@ -1,0 +1,12 @@
+# Bug NN: a replica believed any archive that was long enough
+
+**How it showed.** By reading, while fixing [bug 2](bug-02-lost-events-kept.md), and then in a test. An `archive` folder that was copied in by hand, from another shard or from a history that
+the shard had lost, was opened without complaint. The replica would then have forgotten its own keys, and as leader paid them again.
+
+**Cause.** A start checked only that the archive was not behind the snapshot. The books compare the events after their snapshot, and nothing compared those before it.
+
+**Fix.** A snapshot ends with a hash of its last event. An archive that has another event under that number is damaged, and the replica is rebuilt from its peers.
+
+**Test.** `an_archive_that_was_copied_from_another_history_is_damage` in `storage`.
+
+**Cost.** Eight more bytes in a snapshot, and one read of an event at each save and each start. A snapshot without the hash is still read, and that is also how a restore writes its first.
