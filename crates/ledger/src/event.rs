@@ -3,10 +3,24 @@
 //! A shard's events are numbered from 1 and are the same on all of its replicas. They are at once
 //! the feed, the memory of every ID, and each wallet's history: an event points back to its
 //! wallets' previous ones, so history needs no index.
+//!
+//! A wallet that is not open yet can have events too, such as a rejected payment. The books keep
+//! nothing for such a wallet, since anybody can name any number of them. Its events join one of a
+//! fixed number of shared chains, and its own chain begins where that one stood when it was opened.
 
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{Cap, Mark, Reason, Term, Transfer, TransferId, WalletId};
+
+/// Set in a link to an earlier event if that link is part of a shared chain.
+pub(crate) const SHARED: u64 = 1 << 63;
+/// A prime, so that the wallets of one shard use them all.
+const SHARED_CHAINS: u64 = 1_021;
+
+/// The chain that has a wallet's events until it is opened.
+pub(crate) fn shared_chain(wallet: WalletId) -> u16 {
+    (wallet.get() % SHARED_CHAINS) as u16
+}
 
 /// One committed fact.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,9 +42,9 @@ pub enum Fact {
         transfer: Transfer,
         /// The step.
         step: Step,
-        /// The payer's previous event on this shard, or 0.
+        /// The link to the payer's previous event on this shard. See [`Event::earlier`].
         payer_earlier: u64,
-        /// The payee's previous event on this shard, or 0.
+        /// The same for the payee.
         payee_earlier: u64,
         /// On the step that decides the ID: the cap that had moved it from instant to fast.
         downgraded: Option<Cap>,
@@ -131,15 +145,32 @@ impl Event {
         }
     }
 
-    /// If this event is in `wallet`'s history, the number of the one before it there, or 0.
+    /// If this event is in `wallet`'s history, the number of the one before it in that
+    /// wallet's chain, or 0.
     pub fn earlier(&self, wallet: WalletId) -> Option<u64> {
         let Fact::Transfer { transfer, step, payer_earlier, payee_earlier, .. } = &self.fact else {
             return None;
         };
         if step.concerns_payer() && transfer.id.wallet == wallet {
-            Some(*payer_earlier)
+            Some(payer_earlier & !SHARED)
         } else {
-            (step.concerns_payee() && transfer.payee() == Some(wallet)).then_some(*payee_earlier)
+            (step.concerns_payee() && transfer.payee() == Some(wallet))
+                .then_some(payee_earlier & !SHARED)
         }
+    }
+
+    /// The same for any event in `wallet`'s chain, which before the wallet was opened also has
+    /// those of other wallets.
+    pub fn earlier_in_chain(&self, wallet: WalletId) -> Option<u64> {
+        let Fact::Transfer { transfer, payer_earlier, payee_earlier, .. } = &self.fact else {
+            return None;
+        };
+        let shared = |other: Option<WalletId>, link: u64| {
+            let is_same = link & SHARED != 0 && shared_chain(other?) == shared_chain(wallet);
+            is_same.then_some(link & !SHARED)
+        };
+        self.earlier(wallet)
+            .or_else(|| shared(Some(transfer.id.wallet), *payer_earlier))
+            .or_else(|| shared(transfer.payee(), *payee_earlier))
     }
 }

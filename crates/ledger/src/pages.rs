@@ -25,7 +25,10 @@ impl Books {
     pub fn page(&self, number: usize) -> Vec<u8> {
         let mut page = Vec::new();
         match number.checked_sub(1) {
-            None => crate::encode(&self.front, &mut page),
+            None => {
+                crate::encode(&self.front, &mut page);
+                self.front.shared_chains.iter().for_each(|it| crate::encode(&it, &mut page));
+            }
             Some(bucket) => {
                 crate::encode(self.wallets.bucket(bucket), &mut page);
                 self.encode_receipts(bucket, &mut page);
@@ -70,7 +73,13 @@ impl Binder {
     }
 
     fn add_front(&mut self, page: &[u8]) -> Result<(), BadPage> {
-        self.front = postcard::from_bytes(page).map_err(|_| BadPage)?;
+        let mut rest;
+        (self.front, rest) = postcard::take_from_bytes(page).map_err(|_| BadPage)?;
+        while !rest.is_empty() {
+            let (chain, newest);
+            ((chain, newest), rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
+            self.front.shared_chains.insert(chain, newest);
+        }
         if let Some(secret) = &self.front.secret {
             self.wallets = self.wallets.keyed_by(secret);
         }
