@@ -160,6 +160,16 @@ def test_an_overdraft_ends_at_the_deadline_while_a_shard_is_away_and_says_that_n
     assert ledger.transfer(**yacht).reason == "insufficient_funds"
 
 
+def test_a_lost_answer_to_a_payment_above_the_cap_ends_in_a_status(dev):
+    alice, bob = dev.wallet(0, 10**9), dev.wallet(1)
+    large = dict(key="k", payer=alice, payee=bob, amount=10**9, tier="instant", downgrade=False)
+    with pytest.raises(TollgateError, match="capped") as refused:
+        dev.client().transfer(**large)
+    assert not refused.value.may_have_happened
+    outcome = dev.client(transport=Lossy(recovers=True)).transfer(**large)
+    assert (outcome.status, outcome.reason) == ("rejected", "cancelled")
+
+
 def test_a_lost_answer_is_asked_for_again_and_pays_once(dev):
     lossy, alice, bob = Lossy(recovers=True), dev.wallet(0, 100), dev.wallet(1)
     outcome = dev.client(transport=lossy).transfer(key="k", payer=alice, payee=bob, amount=10)

@@ -66,6 +66,7 @@ pub fn router(gateway: Arc<Gateway>, supervisor: Option<SocketAddr>) -> Router {
     let mut api = OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(transfers::transfer))
         .routes(routes!(transfers::batch))
+        .routes(routes!(transfers::cancel))
         .routes(routes!(transfers::lookup))
         .routes(routes!(transfers::issue))
         .routes(routes!(transfers::redeem))

@@ -200,6 +200,8 @@ pub enum Reason {
     /// The attempt was lost, and a later request decided its ID: one with another payee or
     /// amount, or a resend that was rejected.
     Superseded,
+    /// Its sender cancelled it before it was accepted.
+    Cancelled,
 }
 
 impl Reason {
@@ -212,6 +214,7 @@ impl Reason {
             Self::UnknownPayee => "unknown_payee",
             Self::PayeeClosed => "payee_closed",
             Self::SupplyLimit => "supply_limit",
+            Self::Cancelled => "cancelled",
             Self::LeaderLost => "leader_lost",
             Self::FundsWithdrawn => "funds_withdrawn",
             Self::Superseded => "superseded",

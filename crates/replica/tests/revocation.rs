@@ -185,6 +185,7 @@ fn is_harmless(request: &Request) -> bool {
         // It holds no balance and no secret, and is most needed from a replica that is cut off.
         Request::Status => true,
         Request::Submit { .. }
+        | Request::Cancel(_)
         | Request::Lookup { .. }
         | Request::Open(_)
         | Request::Close(_)
@@ -214,6 +215,7 @@ fn requests() -> Vec<Request> {
         submit("instant", Kind::Payment(wallet(2)), 1, Tier::Instant),
         submit("safe", Kind::Issue, 1, Tier::Safe),
         Request::Lookup { id: id("funds"), ticket: None, wait: Tier::Instant },
+        Request::Cancel(Transfer { id: id("funds"), kind: Kind::Issue, amount: Amount(1) }),
         Request::Open(vec![wallet(4)]),
         Request::Close(wallet(3)),
         Request::Balances(vec![wallet(1)]),

@@ -139,7 +139,28 @@ class Client:
             downgrade=downgrade,
             after=after,
         )
-        return Outcome.from_json(self._call("POST", "transfers", payer, json=payment.to_json()))
+        try:
+            return Outcome.from_json(self._call("POST", "transfers", payer, json=payment.to_json()))
+        except TollgateError as error:
+            # Every resend may meet the same cap, so none would ever tell what the lost try did.
+            if error.code != "capped" or not error.may_have_happened:
+                raise
+        return self.cancel(key=key, payer=payer, payee=payee, amount=amount)
+
+    def cancel(self, *, key: str, payer: int, payee: int, amount: int) -> Outcome:
+        """Ends the doubt about a payment whose error said that it `may_have_happened`.
+
+        If it was accepted, this gives its status and undoes nothing. Otherwise it is rejected as
+        `cancelled`, which uses up its key. `transfer` does this by itself if it has lost an answer
+        and is then refused by a cap.
+        """
+        body = {"key": key, "from": payer, "to": payee, "amount": amount}
+        try:
+            return Outcome.from_json(self._call("POST", "transfers/cancel", payer, json=body))
+        except TollgateError as error:
+            # Whatever this request did, it has not ruled out the earlier one.
+            error.may_have_happened = True
+            raise
 
     def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
         """Makes any number of payments, and gives each one's outcome or error, in order.

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use tollgate_client::{Effect, Error, Handle, Outcome, new_key};
 use tollgate_ledger::{Amount, Key, Kind, Tier, Transfer, TransferId, WalletId};
@@ -35,6 +35,10 @@ pub struct Args {
     /// After the acknowledgment, wait for the final outcome and print that too
     #[arg(long)]
     follow: bool,
+    /// Do not pay, but end the doubt about an earlier try: print its status if it was accepted, and
+    /// otherwise have it rejected for good
+    #[arg(long, conflicts_with = "follow")]
+    cancel: bool,
     #[command(flatten)]
     funding: Funding,
     #[command(flatten)]
@@ -95,6 +99,13 @@ fn amount(text: &str) -> Result<Amount, String> {
 
 pub async fn run(args: Args) -> Result<Exit> {
     let transfer = args.common.transfer(args.from, Kind::Payment(args.to));
+    if args.cancel {
+        let doubt = format!("{} is still in doubt", transfer.id);
+        let outcome = args.common.remote.connect().await?.cancel(transfer).await;
+        // Whatever this request did, it has not ruled out the earlier one.
+        let outcome = outcome.map_err(|error| Error { effect: Effect::Unknown, ..error });
+        return Ok(args.common.format.outcome(&outcome.context(doubt)?));
+    }
     args.common.send(transfer, args.tier, !args.no_downgrade, args.funding.after, args.follow).await
 }
 
@@ -130,6 +141,9 @@ impl Common {
         let failed = |error: Error| {
             let verdict = match error.effect {
                 Effect::None => format!("{id} was not made"),
+                Effect::Unknown if tier == Tier::Instant && !downgrade => {
+                    format!("{id} may have been made (repeat with the same --key, or add --cancel)")
+                }
                 Effect::Unknown => format!("{id} may have been made (repeat with the same --key)"),
             };
             anyhow::Error::new(error).context(verdict)

@@ -51,6 +51,25 @@ pub async fn transfer(
     Ok(Hinted::new(&client, payer, outcome))
 }
 
+/// End the doubt about a payment
+///
+/// For a payment whose answer was lost, and whose resends are refused. Send the same body. If the
+/// payment has been accepted, this gives its status and undoes nothing. Otherwise it is rejected as
+/// `cancelled`, which uses up its key. Needs the `transfer` scope.
+#[utoipa::path(post, path = "/v1/transfers/cancel", tag = "transfers",
+    request_body = TransferRequest, params(IdempotencyKey),
+    responses((status = 200, description = "Decided, perhaps as cancelled", body = Outcome)))]
+pub async fn cancel(
+    Caller(client): Caller,
+    header: IdempotencyKey,
+    Body(request): Body<TransferRequest>,
+) -> Result<Json<Outcome>, Problem> {
+    let Submission { transfer, .. } = Submission::of_payment(request, header)?;
+    let id = transfer.id.clone();
+    let outcome = client.cancel(transfer).await.map_err(|error| Problem::of_transfer(id, error))?;
+    Ok(Json(outcome.into()))
+}
+
 /// Make many payments at once
 ///
 /// A batch is not atomic: each payment has its own outcome or problem. Each needs its own `key`,

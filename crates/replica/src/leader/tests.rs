@@ -89,6 +89,23 @@ fn a_new_transfer_is_refused_while_200_000_are_under_way() {
     });
 }
 
+#[test]
+fn a_transfer_that_is_under_way_is_not_cancelled_and_a_cancelled_one_is_not_begun() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        let issue =
+            |id: &str| Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+        let (early, late) = (issue("2:early"), issue("2:late"));
+        leader.submit(cx, caller(0), early.clone(), Tier::Safe, false, Vec::new()).unwrap();
+        for transfer in [&early, &late, &late] {
+            assert_eq!(leader.cancel(cx, caller(1), transfer.clone()), Err(Refusal::Undecided));
+        }
+        leader.submit(cx, caller(2), late.clone(), Tier::Safe, false, Vec::new()).unwrap();
+        let ops = &leader.speculation.effects.ops;
+        assert!(matches!(&ops[0], Op::Post(transfer, _) if *transfer == early));
+        assert_eq!(ops[1..], [Op::Reject(late, Reason::Cancelled, None)]);
+    });
+}
+
 /// Commits the debits of so many payments to the other shard, which never answers.
 fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64) {
     for number in 0..count {

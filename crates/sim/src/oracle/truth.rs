@@ -224,6 +224,8 @@ impl Truth {
             // A leader does not count on the redemptions that it has only proposed.
             Reason::SupplyLimit => transfer.amount > books.issuable().beyond(Amount(1 << 40)),
             Reason::LeaderLost | Reason::FundsWithdrawn | Reason::Superseded => false,
+            // No simulated client cancels.
+            Reason::Cancelled => false,
         };
         ensure!(deserved, "rejection", "{transfer:?} of {payer:?} was rejected for {reason:?}");
         Ok(())

@@ -146,6 +146,7 @@ async fn each_request_needs_its_scope_even_when_the_answer_is_cached() {
     let cases = [
         (Scope::Transfer, "POST /v1/transfers".into(), payment.to_string()),
         (Scope::Transfer, "POST /v1/transfers/batch".into(), json!([payment]).to_string()),
+        (Scope::Transfer, "POST /v1/transfers/cancel".into(), payment.to_string()),
         (Scope::Transfer, "POST /v1/wallets".into(), json!({"id": 99}).to_string()),
         (
             Scope::Issue,

@@ -47,6 +47,35 @@ async fn a_key_counts_the_same_in_the_header_and_in_the_body_and_cannot_be_left_
 }
 
 #[tokio::test]
+async fn cancelling_ends_the_doubt_about_a_payment_that_every_resend_finds_capped() {
+    let dev = Dev::start(2, 1).await;
+    let (http, large) = (Http::new(&dev), 1_000_000);
+    let (alice, bob) = (dev.wallet(0, 2 * large).await, dev.wallet(1, 0).await);
+    let instant_only =
+        json!({"from": alice, "to": bob, "amount": large, "tier": "instant", "downgrade": false});
+    let body = with_key(&instant_only, "lost");
+    http.post("/v1/transfers", &body).await.problem(429, "capped");
+    let cancelled = json!({"status": "rejected", "reason": "cancelled"});
+    for path in ["/v1/transfers/cancel", "/v1/transfers/cancel", "/v1/transfers"] {
+        has(&http.post(path, &body).await.ok(), cancelled.clone());
+    }
+    // A sending that was still on its way moves nothing, even if no cap stops it.
+    has(&http.pay("lost", alice, bob, large, "safe").await, cancelled);
+
+    // What was made stays made, and another payment's key is a conflict.
+    http.pay("made", alice, bob, large, "safe").await;
+    let mut made = with_key(&instant_only, "made");
+    has(&http.post("/v1/transfers/cancel", &made).await.ok(), json!({"status": "completed"}));
+    made["amount"] = 1.into();
+    http.post("/v1/transfers/cancel", &made).await.problem(409, "conflict");
+
+    let cancel = format!("transfer --from {alice} --to {bob} --amount {large} --cancel --key");
+    dev.run(&format!("{cancel} other")).await.says(3, "rejected, cancelled");
+    dev.run(&format!("{cancel} made")).await.says(0, "completed");
+    assert_eq!(dev.finals([alice, bob]).await, [large, large]);
+}
+
+#[tokio::test]
 async fn each_payment_of_a_batch_needs_a_key_of_its_own() {
     let dev = Dev::start(1, 1).await;
     let (http, alice, bob) = (Http::new(&dev), dev.wallet(0, 100).await, dev.wallet(0, 0).await);
