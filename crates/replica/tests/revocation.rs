@@ -319,3 +319,29 @@ fn a_payment_that_waits_for_money_is_dropped_when_its_token_is_revoked() {
     shard.send(leader, OPERATOR, submit("more", Kind::Issue, 100, Tier::Safe));
     assert_eq!(shard.answer(theft).ok(), None);
 }
+
+#[test]
+fn a_full_list_of_tokens_neither_shields_the_root_token_nor_stays_full() {
+    let fill = |shard: &mut Shard, names: std::ops::Range<u32>, session, scopes: &[Scope]| {
+        let leader = shard.leader();
+        for chunk in Vec::from_iter(names).chunks(500) {
+            let send = |name: &u32| shard.send(leader, session, grant(&name.to_string(), scopes));
+            let last = chunk.iter().map(send).max().unwrap();
+            assert_eq!(shard.answer(last), Ok(Reply::Done));
+            shard.answers.clear();
+        }
+    };
+    let mut shard = Shard::start();
+    fill(&mut shard, 1..10_000, THIEF, &[Scope::Read]);
+    assert!(matches!(shard.ask(THIEF, grant("new", &[Scope::Read])), Err(Refusal::Invalid(_))));
+    shard.revoke_root();
+
+    // Revoked tokens give up their places, all but the root token, which would come back to life.
+    fill(&mut shard, 1..100, OPERATOR, &[]);
+    fill(&mut shard, 20_000..20_500, OPERATOR, &[]);
+    fill(&mut shard, 30_001..30_100, OPERATOR, &[Scope::Read]);
+    assert_eq!(shard.ask(THIEF, Request::Grants), Err(Refusal::Unauthenticated));
+    let Ok(Reply::Grants(grants)) = shard.ask(OPERATOR, Request::Grants) else { panic!() };
+    let valid = grants.iter().filter(|grant| !grant.scopes.is_empty());
+    assert_eq!((valid.count(), grants.len()), (10_000, 10_001));
+}

@@ -129,7 +129,11 @@ async fn grants_anywhere(client: &Client) -> Result<Vec<Grant>> {
 }
 
 /// Each token once, by name. The books know the root token only once its rights have changed.
-fn with_root(root: Grant, grants: Vec<Grant>) -> Vec<Grant> {
+/// It keeps its name, or whoever has stolen it could have another token revoked in its place.
+fn with_root(root: Grant, mut grants: Vec<Grant>) -> Vec<Grant> {
+    for grant in grants.iter_mut().filter(|grant| grant.token == root.token) {
+        grant.name.clone_from(&root.name);
+    }
     let all = [root].into_iter().chain(grants).map(|grant| (grant.token, grant));
     let mut grants: Vec<_> = all.collect::<BTreeMap<_, _>>().into_values().collect();
     grants.sort_by(|a, b| a.name.cmp(&b.name));

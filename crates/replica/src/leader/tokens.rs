@@ -4,31 +4,49 @@
 //! a leader that has been replaced, so some requests are first confirmed by a barrier. And the
 //! revocation may come while a request waits, so one that has waited is checked again.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
-use foldhash::HashSet;
-use tollgate_ledger::{Grant, Op};
+use foldhash::HashMap;
+use tollgate_ledger::{Grant, Op, Scope, TokenHash};
 use tollgate_wire::{Refusal, Request};
 
 use super::{Leader, budgets::Class, reads::Read, scheduler::Task};
 use crate::{Caller, Context, TokenId};
 
+/// How many tokens are listed. Beyond that, revoked ones are forgotten, and so stay refused.
 const GRANTS_MAX: usize = 10_000;
 const GRANT_NAME_BYTES_MAX: usize = 128;
+/// How long a leader remembers a revocation once it has made very many. The books remember longer.
+const REVOCATION_LIFE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Tokens {
-    /// Those whose revocations this leader has proposed.
-    revoked: HashSet<TokenId>,
+    /// Those whose revocations this leader has proposed, and when.
+    revoked: HashMap<TokenId, Instant>,
     /// Requests whose barriers have passed. The replica takes them all after each poll.
     pub confirmed: VecDeque<(Caller, Request)>,
+}
+
+impl Tokens {
+    pub fn trim(&mut self, now: Instant) {
+        if self.revoked.len() > GRANTS_MAX {
+            self.revoked.retain(|_, at| now < *at + REVOCATION_LIFE);
+        }
+    }
 }
 
 impl Leader {
     /// Fails if the caller's token is being revoked, so that nothing of that token follows its
     /// revocation in the log. The client asks again, and is then judged by the books.
     pub fn check_unrevoked(&self, caller: Caller) -> Result<(), Refusal> {
-        if self.tokens.revoked.contains(&caller.token) { Err(Refusal::Undecided) } else { Ok(()) }
+        if self.tokens.revoked.contains_key(&caller.token) {
+            Err(Refusal::Undecided)
+        } else {
+            Ok(())
+        }
     }
 
     /// Holds a request back until a barrier has passed.
@@ -56,21 +74,32 @@ impl Leader {
         self.tokens.confirmed.pop_front().inspect(|_| self.stirred = Some(self.clock.0))
     }
 
-    pub(super) fn grant(
+    /// Proposes a change of a token's rights. A revocation always has room.
+    pub fn grant(
         &mut self,
         cx: &Context,
         caller: Caller,
         grant: Box<Grant>,
+        root: TokenHash,
     ) -> Result<(), Refusal> {
-        let known = cx.books.grants().contains_key(&grant.token);
-        let room = known || cx.books.grants().len() < GRANTS_MAX;
-        if !room || grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > 4 {
-            return Err(Refusal::Invalid("too many tokens, or too long a name".into()));
+        if grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > Scope::ALL.len() {
+            return Err(Refusal::Invalid("too many scopes, or too long a name".into()));
+        }
+        let (grants, is_revocation) = (cx.books.grants(), grant.scopes.is_empty());
+        let needs_room = grants.len() >= GRANTS_MAX && !grants.contains_key(&grant.token);
+        let valid_count = || grants.values().filter(|it| !it.scopes.is_empty()).count();
+        if needs_room && !is_revocation && valid_count() >= GRANTS_MAX {
+            return Err(Refusal::Invalid(format!(
+                "there are {GRANTS_MAX} tokens; revoke one first"
+            )));
         }
         let permit = self.budgets.admit(caller, Class::Admin, 0)?;
+        if needs_room {
+            self.propose(Op::TrimGrants(GRANTS_MAX as u32 - 1, root));
+        }
         // On a cluster without tokens, all callers have the default ID.
-        if grant.scopes.is_empty() && caller.token != TokenId::default() {
-            self.tokens.revoked.insert(TokenId::of(&grant.token));
+        if is_revocation && caller.token != TokenId::default() {
+            self.tokens.revoked.insert(TokenId::of(&grant.token), cx.now);
         }
         self.begin_errand(permit, Vec::new());
         self.propose(Op::Grant(grant));
