@@ -14,15 +14,24 @@ use tollgate_wire::{Cluster, Node, ServerId};
 use crate::Backup;
 
 const EPOCH_SHIFT: u32 = 32;
+/// Follows the backup's ID in the cluster file if its tokens stay valid. That choice is in the
+/// file because every replica must begin with the same books.
+const WITH_TOKENS: &str = "+tokens";
 
 impl Backup {
+    /// The [`Cluster::restored_from`] of a cluster that begins with this backup. A backup cannot
+    /// know which of its tokens were revoked later, so all are revoked unless they are kept.
+    pub fn origin(&self, keep_tokens: bool) -> String {
+        self.manifest.id() + if keep_tokens { WITH_TOKENS } else { "" }
+    }
+
     /// Fails unless `cluster` is one that this backup may found.
     pub fn check_heir(&self, cluster: &Cluster) -> Result<()> {
         // Replicas that began with different books would take each other's logs for their own.
         let id = self.manifest.id();
         match &cluster.restored_from {
             Some(wanted) => ensure!(
-                *wanted == id,
+                wanted.trim_end_matches(WITH_TOKENS) == id,
                 "the cluster file was made for backup {wanted}, and this is backup {id}"
             ),
             None => bail!("a backup needs a new cluster file: run `tollgate init --restore`"),
@@ -35,7 +44,13 @@ impl Backup {
     /// Formats `dir` as the data folder of one server of `cluster`.
     pub fn restore(&self, cluster: &Cluster, server: &ServerId, dir: &Path) -> Result<()> {
         self.check_heir(cluster)?;
-        let source = |node: Node| anyhow::Ok((self.books(node.shard)?, self.events(node.shard)?));
+        let source = |node: Node| {
+            let mut books = self.books(node.shard)?;
+            if cluster.restored_from != Some(self.origin(true)) {
+                books.revoke_tokens();
+            }
+            anyhow::Ok((books, self.events(node.shard)?))
+        };
         tollgate_storage::found_from(dir, cluster, server, self.start(), source)
             .with_context(|| format!("cannot restore {server} to {}", dir.display()))
     }

@@ -34,6 +34,9 @@ pub struct Args {
     /// Begin with this backup's books, and its number of shards. Only its manifest is read
     #[arg(long, value_name = "BACKUP", conflicts_with = "shards")]
     restore: Option<PathBuf>,
+    /// Keep the backup's tokens valid, even those that were revoked after it was taken
+    #[arg(long, requires = "restore")]
+    keep_tokens: bool,
     /// No TLS and no tokens: whoever can reach a port can make money
     #[arg(long)]
     insecure: bool,
@@ -81,7 +84,7 @@ pub fn run(args: Args) -> Result<Exit> {
     let shards = backup.as_ref().map_or(args.shards, Backup::shard_count);
     let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
     let mut cluster = birth::cluster(machines, shards, args.overrides.apply(Settings::default())?);
-    cluster.restored_from = backup.map(|backup| backup.manifest().id());
+    cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;
     fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
     if !args.insecure {
@@ -89,6 +92,13 @@ pub fn run(args: Args) -> Result<Exit> {
     }
     write_cluster(&out.cluster_file(), &cluster)?;
     explain(&cluster, &out);
+    if args.keep_tokens {
+        warn("tokens that were revoked after the backup will work again; revoke them again");
+    } else if args.restore.is_some() && !args.insecure {
+        println!(
+            "\nThe backup's tokens will be revoked. Make new ones with `tollgate token create`."
+        );
+    }
     warn_of_single_points(&cluster);
     Ok(Exit::Done)
 }
