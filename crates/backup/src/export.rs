@@ -9,6 +9,7 @@ use std::{
     fmt::{self, Display},
     fs::File,
     io::{self, BufWriter, Write},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
@@ -17,7 +18,10 @@ use tollgate_ledger::{
     Books, Event, Fact, Kind, Reason, Receipt, ShardId, Step, Transfer, TransferId, WalletId,
 };
 
-use crate::{Backup, file::unwritable};
+use crate::{
+    Backup,
+    file::{PRIVATE, unwritable},
+};
 
 /// How many rows were written to each file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -172,7 +176,8 @@ struct Table {
 impl Table {
     fn create(dir: &Path, name: &str, header: fmt::Arguments<'_>) -> Result<Self> {
         let (path, draft) = (dir.join(format!("{name}.csv")), dir.join(format!("{name}.draft")));
-        let file = BufWriter::new(File::create(&draft).with_context(|| unwritable(&draft))?);
+        let file = File::options().write(true).create_new(true).mode(PRIVATE).open(&draft);
+        let file = BufWriter::new(file.with_context(|| unwritable(&draft))?);
         let mut table = Self { path, draft, file, lines: 0 };
         table.row(header).map(|()| table)
     }

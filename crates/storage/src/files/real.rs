@@ -4,7 +4,7 @@ use std::{
     fs::{self, TryLockError},
     io::{self, ErrorKind},
     ops::RangeInclusive,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     thread,
@@ -32,6 +32,9 @@ impl RealFiles {
     pub fn lock(path: &Path) -> Result<Self> {
         create_durably(&std::path::absolute(path)?)?;
         let dir = fs::File::open(path)?;
+        keep_private(&dir).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot close it to other users: {error}"))
+        })?;
         match dir.try_lock() {
             Ok(()) => Ok(Self { path: path.into(), lock: Arc::new(Lock(dir)) }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse),
@@ -44,6 +47,15 @@ impl Drop for Lock {
     fn drop(&mut self) {
         // Closing is not enough while a child that is being spawned shares the descriptor.
         let _ = self.0.unlock();
+    }
+}
+
+/// Closes a server's folder to other users, since it holds every balance and each shard's secret.
+/// This is done at every start, because a copy of the folder may have another mode.
+fn keep_private(dir: &fs::File) -> io::Result<()> {
+    match dir.metadata()?.mode() {
+        mode if mode & 0o077 == 0 => Ok(()),
+        mode => dir.set_permissions(fs::Permissions::from_mode(mode & !0o077)),
     }
 }
 

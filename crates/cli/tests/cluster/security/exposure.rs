@@ -1,13 +1,19 @@
 //! What is open without TLS and tokens, and what a real cluster does not have at all.
 
-use std::{fs, net::Ipv4Addr, path::Path};
+use std::{
+    fs::{self, Permissions},
+    net::Ipv4Addr,
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
 
 use rustix::process::Signal;
 use tokio::net::TcpStream;
 use tollgate_local::{birth, read_cluster};
 use tollgate_wire::{Call, Cluster, Fault, Node, Refusal, Reply, Request, Token, tls::SecretsDir};
 
-use crate::harness::{Daemon, Dev, Ran, Raw, SETTINGS, Scratch, tollgate, until};
+use super::secure;
+use crate::harness::{Daemon, Dev, Ran, Raw, SETTINGS, Scratch, files_in, tollgate, until};
 
 const ONLY: Node = Node { shard: 0, seat: 0 };
 
@@ -127,5 +133,28 @@ async fn a_real_cluster_takes_no_fault_cannot_be_opened_and_keeps_no_token() {
     assert_eq!(files_with(dir, root.expose().as_bytes()), [birth::root_token_path(&secrets)]);
     for token in [shop, wrong] {
         assert_eq!(files_with(dir, token.expose().as_bytes()), [""; 0].map(Path::new));
+    }
+}
+
+#[tokio::test]
+async fn no_other_user_can_read_data_secrets_backups_or_exports() {
+    let (dev, node) = (secure(1, 1).await, ONLY);
+    dev.wallet(0, 1).await;
+    // As a folder is that has been copied, or that an earlier version has made.
+    fs::set_permissions(dev.server_dir_of(node), Permissions::from_mode(0o755)).unwrap();
+    dev.restart(node).await;
+    dev.run("backup kept").await.says(0, "issued 1");
+    dev.run("export rows").await.says(0, "balances.csv");
+    let root = dev.folder().path();
+    for dir in [dev.server_dir_of(node), root.join("secrets"), root.join("kept"), root.join("rows")]
+    {
+        let files = files_in(&dir);
+        assert!(!files.is_empty(), "{dir:?}");
+        for file in files {
+            let is_private = |path: &Path| {
+                fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o077 == 0)
+            };
+            assert!(file.ancestors().take_while(|it| *it != root).any(is_private), "{file:?}");
+        }
     }
 }
