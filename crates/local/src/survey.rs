@@ -1,5 +1,8 @@
 //! What some replicas say of themselves.
 
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
 use futures::future::join_all;
 use tollgate_client::Client;
 use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role};
@@ -16,14 +19,36 @@ pub(crate) async fn statuses(
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
-/// The copies of the cluster file that replicas have, from those that answer.
-pub(crate) async fn cluster_files(client: &Client) -> Vec<Cluster> {
+/// The copies of the cluster file that replicas have, from those that answer. An old file may lead
+/// to a machine that has been removed, and its copy is left out if any other knows of that.
+pub(crate) async fn cluster_files(client: &Client) -> Result<Vec<Cluster>> {
     let ours = client.cluster();
     let ask = async |node| match client.ask_node(node, Request::Describe).await {
-        Ok(Reply::Cluster(it)) if it.check().is_ok() && ours.is_same_cluster(&it) => Some(*it),
+        Ok(Reply::Cluster(it)) if it.check().is_ok() && ours.is_same_cluster(&it) => {
+            Some((ours.placement(node)?.machine.as_str(), *it))
+        }
         _ => None,
     };
-    join_all(ours.nodes().map(ask)).await.into_iter().flatten().collect()
+    without_removed(join_all(ours.nodes().map(ask)).await.into_iter().flatten().collect())
+}
+
+/// Takes copies with the names of the machines that they came from.
+fn without_removed(copies: Vec<(&str, Cluster)>) -> Result<Vec<Cluster>> {
+    let mut removals = BTreeSet::new();
+    for &(source, ref copy) in &copies {
+        let removed = copy.machine_versions.keys().filter(|name| copy.has_removed(name));
+        removals.extend(removed.map(|name| (source, name.clone())));
+    }
+    for (source, removed) in &removals {
+        ensure!(
+            source == removed || !removals.contains(&(removed, source.to_string())),
+            "machines {source} and {removed} each say that the other has been removed; use the \
+             latest cluster file"
+        );
+    }
+    // A machine that admits its own removal is only telling the news.
+    let is_removed = |name| removals.iter().any(|(source, it)| *source != name && it == name);
+    Ok(copies.into_iter().filter(|(source, _)| !is_removed(*source)).map(|it| it.1).collect())
 }
 
 /// A leader that is cut off may not know that it has been replaced, so the highest term decides.
@@ -32,4 +57,34 @@ pub(crate) fn leader_among(statuses: Vec<ReplicaStatus>) -> Option<ReplicaStatus
     statuses
         .into_iter()
         .find(|status| status.role == Role::Leader && status.leadership.term == term)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_wire::Machine;
+
+    use super::*;
+
+    #[test]
+    fn the_copy_of_a_machine_that_another_knows_to_be_removed_is_not_believed() {
+        let machine = |name: &str| Machine {
+            name: name.into(),
+            host: "h".into(),
+            zone: "z".into(),
+            gateway_port: 1,
+        };
+        let first = crate::birth::cluster(
+            ["a", "b", "c"].map(machine).into(),
+            Vec::new(),
+            Default::default(),
+        );
+        let without = |name| {
+            let mut copy = first.clone();
+            copy.remove_machine(name);
+            copy
+        };
+        let copies = vec![("c", first.clone()), ("b", first.clone()), ("a", without("c"))];
+        assert_eq!(without_removed(copies).unwrap(), [first.clone(), without("c")]);
+        assert!(without_removed(vec![("c", without("a")), ("a", without("c"))]).is_err());
+    }
 }

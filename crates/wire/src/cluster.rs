@@ -1,5 +1,6 @@
 //! The cluster file: which replica runs where. It holds no secret, and every machine has a copy.
 
+mod bounds;
 mod joining;
 mod merge;
 mod seats;
@@ -235,6 +236,7 @@ impl Cluster {
         if self.root_token_hash.as_ref().is_some_and(|hex| blake3::Hash::from_hex(hex).is_err()) {
             return wrong("root_token_hash must be 64 hex digits".into());
         }
+        self.check_bounds()?;
         let names: BTreeSet<_> = self.machines.iter().map(|machine| &machine.name).collect();
         if names.len() < self.machines.len() {
             return wrong("two machines have the same name".into());

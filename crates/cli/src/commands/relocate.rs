@@ -152,6 +152,11 @@ impl Common {
     async fn add(&self, reshaper: &mut Reshaper, machines: Vec<Machine>) -> Result<()> {
         let mut new = Vec::<Machine>::new();
         for machine in machines {
+            ensure!(
+                !reshaper.cluster().has_removed(&machine.name),
+                "machine {} has been taken out for good; give it a new name",
+                machine.name
+            );
             match reshaper.cluster().machines.iter().chain(&new).find(|it| it.name == machine.name)
             {
                 Some(known) => {

@@ -10,6 +10,8 @@
 //! | a machine's address and ports | the machine's version | that machine, when started with new ones |
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
 //!
+//! A removal is final, and outranks any version: the machine keeps its certificate, and could claim any.
+//!
 //! The `revision`, which people type, only orders the settings. So an old copy takes nobody's seat,
 //! however it has been edited, and a wrong address harms only the machine that was started with it.
 
@@ -28,7 +30,9 @@ impl Cluster {
     /// A hash of all the counters. Copies with the same digest have nothing to learn from each other.
     pub fn digest(&self) -> u64 {
         let generations = self.shards.iter().flat_map(|shard| &shard.seats).map(|it| it.generation);
-        let versions = self.known_machines().map(|name| (name, self.machine_version(name)));
+        let versions = self
+            .known_machines()
+            .map(|name| (name, self.machine_version(name), self.has_removed(name)));
         let mut bytes = Vec::new();
         let counters = (self.revision, Vec::from_iter(generations), Vec::from_iter(versions));
         let joinings = self.shards.iter().map(|shard| (shard.joining_version, &shard.joining));
@@ -46,7 +50,7 @@ impl Cluster {
         self.machine_versions.contains_key(name) && self.machine(name).is_none()
     }
 
-    /// Adds a machine that is not listed, with no seats.
+    /// Adds a machine that has never belonged, with no seats.
     pub fn add_machine(&mut self, machine: Machine) {
         self.raise_version(&machine.name);
         self.machines.push(machine);
@@ -66,15 +70,14 @@ impl Cluster {
         self.id == other.id && identity(self) == identity(other)
     }
 
-    /// This copy, with all that is newer in `other`. Where the counters are equal this one stands,
-    /// except that a removal outranks a new address, which a dead machine may take without knowing.
+    /// This copy, with all that is newer in `other`. Where the counters are equal this one stands.
     ///
     /// # Panics
     /// If they are not of the [same cluster](Self::is_same_cluster). Both must have been checked.
     #[must_use]
     pub fn merged(&self, other: &Self) -> Self {
         assert!(self.is_same_cluster(other), "only copies of one cluster file can be merged");
-        let rank = |copy: &Self, name: &str| (copy.machine_version(name), copy.has_removed(name));
+        let rank = |copy: &Self, name: &str| (copy.has_removed(name), copy.machine_version(name));
         let is_newer = |name: &str| rank(other, name) > rank(self, name);
         let mut merged = self.clone();
         let seats = merged.shards.iter_mut().flat_map(|shard| &mut shard.seats);
@@ -94,8 +97,11 @@ impl Cluster {
             }
         }
 
-        for (name, version) in other.machine_versions.iter().filter(|(name, _)| is_newer(name)) {
-            merged.machine_versions.insert(name.clone(), *version);
+        for (name, &version) in &other.machine_versions {
+            if is_newer(name) || Some(version) > self.machine_version(name) {
+                let ours = merged.machine_versions.entry(name.clone()).or_default();
+                *ours = version.max(*ours);
+            }
         }
         let added = other.machines.iter().filter(|machine| self.machine(&machine.name).is_none());
         let seats = merged.shards.iter().flat_map(|shard| &shard.seats);
@@ -124,7 +130,9 @@ impl Cluster {
         if !self.is_same_cluster(other) || other.root_token() != self.root_token() {
             return Err(BadCluster("it describes another cluster, or another shape".into()));
         }
-        Ok(Some(self.merged(other)).filter(|merged| merged != self))
+        // Two copies that are each within bounds may not be so together.
+        let merged = Some(self.merged(other)).filter(|merged| merged != self);
+        merged.map(|merged| merged.check_bounds().map(|()| merged)).transpose()
     }
 
     /// What `machine` goes by when it is started with the file `given`, and already knows this one.
@@ -133,6 +141,10 @@ impl Cluster {
     pub fn restarted_with(&self, given: &Self, machine: &str) -> Result<Self, BadCluster> {
         if !self.is_same_cluster(given) {
             let flaw = "its ID and its numbers of shards and replicas can never change";
+            return Err(BadCluster(flaw.into()));
+        }
+        if (given.root_token(), &given.restored_from) != (self.root_token(), &self.restored_from) {
+            let flaw = "root_token_hash and restored_from can never change; undo that";
             return Err(BadCluster(flaw.into()));
         }
         if given.revision < self.revision {
@@ -166,7 +178,7 @@ impl Cluster {
     }
 
     /// The names of the machines that belong, or once did, in order.
-    fn known_machines(&self) -> impl Iterator<Item = &str> {
+    pub(super) fn known_machines(&self) -> impl Iterator<Item = &str> {
         let listed = self.machines.iter().map(|machine| &machine.name);
         let names: BTreeSet<_> = listed.chain(self.machine_versions.keys()).collect();
         names.into_iter().map(String::as_str)
