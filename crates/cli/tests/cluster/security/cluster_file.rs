@@ -8,7 +8,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tollgate_client::{Client, Options};
-use tollgate_wire::{Cluster, Machine};
+use tollgate_wire::{Cluster, Machine, Reply, Request};
 
 use super::{create_token, secrets, secure};
 use crate::harness::Dev;
@@ -52,4 +52,25 @@ async fn nothing_that_a_gateway_says_of_the_cluster_is_kept() {
     let revoke = format!("token revoke root --url {url} --token {}", operator.expose());
     dev.run(&revoke).await.says(0, "revoked");
     dev.run("token list").await.says(3, "a valid token is needed");
+}
+
+#[tokio::test]
+async fn a_bad_file_changes_nothing_and_one_without_seats_changes_only_the_machines() {
+    let dev = secure(1, 1).await;
+    let send = async |file: &Cluster| {
+        let without_seats = Cluster { shards: Vec::new(), ..file.clone() };
+        let answer = dev.client.ask(0, Request::Reconfigure(without_seats.into())).await;
+        (
+            answer.map_err(|error| error.to_string()),
+            dev.client.ask(0, Request::Describe).await.unwrap(),
+        )
+    };
+    let mut next = dev.cluster().clone();
+    next.add_machine(Machine { name: "new".into(), ..next.machines[0].clone() });
+    let mut bad = next.clone();
+    bad.machines[1].zone = "z".repeat(3_000);
+    let (answer, file) = send(&bad).await;
+    assert!(answer.unwrap_err().contains("the zone of machine new"));
+    assert_eq!(file, Reply::Cluster(dev.cluster().clone().into()));
+    assert_eq!(send(&next).await, (Ok(Reply::Done), Reply::Cluster(next.into())));
 }
