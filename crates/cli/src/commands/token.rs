@@ -63,6 +63,11 @@ pub async fn run(Args { command, format, remote }: Args) -> Result<Exit> {
             }
         }
         Command::Revoke { name } => {
+            ensure!(
+                remote.cluster.is_none()
+                    || client.fetch_cluster().await?.root_token() == Some(root.token),
+                "root_token_hash in the cluster file is not the cluster's; undo that edit"
+            );
             revoke(&client, root, &name, remote.token.as_ref(), format).await?;
         }
     }

@@ -8,6 +8,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tollgate_client::{Client, Options};
+use tollgate_local::write_cluster;
 use tollgate_wire::{Cluster, Machine, Reply, Request};
 
 use super::{create_token, secrets, secure};
@@ -47,6 +48,9 @@ async fn nothing_that_a_gateway_says_of_the_cluster_is_kept() {
         let client = Client::connect(&lying_gateway(&dev, forged).await, options).await.unwrap();
         assert_eq!(*client.cluster(), *dev.cluster());
     }
+
+    write_cluster(&dev.folder().path().join("edited.toml"), &other_root).unwrap();
+    dev.run("token revoke root --cluster edited.toml").await.says(1, "root_token_hash");
 
     let url = lying_gateway(&dev, &other_root).await;
     let revoke = format!("token revoke root --url {url} --token {}", operator.expose());
