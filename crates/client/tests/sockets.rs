@@ -89,7 +89,7 @@ fn cluster(shards: &[&[u16]]) -> Cluster {
         restored_from: None,
         machine_versions: Default::default(),
         settings: Settings { pending_timeout_ms: 100, ..Settings::default() },
-        machines: vec![Machine { name, host, zone, gateway_port: 0 }],
+        machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],
         shards: shards.iter().map(|ports| Shard::new(ports.iter().map(seat).collect())).collect(),
     }
 }

@@ -64,7 +64,7 @@ impl Servers {
             restored_from: None,
             machine_versions: Default::default(),
             settings: Settings::default(),
-            machines: vec![Machine { name, host, zone, gateway_port: 0 }],
+            machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],
             shards,
         };
         Self { state, cluster }

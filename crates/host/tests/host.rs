@@ -166,7 +166,7 @@ fn cluster(shards: u16, seats: u8) -> Cluster {
         name: name.into(),
         host: "127.0.0.1".into(),
         zone: "here".into(),
-        gateway_port: 0,
+        gateway_port: u16::MAX,
     };
     let seat = |shard: u16, seat: u8| Placement::first("ours", 1 + 10 * shard + u16::from(seat));
     let shard = |shard| Shard::new((0..seats).map(|it| seat(shard, it)).collect());

@@ -213,7 +213,7 @@ fn cluster(shards: u16, seats: u8, settings: Settings) -> Cluster {
         name: format!("m{number}"),
         host: format!("127.0.0.{}", number + 1),
         zone: "here".into(),
-        gateway_port: 0,
+        gateway_port: u16::MAX,
     };
     let seat = |shard: u16, seat: u8| Placement::first(format!("m{seat}"), 1 + shard);
     let shard = |shard| Shard::new((0..seats).map(|it| seat(shard, it)).collect());

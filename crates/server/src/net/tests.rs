@@ -167,7 +167,7 @@ fn cluster() -> Cluster {
         name: format!("m{n}"),
         host: ["127.0.0.1", "127.0.0.1", "localhost"][n].into(),
         zone: "a".into(),
-        gateway_port: 0,
+        gateway_port: u16::MAX,
     };
     let seat = |n| Placement::first(format!("m{n}"), 0);
     let mut machines: Vec<_> = (0..3).map(machine).collect();

@@ -130,7 +130,7 @@ async fn cluster(toy: &Arc<Mutex<Toy>>) -> Cluster {
         restored_from: None,
         machine_versions: Default::default(),
         settings: Settings::default(),
-        machines: vec![Machine { name, host, zone, gateway_port: 0 }],
+        machines: vec![Machine { name, host, zone, gateway_port: u16::MAX }],
         shards,
     }
 }
