@@ -10,4 +10,5 @@ the real client starts from that answer alone. It takes the first that is as lat
 
 **Test.** `nothing_that_a_gateway_says_of_the_cluster_is_kept`.
 
-**Cost.** `Client::connect`, and so each command without `--cluster`, makes one more round of TLS handshakes, and fails if no replica answers.
+**Cost.** `Client::connect`, and so each command without `--cluster`, makes one more round of TLS handshakes, and fails if no replica answers by the deadline.
+The first version of the fix failed at once while every replica was restarting: `a_client_that_connects_while_every_replica_is_down_waits_for_one`.

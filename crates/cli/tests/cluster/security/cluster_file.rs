@@ -1,6 +1,6 @@
 //! Who is believed about the cluster file.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -9,10 +9,10 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tollgate_client::{Client, Options};
 use tollgate_local::write_cluster;
-use tollgate_wire::{Cluster, Machine, Reply, Request};
+use tollgate_wire::{Cluster, Machine, Node, Reply, Request};
 
 use super::{create_token, secrets, secure};
-use crate::harness::Dev;
+use crate::harness::{Dev, PATIENCE};
 
 /// The URL of something that has a gateway's certificate, and answers every request with `file`.
 async fn lying_gateway(dev: &Dev, file: &Cluster) -> String {
@@ -77,4 +77,17 @@ async fn a_bad_file_changes_nothing_and_one_without_seats_changes_only_the_machi
     assert!(answer.unwrap_err().contains("the zone of machine new"));
     assert_eq!(file, Reply::Cluster(dev.cluster().clone().into()));
     assert_eq!(send(&next).await, (Ok(Reply::Done), Reply::Cluster(next.into())));
+}
+
+#[tokio::test]
+async fn a_client_that_connects_while_every_replica_is_down_waits_for_one() {
+    let (dev, only) = (secure(1, 1).await, Node { shard: 0, seat: 0 });
+    dev.kill(only).await;
+    let ca_pem = secrets(&dev).ca_pem().ok();
+    let (url, options) = (dev.url(), Options { ca_pem, deadline: PATIENCE, ..Options::default() });
+    let start_late = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        dev.resume(only).await;
+    };
+    tokio::join!(Client::connect(&url, options), start_late).0.unwrap();
 }
