@@ -118,6 +118,9 @@ fn seat_to_move(
     if [present.generation, consensus.generation(node.seat)] != [order.generation; 2] {
         return refuse(format!("somebody else has just moved replica {node}"));
     }
+    if order.port == 0 {
+        return refuse("a replica cannot listen on port 0".into());
+    }
     if cluster.machine(&order.machine).is_none() {
         return refuse(format!("there is no machine {}", order.machine));
     }

@@ -345,3 +345,11 @@ fn a_full_list_of_tokens_neither_shields_the_root_token_nor_stays_full() {
     let valid = grants.iter().filter(|grant| !grant.scopes.is_empty());
     assert_eq!((valid.count(), grants.len()), (10_000, 10_001));
 }
+
+#[test]
+fn not_even_a_valid_token_commits_a_move_whose_cluster_file_would_be_refused() {
+    let order = Move { seat: 2, generation: 0, machine: "d".into(), port: 0 };
+    for request in [Request::CopyAndMove(order.clone()), Request::Move(order)] {
+        assert!(matches!(Shard::start().ask(OPERATOR, request), Err(Refusal::Invalid(_))));
+    }
+}
