@@ -9,9 +9,11 @@ only on arrival: a request could enter the log behind the revocation of its toke
 **Fix.** `needs_barrier` in `calls.rs` names every kind of request. Each that takes a token now goes through the log or waits for a
 read barrier, except `Status`, which holds no balance or secret, and the requests for a replica without a leader. From the moment that a
 leader proposes a revocation, it tells that token's new and waiting requests to ask again, and the books then refuse them.
+A server also stops counting that token's connections as authenticated, or many revoked tokens could keep their places and displace honest callers.
 
 **Tests.** [`revocation.rs`](../crates/replica/tests/revocation.rs) sends every kind of request to a replica that leads, was paused, is cut off,
-is rejoining or is empty. It fails to compile, or fails, if a new kind is not classified and tried.
+is rejoining or is empty. It fails to compile, or fails, if a new kind is not classified and tried. For the places, see
+`the_connections_of_revoked_tokens_give_way_like_those_that_have_shown_none`.
 
 **Cost.** On a cluster with tokens, each page of the feed or of a backup, each lookup without a ticket, and each check of a token by a gateway takes
 one more round trip to a majority, as a balance always did. Payments and tickets take none.

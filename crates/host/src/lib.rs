@@ -57,6 +57,8 @@ pub struct Output {
     pub clients: Vec<(Session, Response, Haste)>,
     /// The valid tokens with which clients have just called.
     pub tokens: Vec<(Session, TokenId)>,
+    /// Tokens that a replica has just learnt are revoked. This is later news than `tokens`.
+    pub revoked: Vec<TokenId>,
     /// A fault of dev clusters: from now on, each sync is to take this much longer.
     pub disk_slowness: Option<Duration>,
     /// To append with one sync, and report with [`Host::handle_synced`]. There is one batch at a time.

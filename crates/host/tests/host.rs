@@ -354,3 +354,22 @@ fn a_token_that_was_shown_before_its_grant_is_reported_with_its_next_call() {
     server.host.handle_call(A, 1, Call::Request(1, Request::Ping));
     assert_eq!(server.poll().tokens, [(1, TokenId::of(&token.hash()))]);
 }
+
+#[test]
+fn a_revocation_is_reported_once_it_is_applied() {
+    let (root, token) = (Token::from("root"), Token::from("stolen").hash());
+    let root_token_hash = Some(root.hash().map(|byte| format!("{byte:02x}")).concat());
+    let mut server = Server::of(Cluster { root_token_hash, ..cluster(1, 1) });
+    let revocation = Grant { token, name: "stolen".into(), scopes: Vec::new() };
+    server.host.handle_call(A, 1, Call::Token(Some(root)));
+    server.host.handle_call(A, 1, Call::Request(1, Request::Grant(revocation.into())));
+    let revoked = (0..100).flat_map(|_| {
+        server.clock.advance(MS);
+        let out = server.poll();
+        if !out.batch.is_empty() {
+            server.host.handle_synced(server.clock.now());
+        }
+        out.revoked
+    });
+    assert_eq!(Vec::from_iter(revoked), [TokenId::of(&token)]);
+}

@@ -3,7 +3,7 @@
 //! Turns, places and buffers are shared among owners. An owner is named by valid tokens, since only
 //! an operator can make more of those.
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tollgate_replica::TokenId;
 
 use super::{Id, connection::Connection};
@@ -20,6 +20,11 @@ impl Owner {
             [Some(first), None] if first != token => Self([Some(first), Some(token)]),
             _ => self,
         }
+    }
+
+    pub fn without(self, revoked: &HashSet<TokenId>) -> Self {
+        let valid = self.0.into_iter().flatten().filter(|token| !revoked.contains(token));
+        valid.fold(Self::default(), Self::with)
     }
 
     pub fn has_token(self) -> bool {

@@ -515,6 +515,18 @@ fn a_token_that_has_taken_every_place_gives_way_to_newcomers() {
 }
 
 #[test]
+fn the_connections_of_revoked_tokens_give_way_like_those_that_have_shown_none() {
+    let mut all = Shardlet::open();
+    all.networks[0].clients_max = 2 * NEWCOMERS_ONE_IN;
+    let stolen = 2..2 * NEWCOMERS_ONE_IN as u8;
+    let honest = [all.client_with(&[0]), all.client_with(&[2, 0])];
+    let _thieves: Vec<_> = stolen.clone().map(|token| all.client_with(&[token])).collect();
+    all.networks[0].note_revoked(stolen.map(|token| TokenId::of(&[token; 32])).collect());
+    let more: Vec<_> = (0..5).map(|_| all.client_with(&[0])).collect();
+    assert!(honest.iter().chain(&more).all(|(_, id)| all.networks[0].connections.contains_key(id)));
+}
+
+#[test]
 fn a_token_that_fills_the_buffers_by_many_connections_loses_those_and_not_a_larger_one() {
     let mut all = Shardlet::open();
     let (_reader, reader) = all.client_with(&[2]);
