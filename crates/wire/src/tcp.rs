@@ -11,16 +11,28 @@ use socket2::{SockRef, TcpKeepalive};
 
 /// How long a connection may be silent before the kernel asks whether the other end is there.
 const IDLE: Duration = Duration::from_secs(2);
+/// The same, for one of very many connections that are seldom used.
+const SELDOM_USED_IDLE: Duration = Duration::from_secs(300);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Tunes a socket, connected or not.
 pub fn tune(socket: &impl AsFd) -> io::Result<()> {
     let socket = SockRef::from(socket);
     socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE).with_interval(PROBE_INTERVAL))?;
+    socket.set_tcp_keepalive(&keepalive(IDLE))?;
     #[cfg(target_os = "linux")]
     linux::shorten_timers(&socket);
     Ok(())
+}
+
+/// Makes the kernel probe an idle connection only now and then, or as often as [`tune`] has it.
+pub fn set_seldom_used(socket: &impl AsFd, is_seldom_used: bool) {
+    let idle = if is_seldom_used { SELDOM_USED_IDLE } else { IDLE };
+    SockRef::from(socket).set_tcp_keepalive(&keepalive(idle)).ok();
+}
+
+fn keepalive(idle: Duration) -> TcpKeepalive {
+    TcpKeepalive::new().with_time(idle).with_interval(PROBE_INTERVAL)
 }
 
 /// Makes a socket take no more while it has so many `bytes` that have not been sent. Linux would

@@ -153,6 +153,7 @@ impl<M: Message> Network<M> {
         connection.has_frames = true;
         self.plan_write(id);
         self.refile(id);
+        self.tune_keepalive(id, peer);
         let route = self.routes.entry(peer).or_default();
         route.failures = 0;
         if let Some(earlier) = route.accepted.replace(id) {

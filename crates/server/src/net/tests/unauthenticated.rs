@@ -138,6 +138,7 @@ fn a_newcomer_does_not_wait_for_every_flooder() {
         flooders.iter_mut().for_each(|(socket, _)| _ = socket.write(&flood).unwrap());
         all.notice(FLOODERS);
         (0..FLOODERS).for_each(|_| all.turn(0));
+        all.received[0].clear();
 
         let _newcomer = all.connect(&[framed(&hello()), open(), called(ping())].concat());
         all.run_until(|all| all.networks[0].last_id > FLOODERS as u64);
