@@ -51,6 +51,11 @@ impl PeerMessage {
         matches!(self.0, Body::CatchUp(_)) && !self.is_snapshot_piece()
     }
 
+    /// Whether it is part of a search for a route, which every replica of two shards passes on.
+    pub fn is_flood(&self) -> bool {
+        matches!(self.0, Body::Routing(RoutingMessage::Discovery(_)))
+    }
+
     /// The cluster file inside, if that is all it is.
     pub fn cluster_file(&self) -> Option<&Arc<Cluster>> {
         if let Body::Cluster(file) = &self.0 { Some(file) } else { None }

@@ -23,6 +23,7 @@ mod log_writer;
 mod memory;
 mod net;
 mod orders;
+mod overload;
 mod pool;
 mod saved_cluster;
 mod server;

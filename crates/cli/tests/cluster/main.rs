@@ -17,6 +17,7 @@ mod harness;
 mod http;
 mod machines;
 mod marks;
+mod overload;
 mod readme;
 mod rollback;
 mod security;

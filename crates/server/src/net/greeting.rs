@@ -13,9 +13,7 @@ use tollgate_wire::{
 use super::{
     Hangup, Id, Message, Network,
     connection::Party,
-    limits::{
-        ACCEPTS_PER_TURN, GREETING_BYTES_MAX, GREETING_TIMEOUT, SEAT_BYTES_MAX, STRANGERS_MAX,
-    },
+    limits::{ACCEPTS_PER_TURN, GREETING_BYTES_MAX, GREETING_TIMEOUT, SEAT_BYTES_MAX},
 };
 
 impl<M: Message> Network<M> {
@@ -41,7 +39,7 @@ impl<M: Message> Network<M> {
     }
 
     fn admit(&mut self, now: Instant, socket: TcpStream, from: SocketAddr) -> Result<(), Hangup> {
-        if self.strangers.len() >= STRANGERS_MAX {
+        if self.strangers.len() >= self.strangers_max {
             self.close(now, self.weakest_stranger(), Hangup::Displaced);
         }
         let tls = self.tls.as_ref().map(|tls| ServerConnection::new(tls.accept.clone()));
@@ -53,7 +51,7 @@ impl<M: Message> Network<M> {
 
     /// The oldest that has not begun a handshake, unless it is itself new. Otherwise the oldest.
     fn weakest_stranger(&self) -> Id {
-        let mut older = self.strangers.iter().take(STRANGERS_MAX / 2);
+        let mut older = self.strangers.iter().take(self.strangers_max / 2);
         let unanswered = older.find(|id| !self.connections[id].socket.has_written());
         *unanswered.or(self.strangers.first()).expect("there are many")
     }

@@ -218,3 +218,38 @@ fn a_client_reaches_every_replica_on_one_connection_and_hears_when_one_stops() {
     let closed = std::iter::from_fn(|| frame::decode::<ServerFrame>(rest, usize::MAX).unwrap());
     assert_eq!(Vec::from_iter(closed), [3, 2].map(ServerFrame::Closed));
 }
+
+#[test]
+fn only_processes_that_share_a_shard_probe_their_idle_connection_often() {
+    let nodes = [seat(0, 0), seat(0, 1), seat(1, 1)];
+    let mut all = Shardlet::of(nodes.map(ServerId::Replica));
+    for other in [1, 2] {
+        all.reach((0, nodes[0]), (other, nodes[other]));
+        all.reach((other, nodes[other]), (0, nodes[0]));
+    }
+    let is_probed_often = |network: &Network<String>, node| {
+        let party = Party::Peer(PeerId::Replica(node));
+        let connection = network.connections.values().find(|it| it.party == party).unwrap();
+        let idle = socket2::SockRef::from(connection.socket.tcp()).tcp_keepalive_time().unwrap();
+        idle < Duration::from_secs(10)
+    };
+    for (other, shares_shard) in [(1, true), (2, false)] {
+        assert_eq!(is_probed_often(&all.networks[0], nodes[other]), shares_shard);
+        assert_eq!(is_probed_often(&all.networks[other], nodes[0]), shares_shard);
+    }
+}
+
+#[test]
+fn all_the_processes_of_a_large_cluster_can_greet_one_at_once() {
+    let mut file = cluster();
+    file.shards = vec![file.shards[0].clone(); 107];
+    let network = serve(&file, ServerId::Replica(seat(0, 0)));
+    let mut all = Shardlet { networks: vec![network], received: vec![Vec::new()] };
+    let peers: Vec<_> = file.nodes().skip(1).map(|_| all.connect(&[])).collect();
+    let network = &mut all.networks[0];
+    while network.last_id < peers.len() as u64 {
+        network.wait(Instant::now()).unwrap();
+        network.receive(Instant::now(), 0).for_each(drop);
+    }
+    assert_eq!(network.strangers.len(), 320);
+}
