@@ -4,10 +4,12 @@
 
 **Cause.** A frame is decoded before its token is looked at. Every step of a new connection waited in one queue behind all callers without a token.
 
-**Fix.** That queue is now a multilevel feedback queue. A caller without a valid token sinks a level each time that its work doubles, and the
-levels take turns. Since it pays for each 4 KiB as it is read, it has sunk before a large frame is decoded. A newcomer waits for one flooder of
-each level. We do not close the sender of a large frame, because a caller with a mistyped token should be told so.
+**Fix.** A caller without a valid token is read 4 KiB at a time, and pays for every byte. Such callers wait in three queues, which get
+equal shares of work: those that are greeting, newcomers, and those that have cost more than a newcomer needs to. So the sender of a large
+frame has left the newcomers' queue before that frame is decoded. We do not close it, because a caller with a mistyped token should be told so.
+We first tried a level for each doubling of a caller's work, but a newcomer then passed through the flooders' levels and waited in each.
 
 **Test.** `a_newcomer_does_not_wait_for_every_flooder`, and `callers_with_tokens_are_served_under_every_attack_at_once`.
 
 **Cost.** None for a caller with a token. A frame of up to 256 KiB is still decoded for anybody, one in a turn at most.
+Flooders that keep making new connections stay in the newcomers' queue, and each step of a newcomer then waits for one small turn of each.

@@ -11,19 +11,28 @@ use std::{
 
 use tollgate_replica::FairQueue;
 
-use super::{Id, connection::Connection, owner::Owner};
+use super::{Id, connection::Connection, limits::QUANTUM_WORK, owner::Owner};
 
 /// The queues may name connections that have closed since; `wakes` never does.
 pub struct Agenda {
     pub peers_to_read: VecDeque<Id>,
-    /// Strangers too. Their owners take turns, and within an owner the [levels](Connection::queue_level) do.
-    pub clients_to_read: FairQueue<Owner, Option<u32>, Id>,
+    /// Strangers too. Their owners take turns, and within an owner the [`Queue`]s do.
+    pub clients_to_read: FairQueue<Owner, Queue, Id>,
     pub to_write: VecDeque<Id>,
     pub wakes: BTreeSet<(Instant, Id)>,
     /// All that is buffered for or from clients and strangers.
     pub client_bytes: usize,
     /// All that is unsent to peers.
     pub peer_bytes: usize,
+}
+
+/// Callers without a token are one owner. These queues keep a newcomer from waiting for all of them.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Queue {
+    Greeting,
+    Ordinary,
+    /// It has brought more work than a newcomer needs to, and has shown no valid token.
+    Costly,
 }
 
 /// How the agenda last saw a connection.
@@ -40,7 +49,7 @@ impl Agenda {
     pub fn new() -> Self {
         Self {
             peers_to_read: VecDeque::new(),
-            clients_to_read: FairQueue::new(1),
+            clients_to_read: FairQueue::new(QUANTUM_WORK),
             to_write: VecDeque::new(),
             wakes: BTreeSet::new(),
             client_bytes: 0,
@@ -69,7 +78,7 @@ impl Agenda {
             if is_peer {
                 self.peers_to_read.push_back(id);
             } else {
-                self.clients_to_read.push_back(connection.owner, connection.queue_level(), id);
+                self.clients_to_read.push_back(connection.owner, connection.queue(), id);
             }
         }
         let (peer_bytes, client_bytes) =

@@ -131,13 +131,17 @@ fn a_newcomer_does_not_wait_for_every_flooder() {
     const FLOODERS: usize = 200;
     let large = Call::Request(1, Request::Set(vec![(String::new(), None); 10_000]));
     for flood in
-        [called(Call::Request(1, Request::Describe)).repeat(1_000), called(large).repeat(3)]
+        [called(Call::Request(1, Request::Describe)).repeat(1_000), called(large).repeat(20)]
     {
         let mut all = Shardlet::open();
         let mut flooders: Vec<_> = (0..FLOODERS).map(|_| all.client()).collect();
         flooders.iter_mut().for_each(|(socket, _)| _ = socket.write(&flood).unwrap());
         all.notice(FLOODERS);
-        (0..FLOODERS).for_each(|_| all.turn(0));
+        // Twice as long as it takes them to use up what a newcomer may bring.
+        for _ in 0..2 * FLOODERS * NEWCOMER_WORK / CLIENTS_WORK_PER_TURN {
+            all.turn(0);
+        }
+        assert!(all.networks[0].agenda.clients_to_read.len() > FLOODERS / 2, "the flood is over");
         all.received[0].clear();
 
         let _newcomer = all.connect(&[framed(&hello()), open(), called(ping())].concat());
