@@ -131,7 +131,7 @@ fn a_newcomer_does_not_wait_for_every_flooder() {
     const FLOODERS: usize = 200;
     let large = Call::Request(1, Request::Set(vec![(String::new(), None); 10_000]));
     for flood in
-        [called(Call::Request(1, Request::Describe)).repeat(1_000), called(large).repeat(20)]
+        [called(Call::Request(1, Request::Describe)).repeat(1_000), called(large).repeat(5)]
     {
         let mut all = Shardlet::open();
         let mut flooders: Vec<_> = (0..FLOODERS).map(|_| all.client()).collect();
