@@ -21,6 +21,9 @@ pub struct Outcome {
     pub ticket: Option<Ticket>,
     /// While it is tentative: the transfers whose pending value it spent.
     pub depends_on: Vec<TransferId>,
+    /// Whether the client sent it again before its first answer, in doubt about an earlier sending.
+    /// That answer may then be about either sending.
+    pub resent: bool,
 }
 
 impl Outcome {
@@ -28,7 +31,7 @@ impl Outcome {
         let Answer { status, downgraded, seal, depends_on, .. } = answer;
         let seal = seal.filter(|_| status == Status::Tentative);
         let ticket = seal.map(|seal| Ticket { transfer: transfer.clone(), seal });
-        Self { transfer, status, tier, downgraded, ticket, depends_on }
+        Self { transfer, status, tier, downgraded, ticket, depends_on, resent: false }
     }
 
     /// The outcome in the answer to a lookup, which names the transfer itself.

@@ -68,6 +68,7 @@ struct Told {
     downgraded: Option<Cap>,
     seal: Option<Seal>,
     debited: bool,
+    resent: bool,
 }
 
 impl Job {
@@ -145,16 +146,19 @@ impl Job {
             if !debited && seal.is_none() {
                 return Some(Progress::Failed(Error::wrong_reply()));
             }
-            self.told = Some(Told { tier, downgraded: answer.downgraded, seal, debited });
+            let resent = self.in_doubt;
+            self.told = Some(Told { tier, downgraded: answer.downgraded, seal, debited, resent });
             (self.expires, self.in_doubt) = (None, true);
-            return Some(Progress::Acknowledged(Outcome::new(transfer.clone(), tier, answer)));
+            let outcome = Outcome::new(transfer.clone(), tier, answer);
+            return Some(Progress::Acknowledged(Outcome { resent, ..outcome }));
         };
         if !answer.status.is_terminal() && (told.debited || !debited) {
             return None;
         }
         told.debited = true;
         let answer = Answer { downgraded: told.downgraded, ..answer };
-        Some(Progress::Advanced(Outcome::new(transfer.clone(), told.tier, answer)))
+        let outcome = Outcome::new(transfer.clone(), told.tier, answer);
+        Some(Progress::Advanced(Outcome { resent: told.resent, ..outcome }))
     }
 
     /// Takes a refusal of the present sending, and gives the error unless it is worth another.

@@ -628,3 +628,20 @@ fn transfers_in_escrow_hold_no_room_in_a_router_that_follows_only_until_the_debi
     }
     assert_eq!(stage.told(), ["tentative", "debited"].repeat(10));
 }
+
+#[test]
+fn an_outcome_says_whether_an_earlier_sending_may_have_had_an_effect() {
+    let elsewhere = led_by(0, 1);
+    for (refusal, resent) in
+        [(Refusal::Deposed(elsewhere), true), (Refusal::NotLeader(elsewhere), false)]
+    {
+        let mut stage = Stage::new(10);
+        stage.pay(1, Tier::Instant);
+        let first = stage.sent.remove(0);
+        stage.respond(&first, Err(refusal));
+        stage.wait(500);
+        let second = stage.sent.remove(0);
+        stage.answer(&second, tentative(1));
+        assert!(matches!(&stage.progress[..], [Progress::Acknowledged(it)] if it.resent == resent));
+    }
+}

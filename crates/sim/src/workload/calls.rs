@@ -186,6 +186,7 @@ impl Workload {
                 downgraded: outcome.downgraded.map(|cap| cap.name().into()),
                 ticket_term: outcome.ticket.map(|ticket| ticket.seal.term),
                 depends_on: outcome.depends_on,
+                resent: outcome.resent,
             }),
             Err(error) => {
                 let conflict = error.refusal() == Some(&Refusal::Conflict);

@@ -90,6 +90,7 @@ mod tests {
                 outcome: Stage::Completed.into(),
                 downgraded: None,
                 ticket_term: None,
+                resent: false,
                 depends_on: vec![],
             }),
         ];

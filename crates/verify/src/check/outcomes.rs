@@ -57,7 +57,7 @@ fn own_flaws(header: &Header, story: &Story) -> [Flaw; 10] {
         (
             tentative
                 && story.stage() == Some(Stage::Rejected)
-                && (story.calls.len() == 1 || story.superseded_us == NEVER),
+                && (!story.was_resent_by(NEVER) || story.superseded_us == NEVER),
             Rule::Told,
             "was accepted, and then said never to have been",
         ),
@@ -109,7 +109,6 @@ fn flaws_in_downgrade(header: &Header, story: &Story) -> [Flaw; 2] {
 fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
     let rivals = || stories.named(&story.transfer.id).filter(|s| s.transfer != story.transfer);
     let rival_by = |at_us| rivals().any(|rival| rival.sent_us() <= at_us);
-    let resent_by = |at_us| story.calls.iter().filter(|call| call.sent_us <= at_us).count() > 1;
     let owns_id = |story: &Story| {
         story.debited_us != NEVER || (story.fate.is_some() && !story.because("superseded"))
     };
@@ -127,7 +126,7 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
         (
             story.superseded_us != NEVER
                 && !rival_by(story.superseded_us)
-                && !resent_by(story.superseded_us),
+                && !story.was_resent_by(story.superseded_us),
             Rule::Conflict,
             "was called superseded, though nothing else had its ID",
         ),

@@ -53,6 +53,8 @@ pub struct Call {
     downgraded: Option<SmolStr>,
     pub ticket_term: Option<Term>,
     pub no_effect: bool,
+    /// Whether the client library sent it more than once.
+    resent: bool,
     pub conflict_us: Option<u64>,
 }
 
@@ -79,6 +81,12 @@ impl Story {
     pub fn sent_us(&self) -> u64 {
         let first = self.calls.iter().map(|call| call.sent_us).min();
         if self.earlier { 0 } else { first.unwrap_or(NEVER) }
+    }
+
+    /// Whether it had been sent more than once by then, by its callers or by their client library.
+    pub fn was_resent_by(&self, at_us: u64) -> bool {
+        let calls = self.calls.iter().filter(|call| call.sent_us <= at_us);
+        calls.map(|call| 1 + usize::from(call.resent)).sum::<usize>() > 1
     }
 
     pub fn stage(&self) -> Option<Stage> {
@@ -256,6 +264,7 @@ impl Stories {
             downgraded: None,
             ticket_term: None,
             no_effect: false,
+            resent: false,
             conflict_us: None,
         });
     }
@@ -283,6 +292,7 @@ impl Stories {
             (call.acknowledged, call.downgraded) = (Some(stage), told.downgraded);
         }
         call.latest = Some(stage);
+        call.resent |= told.resent;
         call.ticket_term = call.ticket_term.or(told.ticket_term);
         if story.depends_on.is_empty() {
             story.depends_on = told.depends_on;

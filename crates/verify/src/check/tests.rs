@@ -48,6 +48,7 @@ fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
             outcome: outcome(status),
             downgraded: option("cap").map(Into::into),
             ticket_term: option("ticket").is_none().then_some(1),
+            resent: option("resent").is_some(),
             depends_on,
         }),
         ["fail", call, code, effect] => {
@@ -280,6 +281,20 @@ fn an_id_belongs_to_one_transfer() {
     sound(&format!("{TENTATIVE}; send 1:a 3 5 safe; told 2 completed; {superseded}; read 1 95"));
     breaks(Rule::Conflict, &format!("{TENTATIVE}; {superseded}"));
     sound(&format!("earlier 1:a 2 80 completed; {PAID}; read 1 100"));
+}
+
+#[test]
+fn a_resend_by_the_client_library_can_supersede_but_only_if_there_was_one() {
+    let history = |resent| {
+        format!(
+            "send 1:a 2 80 instant; told 1 tentative {resent}; told 1 reverted reason=superseded; \
+             lookup 1:a 2 80 rejected"
+        )
+    };
+    sound(&history("resent=yes"));
+    assert_eq!(verdict(&history("")).count, 2, "neither the rejection nor the revert is explained");
+    let unreverted = "send 1:a 2 80 instant; told 1 tentative resent=yes; told 1 rejected";
+    breaks(Rule::Told, unreverted);
 }
 
 #[test]

@@ -88,9 +88,7 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     }
     report.traffic("rising", &ramp);
     report.figure("unannounced", "made to wait for a commit, and not told so", ramp.unannounced);
-    // After an election a resend may rightly find its transfer committed.
-    let elections: u64 = statuses.iter().map(|status| status.counters.elections_won).sum();
-    if ramp.unannounced > 0 && elections == u64::from(arena.shards()) {
+    if ramp.unannounced > 0 {
         report.verdict.add(Rule::Capped, format!("{} downgrades were silent", ramp.unannounced));
     }
     report.traffic("last", &last);

@@ -122,6 +122,9 @@ pub struct Told {
     /// The transfers whose pending value it spent.
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "spelling::ids")]
     pub depends_on: Vec<TransferId>,
+    /// Whether the client library had sent the call more than once before its first answer.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub resent: bool,
 }
 
 /// A call ended in an error.

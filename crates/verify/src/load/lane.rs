@@ -388,7 +388,8 @@ impl Lane {
         let (flight, at_us) = (&mut self.flights[slot], told.at_us.saturating_sub(self.start_us));
         let (downgraded, on_pending) = (told.downgraded.clone(), !told.depends_on.is_empty());
         let debited = matches!(told.outcome.status, Stage::Debited | Stage::Completed);
-        flight.first = Some(Acknowledgment { at_us, downgraded, on_pending, debited });
+        flight.first =
+            Some(Acknowledgment { at_us, downgraded, on_pending, debited, resent: told.resent });
         let pays = debited || told.outcome.status == Stage::Tentative;
         if pays {
             flight.assured = true;

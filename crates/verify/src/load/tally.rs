@@ -127,6 +127,8 @@ pub struct Acknowledgment {
     pub on_pending: bool,
     /// Whether it said that the debit was committed.
     pub debited: bool,
+    /// Whether it may answer a resend, which can find its transfer already committed.
+    pub resent: bool,
 }
 
 /// How a transfer ended for the client that offered it.
@@ -215,7 +217,7 @@ impl Tally {
             Ending::Decided(first, outcome, funded) => {
                 self.count_outcome(first, outcome);
                 self.on_pending += u64::from(is_onward && first.on_pending);
-                let waited = order.tier == Tier::Instant && first.debited;
+                let waited = order.tier == Tier::Instant && first.debited && !first.resent;
                 self.unannounced += u64::from(waited && first.downgraded.is_none());
                 // Money that the client had been told was there is no real overdraft.
                 let short = outcome.is_decline();
@@ -396,7 +398,8 @@ mod tests {
         let order = Order { chain, ..Order::new(1_000_000, transfer, Tier::Instant) };
         let at_us = order.due_us + wait_us;
         let downgraded = (ending == "downgraded").then(|| "age".into());
-        let first = Acknowledgment { at_us, downgraded, on_pending: false, debited: false };
+        let first =
+            Acknowledgment { at_us, downgraded, on_pending: false, debited: false, resent: false };
         let outcome = match ending {
             "reverted" => Stage::Reverted.into(),
             "overdraft" | "funded" => {
@@ -433,7 +436,13 @@ mod tests {
     }
 
     fn decided(order: &Order, at_us: u64, outcome: &Outcome, funded: bool) -> Tally {
-        let first = Acknowledgment { at_us, downgraded: None, on_pending: false, debited: false };
+        let first = Acknowledgment {
+            at_us,
+            downgraded: None,
+            on_pending: false,
+            debited: false,
+            resent: false,
+        };
         let (mut tally, scoring) =
             (Tally::new(2), Scoring { dependents_apart: true, ..Scoring::default() });
         tally.score(&scoring, order, at_us, &Ending::Decided(&first, outcome, funded));
@@ -478,6 +487,23 @@ mod tests {
             tally.check_rejected_spends();
             assert_eq!((tally.rejected_spends, tally.verdict.count), (1, 1));
             assert_eq!((tally.dependents[1].share(), tally.declines.count), (0.0, 0));
+        }
+    }
+
+    #[test]
+    fn an_instant_transfer_that_is_first_answered_as_committed_is_unannounced_unless_resent() {
+        for (resent, unannounced) in [(false, 1), (true, 0)] {
+            let first = Acknowledgment {
+                at_us: 1,
+                downgraded: None,
+                on_pending: false,
+                debited: true,
+                resent,
+            };
+            let (mut tally, outcome) = (Tally::new(2), Stage::Completed.into());
+            let ending = Ending::Decided(&first, &outcome, true);
+            tally.score(&Scoring::default(), &order(Tier::Instant), 1, &ending);
+            assert_eq!(tally.unannounced, unannounced);
         }
     }
 

@@ -164,6 +164,7 @@ fn heard(result: Result<client::Outcome, client::Error>, at_us: u64) -> Result<T
         downgraded: outcome.downgraded.map(|cap| SmolStr::new_static(cap.name())),
         ticket_term: outcome.ticket.map(|ticket| ticket.seal.term),
         depends_on: outcome.depends_on,
+        resent: outcome.resent,
     };
     result.map(told).map_err(|error| {
         // What the client would not even queue has gone nowhere.
@@ -249,7 +250,9 @@ fn read(HttpAnswer { status, body, .. }: &HttpAnswer, at_us: u64) -> Result<Post
         ticket.map(|text| text.parse()).transpose().context("no ticket")?;
     let outcome = Outcome { status, reason, cause: caused_by };
     let ticket_term = ticket.as_ref().map(|ticket| ticket.seal.term);
-    Ok(Ok((Told { at_us, call: 0, outcome, downgraded, ticket_term, depends_on }, ticket)))
+    // A gateway does not say whether it has resent.
+    let told = Told { at_us, call: 0, outcome, downgraded, ticket_term, depends_on, resent: false };
+    Ok(Ok((told, ticket)))
 }
 
 /// A sum in an answer, which is a string if it is large.

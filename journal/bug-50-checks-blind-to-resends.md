@@ -1,0 +1,19 @@
+# Bug 50: two rules did not know of the client's own resends, and two seeds were untraced
+
+**How it showed.** By reading, and in runs of the simulator with faults concentrated on moves and power cuts, at commit `22038bf`.
+
+**The rules.** The history checker took one call for one sending, but the client library resends by itself. So it could call a true `superseded` a violation.
+The exposure drill excused every silent downgrade if there had been any election, and none after a mere reconnection.
+Now each outcome says whether the library resent, and the history records that. Only such a call is excused, and the drill's excuse for elections is gone.
+A gateway does not say whether it resent, so a history that is taken over HTTP is judged as before.
+
+**Seed 720007328** was the simulator's fault. An empty replica knew only one running peer, which had been replaced and knew no present holder either. It reported `missed_move`, as it should,
+but the simulated operator gave the latest file only to a replica that knew no running peer at all. It now follows the files of replaced holders. With that change the seed passes on the old commit.
+
+**Seed 730013045** was [bug 4](bug-04-rejected-without-every-word.md). A new leader that had never heard from the other shard counted it as absent, and rejected two payments
+3 ms after they came, while the first relayed frames from that shard were arriving. The story `a_new_leader_that_has_met_no_other_looks_for_a_route_before_it_rejects_anything` covers it.
+
+**Tests.** `a_resend_by_the_client_library_can_supersede_but_only_if_there_was_one`, `an_instant_transfer_that_is_first_answered_as_committed_is_unannounced_unless_resent`
+and `an_outcome_says_whether_an_earlier_sending_may_have_had_an_effect`. The change to the operator has no test of its own, since its seed needs that concentration of faults.
+
+**Cost.** A history has a new optional field, `resent`.
