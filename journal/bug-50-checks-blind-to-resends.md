@@ -8,9 +8,9 @@ Now each outcome says whether the library resent, and the history records that. 
 A gateway does not say whether it resent, so a history that is taken over HTTP is judged as before.
 
 **Seed 720007328** was the simulator's fault. An empty replica knew only one running peer, which had been replaced and knew no present holder either. It reported `missed_move`, as it should,
-but the simulated operator gave the latest file only to a replica that knew no running peer at all. It now follows the files of replaced holders. With that change the seed passes on the old commit.
+but the simulated operator gave the latest file only to a replica that knew no running peer at all. It now follows the files of replaced holders. With that change, on the old commit, it acts at 2.6 s and the seed passes.
 
-**Seed 730013045** was [bug 4](bug-04-rejected-without-every-word.md). A new leader that had never heard from the other shard counted it as absent, and rejected two payments
+**Seed 730013045** was [bug 4](bug-04-rejected-without-every-word.md). A new leader that had not yet met the other shard's leader counted that shard as absent, and rejected two payments
 3 ms after they came, while the first relayed frames from that shard were arriving. The story `a_new_leader_that_has_met_no_other_looks_for_a_route_before_it_rejects_anything` covers it.
 
 **Tests.** `a_resend_by_the_client_library_can_supersede_but_only_if_there_was_one`, `an_instant_transfer_that_is_first_answered_as_committed_is_unannounced_unless_resent`
