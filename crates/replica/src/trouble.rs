@@ -35,6 +35,9 @@ pub(crate) fn diagnose(
     Some(match mute {
         Mute::Greeting | Mute::Suspect if !hears_majority => Trouble::NoMajority { silent },
         Mute::Suspect if peers.all_blank => Trouble::NeverFounded { silent },
+        Mute::Greeting if consensus.is_founding() && !peers.beyond_repair => {
+            Trouble::FirstStart { silent }
+        }
         Mute::Greeting | Mute::Suspect if silent.is_empty() => match peers.beyond_repair {
             // This one was founded. Its peers were not, and say so themselves.
             true if peers.all_blank => Trouble::NoLeader { silent },

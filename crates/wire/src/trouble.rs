@@ -26,6 +26,8 @@ pub enum Trouble {
     DoubtedMajority,
     /// Its disk is empty, and nobody that it hears from knows of any entry in its shard.
     NeverFounded { silent: Vec<Node> },
+    /// Its shard has never run, as far as it knows. It needs every peer and every other shard to agree.
+    FirstStart { silent: Vec<Node> },
     /// A peer or another shard has told of a commit that no replica within reach has.
     MissingCommit { silent: Vec<Node> },
     /// It knows what it has missed, and is fetching that.
@@ -81,6 +83,7 @@ impl Trouble {
             Self::DoubtedDisk { .. } => "doubted_disk",
             Self::DoubtedMajority => "doubted_majority",
             Self::NeverFounded { .. } => "never_founded",
+            Self::FirstStart { .. } => "first_start",
             Self::MissingCommit { .. } => "missing_commit",
             Self::CatchingUp => "catching_up",
             Self::SeekingHistory => "seeking_history",
@@ -130,6 +133,10 @@ impl Trouble {
             Self::NeverFounded { .. } => {
                 "If this cluster is new, restart its machine once with `tollgate up --found`. If \
                  the cluster has held data, never do that: bring back its disks, or restore a backup."
+            }
+            Self::FirstStart { .. } => {
+                "Start the silent replicas. If the cluster has held data, they may be the only ones \
+                 that still have it, so do not start them with `--found`."
             }
             Self::MissingEntries { .. } => {
                 "Wait a few seconds while it copies them. If this lasts, start the shard's other \
@@ -197,6 +204,11 @@ impl fmt::Display for Trouble {
             Self::NeverFounded { silent } => {
                 ("Its disk is empty, and no peer within reach has ever held data.", silent)
             }
+            Self::FirstStart { silent } => (
+                "Its shard is new, and begins once all its replicas and a majority of every other \
+                 shard have answered.",
+                silent,
+            ),
             Self::MissingCommit { silent } => {
                 ("It has been told of a commit that no replica within reach has.", silent)
             }
