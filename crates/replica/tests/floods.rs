@@ -135,12 +135,23 @@ impl Leader {
             machines: Vec::new(),
             shards: vec![Shard::new(vec![seat]); 2],
         };
-        let (node, snapshot, now) =
-            (Node { shard: 0, seat: 0 }, Position::default(), Instant::now());
-        let (books, recovered) = (Books::new(0, 2), Recovered::new(Disk::Founding, snapshot));
-        let boot =
-            Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy: [0; 32] };
-        let replica = Replica::new(boot, CountingArchive::default(), now);
+        let (snapshot, now) = (Position::default(), Instant::now());
+        let [mut replica, mut witness] = [0, 1].map(|shard| {
+            let (node, cluster) = (Node { shard, seat: 0 }, cluster.clone().into());
+            let (books, recovered) =
+                (Books::new(shard, 2), Recovered::new(Disk::Founding, snapshot));
+            let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+            Replica::new(boot, CountingArchive::default(), now)
+        });
+        // A first start needs one answer from the other shard, which is then silent for good.
+        let pass = |from: &mut Replica<_>, to: &mut Replica<_>| {
+            let mut out = Output::default();
+            from.poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| from.handle_synced(write.number));
+            out.peers.into_iter().for_each(|(_, it)| to.handle_peer(now, from.node(), it));
+        };
+        pass(&mut replica, &mut witness);
+        pass(&mut witness, &mut replica);
         let answers = Vec::new();
         let mut it =
             Self { replica, now, is_disk_stalled: false, written: 0, requests: 0, answers };
