@@ -63,4 +63,39 @@ stories! {
         wait 2500ms
         snapshots fetched by seat 2 of alice   => 1
     "
+    a_leader_whose_archive_is_stuck_hands_over_and_does_not_get_the_lead_back: "
+        fund alice 100
+        jam the archive of seat 0 of alice
+        wait 3000ms
+        pay alice bob 10 safe          => completed
+        wait 8000ms
+        term of alice                  => 2
+    "
+    so_does_one_that_can_apply_nothing: "
+        fund alice 100
+        fund bob 1
+        fill the archive of seat 0 of alice
+        send bob alice 1 safe
+        wait 2800ms
+        status bob:1                   => completed
+        wait 8000ms
+        term of alice                  => 2
+    "
+    a_replica_that_can_apply_nothing_is_not_elected: "
+        five seats
+        fund alice 100
+        fill the archive of seat 1 of alice
+        stop leader of alice
+        wait 1000ms
+        leader of alice                => seat 2
+    "
+    a_leader_stays_if_every_archive_is_behind: "
+        fund alice 100
+        jam the archive of seat 0 of alice
+        jam the archive of seat 1 of alice
+        jam the archive of seat 2 of alice
+        wait 8000ms
+        term of alice                  => 1
+        balance alice                  => final 100
+    "
 }
