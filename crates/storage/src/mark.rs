@@ -63,7 +63,7 @@ impl Mark {
     ) -> (Self, bool) {
         let found = place.as_ref().and_then(|place| decode(&place.found));
         let Note { frame, mut vouched_for, .. } =
-            found.filter(|note| note.log == log && !is_copy).unwrap_or_default();
+            found.filter(|note| is_same_file(note.log, log) && !is_copy).unwrap_or_default();
         let is_held = frame.is_some() && [previous, last].contains(&frame);
         let is_old =
             !is_held && frame.is_some() && last.map(|it| it.start) <= frame.map(|it| it.start);
@@ -104,6 +104,12 @@ impl Mark {
         let explain = |error| io::Error::other(format!("cannot update its mark: {error}"));
         file.write_at(*offset, &bytes).map_err(explain)
     }
+}
+
+/// A volume that is written back in place changes the files' other times. But without a birth time,
+/// only those tell a new file from the one that had its inode before.
+fn is_same_file(one: Stamp, other: Stamp) -> bool {
+    one == other || (one.born_ns != 0 && (one.inode, one.born_ns) == (other.inode, other.born_ns))
 }
 
 /// The rest of a longer mark may follow the checksum.

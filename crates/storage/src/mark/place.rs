@@ -69,10 +69,11 @@ pub(crate) fn claim_in_memory(dir: &Path, identity: &Identity) -> io::Result<Opt
 fn claim(path: &Path, owner: u32, title: &str) -> io::Result<MarkFile> {
     let mut found = Vec::new();
     let file = match open(path, false) {
-        Ok(mut file) if is_private(&file.metadata()?, owner) => {
+        // A twin that has the lock goes on making promises, in a file that is about to lose its name.
+        // So what it has written so far must not pass for its last word.
+        Ok(mut file) if is_private(&file.metadata()?, owner) && file.try_lock().is_ok() => {
             file.read_to_end(&mut found)?;
-            // A twin that has the lock goes on writing to a file that has lost its name.
-            if file.try_lock().is_ok() { file } else { replace(path, owner)? }
+            file
         }
         _ => replace(path, owner)?,
     };
@@ -196,11 +197,15 @@ mod tests {
     }
 
     #[test]
-    fn of_two_processes_with_one_name_only_the_later_writes_the_mark() {
+    fn of_two_processes_with_one_name_the_later_begins_a_mark_of_its_own() {
         let (_folder, path, owner) = memory();
-        let [mut first, mut second] = [(); 2].map(|()| claim(&path, owner, TITLE).unwrap());
+        let mut first = claim(&path, owner, TITLE).unwrap();
+        write(&mut first, "so far");
+        let mut second = claim(&path, owner, TITLE).unwrap();
+        assert!(second.found.is_empty());
         write(&mut second, "second");
         write(&mut first, "first");
+        drop(second);
         assert!(finds(&path, owner, "second"));
     }
 

@@ -4,6 +4,7 @@ use super::{
     shared::{machine, node, shared_cluster, write_of},
     *,
 };
+use crate::files::Files;
 
 const SHARDS: u16 = 2;
 const VOUCHED_FOR: (Disk, bool) = (Disk::Intact, true);
@@ -96,6 +97,17 @@ fn a_log_without_its_marked_frame_is_old_for_each_replica_until_that_one_has_wri
     machine.reboot();
     machine.start().write(0, 3);
     assert_eq!(machine.start().found, [UNMARKED, OLD]);
+}
+
+#[test]
+fn it_is_old_even_if_the_file_that_names_its_server_was_written_back_too() {
+    let mut machine = Machine::in_use();
+    let before = machine.disk.image();
+    machine.start().write(0, 2);
+    machine.disk = before;
+    let bytes = machine.disk.read("server").unwrap().unwrap();
+    Files::open(&machine.disk, "server").unwrap().write_at(0, &bytes).unwrap();
+    assert_eq!(machine.start().found, [OLD; 2]);
 }
 
 #[test]
