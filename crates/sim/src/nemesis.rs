@@ -89,6 +89,8 @@ enum Step {
     Pounce(Moment, HolderId),
     /// The second half of the trap: this one forgets, and these go away.
     Spring(HolderId, Vec<HolderId>),
+    /// It starts again with the mark of a process that came after its rollback.
+    Restart(HolderId),
     /// An operator moves this holder's seat, without looking at what others are moving.
     Move(HolderId),
     /// An operator has these seats copied and moved in turn, without waiting for any to catch up.
@@ -154,6 +156,7 @@ impl Nemesis {
                 Step::Strike(fault, victim) => _ = self.strike(world, workload, fault, victim),
                 Step::Pounce(moment, holder) => self.pounce(world, workload, moment, holder),
                 Step::Spring(forgetful, others) => self.spring(world, forgetful, others),
+                Step::Restart(id) => world.stop(id, Stop::Kill, MS),
                 Step::Divide(side) => world.cut(side, !(side | Ends::CLIENTS), LASTING_MAX / 2),
                 Step::Copy(nodes) => self.copy_next(world, nodes),
                 Step::CallOff(shard) => world.call_off(shard),
@@ -240,7 +243,11 @@ impl Nemesis {
             Fault::Wipe => made = self.damage(world, id, Damage::Wipe, lasting / 4),
             Fault::FlipBit => made = self.damage(world, id, Damage::FlipBit, lasting / 4),
             Fault::RestoreCopy => made = self.damage(world, id, Damage::RestoreCopy, lasting / 4),
-            Fault::RollBack => made = self.damage(world, id, Damage::RollBack, lasting / 4),
+            Fault::RollBack => {
+                let keeps_mark = world.shape.settings.strict && self.dice.chance(0.5);
+                let damage = if keeps_mark { Damage::Revert } else { Damage::RollBack };
+                made = self.damage(world, id, damage, lasting / 4);
+            }
             Fault::Trap => made = self.lay_trap(world, node.shard),
             Fault::FallBehind => self.fall_behind(world, node.shard, lasting),
             Fault::MoveSeat => made = move_seat(world, id),
@@ -470,6 +477,10 @@ impl Nemesis {
         let lasting = self.dice.scale(10 * MS..200 * MS);
         world.cut(world.ends(others.clone()), world.ends(ignorant.to_vec()), lasting + 1);
         let forgetful = others.swap_remove(self.dice.below(others.len()));
+        if world.shape.settings.strict && self.dice.chance(0.8) {
+            // The worst moment, since those who are cut off know of nothing later.
+            world.back_up_only_now(forgetful);
+        }
         self.agenda.add(world.now + lasting, Step::Spring(forgetful, others));
         true
     }
@@ -477,10 +488,25 @@ impl Nemesis {
     fn spring(&mut self, world: &mut World, forgetful: HolderId, others: Vec<HolderId>) {
         let settings = &world.shape.settings;
         let lasting = (settings.rejoin_grace_ms + 4 * settings.election_timeout_ms) * MS;
-        let traceless = if settings.strict { Damage::RollBack } else { Damage::RestoreCopy };
-        let damage = self.dice.pick(&[Damage::Wipe, Damage::RestoreCopy, traceless]);
-        if self.damage(world, forgetful, damage, MS) {
-            others.into_iter().for_each(|holder| world.stop(holder, Stop::PowerCut, lasting));
+        let damages = match settings.strict {
+            true => &[
+                Damage::Wipe,
+                Damage::RestoreCopy,
+                Damage::RollBack,
+                Damage::RollBack,
+                Damage::Revert,
+                Damage::Revert,
+            ][..],
+            false => &[Damage::Wipe, Damage::RestoreCopy, Damage::RestoreCopy],
+        };
+        let damage = self.dice.pick(damages);
+        if !self.damage(world, forgetful, damage, MS) {
+            return;
+        }
+        others.into_iter().for_each(|holder| world.stop(holder, Stop::PowerCut, lasting));
+        if damage == Damage::RollBack && self.dice.chance(0.5) {
+            let at = world.now + self.dice.scale(2 * MS..200 * MS);
+            self.agenda.add(at, Step::Restart(forgetful));
         }
     }
 

@@ -50,6 +50,8 @@ pub enum Path {
     BootedFromSnapshot,
     DiskFoundCopied,
     DiskFoundDamaged,
+    DiskFoundOld,
+    MarkVouchedForDisk,
     StoppedByDiskFailure,
     SyncWasShared,
     ReadInBackground,

@@ -45,6 +45,7 @@ impl Oracle {
             (Path::BootedFromSnapshot, opened.snapshot.index > 0),
             (Path::BootedLogOnly, opened.recovered.start() != opened.snapshot),
             (Path::DiskFoundCopied, disk == Disk::Copied),
+            (Path::DiskFoundOld, disk == Disk::Old),
             (Path::DiskFoundDamaged, damage.is_some()),
         ];
         paths.into_iter().filter(|it| it.1).for_each(|(path, _)| self.paths.hit(path));
