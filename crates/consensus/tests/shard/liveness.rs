@@ -69,12 +69,13 @@ struct Siege {
 }
 
 impl Siege {
-    /// Gives none under `strict`, which promises less, or if there is no minority.
+    /// Gives none if there is no minority, or under `strict` if no majority has marks.
     fn new(seed: u64, withholds_snapshots: bool) -> Option<Self> {
         let (mut shard, mut good) = after_faults(seed, seed as usize % 400, withholds_snapshots);
         shard.withholds_snapshots = withholds_snapshots;
         let config = shard.machines[0].config.clone();
-        if config.strict || config.seats == 1 {
+        good.retain(|&id| !config.strict || shard.machines[id].config.is_vouched_for);
+        if config.seats == 1 || (config.strict && good.len() <= usize::from(config.seats / 2)) {
             return None;
         }
         shard.cuts.clear();

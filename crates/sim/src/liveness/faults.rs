@@ -22,7 +22,7 @@ const SLOW_SYNC_MAX: Micros = SECOND;
 pub enum LastingFault {
     /// It led, and has entries that no other replica got.
     LongestLog,
-    /// It lost power just before the check.
+    /// It lost power just before the check, or only its process if the core needs its mark.
     Restarted,
     /// Its syncs take up to a second. This and the one before may also strike the core.
     SlowDisk,
@@ -217,10 +217,15 @@ impl Faults {
     fn restart_some(&mut self, world: &mut World, cores: &[Core], holders: &[HolderId]) {
         let share = self.dice.pick(&[0.0, 0.3, 1.0]);
         for &id in holders {
-            let may = cores.iter().all(|core| core.may_restart || !core.needs_server_of(world, id));
-            if may && self.dice.chance(share) {
+            let needing = || cores.iter().filter(|core| core.needs_server_of(world, id));
+            let may_reboot = needing().all(|core| core.may_reboot);
+            let mates = world.housemates(id);
+            let mut needed =
+                needing().flat_map(|core| &core.members).filter(|it| mates.contains(it));
+            let are_marked = needed.all(|&member| world.is_trusted(member));
+            if (may_reboot || are_marked) && self.dice.chance(share) {
                 self.note(world, id, LastingFault::Restarted);
-                world.stop(id, Stop::PowerCut, 0);
+                world.stop(id, if may_reboot { Stop::PowerCut } else { Stop::Kill }, 0);
             }
         }
     }

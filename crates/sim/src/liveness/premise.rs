@@ -14,8 +14,8 @@ use crate::{
 pub struct Core {
     pub shard: ShardId,
     pub members: Vec<HolderId>,
-    /// Whether it is still enough if its members restart.
-    pub may_restart: bool,
+    /// Whether it is still enough if its members' machines reboot.
+    pub may_reboot: bool,
 }
 
 impl Core {
@@ -24,16 +24,13 @@ impl Core {
     pub fn draw(world: &World, shard: ShardId, earlier: &[Self], dice: &mut Dice) -> Self {
         let seated = world.seated(shard);
         let (majority, strict) = (seated.len() / 2 + 1, world.shape.settings.strict);
-        // A majority is enough if nothing speaks against its disks. Under `strict` no disk is taken
-        // on trust, so its members must also have rejoined already.
-        let is_fit = |&id: &HolderId| match strict {
-            true => world.is_well(id),
-            false => !world.holders[id].doubtful,
-        };
+        // A majority is enough if nothing speaks against its disks. Under `strict` its members must
+        // also have marks, or have rejoined already.
+        let is_fit = |&id: &HolderId| world.is_trusted(id) || (strict && world.is_well(id));
         let mut members: Vec<_> = seated.iter().copied().filter(is_fit).collect();
         if members.len() < majority {
             // Then the shard may wait until every replica is up.
-            return Self { shard, members: seated, may_restart: true };
+            return Self { shard, members: seated, may_reboot: true };
         }
         dice.shuffle(&mut members);
         if dice.chance(0.7) {
@@ -42,8 +39,8 @@ impl Core {
         members.sort_by_key(|&id| !earlier.iter().any(|core| core.needs_server_of(world, id)));
         members.truncate(majority + if dice.chance(0.2) { dice.below(majority) } else { 0 });
         members.sort_unstable();
-        let may_restart = !strict || members.len() == seated.len();
-        Self { shard, members, may_restart }
+        let may_reboot = !strict || members.len() == seated.len();
+        Self { shard, members, may_reboot }
     }
 
     /// Whether one of its members runs on the same server as this holder.
