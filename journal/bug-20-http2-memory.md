@@ -8,8 +8,10 @@ before it gave us the first request, and a refused request kept its headers unti
 **Fix.** A request with more than 100 headers gets 431, as with HTTP/1.1, and a refused request is dropped at once. A head is at most 32 KiB.
 Each connection's task yields after it has read 16 KiB from its socket, which bounds what is decoded before we see it, and also the time that
 TLS key updates can take in one poll. The same attack now takes a gateway from 21 to 38 MB.
+The kernel would also queue megabytes for each caller that reads nothing. That is now limited at a gateway, and at a server until a token is shown.
 
-**Test.** `a_request_with_too_many_headers_is_refused_as_with_http1`, `one_poll_reads_a_bounded_amount_however_much_has_arrived`, and
+**Test.** `a_request_with_too_many_headers_is_refused_as_with_http1`, `one_poll_reads_a_bounded_amount_however_much_has_arrived`,
+`the_kernel_queues_little_for_a_client_until_it_is_known`, and
 `callers_with_tokens_are_served_under_every_attack_at_once`.
 
 **Cost.** With HTTP/2, a head of 32 to 64 KiB or of over 100 headers is now refused. A large body takes one more poll for every 16 KiB.

@@ -36,7 +36,7 @@ fn keepalive(idle: Duration) -> TcpKeepalive {
 }
 
 /// Makes a socket take no more while it has so many `bytes` that have not been sent. Linux would
-/// otherwise queue megabytes, and only Linux is told.
+/// otherwise queue megabytes, and only Linux is told. 0 lifts the limit.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
 pub fn limit_unsent(socket: &impl AsFd, bytes: u32) {
     #[cfg(target_os = "linux")]

@@ -169,3 +169,18 @@ fn a_frame_that_cannot_be_read_counts_as_work() {
     all.turn(0);
     assert_eq!(all.networks[0].clients, callers.len() - 1);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_kernel_queues_little_for_a_client_until_it_is_known() {
+    let mut all = Shardlet::open();
+    let (socket, id) = all.client();
+    socket2::SockRef::from(&socket).set_recv_buffer_size(16 << 10).unwrap();
+    all.respond(id, megabyte(), Duration::ZERO);
+    all.turn(0);
+    assert!(all.networks[0].connections[&id].unsent_bytes() > 700 << 10);
+
+    all.networks[0].note_token(session(id), TokenId::of(&[1; 32]));
+    let ours = socket2::SockRef::from(all.networks[0].connections[&id].socket.tcp());
+    assert_eq!(ours.tcp_notsent_lowat().unwrap(), 0);
+}
