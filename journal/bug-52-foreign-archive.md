@@ -1,4 +1,4 @@
-# Bug NN: a replica believed any archive that was long enough
+# Bug 52: a replica believed any archive that was long enough
 
 **How it showed.** By reading, while fixing [bug 2](bug-02-lost-events-kept.md), and then in a test. An `archive` folder that was copied in by hand, from another shard or from a history that
 the shard had lost, was opened without complaint. The replica would then have forgotten its own keys, and as leader paid them again.
