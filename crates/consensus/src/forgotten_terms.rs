@@ -35,6 +35,11 @@ pub(crate) fn bound(known: u64, unix_time_s: u64, random: u64) -> u64 {
     }
 }
 
+/// Whether a shard may go on above `term`, without seeming to have been restored once more.
+pub(crate) fn is_within_reach(known: u64, term: u64) -> bool {
+    term < known | LOWER_HALF
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -59,6 +59,11 @@ impl Lineage {
         };
     }
 
+    /// The term of its latest leader.
+    pub fn latest_term(&self) -> u64 {
+        self.0.last().map_or(0, |latest| latest.term)
+    }
+
     pub fn has_earlier_leaders(&self) -> bool {
         self.0.len() > 1
     }

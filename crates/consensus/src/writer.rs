@@ -28,6 +28,9 @@ pub(crate) struct Writer {
     /// The complete index that a restart would find, and one that is written as soon as it is reached.
     synced_complete: u64,
     wanted_complete: u64,
+    /// The same for the term of the lineage's latest leader.
+    synced_lineage: u64,
+    wanted_lineage: u64,
     /// When the disk began the sync that it is busy with.
     busy_since: Option<Instant>,
     /// When its last sync ended, and how long that took.
@@ -40,6 +43,7 @@ struct Unsynced {
     /// How much of the *present* log is durable once this write is.
     index: u64,
     complete: u64,
+    lineage: u64,
     issued_at: Instant,
 }
 
@@ -81,6 +85,12 @@ impl Writer {
         self.synced_complete
     }
 
+    /// Writes the standing as soon as its lineage has reached `term`. Returns whether that is on disk.
+    pub fn want_lineage(&mut self, term: u64) -> bool {
+        self.wanted_lineage = term;
+        self.synced_lineage >= term
+    }
+
     /// The entries after `index` have left the log, so no sync vouches for them.
     pub fn limit_unsynced(&mut self, index: u64) {
         for write in &mut self.unsynced {
@@ -104,8 +114,10 @@ impl Writer {
                 let has_changed = promises_more(&standing, written);
                 let is_binding = has_changed
                     && (standing.doubt, holders(&standing)) != (written.doubt, holders(written));
-                let is_wanted =
-                    (written.complete + 1..=standing.complete).contains(&self.wanted_complete);
+                let is_wanted = (written.complete + 1..=standing.complete)
+                    .contains(&self.wanted_complete)
+                    || (written.lineage.latest_term() + 1..=standing.lineage.latest_term())
+                        .contains(&self.wanted_lineage);
                 let is_urgent =
                     is_binding || is_wanted || (has_changed && has_leader && self.is_at_rest(now));
                 if !is_urgent && self.records.is_empty() {
@@ -132,7 +144,8 @@ impl Writer {
             self.commit = commit;
         }
         let complete = self.standing.as_ref().map_or(0, |(written, _)| written.complete);
-        self.unsynced.push_back(Unsynced { index: last, complete, issued_at: now });
+        let lineage = self.standing.as_ref().map_or(0, |(it, _)| it.lineage.latest_term());
+        self.unsynced.push_back(Unsynced { index: last, complete, lineage, issued_at: now });
         self.busy_since.get_or_insert(now);
         Some(Write { number: self.issued, records })
     }
@@ -176,7 +189,7 @@ impl Writer {
         self.synced += count;
         self.has_synced |= count > 0;
         let newest = self.unsynced.drain(..count as usize).next_back()?;
-        self.synced_complete = newest.complete;
+        (self.synced_complete, self.synced_lineage) = (newest.complete, newest.lineage);
         Some(newest.index)
     }
 

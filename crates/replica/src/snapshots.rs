@@ -31,6 +31,7 @@ pub(crate) struct Snapshots {
     is_overdue: bool,
     saving_since: Option<Instant>,
     pub turn: FetchTurn,
+    pub is_joiner: bool,
     search: Option<Search>,
     fetch: Option<Fetch>,
     /// How many were begun, and when the last was. Each goes to the next donor.
@@ -59,6 +60,7 @@ impl Snapshots {
             is_overdue: false,
             saving_since: None,
             turn: FetchTurn::Always,
+            is_joiner: false,
             search: None,
             fetch: None,
             fetches: 0,
@@ -182,12 +184,15 @@ impl Snapshots {
             self.poll_fetch(now, least_index, urgency(consensus), archive, out);
         }
         if self.saving_since.is_none() {
-            self.fetched.take_if(|fetched| fetched.position.index < least_index);
+            self.fetched.take_if(|it| it.position.index < least_index || consensus.is_halted());
             if let Some(fetched) = &self.fetched {
-                (self.own, self.is_overdue) = (None, false);
-                self.schedule.restart(now);
-                out.snapshot = Some(fetched.clone());
-                out.snapshot_is_awaited = true;
+                // A joiner has no log to save a lineage in. It gets one from the leader that admits it.
+                if self.is_joiner || consensus.release_fetched_snapshot(fetched.position) {
+                    (self.own, self.is_overdue) = (None, false);
+                    self.schedule.restart(now);
+                    out.snapshot = Some(fetched.clone());
+                    out.snapshot_is_awaited = true;
+                }
             } else {
                 // Books cannot be released before the complete index reaches them, and meanwhile
                 // each wallet that changes is held twice.

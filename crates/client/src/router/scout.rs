@@ -2,7 +2,8 @@
 //!
 //! Orders go only to a seat that has itself said that it leads, in a term no lower than any in
 //! which a leader has been named. So a backlog is never bounced off a follower, and never sent
-//! twice to one silent leader. Hints only say whom to ping.
+//! twice to one silent leader. Hints only say whom to ping. But a shard whose disks went back may have
+//! forgotten a term, so a seat that has long been the only one to say that it leads is believed.
 //!
 //! A leader that owes answers and shows no sign of a majority is doubted, not left: all seats are
 //! pinged until it shows one, or until some seat names a later leader. Doubt costs a few pings, so
@@ -23,6 +24,10 @@ const DOUBT_FEED_AFTER: Duration = Duration::from_millis(1_200);
 const ROUND_GAP_MIN: Duration = Duration::from_millis(15);
 const ROUND_GAP_MAX: Duration = Duration::from_millis(100);
 
+/// How long a seat must lead in a lower term, while the highest has no leader, before it is believed.
+/// A leader that has merely been replaced steps down sooner.
+const LOWER_TERM_AFTER: Duration = Duration::from_secs(3);
+
 /// What is awaited from the leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Awaited {
@@ -38,6 +43,8 @@ pub(super) struct Scout {
     favourite: Seat,
     /// Whether the favourite has said so itself, on its present connection.
     confirmed: bool,
+    /// A lower term whose leader has said so since this time, while nobody named one in `term`.
+    lower_term: Option<(Term, Instant)>,
     next_round: Option<Instant>,
     last_round: Option<Instant>,
     /// When the present run of rounds began.
@@ -67,11 +74,19 @@ impl Scout {
 
     /// Takes a seat's opinion. Gives a newly named leader, which should be pinged.
     pub fn hear(&mut self, now: Instant, from: Seat, opinion: Leadership) -> Option<Seat> {
+        if opinion.leader == Some(from) && opinion.term < self.term && !self.confirmed {
+            self.lower_term.take_if(|(term, _)| *term < opinion.term);
+            let (term, since) = *self.lower_term.get_or_insert((opinion.term, now));
+            if term == opinion.term && now >= since + LOWER_TERM_AFTER {
+                self.term = term;
+            }
+        }
         let named = opinion.leader.filter(|_| opinion.term >= self.term);
         let Some(named) = named else {
             self.lose(now, from);
             return None;
         };
+        self.lower_term = None;
         let is_news = opinion.term > self.term || named != self.favourite;
         self.confirmed = named == from || (self.confirmed && named == self.favourite);
         (self.term, self.favourite) = (opinion.term, named);

@@ -247,6 +247,23 @@ fn a_higher_term_without_a_leader_does_not_fence_out_the_real_one() {
     assert_eq!(stage.sent.iter().map(|sent| sent.seat).collect::<Vec<_>>(), [0, 0]);
 }
 
+/// After a disk was wrongly trusted while clocks were wrong, a shard may go on in a lower term.
+#[test]
+fn a_leader_in_a_lower_term_is_used_once_the_higher_term_has_long_had_none() {
+    let mut stage = Stage::new(10);
+    stage.opinions = [Some(led_by(0, 9)); 5];
+    stage.pay(1, Tier::Instant);
+    let sent = stage.only_sent();
+    stage.answer(&sent, tentative(1));
+    stage.sent.clear();
+    stage.kill(0);
+    stage.elect(1, 2);
+    stage.wait(2_000);
+    assert!(stage.sent.is_empty());
+    stage.wait(2_000);
+    assert_eq!(stage.only_sent().seat, 1);
+}
+
 #[test]
 fn a_ticket_is_followed_long_past_the_deadline() {
     let mut stage = Stage::new(10);

@@ -101,6 +101,20 @@ impl Consensus {
         snapshot.index <= self.node.writer.synced_complete()
     }
 
+    /// Whether the caller may now save a peer's snapshot. Ask again after each poll.
+    ///
+    /// The disk must first have the lineage that leads to it. Otherwise a restart could not tell which
+    /// of its peers' commits the snapshot includes, and might lead them with another history.
+    pub fn release_fetched_snapshot(&mut self, snapshot: Position) -> bool {
+        self.unsettle();
+        let is_unknown = self.node.lineage.latest_term() < snapshot.term;
+        self.fetched = is_unknown.then_some(snapshot);
+        if is_unknown {
+            self.config.peers().for_each(|seat| self.hail(seat));
+        }
+        self.node.writer.want_lineage(snapshot.term)
+    }
+
     /// Brings the complete index up to the durable snapshot, which may be a peer's, as soon as it can.
     pub(super) fn note_snapshot(&mut self) {
         self.node.writer.want_complete(self.snapshot);

@@ -289,3 +289,52 @@ fn past_leaders_are_forgotten_once_every_seat_has_got_beyond_them() {
     assert!(term(&shard, A) > 30);
     assert!(standing_bytes(&shard) < at_first + 60);
 }
+
+fn set_clocks(shard: &mut Shard, error_s: i64) {
+    shard.machines.iter_mut().for_each(|machine| machine.clock_error_s = error_s);
+}
+
+/// Whatever the new leader has applied, it may have confirmed to a client. It dies at that very moment.
+#[test]
+fn a_stale_replica_cannot_undo_the_first_commit_that_the_new_leader_acts_on() {
+    let (mut shard, before) = before_the_fork(1);
+    set_clocks(&mut shard, 3600);
+    commit_without_b(&mut shard, 3);
+    set_clocks(&mut shard, 0);
+    roll_back_and_commit_without_a(&mut shard, before, 0);
+    let has_applied = |shard: &Shard, id| shard.process(id).state.position.term == term(shard, id);
+    shard.until("a leader acts", |shard| shard.leader().is_some_and(|id| has_applied(shard, id)));
+    let leader = shard.leader().unwrap();
+    shard.cut(&[leader], &[A, B, C]);
+
+    bring_back_a(&mut shard);
+    assert_eq!(shard.try_commit(ms(6000)), None, "\n{}", shard.describe());
+    shard.cuts.clear();
+    assert_that_only_a_stops(&mut shard);
+}
+
+/// A saves a snapshot of the history that will be lost, and dies before its slow log has been synced.
+#[test]
+fn nor_can_one_that_crashed_just_after_it_had_saved_a_peers_snapshot() {
+    let (mut shard, _) = before_the_fork(1);
+    shard.start_all();
+    commit(&mut shard, 1);
+    shard.cut(&[A], &[B, C]);
+    let earlier = [B, C].map(|id| shard.machines[id].drive.clone());
+    set_clocks(&mut shard, 3600);
+    [B, C].into_iter().for_each(|id| shard.restart_with(id, shard.machines[id].drive.clone()));
+    commit(&mut shard, 30);
+    [B, C].into_iter().for_each(|id| shard.snapshot(id));
+    shard.run(ms(500));
+    shard.machines[A].slowness = ms(1000);
+    shard.cuts.clear();
+    shard.until("A has the snapshot", |shard| shard.installs == 1);
+    (shard.machines[A].process, shard.machines[A].slowness) = (None, ms(0));
+
+    set_clocks(&mut shard, 0);
+    shard.oracle = Default::default();
+    [B, C].into_iter().zip(earlier).for_each(|(id, drive)| shard.restart_with(id, drive));
+    commit(&mut shard, 3);
+    bring_back_a_while_c_is_away(&mut shard);
+    assert_that_only_a_stops(&mut shard);
+}

@@ -201,3 +201,36 @@ fn a_replica_whose_snapshot_is_never_saved_says_so() {
     replica.handle_snapshot_saved(end, saving.unwrap().position);
     assert_eq!(replica.trouble(), None);
 }
+
+/// After a disk was wrongly trusted while clocks were wrong, a shard may go on in a lower term.
+#[test]
+fn a_shard_that_has_forgotten_a_term_is_told_of_it_by_one_that_has_met_its_leader() {
+    let (mut file, start) = (cluster(1), Instant::now());
+    file.shards.push(file.shards[0].clone());
+    let mut replicas = [0, 1].map(|shard| {
+        let (node, snapshot) = (Node { shard, seat: 0 }, Position::default());
+        let (books, recovered) = (Books::new(shard, 2), Recovered::new(Disk::Founding, snapshot));
+        let (cluster, entropy) = (file.clone().into(), [shard as u8; 32]);
+        let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
+        Replica::new(boot, MemoryArchive::default(), start)
+    });
+    let mut now = start;
+    for step in 0..2_000 {
+        now += Duration::from_millis(5);
+        if step == 200 {
+            let hello = Body::Link(crate::leader::LinkMessage::Knock(500));
+            replicas[1].handle_peer(now, Node { shard: 0, seat: 0 }, hello.into());
+        }
+        for shard in [0, 1] {
+            let (mut out, from) = (Output::default(), replicas[shard].node());
+            replicas[shard].poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replicas[shard].handle_synced(write.number));
+            for (to, message) in out.peers {
+                replicas[usize::from(to.shard)].handle_peer(now, from, message);
+            }
+        }
+    }
+    let statuses = replicas.map(|replica| replica.status(now));
+    assert_eq!(statuses[0].leadership.term, 501);
+    assert!(statuses.into_iter().all(|it| it.leader.unwrap().links_down.is_empty()));
+}
