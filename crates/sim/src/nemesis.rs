@@ -47,6 +47,7 @@ pub enum Fault {
     ClockJump,
     SlowDisk,
     FullDisk,
+    StuckArchive,
     FailingDisk,
     Wipe,
     FlipBit,
@@ -239,6 +240,7 @@ impl Nemesis {
                     .for_each(|holder| world.slow_disk(holder, by, lasting));
             }
             Fault::FullDisk => world.fill_disk(id, lasting),
+            Fault::StuckArchive => world.jam_archive(id, self.dice.scale(1..200) - 1, lasting),
             Fault::FailingDisk => world.fail_disk(id),
             Fault::Wipe => made = self.damage(world, id, Damage::Wipe, lasting / 4),
             Fault::FlipBit => made = self.damage(world, id, Damage::FlipBit, lasting / 4),

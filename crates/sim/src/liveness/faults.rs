@@ -34,6 +34,7 @@ pub enum LastingFault {
     /// Its syncs take many seconds.
     HangingDisk,
     FullDisk,
+    StuckArchive,
     /// Its network comes and goes.
     Flapping,
     Pausing,
@@ -45,12 +46,13 @@ pub enum LastingFault {
 
 impl LastingFault {
     /// What may strike a replica outside the core, and how likely each is.
-    const OUTSIDE_CORE: [(Self, f64); 9] = [
+    const OUTSIDE_CORE: [(Self, f64); 10] = [
         (Self::Down, 0.25),
         (Self::HalfConnected, 0.4),
         (Self::Doubted, 0.3),
         (Self::HangingDisk, 0.1),
         (Self::FullDisk, 0.05),
+        (Self::StuckArchive, 0.15),
         (Self::Flapping, 0.15),
         (Self::Pausing, 0.1),
         (Self::CrashLoop, 0.15),
@@ -68,6 +70,7 @@ impl LastingFault {
             Self::LongestLog
             | Self::Restarted
             | Self::SlowDisk
+            | Self::StuckArchive
             | Self::HalfConnected
             | Self::CutFromShards => true,
             Self::Down
@@ -277,6 +280,9 @@ impl Faults {
             }
             LastingFault::HangingDisk => {
                 world.slow_disk(id, self.dice.scale(SLOW_SYNC_MAX..60 * SECOND), FOREVER);
+            }
+            LastingFault::StuckArchive => {
+                world.jam_archive(id, self.dice.scale(1..200) - 1, FOREVER);
             }
             LastingFault::FullDisk => world.fill_disk(id, FOREVER),
             LastingFault::Flapping | LastingFault::Pausing | LastingFault::CrashLoop => {
