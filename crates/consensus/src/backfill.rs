@@ -25,6 +25,7 @@ pub(crate) struct Backfill {
 }
 
 /// Consecutive entries that come before a log.
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Prefix {
     /// The position just before `entries`.
     pub base: Position,
@@ -32,8 +33,18 @@ pub(crate) struct Prefix {
 }
 
 impl Prefix {
-    fn last(&self) -> Position {
+    pub fn last(&self) -> Position {
         self.entries.last().map_or(self.base, |entry| entry.position)
+    }
+
+    /// Adds an entry in place of any with the same or a higher index, or else begins again after it.
+    pub fn put(&mut self, entry: Entry) {
+        if (self.base.index + 1..=self.last().index + 1).contains(&entry.position.index) {
+            self.entries.truncate((entry.position.index - self.base.index - 1) as usize);
+            self.entries.push(entry);
+        } else {
+            *self = Self { base: entry.position, entries: Vec::new() };
+        }
     }
 }
 

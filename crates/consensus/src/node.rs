@@ -55,13 +55,15 @@ fn positions(previous: Position, entries: &[Entry]) -> impl Iterator<Item = Posi
 }
 
 impl Node {
-    pub fn new(config: &Config, recovered: Recovered, nonce: u64) -> Self {
+    pub fn new(config: &Config, mut recovered: Recovered, nonce: u64) -> Self {
         let base = recovered.start();
         let (term, vote) = recovered.standing.as_ref().map_or((0, None), |s| (s.term, s.vote));
         let lineage = recovered.standing.as_ref().map(|it| it.lineage.clone()).unwrap_or_default();
         let mut writer = Writer::new(recovered.standing.as_ref());
+        let mut prefix = recovered.take_prefix();
         let (entries, commit) = recovered.into_log().unwrap_or_else(|| {
             writer.reset(base);
+            prefix = None;
             Default::default()
         });
         // `batch_append` must stay off: under loss it commits different entries at one index.
@@ -76,6 +78,7 @@ impl Node {
         let mut node = Self { raft, writer, lineage, nonce, vote_write: 0, unsynced_skip: None };
         node.extend_lineage();
         node.observe(base.term.max(node.log().last().term));
+        prefix.into_iter().for_each(|prefix| node.prepend(prefix));
         node
     }
 

@@ -110,6 +110,13 @@ impl Standing {
         let has_commits = self.seats.iter().any(|seat| seat.reached != Position::default());
         self.doubt == Doubt::Forgot && self.term == 0 && !has_commits
     }
+
+    /// The index below which records may be dropped, once a snapshot at `snapshot` is durable. A
+    /// fetched one can be beyond the complete index, and the log in between may be needed by a peer.
+    pub fn log_kept_from(&self, snapshot: u64) -> u64 {
+        // A replica that has never heard of a complete index has had no log from a leader.
+        if self.complete == 0 { snapshot } else { snapshot.min(self.complete) }
+    }
 }
 
 /// The evidence against a disk that has not caught up since, weakest first.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use crate::backfill::Prefix;
 use crate::record::Doubt;
 use crate::{Entry, Position, Record, Standing};
 
@@ -38,6 +39,8 @@ pub struct Recovered {
     gap: bool,
     /// The positions that the log was allowed to skip to.
     skips: Vec<Position>,
+    /// The last consecutive entries that the snapshot stands in for.
+    covered: Prefix,
 }
 
 impl Recovered {
@@ -56,6 +59,7 @@ impl Recovered {
             base: snapshot,
             gap: false,
             skips: Vec::new(),
+            covered: Prefix::default(),
         }
     }
 
@@ -64,10 +68,14 @@ impl Recovered {
         match record {
             Record::Standing(standing) => self.standing = Some(*standing),
             Record::Commit(index) => self.commit = self.commit.max(index),
-            Record::Reset(position) => self.restart_at(position),
+            Record::Reset(position) => {
+                self.restart_at(position);
+                self.covered = Prefix { base: position, entries: Vec::new() };
+            }
             Record::Skip(position) => self.skip(position),
             Record::Entry(entry) if entry.position.index <= self.snapshot.index => {
                 self.restart_at(entry.position);
+                self.covered.put(entry);
             }
             Record::Entry(entry) => self.append(entry),
         }
@@ -132,6 +140,18 @@ impl Recovered {
             Disk::Old | Disk::Lost => Doubt::Forgot,
         };
         self.standing.as_ref().map_or(found, |standing| standing.doubt.max(found))
+    }
+
+    /// The log from the complete index up to a snapshot that was fetched beyond it, if that is where
+    /// the log begins. Without it a leader could offer a follower neither the log nor a skip.
+    pub(crate) fn take_prefix(&mut self) -> Option<Prefix> {
+        let mut prefix = std::mem::take(&mut self.covered);
+        let kept_from = self.standing.as_ref()?.log_kept_from(self.snapshot.index);
+        let needless = prefix.entries.partition_point(|entry| entry.position.index <= kept_from);
+        prefix.base =
+            prefix.entries.drain(..needless).next_back().map_or(prefix.base, |it| it.position);
+        let connects = prefix.last() == self.snapshot && self.start() == self.snapshot;
+        (connects && !prefix.entries.is_empty()).then_some(prefix)
     }
 
     /// The entries after the [start](Self::start), and an index known to be committed. `None` if the records

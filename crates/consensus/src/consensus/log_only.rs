@@ -21,8 +21,9 @@
 //!
 //! No replica trims its log beyond the complete index, so a leader can offer each follower either
 //! the log or a skip. That is bounded, because a commit beyond the complete index needs a log-only
-//! replica, which takes only [`Limits::log_only_bytes`](crate::Limits::log_only_bytes). A leader whose log
-//! begins later, at a snapshot that it fetched, asks its peers for the part before (see `backfill`).
+//! replica, which takes only [`Limits::log_only_bytes`](crate::Limits::log_only_bytes). That holds on disk too, also
+//! behind a snapshot that was fetched. A leader that never had the entries before such a snapshot asks
+//! its peers for them (see `backfill`).
 
 use std::time::Instant;
 

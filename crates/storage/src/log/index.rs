@@ -1,6 +1,6 @@
 //! What the log keeps in memory: each group's state, and where its live batches are.
 //!
-//! A batch is *live* until a snapshot or a skip stands in for it. Nothing here does I/O, so the lock
+//! A batch is *live* until a skip stands in for it, or a snapshot that the complete index has reached. Nothing here does I/O, so the lock
 //! on the index is only ever held for a moment.
 
 use std::{
@@ -58,7 +58,7 @@ struct Session {
 pub(super) enum Change {
     Written { group: GroupId, covered_by: u64, range: Range<usize> },
     Copied { group: GroupId, number: u64, range: Range<usize> },
-    Skipped { group: GroupId, to: u64 },
+    Released { group: GroupId, to: u64 },
 }
 
 impl Group {
@@ -91,7 +91,7 @@ impl Index {
     /// Takes a group that has been read back.
     pub fn insert(&mut self, id: GroupId, mut group: Group) {
         group.batches.iter().for_each(|batch| self.usage.hold(batch.place));
-        group.trim(group.state.snapshot.max(group.state.skipped_to), &mut self.usage);
+        group.trim(group.state.kept_from(), &mut self.usage);
         self.groups.insert(id, group);
     }
 
@@ -140,11 +140,11 @@ impl Index {
             session.snapshot = index;
         }
         let Some(group) = self.groups.get_mut(&id) else { return };
-        group.trim(index, &mut self.usage);
         if group.state.snapshot != index {
             group.state.snapshot = index;
             self.unsaved.insert(id);
         }
+        group.trim(group.state.kept_from(), &mut self.usage);
     }
 
     /// Forgets a group, and ignores any more of its writes.
@@ -207,7 +207,6 @@ impl Index {
                     Record::Skip(to) => {
                         state.skipped_to = state.skipped_to.max(to.index);
                         has_changed = true;
-                        changes.push(Change::Skipped { group, to: to.index });
                         encode(record, &mut records);
                     }
                     Record::Entry(_) | Record::Reset(_) | Record::Commit(_) => {
@@ -226,6 +225,7 @@ impl Index {
                 state.next_batch = number.saturating_add(1);
             }
             if has_changed {
+                changes.push(Change::Released { group, to: state.kept_from() });
                 self.unsaved.insert(group);
             }
         }
@@ -245,7 +245,7 @@ impl Index {
     pub fn apply(&mut self, change: Change, place_of: impl Fn(Range<usize>) -> Place) {
         let (Change::Written { group, .. }
         | Change::Copied { group, .. }
-        | Change::Skipped { group, .. }) = change;
+        | Change::Released { group, .. }) = change;
         let Some(group) = self.groups.get_mut(&group) else { return };
         match change {
             Change::Written { covered_by, range, .. } => {
@@ -260,7 +260,7 @@ impl Index {
                     self.usage.hold(batch.place);
                 }
             }
-            Change::Skipped { to, .. } => group.trim(to, &mut self.usage),
+            Change::Released { to, .. } => group.trim(to, &mut self.usage),
         }
     }
 }

@@ -65,6 +65,14 @@ pub(super) struct State {
     pub snapshot: u64,
 }
 
+impl State {
+    /// The index below which its records may be dropped.
+    pub fn kept_from(&self) -> u64 {
+        let standing = self.standing.as_ref();
+        standing.map_or(self.snapshot, |it| it.log_kept_from(self.snapshot)).max(self.skipped_to)
+    }
+}
+
 /// What has happened to a group's records since its last write. Only its own next write clears this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Evidence {
