@@ -39,6 +39,16 @@ impl Drive {
         self.drop_below(snapshot.position.index, most);
     }
 
+    /// The same for a peer's snapshot, which may be beyond the complete index.
+    pub fn save_fetched(&mut self, snapshot: State, most: usize) {
+        self.snapshot = snapshot;
+        let kept_from = self.records.iter().rev().find_map(|record| match record {
+            Record::Standing(standing) => Some(standing.log_kept_from(snapshot.position.index)),
+            _ => None,
+        });
+        self.drop_below(kept_from.unwrap_or(snapshot.position.index), most);
+    }
+
     /// Drops as many as `most` of the records that the last skip makes needless.
     pub fn drop_skipped(&mut self, most: usize) {
         let skip = self.records.iter().rfind(|record| matches!(record, Record::Skip(_)));
