@@ -11,11 +11,11 @@ use tollgate_wire::Node;
 /// What an entry is taken to cost beyond its data and its ops, so that empty ones count too.
 const ENTRY_OVERHEAD_BYTES: u64 = 64;
 const ENTRY_OVERHEAD_WORK: u64 = 1;
-/// The bound on work is `snapshot_bytes` divided by this. By default that is 262,144 transfers'
-/// worth, which takes about a second to replay.
-const BYTES_PER_WORK: u64 = 128;
-/// Saving books of so many wallets costs no more than replaying one transfer.
-const WALLETS_PER_WORK: u64 = 4;
+/// The bound on work is `snapshot_bytes` divided by this. By default that is 131,072 transfers'
+/// worth. It also bounds what a server of many replicas must read from its disk at a start.
+const BYTES_PER_WORK: u64 = 256;
+/// Saving books of so many wallets costs about as much as replaying one or two transfers.
+const WALLETS_PER_WORK: u64 = 8;
 /// Work alone makes no snapshot due until this long after the last one, or after the start.
 const PAUSE: Duration = Duration::from_secs(10);
 /// How many different limits replicas have, and a step that spreads consecutive shards over them.
@@ -90,6 +90,17 @@ mod tests {
             };
             assert!(ticks.iter().map(crowd).all(|count| count <= 8), "{ticks:?}");
         }
+    }
+
+    /// A start reads the log and its events, which is about 100 bytes for each op. After 500 MiB of
+    /// snapshots, a disk of 100 MiB a second has time for about 400 more.
+    #[test]
+    fn a_server_at_the_targets_load_has_little_to_read_besides_its_snapshots() {
+        const OPS_PER_TICK: usize = 60;
+        let longest = |shard| first_due(shard, 625_000, OPS_PER_TICK) as usize * OPS_PER_TICK;
+        // At any moment the replicas are half way to their next snapshots, on average.
+        let ops = (0..64).map(longest).sum::<usize>() / 2;
+        assert!(ops * 100 <= 400 << 20, "{ops} ops");
     }
 
     #[test]

@@ -24,6 +24,8 @@ const THREADS_MAX: usize = 4;
 /// Files are verified at this rate for each archive, up to the second for the whole pool.
 const SCRUB_BYTES_PER_S: usize = 4 << 20;
 const POOL_SCRUB_BYTES_PER_S: usize = 16 << 20;
+/// A server that has just started needs all of its disk to load its replicas, so scrubbing waits.
+pub(super) const SCRUB_DELAY: Duration = Duration::from_secs(if cfg!(test) { 2 } else { 30 });
 /// How long opening a folder waits for the jobs of the archive that last had it.
 const CLOSING_MAX: Duration = Duration::from_secs(10);
 
@@ -76,6 +78,7 @@ impl ArchivePool {
     pub fn new(memory_bytes: u64, replicas: usize) -> Self {
         let replicas = replicas.max(1);
         let (members, next_id, verified) = Default::default();
+        let scrub_free_at = Instant::now() + SCRUB_DELAY;
         let shared = Arc::new(Pool {
             memory_bytes,
             replicas,
@@ -85,7 +88,7 @@ impl ArchivePool {
             upkeep: JobQueue::default(),
             reads: JobQueue::default(),
             long_jobs: JobQueue::default(),
-            state: Mutex::new(State { members, next_id, verified, scrub_free_at: Instant::now() }),
+            state: Mutex::new(State { members, next_id, verified, scrub_free_at }),
             left: Condvar::new(),
         });
         let threads = Arc::new(Threads { pool: shared.clone(), handles: Mutex::default() });

@@ -208,3 +208,18 @@ fn the_log_behind_a_fetched_snapshot_stays_until_the_complete_index_has_reached_
     opened.log.append(&write([complete_through(9)])).unwrap();
     assert_eq!(first_kept(&opened), Some(7));
 }
+
+/// Bug 41, which is open for slow disks. A server at the target's size has 40 million wallets, and
+/// no shard serves before its books have been read.
+#[test]
+#[should_panic(expected = "the snapshots alone take")]
+fn a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second() {
+    const WALLETS: u64 = 20_000;
+    let dir = TempDir::new().unwrap();
+    let mut opened = open(dir.path());
+    fund(&mut opened.books, &mut opened.archive, WALLETS);
+    opened.snapshots.save(position(1), &opened.books).unwrap();
+    let bytes = fs::metadata(dir.path().join("snapshot")).unwrap().len();
+    let seconds = bytes * (40_000_000 / WALLETS) / (20 << 20);
+    assert!(seconds < 10, "the snapshots alone take {seconds} s");
+}
