@@ -18,8 +18,10 @@ With `TOLLGATE_TEST_BATCHES=1825000` it makes a year's batches, each of 24 event
 
 | bytes read and written | for a batch, with merging | for the longest step | for opening | for a cold lookup | memory | open files |
 |---|--:|--:|--:|--:|--:|--:|
-| after 2,000 batches | 6,483 | 96,876 | 3,926 | 3,708 | 189 KB | 0 |
-| after 1,825,000 | 6,619 | 104,824 | 3,485 | 6,536 | 172 KB | 0 |
+| the old engine, after 2,000 batches | 316,668 | 2,232,638 | 1,388,108 | 12,951 | 1,960 KB | 256 |
+| now, after 2,000 | 6,483 | 96,876 | 3,926 | 3,708 | 189 KB | 0 |
+| now, after 1,825,000 | 6,619 | 104,824 | 3,485 | 6,536 | 172 KB | 0 |
 
-**Cost.** The folder's format is 10, and format 9 is refused, so an upgrade needs a backup and a restore. A dated key is written about five times, and there is no Bloom filter on disk for it.
+**Cost.** The folder's format is 10, and format 9 is refused, so an upgrade needs a backup and a restore. A dated key is written several times, and has no Bloom filter on disk.
+Over three million transfers a server wrote 2 to 5% more, its archive was 9% smaller, and the difference in CPU was within the noise.
 A missing file of old events is found by the scrub or by a read, and no longer at the start. Undated keys, and dated ones that are very late or far ahead, still cost the logarithm of their number.

@@ -24,7 +24,7 @@ pub struct Pools {
     /// For what leaders hold on behalf of clients.
     pub request_bytes: usize,
     /// How many snapshots are fetched at a time, and how many are sent. As many again are sent to
-    /// replicas that a majority needs.
+    /// replicas that a majority needs, and as many again to those whose shards have stalled for them.
     pub copies: usize,
 }
 
@@ -51,6 +51,7 @@ pub(crate) struct Budget {
     frozen: usize,
     loans: usize,
     needed_loans: usize,
+    stalled_loans: usize,
     /// The replicas that want a snapshot. Only the first few may fetch.
     fetchers: Queue,
 }
@@ -72,6 +73,7 @@ impl Budget {
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
             loans: copies.saturating_sub(self.loans - own.usage.loans),
             needed_loans: copies.saturating_sub(self.needed_loans - own.usage.needed_loans),
+            stalled_loans: copies.saturating_sub(self.stalled_loans - own.usage.stalled_loans),
         }
     }
 
@@ -97,6 +99,7 @@ impl Budget {
         update(&mut self.frozen, old.usage.is_frozen.into(), usage.is_frozen.into());
         update(&mut self.loans, old.usage.loans, usage.loans);
         update(&mut self.needed_loans, old.usage.needed_loans, usage.needed_loans);
+        update(&mut self.stalled_loans, old.usage.stalled_loans, usage.stalled_loans);
         if usage.fetch == old.usage.fetch {
             return Vec::new();
         }
@@ -104,7 +107,7 @@ impl Budget {
     }
 }
 
-/// Replicas that wait for their turn: the needed ones first, and otherwise in the order in which they came.
+/// Replicas that wait for their turn: the most urgent first, and otherwise in the order in which they came.
 #[derive(Default)]
 struct Queue(Vec<(Node, Urgency)>);
 

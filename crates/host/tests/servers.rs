@@ -282,6 +282,55 @@ fn a_copy_that_a_majority_needs_does_not_wait_for_those_under_way() {
     servers.run_until(|it| it.copied(2).len() == SHARDS.into());
 }
 
+/// Every shard needs its replica on machine 2, where all turns go to copies of long histories. Gives
+/// those shards, and one that waits for a turn.
+fn with_all_turns_taken_by_needed_copies() -> (Servers, Vec<u16>, u16) {
+    let mut servers = Servers::with_machines_behind(3, 1);
+    servers.piece_steps = 400;
+    servers.run_until(|it| it.hosts[2].replicas().all(Replica::is_log_only));
+    servers.is_cut = Box::new(|node| node.seat == 1);
+    (0..SHARDS).for_each(|shard| servers.open_wallets(shard, 1));
+    servers.run(7 * SECOND);
+    let (queued, copying): (Vec<_>, Vec<_>) =
+        servers.hosts[2].replicas().partition(|it| it.trouble() == Some(Trouble::SeekingHistory));
+    let copying: Vec<_> = copying.iter().map(|it| it.node().shard).collect();
+    let queued = queued.last().unwrap().node().shard;
+    assert_eq!((copying.len(), servers.copied(2)), (COPIES_MAX, Vec::new()));
+    (servers, copying, queued)
+}
+
+/// Fills the logs of the log-only replicas of these shards, and counts those that are then copying.
+fn stalled_and_copying(servers: &mut Servers, shards: &[u16]) -> usize {
+    for _ in 0..50 {
+        shards.iter().for_each(|&shard| servers.open_wallets(shard, 2_000));
+        servers.run(10);
+    }
+    servers.run(3 * SECOND);
+    assert_eq!(servers.copied(2), []);
+    let troubles = servers.hosts[2].replicas().filter_map(Replica::trouble);
+    troubles.filter(|it| matches!(it, Trouble::CopyingHistory { takes_entries: false, .. })).count()
+}
+
+#[test]
+fn a_shard_that_has_stalled_does_not_wait_for_the_copies_of_those_that_still_commit() {
+    let (mut servers, _, queued) = with_all_turns_taken_by_needed_copies();
+    assert_eq!(stalled_and_copying(&mut servers, &[queued]), 1);
+    assert_eq!(servers.copying(2), COPIES_MAX);
+    servers.piece_steps = 0;
+    servers.run_until(|it| it.copied(2).len() == SHARDS.into());
+}
+
+/// Bug 42, which is open.
+#[test]
+#[should_panic(expected = "it waits behind other copies")]
+fn nor_for_the_copies_of_other_shards_that_have_stalled() {
+    let (mut servers, mut shards, queued) = with_all_turns_taken_by_needed_copies();
+    shards.push(queued);
+    let copying = stalled_and_copying(&mut servers, &shards);
+    assert!(copying >= COPIES_MAX);
+    assert!(copying == shards.len(), "it waits behind other copies");
+}
+
 #[test]
 fn no_turn_at_fetching_is_spent_on_a_donor_that_is_dead() {
     let steps = |is_dead: bool| {

@@ -12,6 +12,8 @@ pub enum Urgency {
     Routine,
     /// Its shard has no leader, or has no majority with the history but for it.
     Needed,
+    /// It is needed and its log is full, so its shard commits nothing until the copy ends.
+    Stalled,
 }
 
 /// Whether a replica may fetch a snapshot.
@@ -42,6 +44,8 @@ pub struct Allowance {
     pub loans: usize,
     /// The same for those that are [needed](Urgency::Needed), which do not count the others.
     pub needed_loans: usize,
+    /// And again for those whose shards have [stalled](Urgency::Stalled).
+    pub stalled_loans: usize,
 }
 
 impl Allowance {
@@ -54,6 +58,7 @@ impl Allowance {
         fetch: FetchTurn::Always,
         loans: usize::MAX,
         needed_loans: usize::MAX,
+        stalled_loans: usize::MAX,
     };
 }
 
@@ -72,4 +77,6 @@ pub struct Usage {
     pub loans: usize,
     /// How many of those are needed.
     pub needed_loans: usize,
+    /// How many of those are for a shard that has stalled.
+    pub stalled_loans: usize,
 }

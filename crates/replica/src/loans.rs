@@ -93,6 +93,7 @@ impl Loans {
         let most = match urgency {
             Urgency::Routine => allowance.loans,
             Urgency::Needed => allowance.needed_loans,
+            Urgency::Stalled => allowance.stalled_loans,
         };
         self.by_asker.contains_key(&asker) || self.count(urgency) < most
     }

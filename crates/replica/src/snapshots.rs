@@ -47,7 +47,11 @@ pub(crate) struct Snapshots {
 pub(crate) struct Fork;
 
 pub(crate) fn urgency(consensus: &Consensus) -> Urgency {
-    if consensus.is_snapshot_needed() { Urgency::Needed } else { Urgency::Routine }
+    match (consensus.is_snapshot_needed(), consensus.is_log_full()) {
+        (false, _) => Urgency::Routine,
+        (true, false) => Urgency::Needed,
+        (true, true) => Urgency::Stalled,
+    }
 }
 
 impl Snapshots {
