@@ -179,25 +179,13 @@ fn only_a_folder_that_has_never_seen_data_counts_as_unfounded() {
     assert_eq!(state(&started), FolderState::Used);
 }
 
-/// A standing is opaque, but its complete index is the one byte that changes what the log keeps.
-fn complete_through(index: u8) -> Record {
-    let blank = postcard::to_stdvec(&Standing::default()).unwrap();
-    let with_index_at = |place: usize| {
-        let mut bytes = blank.clone();
-        bytes[place] = index;
-        postcard::from_bytes::<Box<Standing>>(&bytes).ok()
-    };
-    let mut standings = (0..blank.len()).filter_map(with_index_at);
-    Record::Standing(standings.find(|it| it.log_kept_from(u64::MAX) == index.into()).unwrap())
-}
-
 #[test]
 fn the_log_behind_a_fetched_snapshot_stays_until_the_complete_index_has_reached_that() {
     let dir = TempDir::new().unwrap();
     crate::found(dir.path(), &cluster(3), &SERVER).unwrap();
     let first_kept = |opened: &Single<_>| opened.records().iter().find_map(Record::index);
     let mut opened = open(dir.path());
-    opened.log.append(&write([complete_through(3)])).unwrap();
+    opened.log.append(&write([standing_through(1, 3)])).unwrap();
     (1..=9).for_each(|index| opened.log.append(&write([entry(index, 100)])).unwrap());
     opened.snapshots.save(position(7), &opened.books).unwrap();
     assert_eq!(first_kept(&opened), Some(3));
@@ -205,7 +193,7 @@ fn the_log_behind_a_fetched_snapshot_stays_until_the_complete_index_has_reached_
 
     let mut opened = open(dir.path());
     assert_eq!((opened.disk, first_kept(&opened)), (Disk::Intact, Some(3)));
-    opened.log.append(&write([complete_through(9)])).unwrap();
+    opened.log.append(&write([standing_through(1, 9)])).unwrap();
     assert_eq!(first_kept(&opened), Some(7));
 }
 

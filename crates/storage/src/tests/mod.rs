@@ -44,11 +44,24 @@ fn entry(index: u64, bytes: usize) -> Record {
     Record::Entry(Entry { position: position(index), data })
 }
 
-/// A standing is opaque, but starts with its term.
+/// One whose complete index has reached any snapshot, as it has before a replica saves its own.
 fn standing(term: u8) -> Record {
-    let mut bytes = postcard::to_stdvec(&Standing::default()).unwrap();
-    bytes[0] = term % 128;
-    Record::Standing(postcard::from_bytes(&bytes).unwrap())
+    standing_through(term, u64::MAX)
+}
+
+/// A standing is opaque. But it starts with its term, and only its complete index changes what the log keeps.
+fn standing_through(term: u8, complete: u64) -> Record {
+    let mut blank = postcard::to_stdvec(&Standing::default()).unwrap();
+    blank[0] = term % 128;
+    let with_index_at = |place: usize, index: u64| {
+        let mut bytes = blank.clone();
+        bytes.splice(place..=place, postcard::to_stdvec(&index).unwrap());
+        postcard::from_bytes::<Box<Standing>>(&bytes).ok()
+    };
+    let is_complete_index =
+        |&place: &usize| with_index_at(place, 1).is_some_and(|it| it.log_kept_from(2) == 1);
+    let place = (0..blank.len()).find(is_complete_index).unwrap();
+    Record::Standing(with_index_at(place, complete).unwrap())
 }
 
 fn write(records: impl IntoIterator<Item = Record>) -> [(Node, Write); 1] {
