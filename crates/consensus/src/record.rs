@@ -1,7 +1,7 @@
 //! All that a replica keeps on disk for consensus: one append-only sequence of [`Record`]s.
 //!
 //! Storage may drop a *prefix* of that sequence once a snapshot is durable, on two conditions:
-//! every dropped record's [`Record::index`] is *below* the snapshot's index, and the latest
+//! every dropped record's [`Record::index`] is *below* [`Standing::log_kept_from`], and the latest
 //! [`Record::Standing`] survives (repeating it at the head of each new segment does that).
 //! A durable [`Record::Skip`] allows the same as a snapshot at its position.
 
@@ -113,9 +113,10 @@ impl Standing {
 
     /// The index below which records may be dropped, once a snapshot at `snapshot` is durable. A
     /// fetched one can be beyond the complete index, and the log in between may be needed by a peer.
+    ///
+    /// It never falls, or records that one start had dropped could come back at the next.
     pub fn log_kept_from(&self, snapshot: u64) -> u64 {
-        // A replica that has never heard of a complete index has had no log from a leader.
-        if self.complete == 0 { snapshot } else { snapshot.min(self.complete) }
+        snapshot.min(self.complete)
     }
 }
 

@@ -1,7 +1,7 @@
 //! What the log keeps in memory: each group's state, and where its live batches are.
 //!
-//! A batch is *live* until a skip stands in for it, or a snapshot that the complete index has reached. Nothing here does I/O, so the lock
-//! on the index is only ever held for a moment.
+//! A batch is *live* until a skip stands in for it, or a snapshot that the complete index has reached.
+//! Nothing here does I/O, so the lock on the index is only ever held for a moment.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -144,7 +144,8 @@ impl Index {
             group.state.snapshot = index;
             self.unsaved.insert(id);
         }
-        group.trim(group.state.kept_from(), &mut self.usage);
+        // The state may already hold a skip whose frame has not been synced.
+        group.trim(group.state.kept_from().min(index), &mut self.usage);
     }
 
     /// Forgets a group, and ignores any more of its writes.
@@ -262,5 +263,35 @@ impl Index {
             }
             Change::Released { to, .. } => group.trim(to, &mut self.usage),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_consensus::{Entry, Position};
+
+    use super::*;
+
+    /// The cleaner may remove a segment as soon as nothing in it is live. A power cut would then
+    /// leave neither the entries nor the skip that excuses them.
+    #[test]
+    fn a_snapshot_lets_go_of_nothing_for_a_skip_that_is_not_yet_synced() {
+        let (mut index, node) = (Index::default(), Node { shard: 0, seat: 0 });
+        let (id, at) =
+            (GroupId { node, generation: 0 }, |index| Position { index, ..<_>::default() });
+        index.start_session(id, Stamp::default(), 0);
+        index.usage.note_frame(1, 4 << 10);
+        let encode = |index: &mut Index, record| {
+            let (write, mut changes) = (Write { number: 1, records: vec![record] }, Vec::new());
+            index.encode_writes(&[(node, write)], &mut Vec::new(), &mut changes).unwrap();
+            changes
+        };
+        let entry = Record::Entry(Entry { position: at(5), data: [][..].into() });
+        for change in encode(&mut index, entry) {
+            index.apply(change, |range| Place::new(1, 0, range));
+        }
+        encode(&mut index, Record::Skip(at(9)));
+        index.note_snapshot(id, 3);
+        assert_eq!(index.groups[&id].batches.len(), 1);
     }
 }

@@ -211,3 +211,22 @@ fn a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second(
     let seconds = bytes * (40_000_000 / WALLETS) / (20 << 20);
     assert!(seconds < 10, "the snapshots alone take {seconds} s");
 }
+
+/// A start that finds no records writes no reset. If they came back later, the entries that continue
+/// the snapshot would follow a gap, and the disk would count as lost.
+#[test]
+fn records_that_one_start_has_let_go_do_not_come_back_at_the_next() {
+    let dir = TempDir::new().unwrap();
+    crate::found(dir.path(), &cluster(3), &SERVER).unwrap();
+    let first_kept = |opened: &Single<_>| opened.records().iter().find_map(Record::index);
+    let mut opened = open(dir.path());
+    opened.log.append(&write([standing_through(1, 0), entry(1, 100), entry(2, 100)])).unwrap();
+    opened.snapshots.save(position(7), &opened.books).unwrap();
+    drop(opened);
+
+    let mut opened = open(dir.path());
+    let kept = first_kept(&opened);
+    opened.log.append(&write([standing_through(1, 1)])).unwrap();
+    drop(opened);
+    assert_eq!(first_kept(&open(dir.path())), kept);
+}
