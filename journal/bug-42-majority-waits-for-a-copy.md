@@ -6,6 +6,10 @@
 Storage now keeps the log from the complete index, and a start puts that part in front of the snapshot if it ends in the snapshot's very position. The tests are
 `of_five_it_can_also_if_the_power_fails_just_after_the_fetch` and `the_log_behind_a_fetched_snapshot_stays_until_the_complete_index_has_reached_that`.
 
+A second reading found two faults in that fix, and both are fixed. Each could make a good disk count as lost after a power cut. The folder's format is unchanged.
+- Saving a snapshot let records go for a skip that was not yet synced (`a_snapshot_lets_go_of_nothing_for_a_skip_that_is_not_yet_synced`).
+- A complete index of 0 was an exception, so records that one start had dropped could come back at the next, with a gap after them (`records_that_one_start_has_let_go_do_not_come_back_at_the_next`).
+
 **Needed copies queued. Fixed in part.** A shard that had stalled waited behind the copies of shards that were still committing, and those may never end. Its copy now takes their turn
 (`a_shard_that_has_stalled_does_not_wait_for_the_copies_of_those_that_still_commit`). It still waits behind four other stalled shards, whose copies do end, since their histories stand still.
 Lifting the limit was weighed and not built. Eleven streams can fill a server's 32 MiB of unsent messages, which then drops those of every replica, and 64 would hold all books twice.
