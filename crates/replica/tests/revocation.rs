@@ -12,7 +12,7 @@ use tollgate_ledger::{
 };
 use tollgate_replica::{Boot, Output, Replica, Session};
 use tollgate_wire::{
-    Call, Cluster, Cursor, Fault, Machine, Move, Node, Refusal, Reply, Request, Token,
+    Call, Cluster, Cursor, Fault, Machine, Move, Node, Refusal, Reply, Request, Ticket, Token,
 };
 
 const SEATS: usize = 3;
@@ -352,4 +352,53 @@ fn not_even_a_valid_token_commits_a_move_whose_cluster_file_would_be_refused() {
     for request in [Request::CopyAndMove(order.clone()), Request::Move(order)] {
         assert!(matches!(Shard::start().ask(OPERATOR, request), Err(Refusal::Invalid(_))));
     }
+}
+
+/// A leader that has been replaced does not know it. It could not commit a payment, but it could
+/// treat one that the balance covers differently from one that it does not.
+#[test]
+fn a_replaced_leader_tells_a_revoked_token_nothing_by_how_it_treats_a_payment() {
+    let seen = |funds| {
+        let mut shard = Shard::start();
+        shard.ask(THIEF, submit("more", Kind::Issue, funds, Tier::Safe)).unwrap();
+        let paused = shard.leader();
+        (shard.cut_off, shard.is_paused) = (Some(paused), true);
+        shard.revoke_root();
+        shard.answers.clear();
+        let transfer =
+            Transfer { id: id("probe"), kind: Kind::Payment(wallet(2)), amount: Amount(150) };
+        let (tier, after) = (Tier::Instant, Vec::new());
+        shard.send(paused, THIEF, Request::Submit { transfer, tier, downgrade: false, after });
+        shard.is_paused = false;
+        shard.run(3);
+        shard.answers
+    };
+    assert_eq!(seen(49), seen(50));
+}
+
+#[test]
+fn a_replaced_leader_tells_a_revoked_token_no_outcome_for_a_resend_or_a_ticket() {
+    let mut shard = Shard::start();
+    let payment = submit("paid", Kind::Payment(wallet(2)), 1, Tier::Instant);
+    let Ok(Reply::Answer(answer)) = shard.ask(THIEF, payment.clone()) else { panic!() };
+    let Request::Submit { transfer, .. } = payment.clone() else { unreachable!() };
+    let ticket = Some(Box::new(Ticket { transfer, seal: answer.seal.unwrap() }));
+    shard.run(1);
+    let paused = shard.leader();
+    (shard.cut_off, shard.is_paused) = (Some(paused), true);
+    shard.revoke_root();
+    let lookup = Request::Lookup { id: id("paid"), ticket, wait: Tier::Instant };
+    let sent = [payment, lookup].map(|request| shard.send(paused, THIEF, request));
+    shard.is_paused = false;
+    assert_eq!(sent.map(|request| shard.answer(request).ok()), [None, None]);
+}
+
+#[test]
+fn a_leader_whose_lease_has_lapsed_serves_a_valid_token_once_a_majority_answers() {
+    let mut shard = Shard::start();
+    let leader = shard.leader();
+    // All three stand still, so nobody is elected.
+    shard.now += Duration::from_millis(shard.replicas[0].cluster().settings.election_timeout_ms);
+    let sent = shard.send(leader, THIEF, submit("late", Kind::Payment(wallet(2)), 1, Tier::Safe));
+    assert!(matches!(shard.answer(sent), Ok(Reply::Answer(_))));
 }

@@ -13,7 +13,9 @@ use foldhash::HashMap;
 use tollgate_ledger::{Grant, Op, Scope, TokenHash};
 use tollgate_wire::{Refusal, Request};
 
-use super::{Leader, budgets::Class, reads::Read, scheduler::Task};
+use super::{
+    FOLLOW_UP_BYTES, Leader, budgets::Class, reads::Read, scheduler::Task, waiting::NAME_BYTES,
+};
 use crate::{Caller, Context, TokenId};
 
 /// How many tokens are listed. Beyond that, revoked ones are forgotten, and so stay refused.
@@ -49,6 +51,11 @@ impl Leader {
         }
     }
 
+    /// Whether no other leader can have been elected yet, as far as clocks can tell.
+    pub fn has_lease(&self, now: Instant) -> bool {
+        self.speculation.has_tenure(now)
+    }
+
     /// Holds a request back until a barrier has passed.
     pub fn confirm(
         &mut self,
@@ -57,6 +64,7 @@ impl Leader {
         request: Request,
     ) -> Result<(), Refusal> {
         let class = match request {
+            Request::Submit { .. } | Request::Lookup { ticket: Some(_), .. } => Class::FollowUp,
             Request::Reconfigure(_) => Class::ClusterFile,
             Request::HandOver(_) => Class::Admin,
             Request::Checkpoint(_) | Request::Pages { .. } => Class::Audit,
@@ -64,7 +72,15 @@ impl Leader {
             Request::Lookup { .. } => Class::Lookup,
             _ => Class::Balance,
         };
-        let permit = self.budgets.admit(caller, class, 0)?;
+        let bytes = match &request {
+            Request::Submit { after, .. } => FOLLOW_UP_BYTES + NAME_BYTES * after.len(),
+            _ => 0,
+        };
+        let permit = match self.budgets.admit(caller, class, bytes) {
+            // This may be a resend, and `Overloaded` would suggest that the transfer did not happen.
+            Err(_) if matches!(request, Request::Submit { .. }) => return Err(Refusal::Undecided),
+            permit => permit?,
+        };
         self.reads.defer(now, Read::Client(permit, Task::Confirmed(request)));
         Ok(())
     }
