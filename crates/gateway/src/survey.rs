@@ -35,7 +35,10 @@ pub const REPLICA_WAIT: Duration = Duration::from_secs(1);
 const TOKEN_CHECKERS: usize = 8;
 
 /// What some replicas said.
+#[derive(Clone)]
 pub struct Survey {
+    /// The cluster file that says where they were asked.
+    pub cluster: Arc<Cluster>,
     /// When they were asked, in Unix time.
     pub at_ms: u64,
     /// Each one asked, and its answer if it gave one.
@@ -83,26 +86,33 @@ impl Surveyor {
         Self { machine, latest: Mutex::default(), turn: AtomicUsize::new(0) }
     }
 
-    /// A recent survey, if `caller` may read.
+    /// A recent survey, if `caller` may read. The sums of a checkpoint take a leader's word for that.
     pub async fn survey(&self, caller: &Client) -> Result<Arc<Survey>, Problem> {
         let caller = caller.with_deadline(REPLICA_WAIT);
-        self.check_token(&caller).await?;
+        match tokens::authorize(&caller, Scope::Read).await {
+            Err(problem) if problem.is_transient() => {
+                self.check_token_without_leader(&caller).await?;
+                let survey = Survey::clone(&*self.recent(&caller).await);
+                Ok(Arc::new(Survey { checkpoint: None, ..survey }))
+            }
+            Err(problem) => Err(problem),
+            Ok(()) => Ok(self.recent(&caller).await),
+        }
+    }
+
+    async fn recent(&self, caller: &Client) -> Arc<Survey> {
         // Held throughout, so that however many ask, one survey is under way.
         let mut latest = self.latest.lock().await;
         if let Some(survey) = latest.as_ref().filter(|survey| survey.finished.elapsed() < FRESH) {
-            return Ok(survey.clone());
+            return survey.clone();
         }
         let known = latest.as_ref().and_then(|survey| survey.checkpoint.clone());
-        Ok(latest.insert(Arc::new(self.ask_all(&caller, known).await)).clone())
+        latest.insert(Arc::new(self.ask_all(caller, known).await)).clone()
     }
 
-    /// Asks a leader, since it knows of the latest revocation. But status matters most when there
+    /// Only a leader is sure to know of the latest revocation. But status matters most when there
     /// is none, so then any replica's word will do.
-    async fn check_token(&self, caller: &Client) -> Result<(), Problem> {
-        match tokens::authorize(caller, Scope::Read).await {
-            Err(problem) if problem.is_transient() => {}
-            verdict => return verdict,
-        }
+    async fn check_token_without_leader(&self, caller: &Client) -> Result<(), Problem> {
         let verdict = |reply: Result<Reply, tollgate_client::Error>| {
             Some(reply.map(drop).map_err(Problem::from))
                 .filter(|verdict| !verdict.as_ref().is_err_and(Problem::is_transient))
@@ -141,7 +151,10 @@ impl Surveyor {
                 || self.machine.as_ref() == cluster.placement(node).map(|place| &place.machine)
         };
         let ask = async |node| match caller.ask_node(node, Request::Status).await {
-            Ok(Reply::Status(status)) => (node, Some(status)),
+            // If the seat has moved meanwhile, either of its holders may have answered.
+            Ok(Reply::Status(status)) if !caller.cluster().has_moved(node, &cluster) => {
+                (node, Some(status))
+            }
             _ => (node, None),
         };
         // For the next survey: a replica that has moved here is this machine's to report.
@@ -151,7 +164,8 @@ impl Surveyor {
         let at_ms = crate::unix_ms();
         let replicas =
             join_all(cluster.nodes().filter(is_ours).map(ask)).await.into_iter().collect();
-        let mut survey = Survey { at_ms, replicas, checkpoint: None, finished: Instant::now() };
+        let mut survey =
+            Survey { cluster, at_ms, replicas, checkpoint: None, finished: Instant::now() };
 
         // Among the machines, the one that leads shard 0 tells the equation.
         if self.machine.is_none() || survey.leader(0).is_some() {
@@ -173,4 +187,36 @@ async fn sum(caller: &Client, number: u64) -> Option<Checkpoint> {
     };
     let cuts = try_join_all((0..caller.cluster().shard_count()).map(ask)).await.ok()?;
     Some(tollgate_client::Checkpoint::new(number, cuts).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::routes::status_by;
+
+    #[tokio::test]
+    async fn a_survey_from_before_a_move_is_not_shown_under_the_name_of_the_new_machine() {
+        let file = r#"
+            id = "ours"
+            revision = 1
+            machines = [
+                { name = "old", host = "127.0.0.1", zone = "z", gateway_port = 1 },
+                { name = "new", host = "127.0.0.2", zone = "z", gateway_port = 1 },
+            ]
+            shards = [{ seats = [{ machine = "old", port = 2 }] }]
+        "#;
+        let client = Client::new(file.parse().unwrap(), Default::default()).unwrap();
+        let (cluster, replicas) = (client.cluster(), BTreeMap::new());
+        // It stays fresh however slowly this runs.
+        let finished = Instant::now() + Duration::from_secs(3_600);
+        let survey = Survey { cluster, at_ms: 0, replicas, checkpoint: None, finished };
+        let surveyor = Surveyor::new(None);
+        *surveyor.latest.lock().await = Some(Arc::new(survey));
+
+        let mut moved = Cluster::clone(&client.cluster());
+        moved.move_seat(Node { shard: 0, seat: 0 }, "new", 2, &[0; 32]);
+        client.learn_cluster(&moved);
+        let Ok(status) = status_by(&surveyor, &client).await else { panic!("it has no tokens") };
+        assert_eq!(status.shards[0].replicas[0].machine, "old");
+    }
 }
