@@ -287,7 +287,13 @@ impl FromStr for Cluster {
     type Err = BadCluster;
 
     fn from_str(text: &str) -> Result<Self, BadCluster> {
-        let cluster: Self = toml::from_str(text).map_err(|error| BadCluster(error.to_string()))?;
+        // The parser's own report quotes the line, and a secret's file may have been given by mistake.
+        let describe = |error: toml::de::Error| {
+            let before = text.bytes().take(error.span().map_or(0, |span| span.start));
+            let line = 1 + before.filter(|&byte| byte == b'\n').count();
+            BadCluster(format!("line {line}: {}", error.message()))
+        };
+        let cluster: Self = toml::from_str(text).map_err(describe)?;
         cluster.check().map(|()| cluster)
     }
 }

@@ -106,7 +106,8 @@ async fn revoke(
 ) -> Result<()> {
     let mut grants = with_root(root, grants_anywhere(client).await?);
     grants.retain(|grant| grant.name == which || id(&grant.token) == which);
-    ensure!(!grants.is_empty(), "there is no token {which}; `tollgate token list` shows them");
+    // The error does not repeat the word, since a leaked token is easily given in place of its name.
+    ensure!(!grants.is_empty(), "no token has that name or ID; `tollgate token list` shows them");
     ensure!(
         grants.iter().all(|grant| Some(grant.token) != own.map(Token::hash)),
         "a token cannot revoke itself, lest none be left; use another that has the admin scope"

@@ -95,7 +95,7 @@ impl Leader {
         &mut self,
         cx: &Context,
         caller: Caller,
-        grant: Box<Grant>,
+        mut grant: Box<Grant>,
         root: TokenHash,
     ) -> Result<(), Refusal> {
         if grant.name.len() > GRANT_NAME_BYTES_MAX || grant.scopes.len() > Scope::ALL.len() {
@@ -108,6 +108,10 @@ impl Leader {
             return Err(Refusal::Invalid(format!(
                 "there are {GRANTS_MAX} tokens; revoke one first"
             )));
+        }
+        // A token keeps its name, or its thief could have a decoy revoked in its place.
+        if let Some(known) = grants.get(&grant.token) {
+            grant.name.clone_from(&known.name);
         }
         let permit = self.budgets.admit(caller, Class::Admin, 0)?;
         if needs_room {
