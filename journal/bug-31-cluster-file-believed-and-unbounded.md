@@ -13,10 +13,16 @@ another `root_token_hash` or `restored_from`.
 **Tests.** `no_version_undoes_a_removal`, `the_copy_of_a_machine_that_another_knows_to_be_removed_is_not_believed`,
 `a_field_beyond_its_bound_is_refused_with_a_short_error` and `the_root_token_cannot_be_changed_with_an_editor`.
 
-**Still open.** A machine with an old file that reaches the removed machine, and none that knows of the removal, still believes it. If the lie gives the removed
-machine a seat, the others take that too, because a merge keeps a machine that has a seat: an operator may honestly move one there just as another removes it.
-Checking the seal would not help, since the machine knows the keys. That needs new keys at each removal, or a removal that every shard commits.
-`a_removed_machine_cannot_return_by_sealing_itself_a_seat` is expected to fail.
+**A second reading** closed the way back through a seat. A merge used to keep a removed machine that had a seat, because an operator may honestly move one there just as another removes it.
+The machine now stays removed. It is listed at `removed.invalid` while a seat names it, so nobody hears or dials it, and `tollgate replace` moves that seat like a dead machine's.
+`a_removed_machine_cannot_return_by_sealing_itself_a_seat` used to be expected to fail, and `a_seat_that_reaches_a_removed_machine_does_not_bring_it_back` runs the repair with real processes.
+A machine that is deleted by hand from an old copy would now be removed with its seats, so `up` and the commands that move seats refuse such a copy.
+
+**Still open.** A machine with an old file that reaches the removed machine, and none that knows of the removal, still believes it, and passes on the moves that it has forged.
+These no longer let it in, but they take seats from their holders, and enough of them end a shard. Checking the seal would not help, since the machine knows the keys.
+Refusing files that give it a seat would not either, since it can name any other machine. A fix needs new keys at each removal, and a check of every seal in every merge, which an empty replica cannot make.
+`a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is expected to fail.
 
 **Cost.** A removed machine's name cannot be used again. Names and zones have at most 64 bytes, and there are at most 2,048 machines, removed ones included; an existing
 file beyond that is refused. The digest that replicas exchange has changed (protocol 13).
+A move that crosses the removal of its machine leaves the shard one replica short until `tollgate replace` is run again.

@@ -121,7 +121,7 @@ fn seat_to_move(
     if order.port == 0 {
         return refuse("a replica cannot listen on port 0".into());
     }
-    if cluster.machine(&order.machine).is_none() {
+    if !cluster.has_member(&order.machine) {
         return refuse(format!("there is no machine {}", order.machine));
     }
     Ok(Some(node))

@@ -26,7 +26,7 @@ pub fn run(args: Args) -> Result<Exit> {
         "this cluster has no TLS, and needs no certificates"
     );
     let dir = args.secrets.unwrap_or_else(|| args.cluster.with_file_name("secrets"));
-    for machine in &cluster.machines {
+    for machine in cluster.machines.iter().filter(|it| cluster.has_member(&it.name)) {
         if SecretsDir::new(&dir).certify(&cluster, machine)? {
             let (name, dir) = (&machine.name, dir.display());
             println!("Give {name} {dir}/machines/{name}/, and restart it.");

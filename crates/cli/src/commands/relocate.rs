@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use tokio::time::timeout;
 use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on};
-use tollgate_wire::{Machine, Node, tls::SecretsDir};
+use tollgate_wire::{Cluster, Machine, Node, tls::SecretsDir};
 
 use super::init::{MachineSpec, warn_of_single_points};
 use crate::exit::Exit;
@@ -81,7 +81,7 @@ pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<E
         .reshape(async |reshaper| {
             machines.sort_unstable();
             machines.dedup();
-            machines.retain(|name| !reshaper.cluster().has_removed(name));
+            machines.retain(|name| !is_gone(reshaper.cluster(), name));
             machines.iter().try_for_each(|name| reshaper.machine(name).map(drop))?;
             reshaper.rebalance(&machines).await?;
             for name in &machines {
@@ -104,7 +104,7 @@ pub async fn run_move(MoveArgs { replicas, to, common }: MoveArgs) -> Result<Exi
 pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Result<Exit> {
     common
         .reshape(async |reshaper| {
-            if reshaper.cluster().has_removed(&machine) {
+            if is_gone(reshaper.cluster(), &machine) {
                 reshaper.finish_moves().await?;
                 return reshaper.check_filled().await;
             }
@@ -127,6 +127,11 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
         .await
 }
 
+/// Whether a machine has been removed, and no seat has been given to it since.
+fn is_gone(cluster: &Cluster, name: &str) -> bool {
+    cluster.has_removed(name) && nodes_on(cluster, name).is_empty()
+}
+
 impl Common {
     async fn reshape(&self, work: impl AsyncFnOnce(&mut Reshaper) -> Result<()>) -> Result<Exit> {
         let mut reshaper =
@@ -141,6 +146,7 @@ impl Common {
     /// The name of the machine that `text` means, once the cluster has it.
     async fn destination(&self, reshaper: &mut Reshaper, text: &str) -> Result<String> {
         if !text.contains('=') {
+            ensure!(!reshaper.cluster().has_removed(text), "machine {text} has been taken out");
             return Ok(reshaper.machine(text)?.name.clone());
         }
         let MachineSpec(machine) = text.parse()?;

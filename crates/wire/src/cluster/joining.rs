@@ -47,7 +47,7 @@ impl Cluster {
         let node = Node { shard, seat: *seat };
         // The seat may have moved since, or the machine have been taken out.
         let is_next = self.generation(node)?.checked_add(1) == Some(placement.generation);
-        (is_next && self.machine(&placement.machine).is_some()).then_some((node, placement))
+        (is_next && self.has_member(&placement.machine)).then_some((node, placement))
     }
 
     /// Where the joiner for the seat of `node` runs, if it has one.

@@ -11,13 +11,18 @@
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
 //!
 //! A removal is final, and outranks any version: the machine keeps its certificate, and could claim any.
+//! It may even be given a seat, by a lie or by a move that crossed the removal. It then stays listed at
+//! an address that leads nowhere, and its seat counts as a dead machine's until that is moved again.
 //!
 //! The `revision`, which people type, only orders the settings. So an old copy takes nobody's seat,
 //! however it has been edited, and a wrong address harms only the machine that was started with it.
 
 use std::collections::BTreeSet;
 
-use super::{BadCluster, Cluster, Machine};
+use super::{BadCluster, Cluster, Machine, Node};
+
+/// The host of a removed machine that a seat still names. No name under `invalid` resolves (RFC 6761).
+const REMOVED_HOST: &str = "removed.invalid";
 
 impl Cluster {
     /// Rises with every change to the seats, the joiners or the machines. It is 1 in a new cluster.
@@ -47,7 +52,13 @@ impl Cluster {
 
     /// Whether this machine once belonged to the cluster, and has been taken out.
     pub fn has_removed(&self, name: &str) -> bool {
-        self.machine_versions.contains_key(name) && self.machine(name).is_none()
+        self.machine_versions.contains_key(name)
+            && self.machine(name).is_none_or(|it| it.host == REMOVED_HOST)
+    }
+
+    /// Whether this machine is listed, and has not been taken out.
+    pub fn has_member(&self, name: &str) -> bool {
+        self.machine(name).is_some() && !self.has_removed(name)
     }
 
     /// Adds a machine that has never belonged, with no seats.
@@ -108,9 +119,17 @@ impl Cluster {
         let seated: BTreeSet<_> = seats.map(|seat| &seat.machine).collect();
         let latest = |machine: &Machine| {
             let name = &machine.name;
-            let listed = if is_newer(name) { other } else { self }.machine(name);
-            // One operator may remove a machine just as another moves a seat to it.
-            listed.or(seated.contains(name).then_some(machine)).cloned()
+            let copy = if is_newer(name) { other } else { self };
+            if !copy.has_removed(name) {
+                return copy.machine(name).cloned();
+            }
+            let (host, zone) = (REMOVED_HOST.into(), String::new());
+            seated.contains(name).then(|| Machine {
+                name: name.clone(),
+                host,
+                zone,
+                gateway_port: 1,
+            })
         };
         merged.machines = self.machines.iter().chain(added).filter_map(latest).collect();
 
@@ -147,6 +166,7 @@ impl Cluster {
             let flaw = "root_token_hash and restored_from can never change; undo that";
             return Err(BadCluster(flaw.into()));
         }
+        self.check_removals(given)?;
         if given.revision < self.revision {
             return Ok(self.merged(given));
         }
@@ -165,6 +185,24 @@ impl Cluster {
             next.check_addresses(self.nodes().filter(|&node| next.is_on(node, machine)))?;
         }
         Ok(next)
+    }
+
+    /// Fails if a machine that has seats was deleted from `given` with an editor, which leaves its
+    /// version as it was. Merging that copy would remove the machine for good.
+    pub fn check_removals(&self, given: &Self) -> Result<(), BadCluster> {
+        let is_deleted = |name: &&String| {
+            given.has_removed(name)
+                && self.has_member(name)
+                && given.machine_version(name) <= self.machine_version(name)
+        };
+        let keeps_seat = |&node: &Node| self.generation(node) > given.generation(node);
+        let holders = self.nodes().filter(keeps_seat).filter_map(|node| self.placement(node));
+        match holders.map(|seat| &seat.machine).find(is_deleted) {
+            Some(name) => Err(BadCluster(format!(
+                "machine {name} has been taken out by hand; undo that, and use `tollgate shrink`"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// How many moves this copy knows of.

@@ -9,7 +9,7 @@ use std::{
 use rustix::process::Signal;
 use tollgate_client::Client;
 use tollgate_local::{placement::nodes_on, read_cluster};
-use tollgate_wire::{Cluster, Move, Node, Request, Role};
+use tollgate_wire::{Cluster, Machine, Move, Node, Request, Role};
 
 use super::{MACHINES, NONE, Shared, Site};
 use crate::harness::{Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, until};
@@ -241,5 +241,32 @@ async fn a_machine_whose_peers_have_all_moved_learns_the_cluster_file_from_its_o
     site.machines["c"].signal(Signal::CONT);
     let its_file = || read_cluster(&site.scratch.path().join("c/cluster.toml")).unwrap().shards;
     until(async || its_file(), |shards| *shards == site.cluster().shards).await;
+    load.finish().await;
+}
+
+in_both_layouts!(a_seat_that_reaches_a_removed_machine_does_not_bring_it_back, NONE, ALL);
+async fn a_seat_that_reaches_a_removed_machine_does_not_bring_it_back(shared: Shared) {
+    let (site, load) = Site::found(shared).await;
+    let (client, mut crossed) = (site.client(), site.cluster());
+    let host = site.spec("d").trim_start_matches("d=").trim_end_matches(":12400").to_owned();
+    crossed.add_machine(Machine { name: "d".into(), host, ..crossed.machines[0].clone() });
+    // One copy takes d out, just as another gives it a seat.
+    let (mut removed, node) = (crossed.clone(), Node { shard: 0, seat: 2 });
+    removed.remove_machine("d");
+    let former = crossed.placement(node).unwrap().machine.clone();
+    crossed.move_seat(node, "d", 12_401, &[0; 32]);
+    for file in [removed, crossed] {
+        client.ask(0, Request::Reconfigure(file.into())).await.unwrap();
+    }
+    for name in MACHINES {
+        let saved = async || read_cluster(&site.scratch.path().join(name).join("cluster.toml"));
+        let saved = until(saved, |it| it.as_ref().is_ok_and(|it| it.is_on(node, "d"))).await;
+        assert!(saved.unwrap().has_removed("d"));
+    }
+    site.run("move 1.2 --to d").await.says(1, "taken out");
+
+    site.run(&format!("replace d --with {former}")).await.says(0, "Done");
+    assert_eq!(site.cluster().machine("d"), None);
+    site.healthy().await;
     load.finish().await;
 }
