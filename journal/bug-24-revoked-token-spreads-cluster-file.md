@@ -14,3 +14,5 @@ when the request came, so its books held every revocation that had succeeded. A 
 
 **Cost.** `expand`, `shrink` and `replace` need at least one shard with a leader to add or remove a machine. They can no longer hand a
 newer file to a shard that has no leader: that shard hears of it from its peers, or from `tollgate up --cluster`.
+
+**A second reading.** It looked for another way to a merge without a barrier, also with a file that has no seats, and found none. A valid `admin` token can still forge seats. Checking the seals would not stop it, since it can read each shard's secret in a backup and give any machine a false address, so docs/security.md now says that it is trusted with this.

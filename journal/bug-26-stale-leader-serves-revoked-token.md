@@ -16,4 +16,6 @@ is rejoining or is empty. It fails to compile, or fails, if a new kind is not cl
 `the_connections_of_revoked_tokens_give_way_like_those_that_have_shown_none`.
 
 **Cost.** On a cluster with tokens, each page of the feed or of a backup, each lookup without a ticket, and each check of a token by a gateway takes
-one more round trip to a majority, as a balance always did. Payments and tickets take none.
+one more round trip to a majority, as a balance always did. Payments and tickets take none while the leader's lease lasts.
+
+**A second reading.** It followed each request that skips the barrier to all of its answers, refusals included. Payments showed balances ([bug 53](bug-53-stale-leader-shows-balances.md)), and a gateway showed sums that it had kept ([bug 57](bug-57-gateway-shows-cached-sums.md)). `Cancel` waits for the barrier and takes its transfer's scope, and `vouch` and `trust-disk` take no token at all.

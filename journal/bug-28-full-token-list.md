@@ -13,3 +13,5 @@ Its holder could also rename it and give its name to a decoy, so that `token rev
 
 **Cost.** The log has a new op, which an older build cannot read. A forgotten token is no longer shown by `token list`, and an admin who knows its hash
 could give it rights again.
+
+**A second reading.** It found that any admin token could hide behind a decoy as root had ([bug 55](bug-55-token-hides-behind-decoy.md)). Trimming never drops root or a valid token. Granting a forgotten token again takes a valid admin, who could as well make a new one, so that stays.

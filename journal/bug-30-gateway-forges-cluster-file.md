@@ -12,3 +12,5 @@ the real client starts from that answer alone. It takes the first that is as lat
 
 **Cost.** `Client::connect`, and so each command without `--cluster`, makes one more round of TLS handshakes, and fails if no replica answers by the deadline.
 The first version of the fix failed at once while every replica was restarting: `a_client_that_connects_while_every_replica_is_down_waits_for_one`.
+
+**A second reading.** It tried a gateway's file that has no TLS, that names another cluster, or that points at the gateway itself, all by reading. The first is refused because a CA was given, and the others because only a replica's certificate has the name that is dialled. A gateway can still point a client at a removed machine, which has such a certificate, and docs/security.md says so.

@@ -12,3 +12,5 @@ the files of `export`.
 **Test.** `no_other_user_can_read_data_secrets_backups_or_exports`.
 
 **Cost.** A server whose folder is open to others, and belongs to another user, stops with an error. Whatever copies data folders must run as their owner.
+
+**A second reading.** It went through every place where the servers and the commands create a file, and found no secret outside a closed folder. It did find two more errors that quoted a token ([bug 54](bug-54-errors-quote-a-token.md)).

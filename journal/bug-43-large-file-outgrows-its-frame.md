@@ -10,3 +10,5 @@
 `a_bad_file_changes_nothing_and_one_without_seats_changes_only_the_machines` that a replica takes such a request. No cluster of that size was run.
 
 **Cost.** `Reconfigure` has this second form (protocol 13). On so large a cluster, a command no longer tells a lagging leader of moves, and it must hear of them from its peers.
+
+**A second reading.** It checked the other ways that the largest file travels: replies, messages between replicas and the gateway's JSON all have room for it. A leader that has missed a move refuses the short form of a removal, because its own seats still name the machine. The command needs only one leader to take it.
