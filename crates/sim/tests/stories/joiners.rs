@@ -158,7 +158,7 @@ stories! {
         wait 3000ms
         generations of alice           => 0 0 0
     "
-    a_shard_that_was_away_finds_one_whose_every_seat_has_moved: "
+    a_shard_that_was_away_finds_one_whose_every_seat_has_moved_or_died: "
         five seats
         fund alice 100
         fund bob 1
@@ -171,9 +171,9 @@ stories! {
         wait 2000ms
         copy and move seat 3 of bob
         wait 2000ms
-        copy and move seat 4 of bob
+        stop seat 4 of bob
         wait 2000ms
-        generations of bob             => 1 1 1 1 1
+        generations of bob             => 1 1 1 1 0
         restart shard of alice
         wait 2000ms
         pay alice bob 10 safe          => completed

@@ -136,11 +136,11 @@ stories! {
         stop shard of alice
         move seat 0 of bob
         wait 2000ms
-        move seat 1 of bob
+        copy and move seat 1 of bob
         wait 2000ms
-        copy and move seat 2 of bob
+        stop seat 2 of bob
         wait 3000ms
-        generations of bob             => 1 1 1
+        generations of bob             => 1 1 0
         restart shard of alice
         wait 2000ms
         outdated replicas              => none
