@@ -6,11 +6,14 @@
 //!
 //! A move can be prepared by a joiner, which copies the shard first. Naming the joiner is an entry
 //! too, but it changes no seat. The move that follows is the same as any other.
+//!
+//! A shard keeps, for each other shard, one seat where that shard knows it to be. Two shards that
+//! had each missed all of the other's moves would never meet again.
 
 use tollgate_consensus::{Consensus, Position};
 use tollgate_wire::{Cluster, Move, Node, Refusal};
 
-use crate::{joiner::CopyReport, newcomers::seal_key};
+use crate::{joiner::CopyReport, leader::Leader, newcomers::seal_key};
 
 /// A copy that is not recent will do if it lacks no more entries than this.
 const BEHIND_ENTRIES_MAX: u64 = 500;
@@ -29,7 +32,7 @@ pub(crate) enum Verdict {
 pub(crate) fn judge_copy(
     report: &CopyReport,
     (cluster, own): (&Cluster, Node),
-    consensus: &Consensus,
+    (consensus, leader): (&Consensus, &Leader),
     secret: &[u8; 32],
 ) -> Verdict {
     let joining = cluster.joining(own.shard).filter(|(_, it)| **it == report.placement);
@@ -46,7 +49,7 @@ pub(crate) fn judge_copy(
     }
     let (machine, port) = (placement.machine.clone(), placement.port);
     let order = Move { seat: node.seat, generation: placement.generation - 1, machine, port };
-    match plan(&order, (cluster, own), consensus, secret) {
+    match plan(&order, (cluster, own), (consensus, leader), secret) {
         Ok(Some(next)) => Verdict::Move(Box::new(next)),
         Ok(None) | Err(_) => Verdict::Wait,
     }
@@ -57,7 +60,7 @@ pub(crate) fn judge_copy(
 pub(crate) fn plan_copy(
     order: &Move,
     (cluster, own): (&Cluster, Node),
-    consensus: &Consensus,
+    (consensus, leader): (&Consensus, &Leader),
 ) -> Result<Option<Cluster>, Refusal> {
     let Some(node) = seat_to_move(order, (cluster, own), consensus)? else { return Ok(None) };
     if cluster.seat_count() == 1 {
@@ -65,6 +68,7 @@ pub(crate) fn plan_copy(
     }
     let mut next = cluster.clone();
     if !cluster.is_on(node, &order.machine) {
+        stay_findable(&mut next, node, leader)?;
         next.begin_joining(node, &order.machine, order.port);
         next.check_addresses([Node::joiner(own.shard)]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
     } else if cluster.joiner_of(node).is_some() {
@@ -78,7 +82,7 @@ pub(crate) fn plan_copy(
 pub(crate) fn plan(
     order: &Move,
     (cluster, own): (&Cluster, Node),
-    consensus: &Consensus,
+    (consensus, leader): (&Consensus, &Leader),
     secret: &[u8; 32],
 ) -> Result<Option<Cluster>, Refusal> {
     let Some(node) = seat_to_move(order, (cluster, own), consensus)? else { return Ok(None) };
@@ -93,9 +97,32 @@ pub(crate) fn plan(
         ));
     }
     let mut next = cluster.clone();
+    stay_findable(&mut next, node, leader)?;
     next.move_seat(node, &order.machine, order.port, &seal_key(secret));
     next.check_addresses([node]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
     Ok(Some(next))
+}
+
+/// Refuses to give up the last seat at which some other shard can find this one. Records in `next`
+/// what all of them have heard, so that a later leader can go by it while one is away.
+fn stay_findable(next: &mut Cluster, moving: Node, leader: &Leader) -> Result<(), Refusal> {
+    let peers = (0..next.shard_count()).filter(|&peer| peer != moving.shard);
+    let seats = 0..next.seat_count();
+    let shard = &mut next.shards[usize::from(moving.shard)];
+    let known_to_all = |seat| peers.clone().map(|it| leader.generation_known_to(it, seat)).min();
+    shard.note_heard_of(&Vec::from_iter(seats.clone().map_while(known_to_all)));
+    let can_find = |peer, seat| {
+        let known = shard.heard_of[usize::from(seat)].max(leader.generation_known_to(peer, seat));
+        seat != moving.seat && known >= shard.seats[usize::from(seat)].generation
+    };
+    match peers.clone().find(|&peer| !seats.clone().any(|seat| can_find(peer, seat))) {
+        Some(peer) => Err(Refusal::Invalid(format!(
+            "shard {peer} may know no other replica of shard {} than {moving}; \
+             bring shard {peer} back first, so that it hears of the earlier moves",
+            moving.shard
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// The seat that `order` is about, or none if the order has been carried out.

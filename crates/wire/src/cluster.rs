@@ -111,6 +111,10 @@ pub struct Shard {
     /// How often `joining` has changed.
     #[serde(default)]
     pub joining_version: u32,
+    /// By seat, the latest generation that every other shard is known to have heard of. A seat that is
+    /// left out has 0.
+    #[serde(default)]
+    pub heard_of: Vec<u32>,
     /// By seat.
     pub seats: Vec<Placement>,
     /// A replacement that is copying the shard. Read it with [`Cluster::joining`].
@@ -120,7 +124,20 @@ pub struct Shard {
 impl Shard {
     /// A shard of a new cluster.
     pub fn new(seats: Vec<Placement>) -> Self {
-        Self { joining_version: 0, seats, joining: None }
+        Self { joining_version: 0, heard_of: Vec::new(), seats, joining: None }
+    }
+
+    /// The generation of each seat.
+    pub fn generations(&self) -> Vec<u32> {
+        self.seats.iter().map(|placement| placement.generation).collect()
+    }
+
+    /// Raises [`heard_of`](Self::heard_of) to these generations.
+    pub fn note_heard_of(&mut self, generations: &[u32]) {
+        self.heard_of.resize(self.heard_of.len().max(generations.len()), 0);
+        for (ours, &theirs) in self.heard_of.iter_mut().zip(generations) {
+            *ours = theirs.max(*ours);
+        }
     }
 }
 

@@ -98,8 +98,8 @@ impl<A: Archive> Replica<A> {
             return;
         }
         let secret = self.state.books.secret().expect("a leader has one");
-        match moves::judge_copy(report, (&self.gossip.cluster, self.node), &self.consensus, secret)
-        {
+        let place = (&*self.gossip.cluster, self.node);
+        match moves::judge_copy(report, place, (&self.consensus, leader), secret) {
             Verdict::Wait => {}
             Verdict::TooOld(copy) => {
                 self.state.out.peers.push((from, Body::CopyAgain(copy).into()))

@@ -163,4 +163,41 @@ stories! {
         outdated replicas              => none
         pay alice bob 10 safe          => completed
     "
+    a_shard_keeps_the_last_seat_that_an_absent_shard_knows: "
+        fund alice 100
+        fund bob 1
+        stop shard of alice
+        move seat 1 of bob
+        wait 2000ms
+        move seat 0 of bob
+        wait 2000ms
+        move seat 2 of bob             => refused
+        copy and move seat 2 of bob    => refused
+        move seat 1 of bob
+        wait 2000ms
+        generations of bob             => 1 2 0
+        restart shard of alice
+        wait 5000ms
+        move seat 2 of bob
+        wait 2000ms
+        generations of bob             => 1 2 1
+        pay alice bob 10 safe          => completed
+    "
+    a_new_leader_knows_which_seats_an_absent_shard_had_heard_of: "
+        fund alice 100
+        fund bob 1
+        move seat 0 of bob
+        wait 2000ms
+        move seat 1 of bob
+        wait 2000ms
+        move seat 2 of bob
+        wait 2000ms
+        stop shard of alice
+        restart shard of bob
+        wait 4000ms
+        move seat 1 of bob
+        wait 2000ms
+        generations of bob             => 1 2 1
+        move seat 0 of bob             => refused
+    "
 }

@@ -49,7 +49,10 @@ impl Cluster {
                  take {MACHINES_BYTES_MAX} bytes"
             )));
         }
-        for Shard { seats, joining, joining_version: _ } in shards {
+        for Shard { seats, joining, joining_version: _, heard_of } in shards {
+            if heard_of.len() > seats.len() {
+                return Err(BadCluster("heard_of has more entries than a shard has seats".into()));
+            }
             // Checksums and seals are compared with what they must be.
             let joiner =
                 joining.iter().map(|Joining { placement, seat: _, checksum: _ }| placement);

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | which machine has a seat | the seat's generation | its shard, by committing a move |
 //! | which replacement is copying a shard | the shard's `joining_version` | that shard, by committing it |
+//! | which of a shard's replicas the other shards can find | the shard's `heard_of` | that shard, with a move |
 //! | a machine's address and ports | the machine's version | that machine, when started with new ones |
 //! | whether a machine belongs | the machine's version | the command that adds or removes it |
 //!
@@ -40,7 +41,7 @@ impl Cluster {
             .map(|name| (name, self.machine_version(name), self.has_removed(name)));
         let mut bytes = Vec::new();
         let counters = (self.revision, Vec::from_iter(generations), Vec::from_iter(versions));
-        let joinings = self.shards.iter().map(|shard| (shard.joining_version, &shard.joining));
+        let joinings = self.shards.iter().map(|it| (it.joining_version, &it.joining, &it.heard_of));
         tollgate_ledger::encode(&(counters, Vec::from_iter(joinings)), &mut bytes);
         u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("32 bytes"))
     }
@@ -101,6 +102,7 @@ impl Cluster {
             }
         }
         for (ours, theirs) in merged.shards.iter_mut().zip(&other.shards) {
+            ours.note_heard_of(&theirs.heard_of);
             // A leader that has missed a version may give it again, so ties are broken by content.
             if (theirs.joining_version, &theirs.joining) > (ours.joining_version, &ours.joining) {
                 ours.joining_version = theirs.joining_version;
