@@ -5,7 +5,8 @@
 //! donor's part in its shard's rounds never waits for it.
 //!
 //! A joiner's shard is whole, so its loan is not urgent. It is paced, and its pieces are small enough
-//! not to delay the other traffic on their connection.
+//! not to delay the other traffic on their connection. What the shard writes meanwhile comes on top of
+//! the pace, so that the copy gains at any rate.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -28,6 +29,9 @@ const PIECE_BYTES_MIN: usize = 256;
 const EVENT_BYTES: usize = 32;
 const SLICES_PER_PIECE: usize = 16;
 const PACED_PIECE_BYTES: usize = 32 << 10;
+/// What a paced loan may send beyond its pace for each new event. That is more than the event and
+/// its part of the log take, so a copy of the books also outruns the log.
+const BONUS_BYTES_PER_EVENT: usize = 4 * EVENT_BYTES;
 /// The most pieces that are sent and not yet taken. About 3 MB, which a connection's queue holds.
 const WINDOW_PIECES: u32 = 8;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
@@ -53,6 +57,8 @@ struct Loan {
     /// If it is paced, the time that a slice takes up. And when the next may be made.
     slice_time: Option<Duration>,
     slice_at: Instant,
+    /// The last event whose bonus has been spent.
+    bonus_spent: u64,
     draft: Option<Draft>,
 }
 
@@ -129,6 +135,7 @@ impl Loans {
             sent_at: now,
             slice_time: None,
             slice_at: now,
+            bonus_spent: books.last_event(),
             draft,
         };
         self.by_asker.insert(asker, loan);
@@ -168,9 +175,14 @@ impl Loans {
         self.by_asker.values_mut().flat_map(|loan| &mut loan.draft).for_each(Draft::take_read);
         let is_due = |loan: &Loan| loan.can_advance() && loan.slice_at <= now;
         for (&asker, loan) in self.by_asker.iter_mut().filter(|(_, loan)| is_due(loan)) {
-            // Timers are late by up to a millisecond, which the next slice may make up for.
-            let slice_time = loan.slice_time.unwrap_or_default();
-            loan.slice_at = (loan.slice_at + slice_time).max(now);
+            let bonus_needed = self.slice_bytes.div_ceil(BONUS_BYTES_PER_EVENT) as u64;
+            match loan.slice_time {
+                Some(_) if loan.bonus_spent + bonus_needed <= books.1.last_event() => {
+                    loan.bonus_spent += bonus_needed;
+                }
+                // Timers are late by up to a millisecond, which the next slice may make up for.
+                time => loan.slice_at = (loan.slice_at + time.unwrap_or_default()).max(now),
+            }
             if let Some(piece) = loan.advance(books, archive, self.slice_bytes) {
                 loan.sent_at = now;
                 send(asker, CatchUp::Piece(piece));
@@ -334,7 +346,7 @@ pub(crate) fn pages_from(books: &Books, first: usize, bytes_max: usize) -> Vec<B
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{MemoryArchive, Op, WalletId};
+    use tollgate_ledger::{Acceptance, Amount, Kind, MemoryArchive, Op, Transfer, WalletId};
 
     use super::*;
 
@@ -365,6 +377,39 @@ mod tests {
         let bytes: usize = sizes.iter().sum();
         assert!((900 << 10..1_200 << 10).contains(&bytes), "{bytes}");
         assert!(sizes.iter().all(|&size| size < 2 * PACED_PIECE_BYTES), "{sizes:?}");
+    }
+
+    #[test]
+    fn a_paced_loan_gains_on_a_shard_that_writes_faster_than_its_pace() {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        let (start, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
+        books.apply(&Op::Open(WalletId::new(1).into_iter().collect()), 0, &mut archive).unwrap();
+        let issue = |books: &mut Books, archive: &mut MemoryArchive, count| {
+            for _ in 0..count {
+                let id = format!("1:{}", books.last_event()).parse().unwrap();
+                let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+                books.apply(&Op::Post(transfer, Acceptance::Durable), 0, archive).unwrap();
+            }
+        };
+        issue(&mut books, &mut archive, 50_000);
+        let mut loans = Loans::new(PIECE_BYTES);
+        let (last_event, bound, urgency) = (0, None, Urgency::Routine);
+        let ask = Ask { stream: 1, least_index: 1, last_event, bound, urgency };
+        loans.lend(start, (1, ask), Some((position, &books)));
+        loans.pace(1, 1);
+
+        // The pace allows 32,768 events a second, and the shard makes 50,000.
+        let mut pieces = 0;
+        for tick in 0..40 {
+            let now = start + tick * Duration::from_millis(50);
+            issue(&mut books, &mut archive, 2_500);
+            let end = now + Duration::from_millis(50);
+            while let Some(at) = loans.next_wake().filter(|&at| at < end) {
+                loans.poll(at.max(now), Some((position, &books)), &archive, |_, _| pieces += 1);
+                loans.handle_taken(now, 1, (1, pieces), urgency);
+            }
+        }
+        assert_eq!(loans.count(urgency), 0, "the copy has not ended after {pieces} pieces");
     }
 
     /// An asker opens a new stream whenever its log skips ahead.

@@ -140,6 +140,15 @@ impl Snapshots {
         !is_busy && (self.is_overdue || self.schedule.is_due(now, books.wallet_count()))
     }
 
+    /// Whether the next snapshot is more than `slack` bytes of log overdue because the disk has not
+    /// finished the last, or those of other replicas. To apply more would let the log grow without limit.
+    ///
+    /// A snapshot that waits for consensus does not count, since it may need this replica to lead.
+    pub fn is_outrun(&self, may_freeze: bool, slack: usize) -> bool {
+        let awaits_disk = self.saving_since.is_some() || (self.own.is_none() && !may_freeze);
+        awaits_disk && self.schedule.excess_bytes() > slack as u64
+    }
+
     /// Takes a donor's answer. Either side may be the wrong one, so a fork only ends this fetch.
     pub fn take(
         &mut self,

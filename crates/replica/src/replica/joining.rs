@@ -102,11 +102,26 @@ impl<A: Archive> Replica<A> {
         match moves::judge_copy(report, place, (&self.consensus, leader), secret) {
             Verdict::Wait => {}
             Verdict::TooOld(copy) => {
+                leader.keeps_log_for =
+                    self.gossip.cluster.joining(self.node.shard).map(|it| it.0.seat);
                 self.state.out.peers.push((from, Body::CopyAgain(copy).into()))
             }
             // If another move is being committed, the joiner's next report is judged after that.
             Verdict::Move(next) => _ = leader.propose_move(None, &next),
         }
+    }
+
+    /// Whether it leads, and keeps a long log for a joiner whose first copy was too old. That lasts
+    /// until the seat's holder, be it the new one or the old, has caught up.
+    pub(super) fn keeps_log_for_joiner(&mut self) -> bool {
+        let leaving = self.leaving_seat();
+        let Some(leader) = &mut self.leader else { return false };
+        let is_done = |seat: &mut Seat| {
+            Some(*seat) != leaving
+                && (*seat == self.node.seat || self.consensus.is_caught_up(*seat))
+        };
+        leader.keeps_log_for.take_if(is_done);
+        leader.keeps_log_for.is_some()
     }
 
     /// The seat of this shard that has a joiner, and so should not lead.

@@ -50,6 +50,11 @@ impl Schedule {
         (self.since, self.bytes, self.work) = (now, 0, 0);
     }
 
+    /// How much log has been applied beyond the most that is meant to lie between two snapshots.
+    pub fn excess_bytes(&self) -> u64 {
+        self.bytes.saturating_sub(self.snapshot_bytes)
+    }
+
     pub fn is_due(&self, now: Instant, wallets: u64) -> bool {
         let cut = |limit: u64| limit / (2 * STAGGER_STEPS) * self.stagger;
         let work_max = (self.snapshot_bytes / BYTES_PER_WORK).max(wallets / WALLETS_PER_WORK);

@@ -178,4 +178,14 @@ stories! {
         wait 2000ms
         pay alice bob 10 safe          => completed
     "
+    a_joiner_that_the_log_has_outrun_gets_its_seat_with_the_next_copy: "
+        keep a short log
+        fund alice 10000
+        fund bob 1
+        copy and move seat 2 of alice; slow the snapshots of the joiner of alice
+        stream alice to bob for 25000ms
+        generations of alice           => 0 0 1
+        replicas serving alice         => 3
+        snapshots fetched by seat 2 of alice => 2
+    "
 }

@@ -98,4 +98,26 @@ stories! {
         term of alice                  => 1
         balance alice                  => final 100
     "
+    a_follower_whose_snapshot_hangs_stops_growing_its_log: "
+        set snapshot_bytes 2000
+        keep a short log and 4000 bytes unapplied
+        fund alice 10000
+        fund bob 1
+        slow the snapshots of seat 2 of alice
+        stream alice to bob for 9000ms
+        log of seat 2 of alice is within 40000 bytes
+    "
+    a_shard_whose_snapshots_all_hang_waits_for_them_and_goes_on: "
+        set snapshot_bytes 2000
+        keep a short log and 4000 bytes unapplied
+        fund alice 10000
+        fund bob 1
+        slow the snapshots of seat 0 of alice
+        slow the snapshots of seat 1 of alice
+        slow the snapshots of seat 2 of alice
+        keep busy alice for 200 payments => some completed
+        heal
+        wait 10000ms
+        pay alice bob 10 safe          => completed
+    "
 }
