@@ -80,6 +80,10 @@ async def found_again(bed, lost, alone_s):
     for replica in lost:
         disks.set_aside(replica)
         bed.cluster.format(replica)
+    # A gateway that remembers the shard's term would ignore a leader that began afresh.
+    for gateway in bed.cluster.gateways:
+        gateway.kill()
+        gateway.start()
     bed.cut_from_other_shards()
     async with must_wait(bed, "founded again", paid):
         for replica in lost:
