@@ -6,6 +6,8 @@ import re
 import shutil
 from pathlib import Path
 
+# Files that say whose folder it is. A volume that goes back keeps their change times, which a link would alter.
+NAMEPLATES = ("identity", "server")
 MARK = re.compile(r"keeping a mark.*?(/[\w/.-]+\.mark)")
 
 
@@ -60,15 +62,14 @@ async def snapshot_volume(replica):
     for place in (_copy(replica), _links(replica)):
         shutil.rmtree(place, ignore_errors=True)
     shutil.copytree(replica.folder, _copy(replica))
-    # A link would alter the change time of an identity file, which only a start writes.
-    shutil.copytree(replica.folder, _links(replica), copy_function=os.link, ignore=shutil.ignore_patterns("identity"))
+    shutil.copytree(replica.folder, _links(replica), copy_function=os.link, ignore=shutil.ignore_patterns(*NAMEPLATES))
     replica.start()
 
 
 def revert_volume(replica):
     """Every file is again what it was at `snapshot_volume`, with the same inode and birth time."""
     for path in sorted(replica.folder.rglob("*"), reverse=True):
-        if path.is_file() and path.name != "identity":
+        if path.is_file() and path.name not in NAMEPLATES:
             path.unlink()
         elif path.is_dir() and not any(path.iterdir()):
             path.rmdir()

@@ -34,9 +34,13 @@ async def roll_back_volume(bed, leader, followers, reboot=False):
         for replica in [victim, *behind]:
             replica.start()
         await asyncio.sleep(WAIT_S)
-        # A second start must not clear the doubt.
+        # A second start must not clear the doubt. Nor may a reboot or an operator's word, once the mark has spoken.
         victim.kill()
+        if not reboot:
+            disks.reboot(victim)
         victim.start()
+        if not reboot:
+            await vouch(bed, [victim])
 
 
 async def roll_back_volume_and_reboot(bed, leader, followers):
@@ -103,6 +107,25 @@ async def restart_bare_majority(bed, leader, followers):
     await must_serve(bed, "bare majority")
 
 
+async def reboot_bare_majority(bed, leader, followers):
+    """It needs an operator's word, and must then serve."""
+    replicas = [leader, *followers]
+    for replica in replicas:
+        replica.kill()
+    for replica in (back := bed.rng.sample(replicas, bed.minority + 1)):
+        disks.reboot(replica)
+        replica.start()
+    await vouch(bed, back)
+    await must_serve(bed, "vouched majority")
+
+
+async def vouch(bed, servers):
+    await asyncio.sleep(2)
+    for server in servers:
+        done = await asyncio.to_thread(bed.cluster.operate, "vouch", f"--dir={server.folder}")
+        bed.record.write("vouch", process=server.name, code=done.returncode, said=done.stdout + done.stderr)
+
+
 async def reboot_shard(bed, leader, followers):
     """Every machine of a shard reboots, and all return."""
     for replica in [leader, *followers]:
@@ -141,5 +164,5 @@ async def return_true_disks(bed, replaced):
 
 FAULTS = [
     roll_back_volume, roll_back_volume_and_reboot, copy_back_majority, found_majority, found_shard,
-    restart_bare_majority, reboot_shard,
+    restart_bare_majority, reboot_bare_majority, reboot_shard,
 ]  # fmt: skip
