@@ -21,12 +21,12 @@ def forges(name):
     return lambda forgery: FORGERIES.setdefault(name, []).append(forgery)
 
 
-def report(lines):
-    """Returns whether every rule caught its forgery, of those that could be made."""
+def report(lines, only):
+    """Returns whether every rule caught its forgery, of those that could be made. `only` may name some rules."""
     honest, missed = History(lines), 0
     original = pickle.dumps(lines)
     print("\nDoctored records:")
-    for name, rule, forgery in ((name, rule, forgery) for name, rule in RULES.items() for forgery in FORGERIES[name]):
+    for name, rule, forgery in ((name, RULES[name], forgery) for name in only or RULES for forgery in FORGERIES[name]):
         if rule.needs_memory and honest.retention_s:
             continue
         copy = pickle.loads(original)

@@ -27,6 +27,9 @@ GROUPS = {
     module.__name__.rpartition(".")[2]: module.FAULTS
     for module in (rollbacks, fundings, tokens, floods, hardware, moves)
 }
+NEED_NETWORK = {"wipe_majority", "wipe_and_found_majority"}.union(
+    *({group, *(fault.__name__ for fault in GROUPS[group])} for group in ("rollbacks", "fundings", "tokens"))
+)
 
 
 class Faults:
