@@ -192,6 +192,12 @@ def a_transfer_that_happened_was_said_not_to_have(history, _):
     paid.sends[0].update(code=429, body={"code": "overloaded", "effect": "none"})
 
 
+@forges("only_cancels_cancel")
+def a_payment_is_cancelled_unasked(history, _):
+    for call in some(history, lambda t: t.reason == "cancelled").sends:
+        call.pop("cancel", None)
+
+
 @forges("closed_is_for_good")
 def a_closed_wallet_reopens(history, _):
     wallet = call(history, "close")["wallet"]

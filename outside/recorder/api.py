@@ -88,6 +88,12 @@ class Api:
         call = await self.exchange("POST", PATHS[kind], body, key=key)
         return self.record.write("send", kind=kind, request=request, **call)
 
+    async def cancel(self, request):
+        """It is answered as a fast resend would be, and is recorded as one."""
+        request = {**request, "tier": "fast"}
+        call = await self.exchange("POST", "/v1/transfers/cancel", request)
+        return self.record.write("send", kind="payment", request=request, cancel=True, **call)
+
     async def send_batch(self, requests):
         """Records each payment as if it had been sent alone, which is how a batch promises to answer."""
         call = await self.exchange("POST", "/v1/transfers/batch", {"transfers": requests})

@@ -131,6 +131,17 @@ def none_means_none(history, check):
             check(not transfer.events and not transfer.answers, "it happened", transfer)
 
 
+@rule("F3", "payments that were cancelled")
+def only_cancels_cancel(history, check):
+    """A cancellation never pays, and nothing is called cancelled without one."""
+    for transfer in history.transfers.values():
+        cancels = [call for call in transfer.sends if call.get("cancel")]
+        if transfer.reason == "cancelled":
+            check(cancels and transfer.outcome == "rejected", "nobody cancelled it", transfer)
+        elif len(cancels) == len(transfer.sends):
+            check(not transfer.events, "its cancellation made it", transfer, telling=False)
+
+
 @rule("F4", "reads, openings and payments after a close")
 def closed_is_for_good(history, check):
     closed = {}
