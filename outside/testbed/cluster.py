@@ -87,6 +87,11 @@ class Cluster:
         path.write_text(text.replace("[settings]\n", f"[settings]\nretention_hours = {seconds / 3600}\n"))
         for machine in self.file["machines"]:
             self._on_machine(machine["name"], self.folder / machine["name"], "found")
+        # A dev cluster keeps the shared servers of all its machines side by side in one folder.
+        for server in self.servers if self.shared else []:
+            every = server.folder.rename(server.folder.with_name("every"))
+            (every / server.machine).rename(server.folder)
+            shutil.rmtree(every)
 
     def found(self):
         supervisors = [self._up(machine, "--found") for machine in self.file["machines"]]
