@@ -83,6 +83,13 @@ impl Shardlet {
         self.run_until(|all| all.received[seat].contains(&expected));
     }
 
+    /// Connections are found by their routes, since another test may dial a port that was once its own.
+    fn assert_that_both_write_where_seat_0_dialled(&self) {
+        let [first, second, ..] = &self.networks[..] else { unreachable!() };
+        assert!(!first.connections[&first.routes[&peer(1)].dialled.unwrap()].output.is_empty());
+        assert!(!second.connections[&second.routes[&peer(0)].accepted.unwrap()].output.is_empty());
+    }
+
     /// Connects to seat 0 without TLS.
     fn connect(&self, bytes: &[u8]) -> TcpStream {
         let mut socket =
@@ -226,12 +233,12 @@ fn one_connection_carries_both_directions_in_order() {
         all.send(0, 1, "answer");
         all.run_until_heard(1, 0, "answer");
         // The other is the one by which seat 0 dialled back.
-        assert_eq!(all.networks[0].connections.len(), 2);
+        let with_servers = all.networks[0].connections.values().filter(|it| it.party.is_server());
+        assert_eq!(with_servers.count(), 2);
         all.run_until(|all| all.networks[0].connections.values().all(|it| it.deadline.is_none()));
         all.send(0, 1, "again");
         all.send(1, 0, "again");
-        // Seat 0 dialled its second connection, and seat 1 accepted its second.
-        assert!((0..2).all(|seat| !all.networks[seat].connections[&2].output.is_empty()));
+        all.assert_that_both_write_where_seat_0_dialled();
     }
 }
 
@@ -242,12 +249,11 @@ fn simultaneous_dials_lose_nothing_and_settle_on_one_connection() {
     all.send(1, 0, "from 1");
     all.run_until_heard(0, 1, "from 1");
     all.run_until_heard(1, 0, "from 0");
-    // Each has dialled its first connection, and accepted its second.
-    all.run_until(|all| all.networks[0].connections[&1].party == Party::Peer(peer(1)));
+    let dialled = all.networks[0].routes[&peer(1)].dialled.unwrap();
+    all.run_until(|all| all.networks[0].connections[&dialled].party == Party::Peer(peer(1)));
     all.send(0, 1, "again");
     all.send(1, 0, "again");
-    assert!(!all.networks[0].connections[&1].output.is_empty());
-    assert!(!all.networks[1].connections[&2].output.is_empty());
+    all.assert_that_both_write_where_seat_0_dialled();
 }
 
 #[test]
