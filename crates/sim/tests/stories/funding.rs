@@ -5,13 +5,15 @@ stories! {
         fund alice 100
         fund bob 1
         fund carol 1
-        isolate leader of alice
+        slow disks of alice by 4000ms
         pay alice bob 80 instant                 => tentative
         pay bob carol 50 safe                    => refused, FundsPending
         redeem bob 50                            => refused, FundsPending
         lookup bob:1                             => refused, NotFound
         pay bob carol 90 safe                    => rejected, insufficient_funds
+        heard alice:1                            => tentative
         heal
+        status alice:1                           => completed
         pay bob carol 50 safe as 1               => completed
     "
     nor_is_one_whose_pending_value_has_timed_out: "
@@ -126,13 +128,14 @@ stories! {
         fund bob 1
         fund carol 1
         fund dave 100
-        isolate leader of dave
+        slow disks of dave by 1000ms
         pay dave alice 80 instant                => tentative
         pay alice carol 150 instant              => tentative, depends on dave:1
         send alice bob 20 safe                   # waits for dave's money
         send bob carol 50 safe after alice:1 alice:2 alice:3 bob:1 bob:2
         heard bob:1                              => rejected, insufficient_funds
         heal
+        status dave:1                            => completed
         pay alice bob 5 safe as 3                => completed
     "
     two_payments_that_name_each_other_are_both_rejected: "
