@@ -259,7 +259,8 @@ fn a_replica_cannot_start_again_until_its_last_sync_has_ended() {
 fn the_neighbours_of_a_leader_that_has_stopped_wait_for_no_timeout() {
     let mut server = Server::new(1, 3);
     server.break_invariant();
-    server.run(MS * Settings::default().election_timeout_ms as u32 / 2);
+    // They wait only for its lease, which is five sixths of the timeout.
+    server.run(MS * (Settings::default().election_timeout_ms as u32 * 5 / 6 + 25));
     assert!(server.host.replicas().any(Replica::is_leader));
 }
 

@@ -85,7 +85,8 @@ fn a_refused_dial_spares_the_timeout() {
             shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
         }
     });
-    assert!(stalls[990] < ms(100));
+    // The lease of 250 ms is waited out, and the timeout of 300 ms is not.
+    assert!(stalls[990] < ms(290));
 }
 
 /// Runs until seat 0 has a successor, which it must not have while its tenure lasts.
@@ -131,6 +132,18 @@ fn a_firewall_that_refuses_both_ways_ends_the_tenure_too() {
     for id in 1..5 {
         shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
         shard.act(0, |process, now| process.consensus.handle_peer_lost(now, id as u8));
+    }
+    outlive_tenure(&mut shard);
+}
+
+#[test]
+fn a_firewall_that_refuses_only_the_followers_replaces_no_leader_within_its_tenure() {
+    let mut shard = five();
+    shard.run(ms(500));
+    shard.cut(&[0], &[1, 2, 3, 4]);
+    shard.run(ms(2));
+    for id in 1..5 {
+        shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
     }
     outlive_tenure(&mut shard);
 }

@@ -20,7 +20,7 @@ stories! {
         fund alice 100
         fund bob 1
         break seat 0 of alice
-        wait 200ms
+        wait 900ms                     # its lease lasts 833 ms
         leader of alice                => seat 1
         term of bob                    => 1
     "
