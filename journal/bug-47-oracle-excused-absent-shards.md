@@ -6,7 +6,7 @@ The excuse also raised a false alarm, in seed 700017605, when a leader gave up o
 **Cause.** The check asked the code under test what it should be excused from, and could ask only between turns.
 
 **Fix.** A rejection now needs every shard's word, so the excuse is gone, and `Replica::passes_over` with it. The benchmark's tally no longer excuses a rejected spend by an outage either.
-One excuse remains in the oracle: a replaced leader that a wrong clock or a lying firewall has misled about its lease.
+The oracle's last excuse, for a leader that was misled about its lease, went with [bug 58](bug-58-roll-call-trusted-the-lease.md).
 
 **Tests.** The planted bug `absent-shard-rejects`, and `a_rejected_spend_of_pending_money_is_a_violation_even_in_an_outage`.
 

@@ -14,8 +14,8 @@ If the first two die, no process of the cluster need ever have heard of it, so n
 The client therefore holds the record, as a ticket, and is told whenever it shows that.
 
 **A replaced leader can say `tentative`.** An instant answer asks no other replica, so a leader knows that it still leads only from its lease, and a lease rests on clocks that run at about the same rate.
-Followers also end a lease early when the leader's port refuses them, which a firewall can fake. Without that shortcut the case with the firewall would go, every failover after a crash would take a whole election timeout,
-and the case with the clocks would remain. The answer promises no more than any `tentative`: its ticket ends `reverted`, and no money moves twice.
+A firewall could once do the same, and [that had a fix](bug-59-refusal-ended-the-lease.md). Nothing final [rests on the lease](bug-58-roll-call-trusted-the-lease.md).
+The answer promises no more than any `tentative`: its ticket ends `reverted`, and no money moves twice.
 
 ## Finding the cluster
 

@@ -189,9 +189,9 @@ impl Election {
         self.lossy_until[usize::from(leader)] = Some(now + self.timeout * LOSSY_TIMEOUTS);
     }
 
+    /// The leader seems to be dead. Its lease still runs out first, since a firewall may have faked that.
     pub fn lost_leader(&mut self, now: Instant, leader: Seat) {
-        self.due = self.due.min(now + self.turn_after(leader));
-        self.loyal_until = now;
+        self.due = self.due.min(now.max(self.loyal_until) + self.turn_after(leader));
     }
 
     /// We have voted for `candidate`, who may be ourselves.

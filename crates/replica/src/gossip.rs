@@ -50,6 +50,9 @@ impl Gossip {
     pub fn adopt(&mut self, cluster: &Arc<Cluster>, digest: u64) -> bool {
         let is_another = !Arc::ptr_eq(cluster, &self.cluster);
         if is_another {
+            // The host may have heard it from a greeting, and then no neighbour spreads it for us.
+            let own = usize::from(self.node.shard);
+            self.told_at.take_if(|_| cluster.shards[own] != self.cluster.shards[own]);
             (self.digest, self.cluster) = (digest, cluster.clone());
         }
         is_another

@@ -4,11 +4,11 @@
 //! the appends that leave anyway, so reads cost few messages. A read whose barrier has passed
 //! goes to the [scheduler](super::scheduler).
 
-use std::{collections::VecDeque, time::Instant};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use postcard::ser_flavors::Size;
 use tollgate_consensus::Consensus;
-use tollgate_ledger::{Event, Query, ShardId, WalletId};
+use tollgate_ledger::{Event, Query, ShardId, Term, WalletId};
 use tollgate_wire::{Refusal, Reply, Request, Response};
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     balances::BalancesRead,
     budgets::Permit,
     history::HistoryRead,
+    roll::{Poll, RollCall},
     scheduler::{Cost, ITEM_COST, LOOKUP_COST, Task},
 };
 use crate::{Caller, Context, checkpoints::Checkpoints, loans::PIECE_BYTES};
@@ -26,13 +27,17 @@ pub(super) enum Read {
     Suspicion(ShardId),
     /// This peer's queries through this number are to be confirmed.
     Queries(ShardId, u64),
+    /// This peer's roll call is to be answered.
+    RollCall(ShardId, RollCall),
+    /// The poll of the hub that leads this shard in this term is to be answered.
+    Poll((ShardId, Term), Arc<Poll>),
 }
 
 impl Read {
     fn caller(&self) -> Option<Caller> {
         match self {
             Self::Client(permit, _) => Some(permit.caller),
-            Self::Suspicion(_) | Self::Queries(..) => None,
+            Self::Suspicion(_) | Self::Queries(..) | Self::RollCall(..) | Self::Poll(..) => None,
         }
     }
 }
@@ -83,6 +88,8 @@ impl Leader {
                 Read::Client(permit, task) => self.scheduler.add(permit, task),
                 Read::Suspicion(peer) => self.halt(peer),
                 Read::Queries(peer, through) => self.confirm_queries(cx, peer, through),
+                Read::RollCall(peer, call) => self.answer_roll(cx.now, peer, call),
+                Read::Poll(hub, poll) => self.answer_poll(cx, hub, &poll),
             }
         }
     }
