@@ -188,13 +188,26 @@ impl Budgets {
     ) -> Result<Permit, Refusal> {
         let bytes = REQUEST_BYTES + data_bytes;
         let account = self.account(class, holder);
-        let held: usize = account.and_parents().map(|held| held.load(Relaxed)).sum();
-        if held - self.held_bytes() + bytes > self.scaled(class.budget_bytes()).max(CLASS_BYTES_MIN)
-        {
+        if self.counted_bytes(&account) + bytes > self.budget_bytes(class) {
             return Err(Refusal::Overloaded);
         }
         account.and_parents().for_each(|held| _ = held.fetch_add(bytes, Relaxed));
         Ok(Permit { caller, class, bytes, account })
+    }
+
+    /// Whether less than an eighth of a budget is left for this caller.
+    pub fn is_nearly_full(&mut self, caller: Caller, class: Class) -> bool {
+        let account = self.account(class, Holder::Connection(caller.token, caller.session));
+        self.counted_bytes(&account) > self.budget_bytes(class) / 8 * 7
+    }
+
+    /// What a holder and those above it in its class hold, added up.
+    fn counted_bytes(&self, account: &Account) -> usize {
+        account.and_parents().map(|held| held.load(Relaxed)).sum::<usize>() - self.held_bytes()
+    }
+
+    fn budget_bytes(&self, class: Class) -> usize {
+        self.scaled(class.budget_bytes()).max(CLASS_BYTES_MIN)
     }
 
     /// Forgets the accounts that hold nothing.

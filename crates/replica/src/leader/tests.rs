@@ -142,6 +142,40 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
     }
 }
 
+/// A client follows each debit until it is credited, by a resend or by its ticket.
+#[test]
+fn those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets() {
+    let pay = |number: u64, payee: &str| Transfer {
+        id: format!("2:{number}").parse().unwrap(),
+        kind: Kind::Payment(payee.parse().unwrap()),
+        amount: Amount(1),
+    };
+    for by_ticket in [false, true] {
+        lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+            leader.set_allowance(4 << 20);
+            let secret = leader.secret;
+            let show_ticket = |transfer: Transfer| {
+                let (id, seal) = (transfer.id.clone(), Seal::new(&secret, 1, &transfer, None));
+                let ticket = Some(Box::new(Ticket { transfer, seal }));
+                Request::Lookup { id, ticket, wait: Tier::Safe }
+            };
+            let count = leader.budgets.in_flight_max() as u64 / 2;
+            pay_into_escrow(leader, cx, Tier::Fast, count);
+            let follow = |number| {
+                let (transfer, tier, after) = (pay(number, "1"), Tier::Safe, Vec::new());
+                let request = match by_ticket {
+                    true => show_ticket(transfer),
+                    false => Request::Submit { transfer, tier, downgrade: false, after },
+                };
+                leader.serve(cx, caller(number), request)
+            };
+            let admitted = (0..count).map(follow).filter(Result::is_ok).count() as u64;
+            assert!((count / 4..count).contains(&admitted), "{admitted} of {count}");
+            assert_eq!(leader.serve(cx, caller(count), show_ticket(pay(count, "4"))), Ok(()));
+        });
+    }
+}
+
 /// Sends payments of 1 from these wallets in turn until one is refused, and says how many now wait.
 fn flood(
     leader: &mut Leader,
