@@ -11,3 +11,6 @@ A place for each unopened wallet would have been simpler, but any caller could t
 
 **Cost.** The books grow by 12 KB at most. If many payments from unknown wallets came before a wallet was opened, the end of its history takes longer to read. A page passes over about 256 of them at most, and so may be short.
 The first page of the books can have the chains after its old contents. Earlier backups are read unchanged, but their events from before an opening stay unlinked.
+
+**Second reading.** It tried two unopened wallets in one chain, opening a wallet twice, a retention, and the books' way through snapshots and backups, all by reading, and found nothing.
+The command line, the gateway and the Python client all go by `next`, so an empty page ends no history. Both tests fail without the fix, and the first reproduction passes.

@@ -9,3 +9,6 @@
 **Test.** The story `a_reused_key_is_a_conflict_also_while_the_first_payees_shard_is_down`.
 
 **Cost.** None.
+
+**Second reading.** It looked for other places where a conflict waits for the payee's shard. A resend that joins its rival before that commits can wait for a new leader's first contact, which takes 750 ms at most.
+A deposed leader's conflict is still true, since its books are committed. The story fails without the fix.

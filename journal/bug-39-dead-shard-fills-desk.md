@@ -10,3 +10,6 @@ It comes back as a resend, which has a budget of its own that cannot fill the de
 **Test.** `payments_to_a_dead_shard_leave_room_for_others`.
 
 **Cost.** A crowded leader gets one more request for each payment whose credit takes over half a second. A burst that fills the desk in the second before a shard is known to be dead still causes refusals, for 750 ms at most.
+
+**Second reading.** The budgets of resends and lookups together come to 82% of the desk, so they cannot fill it. The test fails without the fix, and the first reproduction passes.
+But the senders who come back filled their own budget, which every ticket needs. That is [bug 62](bug-62-followers-crowd-out-tickets.md).

@@ -23,5 +23,5 @@ took under 6 s in the simulator, so that case was not reproduced, and nothing wa
 **Tests.** `scrubbing_leaves_the_disk_to_a_server_that_is_starting` and `a_server_at_the_targets_load_has_little_to_read_besides_its_snapshots`.
 `a_server_of_the_targets_size_starts_within_10_s_on_a_disk_of_20_mib_a_second` is expected to fail.
 
-**Cost.** Snapshots are written up to twice as often, which is about 27 MiB a second for a server at the target's load, by calculation. The effect on latency was not measured.
+**Cost.** Snapshots are written up to twice as often, which is about 27 MiB a second for a server at 150,000 transfers a second, by calculation. The effect on latency was not measured.
 A server that never runs for 30 s does not scrub.

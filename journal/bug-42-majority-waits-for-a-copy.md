@@ -20,4 +20,15 @@ which can save no snapshot meanwhile, and it only moves the wait. If the leader 
 carry 1.3 GiB, which is five times today's limit. A shared server would gain much more, since its limit can be as low as 1.5 MiB, so this is still worth trying.
 `a_majority_goes_on_committing_however_long_its_log_only_replica_copies` is expected to fail.
 
+Seed 700054478 of the simulator first showed this, with a limit of 3,049 bytes. It passes now only because other fixes have changed its course, and another seed can meet the same cause.
+
+The second reader looked for a smaller fix, by reading, and found none. Nothing of these was built.
+- A log-only replica could drop its synced entries from memory and never read them again, since its snapshot will cover them. But if the leader then dies, they are the only copy that the majority has, and a successor must fetch them.
+- Reading them back needs a log of which only the end is in memory: for that fetch, for a leader that feeds a returning follower, and for a start, which today reads the whole log into memory.
+  Nobody may trim beyond the complete index, so the log on every disk would also grow for as long as the copy takes, against P11.
+- Refusing new payments early would keep room for escrow. But other shards go on sending receipts, which fill that room.
+
+So the promise holds if the copy ends before the room is used up, or within 10 s of that. By calculation, a shard at the target's load has 780 transfers a second, which with their receipts and entries count for about 0.1 MiB.
+That is 20 minutes with a process for each replica, and as little as 15 s on a server all of whose 64 replicas are log-only.
+
 **Cost.** A replica keeps some more log on disk between a fetch and the next rise of the complete index. A donor may send four more snapshots at a time. The protocol has a third urgency, within version 13.
