@@ -215,7 +215,7 @@ pub(super) fn sync_folder(dir: &Path) -> Result<()> {
 }
 
 /// A test may stage a crash on either side of a sync.
-fn sync(_path: &Path, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+pub(super) fn sync(_path: &Path, sync: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     #[cfg(test)]
     super::tests::history::note_sync(_path, false);
     sync()?;

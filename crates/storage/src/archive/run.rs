@@ -324,7 +324,7 @@ impl Draft {
     /// Gives the run its name, durably.
     pub fn finish(self) -> Result<Run> {
         assert_eq!(self.entries, self.run.entries, "a run gets all its entries");
-        self.file.sync_all()?;
+        disk::sync(&disk::draft_of(&self.run.path), || self.file.sync_all())?;
         disk::publish(&self.run.path)?;
         Ok(self.run)
     }

@@ -1,6 +1,8 @@
 //! A store with a long history: what it costs, and what a crash leaves of it. These tests do the
 //! work of the background jobs on their own thread, so that all of it can be counted and stopped.
 
+mod two_crashes;
+
 use std::{
     alloc::{GlobalAlloc, Layout, System},
     cell::{Cell, RefCell},
@@ -35,7 +37,13 @@ fn unruly(number: u64) -> u64 {
     }
 }
 
+/// In the place of a date, for a key that has none.
+const UNDATED: u64 = u64::MAX;
+
 fn dated_event(number: u64, dates: Dates) -> Event {
+    if dates(number) == UNDATED {
+        return event(number);
+    }
     let random = *u128::from(number.wrapping_mul(key::SCATTER)).to_be_bytes().last_chunk().unwrap();
     let mut event = event(number);
     let Fact::Transfer { transfer, .. } = &mut event.fact else { unreachable!() };
@@ -361,6 +369,9 @@ struct Crashes {
     /// The last event that was said to be durable.
     promised: u64,
     tried: usize,
+    /// If it is set, no crash is tried, and the store is killed in place of its sync with this number.
+    kill_at: Option<usize>,
+    syncs: usize,
 }
 
 /// Called by the store, which has just synced the file or folder at `path` if `is_synced`.
@@ -374,10 +385,17 @@ pub(in crate::archive) fn note_sync(path: &Path, is_synced: bool) {
         let inode = file.metadata().unwrap().ino();
         crashes.contents.insert(inode, (file, fs::read(path).unwrap()));
     }
-    [(true, true), (true, false), (false, true), (false, false)].into_iter().for_each(|kept| {
-        crashes.try_one(kept);
-    });
+    if crashes.kill_at.is_none() {
+        for kept in [(true, true), (true, false), (false, true), (false, false)] {
+            crashes.try_one(kept);
+        }
+    }
+    let is_killed = !is_synced && crashes.kill_at == Some(crashes.syncs);
+    crashes.syncs += usize::from(!is_synced);
     CRASHES.set(Some(crashes));
+    if is_killed {
+        panic::resume_unwind(Box::new(()));
+    }
 }
 
 fn names_in(dir: &Path) -> Vec<(PathBuf, File)> {
@@ -387,9 +405,9 @@ fn names_in(dir: &Path) -> Vec<(PathBuf, File)> {
 
 impl Crashes {
     /// `kept` says whether names, and whether bytes, survive without having been synced.
-    fn try_one(&mut self, kept: (bool, bool)) {
+    fn try_one(&mut self, (keeps_names, keeps_bytes): (bool, bool)) {
         let image = folder_in_memory();
-        self.copy(&self.root, image.path(), kept);
+        self.copy(&self.root, image.path(), &|_| keeps_names, keeps_bytes);
         let mut history = History::open(&image.path().join("archive"), unruly).unwrap();
         assert!(history.last() >= self.promised);
         history.assert_has_one_in(199);
@@ -400,13 +418,13 @@ impl Crashes {
         self.tried += 1;
     }
 
-    fn copy(&self, from: &Path, to: &Path, kept @ (keeps_names, keeps_bytes): (bool, bool)) {
-        let live = keeps_names.then(|| names_in(from));
+    fn copy(&self, from: &Path, to: &Path, keeps_names: &dyn Fn(&Path) -> bool, keeps_bytes: bool) {
+        let live = keeps_names(from).then(|| names_in(from));
         for (path, file) in live.as_ref().or(self.names.get(from)).into_iter().flatten() {
             let (copy, metadata) = (to.join(path.file_name().unwrap()), file.metadata().unwrap());
             if metadata.is_dir() {
                 fs::create_dir(&copy).unwrap();
-                self.copy(path, &copy, kept);
+                self.copy(path, &copy, keeps_names, keeps_bytes);
             } else if keeps_bytes {
                 let mut bytes = vec![0; metadata.len() as usize];
                 file.read_exact_at(&mut bytes, 0).unwrap();
