@@ -245,3 +245,36 @@ async fn after_the_override_no_replica_takes_a_lost_event_for_a_new_one() {
         assert_eq!(dev.finals([alice, bob]).await, [899, 101]);
     }
 }
+
+/// Each replica restarts to cut its archive, as soon as it applies the first new entry. That ends
+/// the override, but by then it has joined, so its mark vouches for it.
+async fn one_override_outlasts_the_cut(machines: Option<u16>) {
+    let dev = Dev::start_with(1, 3, |config| {
+        (config.settings.snapshot_bytes, config.settings.rejoin_grace_ms) = (1_024, 200);
+        config.machines = machines;
+    })
+    .await;
+    let (alice, bob) = (dev.wallet(0, 1_000_000).await, dev.wallet(0, 0).await);
+    let snapshot = |node| dev.dir_of(node).join("snapshot");
+    for node in [A, B, C] {
+        let before = fs::read(snapshot(node)).unwrap();
+        let pay = async || dev.pay(alice, bob, 1, Tier::Safe).await;
+        until(pay, |_| fs::read(snapshot(node)).unwrap() != before).await;
+    }
+    for node in [A, B, C] {
+        dev.kill(node).await;
+        fs::write(snapshot(node), "damaged").unwrap();
+    }
+    for node in [A, B] {
+        dev.resume(node).await;
+        until(async || dev.status(node).await, Option::is_some).await;
+    }
+    dev.run("trust-disk --yes --dir .").await;
+    dev.wallet(0, 1_000).await;
+    let is_cut = |node| {
+        files_in(&dev.dir_of(node)).iter().any(|it| it.to_string_lossy().contains("lost-events"))
+    };
+    until(async || [A, B].map(is_cut), |it| *it == [true, true]).await;
+    dev.wallet(0, 1_000).await;
+}
+crate::harness::in_both_layouts!(one_override_outlasts_the_cut, None, Some(3));
