@@ -84,9 +84,13 @@ def reboot(server):
     remove_marks(server.log)
 
 
+def marks_in(log):
+    return {Path(path) for path in MARK.findall(log.read_text(errors="replace"))}
+
+
 def remove_marks(log):
-    for path in set(MARK.findall(log.read_text(errors="replace"))):
-        Path(path).unlink(missing_ok=True)
+    for path in marks_in(log):
+        path.unlink(missing_ok=True)
 
 
 def damage_log(replica):
