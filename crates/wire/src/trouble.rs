@@ -59,6 +59,8 @@ pub enum Trouble {
     Diverged,
     /// It cannot decode the committed entry with this index, and has stopped just before it.
     UnreadableEntry { index: u64 },
+    /// Its archive has dropped events that its books still need, so it can neither lead nor supply a peer.
+    MissingHistory,
 }
 
 /// Why a disk is doubted.
@@ -99,6 +101,7 @@ impl Trouble {
             Self::Superseded => "superseded",
             Self::Diverged => "diverged",
             Self::UnreadableEntry { .. } => "unreadable_entry",
+            Self::MissingHistory => "missing_history",
         }
     }
 
@@ -167,6 +170,10 @@ impl Trouble {
             Self::UnreadableEntry { .. } => {
                 "Start it with the same release as its peers. If it has that already and they are \
                  serving, keep a copy of its data folder, and empty the folder so that it rejoins."
+            }
+            Self::MissingHistory => {
+                "Wait while it catches up. If this lasts, as it can after `tollgate trust-disk`, keep \
+                 a copy of its data folder, and empty the folder so that it rejoins."
             }
         }
     }
@@ -246,6 +253,7 @@ impl fmt::Display for Trouble {
             }
             Self::Superseded => ("A second process has been started as this replica.", &[]),
             Self::Diverged => ("It holds commits that its shard has lost.", &[]),
+            Self::MissingHistory => ("It has dropped events that its books still need.", &[]),
             Self::UnreadableEntry { index } => {
                 return write!(f, "It cannot decode committed entry {index}, and has stopped.");
             }

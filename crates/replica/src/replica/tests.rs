@@ -121,6 +121,44 @@ fn a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping() {
     assert_eq!((consensus.mute(), consensus.last_index()), (Some(Mute::Diverged), 5));
 }
 
+/// A shard of three after five seconds. Seat 1 has dropped the one event of its books, seat 2 has a
+/// snapshot at `index` with an event about `key`, and only seat 1 can send it anything of a snapshot.
+fn beside_a_gap(index: u64, key: &str) -> [Replica<MemoryArchive>; 3] {
+    let start = Instant::now();
+    let mut replicas = [(0, 50, "kept"), (1, 50, "kept"), (2, index, key)]
+        .map(|(seat, index, key)| start_from_snapshot(start, seat, index, key));
+    replicas[1].archive_mut().skip_to(100);
+    replicas[1].archive_mut().append(Event { at_ms: 0, fact: Fact::Term(1) });
+    replicas[1].consensus.retire();
+    for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
+        for seat in 0..replicas.len() {
+            let (from, mut out) = (replicas[seat].node, Output::default());
+            replicas[seat].poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
+            out.snapshot.inspect(|it| replicas[seat].handle_snapshot_saved(now, it.position));
+            for (to, message) in out.peers {
+                if seat != 0 || !matches!(message.0, Body::CatchUp(_)) {
+                    replicas[usize::from(to.seat)].handle_peer(now, from, message);
+                }
+            }
+        }
+    }
+    replicas
+}
+
+#[test]
+fn a_follower_that_has_dropped_events_which_its_books_need_says_so() {
+    let troubles = beside_a_gap(50, "kept").map(|it| it.trouble().map(|it| it.code()));
+    assert_eq!(troubles, [None, Some("missing_history"), None]);
+}
+
+/// It has no event with which to show the asker that their histories differ.
+#[test]
+fn a_follower_that_has_dropped_events_which_its_books_need_lends_no_books() {
+    let [.., asker] = beside_a_gap(5, "lost");
+    assert_eq!(asker.applied().index, 5, "it took the books, and kept an event of another history");
+}
+
 #[test]
 fn a_replica_that_installs_a_snapshot_keeps_no_copy_of_its_old_books() {
     let start = Instant::now();
