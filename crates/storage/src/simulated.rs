@@ -40,8 +40,9 @@ impl MemoryDisk {
         let founding = Founding::begin(Arc::new(self.clone()), cluster, server, position)?;
         for node in server.nodes(cluster) {
             let (books, archive) = source(node);
-            founding
-                .add(node, &books, |_, folder| folder.save_archive(&archive).map_err(Error::Io))?;
+            founding.add(node, &books, |_, folder| {
+                folder.save_archive(&archive).map(|()| None).map_err(Error::Io)
+            })?;
         }
         founding.finish()
     }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use tollgate_consensus::Position;
-use tollgate_ledger::{Archive, Books};
+use tollgate_ledger::{Archive, Books, Event};
 use tollgate_wire::{Cluster, Node, ServerId};
 
 use crate::{
@@ -262,12 +262,12 @@ impl<'a> Founding<'a> {
         Ok(Self { files, cluster, server, position, groups: Mutex::default() })
     }
 
-    /// Formats one replica's folder. `fill_archive` is given that folder and its name.
+    /// Formats one replica's folder. `fill_archive` is given that folder and its name, and gives the last event.
     pub fn add<E: From<Error>>(
         &self,
         node: Node,
         books: &Books,
-        fill_archive: impl FnOnce(&str, &Folder) -> Result<(), E>,
+        fill_archive: impl FnOnce(&str, &Folder) -> Result<Option<Event>, E>,
     ) -> Result<(), E> {
         let id = GroupId::new(self.cluster, node)?;
         let name = folder_name(self.server, id);

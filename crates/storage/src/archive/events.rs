@@ -43,8 +43,9 @@ const DELETED_BLINDLY_MAX: u64 = 1 << 10;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Head {
     pub last: u64,
-    /// The last event with a dated key.
+    /// The last event with a dated key, or 0 if that has been cut off.
     pub anchor: u64,
+    pub dated_writes: u64,
     pub undated_writes: u64,
     pub floor: Floor,
     /// Where each full block of the last table ends. One that was skipped is empty.

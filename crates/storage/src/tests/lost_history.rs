@@ -14,7 +14,7 @@ use super::{
     folder::{open, shell},
     *,
 };
-use crate::found;
+use crate::{Error, found, found_from};
 
 /// Every other key is dated, so that both parts of the index are used.
 fn id(number: u64) -> TransferId {
@@ -140,4 +140,44 @@ fn an_archive_that_keeps_nothing_but_lost_events_is_rebuilt() {
     drop(archive);
     let opened = open(root.path());
     assert!(opened.damage.is_some() && opened.archive.last() == 0);
+}
+
+/// A copy from a peer has skipped ahead and broken off, and the log then leads the books into the gap.
+#[test]
+fn a_snapshot_of_books_within_a_skipped_stretch_survives_a_crash() {
+    let root = ahead(70, 70);
+    let mut opened = open(root.path());
+    opened.archive.skip_to(101);
+    opened.archive.append(Event { at_ms: 1, fact: Fact::Term(1) });
+    issue(&mut opened.books, &mut opened.archive, 70..90);
+    opened.snapshots.save(position(2), &opened.books).unwrap();
+    drop(opened);
+    assert_eq!(reopened(root.path()), (None, 90));
+}
+
+/// What was found damaged, and the last event of the books.
+fn reopened(root: &Path) -> (Option<String>, u64) {
+    let opened = open(root);
+    (opened.damage, opened.books.last_event())
+}
+
+#[test]
+fn an_index_that_is_lost_after_a_cut_is_damage() {
+    let root = ahead(70, 500);
+    stops_at_a_new_event(root.path());
+    assert_eq!(reopened(root.path()), (None, 70));
+    shell(root.path(), "rm -r archive/index");
+    assert_eq!(reopened(root.path()), (Some("the archive's index is behind its events".into()), 0));
+}
+
+#[test]
+fn the_first_snapshot_of_a_restore_knows_its_archive_too() {
+    let (mut books, mut events) = (Books::new(0, 1), MemoryArchive::default());
+    issue(&mut books, &mut events, 9_000..9_070);
+    let (other, root) = (ahead(70, 500), TempDir::new().unwrap());
+    let source = |_| Ok((books.clone(), events.read(1, 70).into_iter().map(Ok::<_, Error>)));
+    found_from(root.path(), &cluster(3), &SERVER, position(1), source).unwrap();
+    assert_eq!(reopened(root.path()), (None, 70));
+    shell(root.path(), &format!("rm -r archive && cp -a {}/archive .", other.path().display()));
+    assert_eq!(reopened(root.path()), (Some("the archive is not the snapshot's".into()), 0));
 }
