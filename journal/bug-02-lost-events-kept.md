@@ -15,3 +15,6 @@ the index and the events; and `after_the_override_no_replica_takes_a_lost_event_
 
 **Cost.** A replica that has lost events restarts once more. A resend of an old dated key reads its event twice, and a replay compares events that it was reading anyway.
 A folder can hold two new files, `archive-cut` and `lost-events-*.txt`.
+
+**Second reading.** The restart for the cut ends the override, but the replica has joined by then and its mark vouches for it: `one_override_outlasts_the_cut` shows that in both layouts.
+A kill at each sync of a cut, with a power cut after it, loses nothing. But a cut left the index of dated keys unchecked, which is [bug 69](bug-69-index-unchecked-after-cut.md).

@@ -14,3 +14,6 @@ commits, and the replica stops as diverged instead of leading. The comparison of
 
 **Cost.** None in speed. One op changed its meaning: a `Supersede` of a key dated far ahead, whose decision was forgotten while the op was on its way, now makes an event.
 After an override, a replica with such an archive must be emptied.
+
+**Second reading.** A `Supersede` that is already recorded would still count twice beside a trimmed archive, but no leader proposes one twice. The state in which old books follow the log beside such an archive
+had two more holes: [bug 68](bug-68-snapshot-ahead-of-a-skip.md) and [bug 70](bug-70-follower-with-a-gap.md).

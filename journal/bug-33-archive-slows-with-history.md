@@ -25,3 +25,6 @@ With `TOLLGATE_TEST_BATCHES=1825000` it makes a year's batches, each of 24 event
 **Cost.** The folder's format is 10, and format 9 is refused, so an upgrade needs a backup and a restore. A dated key is written several times, and has no Bloom filter on disk.
 Over three million transfers a server wrote 2 to 5% more, its archive was 9% smaller, and the difference in CPU was within the noise.
 A missing file of old events is found by the scrub or by a read, and no longer at the start. Undated keys, and dated ones that are very late or far ahead, still cost the logarithm of their number.
+
+**Second reading.** It followed each file through a kill and a later power cut, and each deletion against the readers and the scrub, and found [bug 67](bug-67-undated-keys-deleted-early.md) and [bug 69](bug-69-index-unchecked-after-cut.md).
+It found no list, cache or open file that grows with the number of dated keys.

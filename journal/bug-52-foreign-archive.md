@@ -9,4 +9,7 @@ the shard had lost, was opened without complaint. The replica would then have fo
 
 **Test.** `an_archive_that_was_copied_from_another_history_is_damage` in `storage`.
 
-**Cost.** Eight more bytes in a snapshot, and one read of an event at each save and each start. A snapshot without the hash is still read, and that is also how a restore writes its first.
+**Cost.** Eight more bytes in a snapshot, and one read of an event at each save and each start. A snapshot without the hash is still read.
+
+**Second reading.** The first snapshot of a restore had no hash, so any archive was believed until the second. It has one now, as `the_first_snapshot_of_a_restore_knows_its_archive_too` shows.
+The hash covers one event. That has its time in milliseconds and links to its wallets' earlier events, and no way was found for two histories to share it after they have parted.
