@@ -38,6 +38,9 @@ type Socket = TlsStream<TcpStream>;
 
 /// More than a server has places for.
 const IDLE_CONNECTIONS: usize = 2_100;
+/// Two kinds of frame in HTTP/2.
+const HEADERS: u8 = 1;
+const PING: u8 = 6;
 
 /// What an attacker knows. It trusts the cluster's authority only to spare this test a verifier.
 struct Target {
@@ -71,21 +74,22 @@ impl Target {
         Ok(socket)
     }
 
-    /// Sends the gateway 250 requests with this head in HTTP/2, and gives their answers no window.
-    async fn burst(&self, head: &[u8]) -> io::Result<Socket> {
-        let frame = |kind: u8, flags: u8, stream: u32, payload: &[u8]| {
-            let length = (payload.len() as u32).to_be_bytes();
-            [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
-        };
-        let (headers, settings, whole_request, no_window) = (1, 4, 5, [0, 4, 0, 0, 0, 0]);
-        let mut bytes = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec();
-        bytes.extend(frame(settings, 0, 0, &no_window));
-        bytes.extend((1..500).step_by(2).flat_map(|it| frame(headers, whole_request, it, head)));
+    /// Sends the gateway these frames of HTTP/2, and gives its answers no window.
+    async fn http2(&self, frames: &[u8]) -> io::Result<Socket> {
+        let (settings, no_window) = (4, [0, 4, 0, 0, 0, 0]);
+        let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
         let (host, port) = (&self.cluster.machines[0].host, self.cluster.machines[0].gateway_port);
         let name = host.clone().try_into().unwrap();
         let mut socket = Self::connect((host, port), &self.tls, name).await?;
-        socket.write_all(&bytes).await?;
+        socket.write_all(&[preface, &*frame(settings, 0, 0, &no_window), frames].concat()).await?;
         socket.flush().await.map(|()| socket)
+    }
+
+    /// Sends the gateway 250 requests with this head.
+    async fn burst(&self, head: &[u8]) -> io::Result<Socket> {
+        let whole_request = 5;
+        let requests = (1..500).step_by(2).flat_map(|it| frame(HEADERS, whole_request, it, head));
+        self.http2(&Vec::from_iter(requests)).await
     }
 }
 
@@ -99,11 +103,12 @@ enum Attack {
     ManyHeaders,
     UnreadAnswers,
     FalseTokens,
+    UnaskedPingAcks,
 }
 
 impl Attack {
     /// Each with the number of attackers that make it.
-    const ALL: [(Self, usize); 8] = [
+    const ALL: [(Self, usize); 9] = [
         (Self::IdleConnections, IDLE_CONNECTIONS),
         (Self::MadeUpChain, 1),
         (Self::LongGreeting, 2),
@@ -112,6 +117,7 @@ impl Attack {
         (Self::ManyHeaders, 32),
         (Self::UnreadAnswers, 11),
         (Self::FalseTokens, 2),
+        (Self::UnaskedPingAcks, 1),
     ];
 
     /// Makes the attack on one connection, which it gives back.
@@ -148,6 +154,11 @@ impl Attack {
                 let token = field("authorization", "Bearer guess");
                 return target.burst(&[head("POST", "/v1/checkpoints"), token].concat()).await;
             }
+            Self::UnaskedPingAcks => {
+                // The last frame is a real ping, whose answer shows that all have been read.
+                let ping = |flags| frame(PING, flags, 0, &[0; 8]);
+                return target.http2(&[ping(1).repeat(5_000), ping(0)].concat()).await;
+            }
         };
         socket.write_all(&bytes).await?;
         socket.flush().await.map(|()| socket)
@@ -166,6 +177,24 @@ impl Attack {
                 }
             }
             sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Reads up to the end of the next frame of this kind.
+async fn skip_past(socket: &mut Socket, kind: u8) {
+    loop {
+        let mut header = [0; 9];
+        socket.read_exact(&mut header).await.unwrap();
+        let length = u16::from_be_bytes([header[1], header[2]]);
+        socket.read_exact(&mut vec![0; length.into()]).await.unwrap();
+        if header[3] == kind {
+            return;
         }
     }
 }
@@ -253,7 +282,8 @@ async fn callers_with_tokens_are_served_under_every_attack_at_once(machines: Opt
     let (load, wallet) = (Load::start(&dev.client).await, dev.wallet(0, 7).await);
     let stolen = create_token(&dev, "stolen", "read").await;
     let (leader, tls) = (dev.leader(0).await.unwrap(), tls(&dev).unwrap());
-    let log_bytes = || fs::metadata(dev.process(leader).log()).unwrap().len();
+    let logs = [dev.process(leader).log(), dev.gateway().unwrap().log()];
+    let log_bytes = || logs.iter().map(|log| fs::metadata(log).unwrap().len()).sum::<u64>();
     let (terms_before, log_bytes_before) = (terms(&dev).await, log_bytes());
 
     let made_up_chain = with_made_up_chain(&tls);
@@ -270,7 +300,7 @@ async fn callers_with_tokens_are_served_under_every_attack_at_once(machines: Opt
     load.finish().await;
     assert_eq!(terms(&dev).await, terms_before);
     let logged = log_bytes() - log_bytes_before;
-    assert!(logged < 200_000, "the leader logged {logged} bytes");
+    assert!(logged < 200_000, "the leader and the gateway logged {logged} bytes");
     for pid in [dev.pid_of(leader), dev.gateway().unwrap().pid()] {
         let peak = peak_bytes(pid.unwrap());
         assert!(peak < 256 << 20, "a process took {} MiB", peak >> 20);
@@ -290,6 +320,17 @@ async fn a_stranger_adds_only_a_few_short_lines_to_the_log() {
     let complaints: Vec<_> = log.lines().filter(|it| it.contains("a connection failed")).collect();
     assert!((1..=120).contains(&complaints.len()), "{} lines", complaints.len());
     assert!(complaints.iter().all(|line| line.len() < 500));
+}
+
+#[tokio::test]
+async fn a_caller_that_breaks_the_rules_of_http2_adds_nothing_to_a_gateways_log() {
+    let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
+    let (tls, leader) = (tls(&dev).unwrap(), Node { shard: 0, seat: 0 });
+    let target = Target { cluster: dev.cluster().clone(), leader, made_up_chain: tls.clone(), tls };
+    let mut socket = Attack::UnaskedPingAcks.make(&target).await.unwrap();
+    skip_past(&mut socket, PING).await;
+    let lines = fs::read_to_string(dev.gateway().unwrap().log()).unwrap().lines().count();
+    assert!(lines < 10, "the gateway logged {lines} lines");
 }
 
 #[tokio::test]
@@ -314,13 +355,8 @@ async fn answers_that_are_left_unread_do_not_keep_a_large_cluster_file_from_othe
     let target = Target { cluster, leader, made_up_chain: tls.clone(), tls };
     let mut socket =
         until(async || Attack::UnreadAnswers.make(&target).await, Result::is_ok).await.unwrap();
-    let mut answered = 0;
-    while answered < 250 {
-        let mut header = [0; 9];
-        socket.read_exact(&mut header).await.unwrap();
-        let length = u16::from_be_bytes([header[1], header[2]]);
-        socket.read_exact(&mut vec![0; length.into()]).await.unwrap();
-        answered += usize::from(header[3] == 1);
+    for _ in 0..250 {
+        skip_past(&mut socket, HEADERS).await;
     }
     assert_eq!(https(&dev, None, "GET /v1/cluster", "").await.0, 200);
 }
