@@ -4,8 +4,9 @@ use std::io::{self, IsTerminal};
 
 use tracing_subscriber::{EnvFilter, Layer, layer::SubscriberExt, util::SubscriberInitExt};
 
-/// Our own news, and only the warnings of libraries. `TOLLGATE_LOG=debug` says more.
-const DEFAULT_FILTER: &str = "warn,tollgate=info";
+/// Our own news, and only the warnings of libraries. `TOLLGATE_LOG=debug` says more. Those of `h2`
+/// are left out, because any caller can cause one with every frame that it sends.
+const DEFAULT_FILTER: &str = "warn,h2=off,tollgate=info";
 
 #[derive(clap::Args)]
 pub struct Logging {
