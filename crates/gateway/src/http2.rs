@@ -17,13 +17,20 @@ mod tests;
 use std::{
     collections::HashMap,
     pin::Pin,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll},
 };
 
 use axum::body::{Body, HttpBody};
 use bytes::{Buf, Bytes};
-use hyper::body::{Frame, SizeHint};
+use futures::FutureExt;
+use hyper::{
+    body::{Frame, SizeHint},
+    rt::Executor,
+};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep_until},
@@ -87,6 +94,34 @@ enum Place {
     Checking {
         _permit: OwnedSemaphorePermit,
     },
+}
+
+/// Gives each stream of one connection a task, unless it has been refused. A request can be 12 bytes
+/// and a task is kilobytes, and all connections that are ready are read before any new task runs.
+#[derive(Clone, Default)]
+pub struct Spawner {
+    is_refused: Arc<AtomicBool>,
+}
+
+impl Spawner {
+    /// Says whether the stream that `hyper` is about to hand over has been refused.
+    pub fn set_refused(&self, is_refused: bool) {
+        self.is_refused.store(is_refused, Relaxed);
+    }
+}
+
+impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Spawner {
+    fn execute(&self, stream: F) {
+        if !self.is_refused.load(Relaxed) {
+            tokio::spawn(stream);
+            return;
+        }
+        // A refusal is only queued, so it has nothing to wait for.
+        let mut refusal = Box::pin(stream);
+        if refusal.as_mut().now_or_never().is_none() {
+            tokio::spawn(refusal);
+        }
+    }
 }
 
 /// The streams of one connection.

@@ -391,3 +391,22 @@ async fn a_connection_whose_token_no_longer_succeeds_counts_as_new_again() {
     caller.succeed("/healthz").await;
     assert_eq!(caller.fill("/v1/hang").await.len(), 1 + CONNECTIONS_MAX / 4);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_refused_takes_no_task() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let (ours, mut pipe) = duplex(1 << 20);
+    let empty_settings = [0, 0, 0, 4, 0, 0, 0, 0, 0];
+    pipe.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+    pipe.write_all(&empty_settings).await.unwrap();
+    for stream in (1..=u8::MAX).step_by(2) {
+        // A whole request: GET, http and /, from the static table.
+        pipe.write_all(&[0, 0, 3, 1, 5, 0, 0, 0, stream, 0x82, 0x86, 0x84]).await.unwrap();
+    }
+    // No other task runs meanwhile, as when many connections are ready at once.
+    let slot = Slot::new(std::time::Instant::now(), CancellationToken::new());
+    let mut serving = std::pin::pin!(tokio::task::unconstrained(gateway.0.converse(ours, slot)));
+    assert!(futures::poll!(serving.as_mut()).is_pending());
+    let tasks = tokio::runtime::Handle::current().metrics().num_alive_tasks();
+    assert_eq!(tasks, 1 + CONNECTIONS_MAX / 4);
+}
