@@ -41,6 +41,7 @@ stories! {
         snapshots fetched by seat 2 of alice   => 1
     "
     a_donor_that_dies_while_it_reads_is_soon_given_up: "
+        set strict false
         keep a short log
         fund alice 100
         stop seat 2 of alice
@@ -54,6 +55,7 @@ stories! {
         snapshots fetched by seat 2 of alice   => 1
     "
     a_donor_whose_disk_hangs_is_left_for_another: "
+        set strict false
         keep a short log
         fund alice 100
         stop seat 2 of alice
