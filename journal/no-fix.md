@@ -3,6 +3,31 @@
 Each case here breaks a promise as it was first worded. The argument has one form throughout: two situations look the same to everybody who must act, and the promises demand
 different actions in them. Where that is so, Tollgate gives the right answer and not the timely one.
 
+## Disks
+
+**After a reboot, a bare majority waits.** Let C, D and E be up, and A and B dead. C may have merely rebooted, and then the shard should serve. Or its volume may have gone back past a commit that only A, B and C held, and then it must not.
+The three disks and all their messages are the same in both cases. A longer grace changes nothing, a note of a clean shutdown goes back with the disk, and the mark ends with the boot.
+Only a record that survives both a reboot and a rollback could tell the two apart, such as a counter in a TPM or a service outside the cluster. That record would have to be written with every sync, so it would be one more replica.
+The argument stands, and `a_bare_majority_serves_within_10_s_of_a_reboot` is expected to fail.
+
+**Every volume that holds a commit goes back across a reboot.** Each disk then equals a true earlier state, and the cluster as a whole equals one that lost power at that moment, which must return by itself.
+This stands only if nobody remembers better. A peer that has heard of the commit refutes the disks, and so does another shard that answers within the grace.
+A shard that knows better but is silent for the whole grace does not. Waiting for it would keep every shard down after a power cut for as long as any one is away.
+Disks that are all lost and founded again are the same case, with the first start as the earlier state. A client may hold an answer that shows the loss, but the cluster does not know its clients and cannot wait for them.
+
+**A clone of a whole volume at its original's address.** The argument was that each side sees an ordinary restart. Since the mark exists, that is no longer so: a clone has none.
+A start without a mark now claims its seat, which fences the original out ([bug 60](bug-60-clone-made-no-claim.md)). What stands is narrower. An operator who vouches, or `strict = false`, asks that the disk be enough for a bare majority.
+Then C', D and E serve without having heard from A and B, who cannot tell this from D and E being dead, and serve with the original C. Vouching is the operator's statement that this is not the case.
+
+**A seat runs where its mark cannot be seen, and its earlier disk returns.** The argument was that the stale mark equals that of an honest stop. That is true of the mark, but the peers can know better.
+The start elsewhere had no mark, so it claimed the seat, and took part only once a majority of the shard had synced that claim without it. Every majority that the earlier disk can find includes one of those, and it is taken for old.
+So bug 60 fixed this too, with the same exception: an operator vouched for the seat in the other place, or `strict` is off.
+
+**A machine is resumed from a snapshot of its memory.** The process and its mark go back together with the disk, so it equals one that was paused, and a paused replica must go on counting.
+To treat every long pause as a reboot would cost the promise of service after a pause, and would still rest on a clock that the snapshot has also set back.
+A hypervisor can tell its guest, through a VM generation ID, and a server that saw that change could stop and remove its mark. But Linux passes it on only as an event that arrives some time after the process runs again, and not every hypervisor has one.
+That would narrow the case and not close it. It was not built.
+
 ## Instant payments
 
 **Pending value outlives its dead debit.** An instant debit exists only in its leader's memory, and the payee sees it before anything is on a disk. Let that leader crash just after its offer left.

@@ -45,7 +45,7 @@ A clone of a whole volume shows no evidence, and makes no claim. Nothing that it
 the seat's address. So a replica dials each new process of its shard back before it reads from it. That also keeps out an old copy while the real
 machine is down, which comparing two callers would not. It costs one idle connection for each pair in a shard. And two replicas no longer talk
 if only one can dial the other, because a caller that cannot be dialled looks just like a clone. What is left is a traceless clone at the same address,
-where no peer reaches both.
+where no peer reaches both. [Bug 60](bug-60-clone-made-no-claim.md) has since closed that under `strict`: a start without a mark claims too.
 
 ## Missed moves
 

@@ -21,8 +21,9 @@
 //!
 //! An operator's `trust-disk` waives step 3, and with it this argument.
 //!
-//! A clone that shows no sign of being one makes no claim, and is taken for a restart. The server
-//! deals with that, by hearing only the process that listens at the seat's address.
+//! A clone of a whole volume shows no sign of being one, but it has no mark. So under `strict` every
+//! start that nothing vouches for makes a claim too. Otherwise a clone is taken for a restart, and only
+//! the server stands in its way, by hearing no process but the one that listens at the seat's address.
 
 use crate::message::{Body, Incarnation, Message, STRANGER};
 use crate::record::{BySeat, Holder, Known};

@@ -122,7 +122,8 @@ impl Trouble {
             }
             Self::Strict { .. } => {
                 "Bring the silent replicas back. Or, if its machine has only rebooted and its volume \
-                 was not restored or rolled back, run `tollgate vouch --dir DIR` on that machine."
+                 was not restored, cloned or rolled back, run `tollgate vouch --dir DIR` on that \
+                 machine."
             }
             Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \

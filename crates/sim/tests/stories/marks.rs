@@ -63,6 +63,17 @@ stories! {
         vouch for seat 1 of alice
         balance alice                  => final 100
     "
+    also_if_a_peer_is_up_whose_disk_hangs_and_cannot_record_the_claim: "
+        fund alice 100
+        stop seat 2 of alice
+        slow disks 1 of alice by 20000ms
+        start seat 2 of alice
+        wait 3000ms
+        trouble of seat 2 of alice     => strict
+        vouch for seat 2 of alice
+        redeem alice 70                => completed
+        stop seat 1 of alice           # which ends its hung sync
+    "
     but_does_not_overrule_another_shard: "
         fund alice 100
         fund bob 1
