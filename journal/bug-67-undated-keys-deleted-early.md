@@ -5,9 +5,11 @@ A shard of one replica would not have started again. The fix of [bug 33](bug-33-
 
 **Cause.** Once a retention forgets the undated keys, the archive's head says so, and their files are deleted. A killed process can leave that head renamed but not durable.
 The next start deleted the files on its word, and a power cut then brought back the earlier head, which needs them.
+A cut had the same flaw. The next life indexed a lost key under its new number, and the head from before the cut could still come back.
 
-**Fix.** A start makes the head durable before it deletes them.
+**Fix.** A start makes the head durable before it deletes them, and so does the first write before it touches the index.
 
-**Test.** `a_power_cut_after_a_kill_at_any_step_loses_nothing_that_was_durable` in `storage`, which fails without the fix. It also covers a cut and both kinds of merge.
+**Tests.** `a_power_cut_after_a_kill_at_any_step_loses_nothing_that_was_durable` and `a_key_that_is_used_again_after_a_cut_survives_a_kill_and_a_power_cut` in `storage`.
+Each fails without its part of the fix.
 
 **Cost.** One sync, at a start that finds such files.

@@ -123,7 +123,6 @@ impl Events {
         let (folder, mut rests) = (self.disk.dir.join(EVENT_TABLES), self.pacing.rests(1));
         if !self.is_named.swap(true, SeqCst) {
             disk::make_folder(&folder, 3)?;
-            self.confirm()?;
             if !self.disk.path(Name::Head).try_exists()? {
                 self.save(&Head::default(), &mut rests)?;
             }

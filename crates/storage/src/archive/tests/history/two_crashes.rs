@@ -110,3 +110,34 @@ fn a_power_cut_after_a_kill_at_any_step_loses_nothing_that_was_durable() {
         try_power_cuts(progress.promised);
     }
 }
+
+/// A lost payment that is sent again gets another number, so the index must not have that number
+/// while the head from before the cut can still come back.
+#[test]
+fn a_key_that_is_used_again_after_a_cut_survives_a_kill_and_a_power_cut() {
+    let resend = |history: &mut History| {
+        let mut batch = Batch::new(KEPT + 1, batch::EVENTS_MIN);
+        batch.push(&dated_event(LOST, before_the_cut), None);
+        history.writer.write(&history.store, vec![Arc::new(batch)], history.floor, |_| {}).unwrap();
+    };
+    for syncs in 0.. {
+        let (root, image) = (folder_in_memory(), folder_in_memory());
+        let (dir, kill_at) = (root.path().join("archive"), Some(usize::MAX));
+        CRASHES.set(Some(Crashes { root: root.path().into(), kill_at, ..Crashes::default() }));
+        let is_killed_after = |syncs: usize, step: &dyn Fn(&mut History)| {
+            let mut history = History::open(&dir, before_the_cut).unwrap();
+            let crashes = CRASHES.take().unwrap();
+            CRASHES.set(Some(Crashes { kill_at: Some(crashes.syncs + syncs), ..crashes }));
+            panic::catch_unwind(AssertUnwindSafe(|| step(&mut history))).is_err()
+        };
+        History::open(&dir, before_the_cut).unwrap().write(LOST);
+        // The new head has its name by then, though not durably.
+        assert!(is_killed_after(1, &cut));
+        if !is_killed_after(syncs, &resend) {
+            return assert!(syncs > 5);
+        }
+        let crashes = CRASHES.take().unwrap();
+        crashes.copy(&crashes.root, image.path(), &|_| false, false);
+        assert_sound(&image.path().join("archive"), KEPT);
+    }
+}
