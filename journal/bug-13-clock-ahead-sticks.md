@@ -11,3 +11,5 @@ dates are wrong only while that lasts: the books' clock still stands still for a
 
 **Cost.** The dates of a shard's events can go back, when clocks that were wrong are put right. Their numbers give the order, as before. A log in which an earlier build had
 met such a clock would now be replayed with other dates.
+
+**Second reading.** It followed a clock that steps back through the horizon's milestones and outliers, and found no way to forget an ID that is not also refused. The reproduction passes.

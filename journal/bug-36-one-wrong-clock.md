@@ -14,3 +14,6 @@ In case most clocks are wrong, the horizon gains on real time only as far as the
 
 **Cost.** Six bytes in each message of consensus, in protocol version 13. A leader with a right clock is outvoted by a majority of wrong ones. A shard without traffic does not catch up
 after an outage. Keys that one Rust process makes within a millisecond are no longer in order.
+
+**Second reading.** The median is of the clocks that a replica has heard since it started, so two wrong clocks of five prevail if two right ones have been down since then. Nothing tells that from one wrong clock of three,
+and docs/retention.md now says so. With most clocks wrong no key pays twice. One harm outlasts them, a first horizon that is set far ahead, and [that has no fix](no-fix.md).

@@ -42,6 +42,11 @@ The client therefore holds the record, as a ticket, and is told whenever it show
 A firewall could once do the same, and [that had a fix](bug-59-refusal-ended-the-lease.md). Nothing final [rests on the lease](bug-58-roll-call-trusted-the-lease.md).
 The answer promises no more than any `tentative`: its ticket ends `reverted`, and no money moves twice.
 
+## Clocks
+
+**A retention that begins while the clocks are far ahead refuses right keys.** The first horizon is set when a client's key and most of the shard's clocks agree. If they agree on a wrong date, every message and every disk
+is what it would be on that date, when the horizon has to move. The shard then tells clients that earlier keys will never be paid, and later forgets which were. So the horizon cannot go back once the clocks are put right.
+
 ## Finding the cluster
 
 **An empty replica whose peers have all moved needs the latest cluster file.** It knows only addresses at which nobody listens. A present member may dial it, but it has lost the key with which it could tell
