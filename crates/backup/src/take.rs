@@ -4,7 +4,7 @@
 //! longer. So all books are fetched first, and the events, which are far larger, at leisure. Each
 //! shard is asked for one piece at a time, which is what keeps a backup from crowding out payments.
 
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,6 +21,10 @@ const SHARDS_AT_ONCE_MAX: usize = 64;
 
 /// How many checkpoints are tried, if each is displaced before it has been fetched.
 const TRIES_MAX: usize = 5;
+
+/// The least time that one piece is given. A piece that fails wastes all the work before it, so a
+/// backup waits out a slow disk or an outage that its client's other requests would not.
+const PIECE_DEADLINE_MIN: Duration = Duration::from_secs(300);
 
 impl Backup {
     /// Cuts a checkpoint and writes it to `dir`, which must be new or empty. It holds everything
@@ -46,12 +50,13 @@ impl Backup {
 
 /// Gives the checkpoint that it got, and what it wrote for each shard.
 async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardManifest>)> {
+    let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         // Every shard runs to its end, so that no write is under way when its file is made anew.
-        let books = each_shard(&checkpoint, |shard, cut| fetch_books(client, dir, shard, cut));
+        let books = each_shard(&checkpoint, |shard, cut| fetch_books(patient, dir, shard, cut));
         let Some(books) = books.await? else { continue };
-        let events = each_shard(&checkpoint, |shard, cut| fetch_events(client, dir, shard, cut));
+        let events = each_shard(&checkpoint, |shard, cut| fetch_events(patient, dir, shard, cut));
         let Some(events) = events.await? else { continue };
         let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
             let (digest, events, term) = (cut.digest, cut.last_event - cut.forgotten, cut.term);

@@ -1,13 +1,22 @@
 //! Backups taken under load, the clusters restored from them, and their exports.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, time::Duration};
 
 use futures::future::join_all;
 use tempfile::TempDir;
+use tokio::{
+    io::{self, AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+    sync::mpsc,
+};
+use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
 use tollgate_ledger::{Amount, Kind, Reason, Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, FaultRequest, birth, read_cluster};
-use tollgate_wire::{Node, Refusal};
+use tollgate_wire::{
+    Cluster, Node, Refusal, Reply,
+    frame::{self, ServerFrame, Welcome},
+};
 
 use crate::harness::{Daemon, Dev, Load, PATIENCE, Ran, SETTINGS, payment, tollgate, until};
 
@@ -187,4 +196,69 @@ async fn machines_are_restored_one_at_a_time_and_only_from_the_same_sound_backup
     let as_old_root = client.with_token(dev.root_token().cloned()).balance(alice).await;
     assert_eq!(as_old_root.unwrap_err().refusal(), Some(&Refusal::Unauthenticated));
     join_all(machines.map(|machine| machine.stop(rustix::process::Signal::TERM))).await;
+}
+
+/// Stands between clients and the replica at `port`, and holds up each page of events, as a slow disk
+/// would. Gives its own port.
+async fn delay_events(port: u16, delay: Duration) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let own_port = listener.local_addr().unwrap().port();
+    let pass_on = move |client: TcpStream| async move {
+        let (mut from_client, mut to_client) = client.into_split();
+        let replica = TcpStream::connect(("127.0.0.1", port)).await?;
+        let (mut from_replica, mut to_replica) = replica.into_split();
+        tokio::spawn(async move { io::copy(&mut from_client, &mut to_replica).await });
+        let (frames, mut due) = mpsc::unbounded_channel::<Vec<u8>>();
+        tokio::spawn(async move {
+            while let Some(frame) = due.recv().await {
+                _ = to_client.write_all(&frame).await;
+            }
+        });
+        let (mut inbound, mut is_greeted) = (Vec::new(), false);
+        while from_replica.read_buf(&mut inbound).await? > 0 {
+            loop {
+                let mut rest = &inbound[..];
+                let is_page = if is_greeted {
+                    frame::decode(&mut rest, 1 << 24).unwrap().map(|frame: ServerFrame| {
+                        let ServerFrame::Response(_, response) = frame else { return false };
+                        matches!(response.result, Ok(Reply::Feed(_)))
+                    })
+                } else {
+                    frame::decode::<Welcome>(&mut rest, 1 << 24).unwrap().map(|_| false)
+                };
+                let Some(is_page) = is_page else { break };
+                is_greeted = true;
+                let frame = inbound.drain(..inbound.len() - rest.len()).collect();
+                let frames = frames.clone();
+                if is_page {
+                    tokio::spawn(async move {
+                        tokio::time::sleep(delay).await;
+                        frames.send(frame)
+                    });
+                } else {
+                    _ = frames.send(frame);
+                }
+            }
+        }
+        io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(pass_on(client));
+        }
+    });
+    own_port
+}
+
+#[tokio::test]
+async fn a_backup_waits_for_a_page_that_takes_longer_than_the_deadline() {
+    let dev = Dev::start(1, 1).await;
+    dev.wallet(0, 100).await;
+    let (mut cluster, deadline) = (Cluster::clone(&dev.client.cluster()), Duration::from_secs(3));
+    let port = &mut cluster.shards[0].seats[0].port;
+    *port = delay_events(*port, deadline + Duration::from_millis(500)).await;
+    let client = Client::new(cluster, Options::default()).unwrap().with_deadline(deadline);
+
+    let (_, checkpoint) = Backup::take(&client, &dev.folder().path().join("backup")).await.unwrap();
+    assert!(checkpoint.is_balanced());
 }
