@@ -13,3 +13,5 @@ until that seat has caught up. That is the room which a log-only replica has, so
 **The cost.** On a busy shard a copy goes faster than `copy_mib_per_s`. The leader may hold 128 MiB of log, within its server's budget, also while such a joiner is dead.
 
 **What remains.** A machine whose network or disk is itself too slow for that never gets the seat. It could not keep up as a replica either, so the old holder stays.
+
+**A second reading** took out each half of the fix, and saw its test fail. It looked for a long log that outlives its joiner, and found that only while the seat itself is behind.

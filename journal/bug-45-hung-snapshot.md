@@ -12,3 +12,5 @@ A snapshot that waits for consensus does not count, because releasing it may tak
 **The tests** are the stories `a_follower_whose_snapshot_hangs_stops_growing_its_log` and `a_shard_whose_snapshots_all_hang_waits_for_them_and_goes_on`. No real disk was made to hang.
 
 **The cost.** If the snapshots of a majority hang, their shard stops until one ends, where it used to go on until the disk was full. By default the bound is about 830 MiB for each replica.
+
+**A second reading** saw both stories fail without the fix. It looked for a replica that is paused while its snapshot needs it to apply, and found none: books are frozen at whatever index has been applied.

@@ -123,6 +123,12 @@ A test that is changed after it has failed may have been bent to fit a defect. S
 did not write it checks that the old test was wrong and that the new one is as strict. **Add each such reading here**, with the commit, what it
 changed, the verdict, and what the verdict rests on. Put the newest first.
 
+### The stories of shards that were away
+
+| commit | what it changed | verdict | evidence |
+|---|---|---|---|
+| "Let the last seat that an absent shard knows die" | Two stories stop a shard's last founding seat, where they moved it | Justified, since that move is now refused. As strict: the shard that returns still knows no living replica of the other, and no deadline changed | The story in `moves.rs` fails if other shards' seals are not believed. The one in `joiners.rs` does not, because other shards are up in it, as they were before |
+
 ### The fixes after the last long run, at `e79cc64`
 
 | commit | what it changed | verdict | evidence |

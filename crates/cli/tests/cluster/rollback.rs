@@ -278,3 +278,33 @@ async fn one_override_outlasts_the_cut(machines: Option<u16>) {
     dev.wallet(0, 1_000).await;
 }
 crate::harness::in_both_layouts!(one_override_outlasts_the_cut, None, Some(3));
+
+/// A known issue. The payer's shard loses a debit that the payee's has credited, and an operator
+/// overrides the evidence. Their channel rightly halts, but nothing can open it again.
+#[tokio::test]
+#[should_panic(expected = "the channel stays halted")]
+async fn a_channel_that_has_halted_can_be_repaired() {
+    let dev = Dev::start_with(2, 1, |config| config.settings.rejoin_grace_ms = 200).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    let copy = dev.folder().path().join("copy");
+    dev.terminate(A).await;
+    copy_folder(&dev.dir_of(A), &copy);
+    dev.resume(A).await;
+    assert_eq!(dev.pay(alice, bob, 60, Tier::Safe).await.0.status, Status::Completed);
+
+    dev.kill(A).await;
+    fs::remove_dir_all(dev.dir_of(A)).unwrap();
+    copy_folder(&copy, &dev.dir_of(A));
+    dev.resume(A).await;
+    until(async || dev.status(A).await, Option::is_some).await;
+    dev.run("trust-disk 0.0 --yes --dir .").await.says(0, "go by its disk");
+    let halted = async || dev.status(A).await.and_then(|it| it.leader).map(|it| it.halted);
+    until(halted, |it| it.as_ref().is_some_and(|peers| !peers.is_empty())).await;
+
+    // An operator can do no more than give the shard a new leader.
+    dev.restart(A).await;
+    until(halted, Option::is_some).await;
+    let client = dev.client.with_deadline(LONG_ENOUGH);
+    let outcome = client.submit(payment(alice, bob, 1), Tier::Safe, false).acknowledged().await;
+    assert!(outcome.is_ok_and(|it| it.status == Status::Completed), "the channel stays halted");
+}

@@ -338,3 +338,38 @@ fn nor_can_one_that_crashed_just_after_it_had_saved_a_peers_snapshot() {
     bring_back_a_while_c_is_away(&mut shard);
     assert_that_only_a_stops(&mut shard);
 }
+
+/// Restarts all who are running, so that each time a new leader commits.
+fn hold_elections(shard: &mut Shard, among: [Id; 2], count: usize) {
+    for _ in 0..count {
+        among.into_iter().for_each(|id| shard.restart_with(id, shard.machines[id].drive.clone()));
+        shard.commit();
+        among.into_iter().for_each(|id| shard.snapshot(id));
+    }
+}
+
+/// A lineage that merely forgot its oldest leaders would let A pass here.
+#[test]
+fn a_stale_replica_is_known_however_many_elections_it_has_missed() {
+    let (mut shard, before) = before_the_fork(1);
+    commit_without_b(&mut shard, 3);
+    roll_back_and_commit_without_a(&mut shard, before, 20);
+    hold_elections(&mut shard, [B, C], 600);
+    bring_back_a(&mut shard);
+    assert_that_only_a_stops(&mut shard);
+}
+
+/// A known issue. Any of those leaders might be the first of a history that A does not share.
+#[test]
+#[should_panic(expected = "the lineage grows with every election")]
+fn the_lineage_stays_short_while_a_seat_is_away() {
+    let (mut shard, _) = before_the_fork(1);
+    shard.start_all();
+    commit(&mut shard, 1);
+    shard.crash(A);
+    hold_elections(&mut shard, [B, C], 600);
+    let records = shard.machines[B].drive.records.iter();
+    let standings = records.filter(|record| matches!(record, Record::Standing(_)));
+    let bytes = standings.map(|it| postcard::to_stdvec(it).unwrap().len()).max().unwrap();
+    assert!(bytes < 5_000, "the lineage grows with every election, here to {bytes} bytes");
+}

@@ -201,3 +201,50 @@ stories! {
         move seat 0 of bob             => refused
     "
 }
+
+/// Each of two shards moves all the seats that it may while the other is down, as are all others.
+const MISSED_MOVES: &str = "
+    set strict false
+    fund alice 100
+    fund bob 1
+    fund carol 1
+    fund dave 1
+    separate the operators
+    stop shard of carol
+    stop shard of dave
+    stop shard of alice
+    move seat 0 of bob
+    wait 2000ms
+    move seat 1 of bob
+    wait 2000ms
+    move seat 2 of bob                 => refused
+    stop shard of bob
+    restart shard of alice
+    wait 4000ms
+    move seat 0 of alice
+    wait 2000ms
+    move seat 1 of alice
+    wait 2000ms
+    move seat 2 of alice               => refused
+    stop seat 2 of alice
+    start seat 0 of bob
+    start seat 1 of bob
+";
+const MEETING: &str = "
+    wait 5000ms
+    pay alice bob 10 fast              => debited
+    wait 10000ms
+    balance bob                        => final 11
+";
+
+#[test]
+fn two_shards_that_missed_each_others_moves_meet_at_one_seat_that_was_kept() {
+    tollgate_sim::tell(&[MISSED_MOVES, "start seat 2 of bob", MEETING].concat());
+}
+
+/// A known issue. Each shard has kept the one seat that the other knows, and both of those are dead.
+#[test]
+#[should_panic(expected = "at `balance bob`")]
+fn two_shards_meet_although_the_seats_that_they_kept_are_dead() {
+    tollgate_sim::tell(&[MISSED_MOVES, MEETING].concat());
+}

@@ -1,0 +1,18 @@
+# Bug 45, in part: no command repairs a halted channel (open)
+
+**How it showed.** Alice pays Bob 60 across shards. Her shard is then started on a copy from before that, and `trust-disk` overrides the evidence of his.
+The channel halts, as it should, and halts again under every new leader. The expected failure `a_channel_that_has_halted_can_be_repaired` shows that no later payment crosses it.
+
+**The cause.** The two books really disagree. Bob has 60 that Alice's shard never took, and the next receipt from there bears a number that his shard has already used.
+
+**What was considered.** None of these was built.
+
+| repair | why not |
+|---|---|
+| Open the channel at the payee's number | The 60 would have been created, and a resend of Alice's key would pay a second time |
+| Debit the lost receipts again, from the payee's history | Alice may have spent the money since, and her key may have been used for another payment. Her shard may also have written new receipts under the old numbers |
+| Take the credits back | They are final, and may have been spent on any shard |
+| Have an operator write the difference off | It works, but it is a new kind of posting that changes the amount issued, on two shards at once. It needs an op, a command, a rule in the audit and a place in every export |
+
+The first three break a promise about money in order to restore service, and only the ledger's owner can say who bears the loss. So the channel stays halted, which gives no wrong answer.
+The way out is a restore, as [the runbook](../docs/runbook.md#tollgatechannelhalted) says.
