@@ -15,6 +15,11 @@ Each row is one run, with shards of one replica.
 | with the fix of bug 33 alone, after 10 s of load | 413 | 485 | 1,157 | 11.7 s |
 | with all of it | 224 | 510 | 871 | 9.0 s |
 | the same after 50 s of load | 240 | 534 | 930 | 9.4 s |
+| a second reader's run, with the fix of bug 33 alone, after 10 s | 423 | 474 | 1,183 | 12.1 s |
+| with all of it | 160 | 512 | 777 | 7.9 s |
+| the same after 50 s | 210 | 534 | 885 | 9.0 s |
+
+Only reads were limited. The second reader's machine was crowded, so its runs may have had less load than was asked for. That reader also saw both tests fail without the fix.
 
 **What remains.** That leaves less than a second for the elections of larger shards, which were not measured. The snapshots alone take 10 s at 53 MiB a second, so no schedule helps
 below that. A shard would have to serve before it has read its wallets. Escrow was also seen to take 11 s under load with syncs of a second. A power cut of two idle shards with such syncs
