@@ -156,11 +156,15 @@ impl Follower {
     }
 
     pub fn is_caught_up(&self, now: Instant, config: &Config, node: &Node) -> bool {
-        let recent = |at: Instant| now < at + config.election_timeout;
+        self.could_lead(now, config, node, config.election_timeout)
+    }
+
+    /// Whether it is willing and heard, and has owed no answer for longer than `lag`.
+    pub fn could_lead(&self, now: Instant, config: &Config, node: &Node, lag: Duration) -> bool {
         self.willing
             && self.is_streaming(node)
-            && self.heard_at.is_some_and(recent)
-            && self.waiting_since().is_none_or(recent)
+            && self.heard_at.is_some_and(|at| now < at + config.election_timeout)
+            && self.waiting_since().is_none_or(|since| now < since + lag)
     }
 
     /// Whether there are entries that it has not been sent, and room to send them.
