@@ -110,6 +110,8 @@ fn every_way_of_restoring_a_copy_shows() {
         // File times are coarse.
         thread::sleep(Duration::from_millis(50));
         shell(parent, restore);
+        // The files alone must show it. These tests share one mark, so it is this folder's only by chance.
+        fs::remove_file(crate::mark_path(&cluster(3), &SERVER).unwrap()).ok();
         assert_eq!(open(&dir).disk, Disk::Copied, "{restore}");
         assert_eq!(open(&dir).disk, Disk::Copied, "{restore}, again");
         open(&dir).log.append(&write([standing(1)])).unwrap();
