@@ -139,7 +139,7 @@ impl LocalCluster {
         Ok(this)
     }
 
-    /// Waits until no running replica is rejoining, and every shard has a leader with all its
+    /// Waits until no running replica is rejoining or without a leader, and every leader has all its
     /// links up, so that an instant transfer would not be downgraded.
     pub async fn ready(&self) -> Result<()> {
         let start = Instant::now();

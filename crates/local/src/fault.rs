@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{sync::Mutex, time::sleep};
 use tollgate_client::Client;
 use tollgate_ledger::ShardId;
-use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role, Seat, ServerId};
+use tollgate_wire::{Fault, Node, ReplicaStatus, Request, Role, Seat, ServerId, Trouble};
 
 use crate::{
     Process, Supervisor,
@@ -335,8 +335,12 @@ impl Saboteur {
     /// What keeps the shard from being ready, if anything does.
     pub async fn lack(&self, shard: ShardId) -> Option<String> {
         let statuses = self.statuses(shard).await;
-        let is_up =
-            |node: Node| statuses.iter().any(|s| s.node == node && s.role != Role::Rejoining);
+        // One that has just rejoined hears of its leader up to a heartbeat later.
+        let serves = |status: &ReplicaStatus| {
+            status.role != Role::Rejoining
+                && !matches!(status.trouble, Some(Trouble::NoLeader { .. }))
+        };
+        let is_up = |node: Node| statuses.iter().any(|it| it.node == node && serves(it));
         let is_due = |node: &Node| self.process(*node).is_due();
         if let Some(late) = self.nodes(shard).filter(is_due).find(|&node| !is_up(node)) {
             return Some(format!("replica {late} has not come up"));
