@@ -23,6 +23,7 @@ use std::{collections::BTreeSet, io};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::place::Name;
 pub(crate) use self::place::{claim_in_memory, path_in_memory};
 use crate::{
     files::{File, Stamp},
@@ -35,6 +36,8 @@ pub(crate) struct MarkFile {
     /// Where the mark begins in the file, after a line that tells a person whose it is.
     pub offset: u64,
     pub found: Vec<u8>,
+    /// None if nothing can delete the file.
+    pub name: Option<Name>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -93,6 +96,14 @@ impl Mark {
 
     pub fn note_synced(&mut self, frame: FrameId) -> io::Result<()> {
         self.note.frame = Some(frame);
+        self.save()
+    }
+
+    /// Makes the file again if it has been deleted. That is safe, since the note is up to date.
+    pub fn renew(&mut self) -> io::Result<()> {
+        let name = self.place.as_ref().and_then(|place| place.name.as_ref());
+        let Some(place) = name.and_then(Name::claim_if_deleted) else { return Ok(()) };
+        self.place = Some(place);
         self.save()
     }
 

@@ -71,7 +71,7 @@ impl MemoryDisk {
     ) -> Result<(Store<MemoryArchive>, Log)> {
         let claim_mark = |_: &Identity| {
             let found = memory.read(MARK)?.unwrap_or_default();
-            Ok(Some(MarkFile { file: Files::open(memory, MARK)?, offset: 0, found }))
+            Ok(Some(MarkFile { file: Files::open(memory, MARK)?, offset: 0, found, name: None }))
         };
         let open_archive = |_: &str, folder: &Folder| Ok((folder.load_archive()?, None));
         Store::open(

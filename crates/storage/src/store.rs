@@ -120,6 +120,11 @@ impl<A: Archive> Store<A> {
         self.0.log.mark().is_kept()
     }
 
+    /// Makes the mark's file again if it has been deleted. After an error the server must stop.
+    pub fn renew_mark(&self) -> io::Result<()> {
+        self.0.log.mark().renew()
+    }
+
     /// Whether the mark says that the log holds all that this open replica has promised.
     pub fn vouches_for(&self, node: Node) -> bool {
         self.0.log.open_group(node).is_some_and(|id| self.0.log.mark().vouches_for(id))

@@ -119,6 +119,18 @@ async fn a_bare_majority_returns_after_kills_and_after_a_reboot_once_vouched_for
     assert_eq!(dev.finals(wallets).await, [30, 70]);
 }
 
+#[tokio::test]
+async fn a_mark_that_is_deleted_while_its_server_runs_is_made_again() {
+    let (dev, wallets) = start(None).await;
+    dev.forget_mark(B);
+    until(async || dev.mark_of(B).exists(), |&exists| exists).await;
+    pay_and_kill(&dev, wallets).await;
+    for node in [A, B] {
+        dev.resume(node).await;
+    }
+    assert_eq!(dev.finals(wallets).await, [30, 70]);
+}
+
 in_both_layouts!(old_copies_of_most_folders_wait_for_the_operator, None, Some(3));
 async fn old_copies_of_most_folders_wait_for_the_operator(machines: Option<u16>) {
     let (dev, wallets) = start(machines).await;

@@ -29,6 +29,21 @@ const MARKS_MAX: usize = 4_096;
 /// Taken at once, so that the mark of a server with hundreds of replicas needs no more memory later.
 const FILE_BYTES: usize = 4 << 10;
 
+/// What it takes to make a mark's file again.
+pub(crate) struct Name {
+    path: PathBuf,
+    owner: u32,
+    title: String,
+}
+
+impl Name {
+    /// `systemd-logind` deletes a user's files here at a logout, although that user's servers run on.
+    pub fn claim_if_deleted(&self) -> Option<MarkFile> {
+        fs::symlink_metadata(&self.path).err().filter(|it| it.kind() == ErrorKind::NotFound)?;
+        claim(&self.path, self.owner, &self.title).ok()
+    }
+}
+
 /// The file in which this server keeps its mark.
 pub(crate) fn path_in_memory(identity: &Identity) -> PathBuf {
     Path::new(MEMORY).join(format!("{PREFIX}{:016x}{SUFFIX}", xxh3_64(title(identity).as_bytes())))
@@ -81,7 +96,8 @@ fn claim(path: &Path, owner: u32, title: &str) -> io::Result<MarkFile> {
     let mut bytes = [title.as_bytes(), &found].concat();
     bytes.resize(bytes.len().max(FILE_BYTES), 0);
     file.write_all_at(&bytes, 0)?;
-    Ok(MarkFile { file: Box::new(file), offset: title.len() as u64, found })
+    let name = Some(Name { path: path.into(), owner, title: title.into() });
+    Ok(MarkFile { file: Box::new(file), offset: title.len() as u64, found, name })
 }
 
 fn replace(path: &Path, owner: u32) -> io::Result<File> {
