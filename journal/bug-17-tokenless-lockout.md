@@ -13,3 +13,6 @@ every run of calls from a session, and not only when it is shown, because a repl
 `callers_with_tokens_are_served_under_every_attack_at_once`.
 
 **Cost.** A few hash lookups for each session in each turn of a replica, which we have not measured.
+
+**Second reading.** The reproduction passes, with the new number of `Serves`, and all three tests fail without the fix. It also replayed 24,000 ClientHellos a second
+from 2,000 sockets, to displace honest handshakes. `token revoke` still took 0.1 s, and the leader stayed.

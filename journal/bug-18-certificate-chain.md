@@ -11,3 +11,6 @@ well as for the end that accepts. The same handshake now takes about 10 ms in a 
 **Test.** `neither_end_looks_at_intermediate_certificates`, and `callers_with_tokens_are_served_under_every_attack_at_once`.
 
 **Cost.** A certificate signed by an intermediate authority is refused. `tollgate init` has never made one.
+
+**Second reading.** The reproduction passes, and both tests fail without the fix. Both verifiers of the native protocol are wrapped, and a gateway asks for no certificate.
+It found no other way to a search.

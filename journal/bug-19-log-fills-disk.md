@@ -12,3 +12,6 @@ lines can fill the disk.
 
 **Cost.** A stranger can crowd real complaints about connections out of the log. A line written between the copy and the truncation is lost.
 A server that is not started by `up` or `dev` logs to its standard error, which its owner must rotate.
+
+**Second reading.** The reproduction passes, and both tests fail without their fixes. It went through every line that a caller can have logged, by us or by a library,
+and found the same hole at a gateway: [bug 61](bug-61-gateway-log-flood.md).

@@ -15,3 +15,7 @@ The kernel would also queue megabytes for each caller that reads nothing. That i
 `callers_with_tokens_are_served_under_every_attack_at_once`.
 
 **Cost.** With HTTP/2, a head of 32 to 64 KiB or of over 100 headers is now refused. A large body takes one more poll for every 16 KiB.
+
+**Second reading.** The reproduction passes, and the first three tests fail without their fixes. The test of all attacks does not notice if only the limits on headers
+and reads are taken out. Unfinished heads, tiny and empty DATA frames, and trailers are bounded, the last at 1.2 GB for 8,000 connections. Many tiny requests
+were worse: [bug 66](bug-66-task-for-each-refusal.md). At a server, 2,000 callers that asked for the cluster file and read nothing added 66 MB.

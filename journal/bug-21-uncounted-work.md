@@ -14,3 +14,6 @@ Sockets that say nothing no longer displace a handshake that is under way.
 `a_frame_that_cannot_be_read_counts_as_work` and `silent_connections_do_not_displace_a_handshake_under_way`.
 
 **Cost.** A new client's first calls take a turn or two longer, until its token has been checked.
+
+**Second reading.** Both reproductions pass, the second once it allows for being hung up on, and each of the four tests fails without its fix.
+It read every path of a caller's turn for work that is not counted, and found none that is large.

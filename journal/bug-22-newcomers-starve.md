@@ -13,3 +13,6 @@ We first tried a level for each doubling of a caller's work, but a newcomer then
 
 **Cost.** None for a caller with a token. A frame of up to 256 KiB is still decoded for anybody, one in a turn at most.
 Flooders that keep making new connections stay in the newcomers' queue, and each step of a newcomer then waits for one small turn of each.
+
+**Second reading.** The reproduction passes. The first test fails with one queue (202 turns) and without the queue for costly callers (102 turns), so it was not
+weakened when it was made to send less: it asserts that the flood outlasts the newcomer's arrival. The test of all attacks is too small a flood to show this bug.

@@ -15,3 +15,6 @@ reset. A stranger cannot draw that wait out. Keeping places for each connection 
 
 **Cost.** One more round trip for a checkpoint, and for a new connection's first streams during a flood. A flood of false tokens that outruns
 the leaders can still fill the third pool, and a new connection then has one stream until its first answer.
+
+**Second reading.** The three reproductions pass, and each test fails without its fix. It read every route for work that a false token starts before it is checked,
+and found none beyond one request to one shard.

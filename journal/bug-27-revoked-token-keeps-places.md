@@ -15,3 +15,6 @@ and `a_connection_whose_token_no_longer_succeeds_counts_as_new_again`.
 
 **Cost.** One question to a leader for each event stream in every 10 s, and a task for each answer over 4 KiB. One unread answer closes its whole
 connection, since the HTTP library cannot reset a stream whose body it has taken.
+
+**Second reading.** The reproduction passes, and each test fails without its fix. It looked for a large answer that is not watched, and for a way to stay
+authenticated without a success, and found neither.

@@ -20,3 +20,6 @@ and `all_the_processes_of_a_large_cluster_can_greet_one_at_once`.
 
 **Cost.** While a process is starved, a route that must pass through it is not found. A dead connection to a process of another shard is noticed
 when it is next used, and not before. Shared servers are not affected.
+
+**Second reading.** The reproduction passes, and each test fails without its fix. The larger room for greetings had no descriptors: [bug 78](bug-78-descriptors-for-greetings.md).
+[The drills](limits-and-honest-traffic.md) ran at 64 shards with TLS.
