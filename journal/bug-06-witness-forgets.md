@@ -11,3 +11,6 @@ no limit, so it serves a log-only replica too, and it goes on from where it last
 **Test.** The story `so_does_one_that_has_just_restarted_and_has_no_leader_yet`.
 
 **Cost.** The first question to a replica decodes its unapplied entries, which are usually a few.
+
+**Second reading.** The story passed without the fix, because `strict` had become the default and no disk was trusted in it at all. It now turns `strict` off, and fails without the fix.
+A truncated log, a log-only witness and a witness of a restored cluster were read, and showed nothing.
