@@ -12,3 +12,6 @@ answer reads and an election would gain nothing.
 **Tests.** Three tests in `crates/consensus/tests/shard/paused.rs`, and four stories from `a_leader_whose_archive_is_stuck_hands_over_and_does_not_get_the_lead_back` on.
 
 **Cost.** A move waits while a replica that it needs has an archive that is behind. A replica whose archive is behind, but not full, can still win an election, and then hands over after 2.5 s.
+
+**Second reading.** The three tests and three of the four stories fail without the fix. The fourth shows that a leader does not leave for nothing.
+A successor that cannot be elected broke the fix, which is [bug 64](bug-64-handover-to-the-same-follower.md).
