@@ -12,4 +12,5 @@ Putting the lineage in the snapshot would have closed the last gap too, but this
 
 **Cost.** A shard that returns with a bare majority answers one sync later. Saving a fetched snapshot may wait for one sync. Reports and links have new fields on the wire.
 
-**What is left.** A joiner writes no log, so it has no lineage until it follows a leader. If it is admitted by every peer's report and no leader, while it holds the stale history, the last gap is still open for it.
+**Second reading.** Each of the four tests fails when its part of the fix is taken out. A joiner writes no log and so has no lineage, and the last gap was still open for it,
+with or without a leader. That is [bug 65](bug-65-joiner-with-lost-history.md).

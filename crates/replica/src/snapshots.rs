@@ -199,7 +199,7 @@ impl Snapshots {
         if self.saving_since.is_none() {
             self.fetched.take_if(|it| it.position.index < least_index || consensus.is_halted());
             if let Some(fetched) = &self.fetched {
-                // A joiner has no log to save a lineage in. It gets one from the leader that admits it.
+                // A joiner has no log to save a lineage in. If its copy is stale, it is not admitted.
                 if self.is_joiner || consensus.release_fetched_snapshot(fetched.position) {
                     (self.own, self.is_overdue) = (None, false);
                     self.schedule.restart(now);

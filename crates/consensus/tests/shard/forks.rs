@@ -373,3 +373,23 @@ fn the_lineage_stays_short_while_a_seat_is_away() {
     let bytes = standings.map(|it| postcard::to_stdvec(it).unwrap().len()).max().unwrap();
     assert!(bytes < 5_000, "the lineage grows with every election, here to {bytes} bytes");
 }
+
+/// A joiner has a snapshot and no log, and so no lineage by which to tell that its history is lost.
+#[test]
+fn nor_can_a_replacement_that_has_only_a_copy_of_the_lost_history() {
+    let (mut shard, before) = before_the_fork(1);
+    set_clocks(&mut shard, 3600);
+    commit_without_b(&mut shard, 30);
+    let mut copy = Drive::empty(Disk::Lost);
+    copy.snapshot = shard.process(C).state;
+    set_clocks(&mut shard, 0);
+    roll_back_and_commit_without_a(&mut shard, before, 3);
+
+    shard.machines[A].drive = copy;
+    bring_back_a(&mut shard);
+    shard.run(ms(3000));
+    // The oracle objects to a leader that lacks a commit.
+    bring_back_a_while_c_is_away(&mut shard);
+    commit(&mut shard, 30);
+    assert_that_only_a_stops(&mut shard);
+}
