@@ -14,3 +14,6 @@ commit that nobody has. The counts are on disk, so a second start changes nothin
 
 **Cost.** A shard's first start, also after a restore, needs all its replicas and a majority of every other shard, even with `strict = false`. The status has a new code.
 If every disk is lost and no other shard remembers the shard, founding it again still cannot be told from a first start.
+
+**Second reading.** Both tests fail without the fix. A witness that was founded again itself, and a peer that had missed every other start, each broke the fix, which is
+[bug 63](bug-63-founded-witnesses.md). Shards need not have exchanged a payment to remember each other, since the first frame of a link is logged.

@@ -13,3 +13,6 @@ disk would look sound, and nothing would make the bound again.
 **Test.** `no_term_goes_back_when_the_operator_trusts_lost_disks_with_every_replica_up` in `crates/consensus`, with and without that restart.
 
 **Cost.** The term also jumps when most of a shard's folders have been copied. An override on a replica that cannot reach a working leader causes one election when they meet.
+
+**Second reading.** The test fails without the fix. A crash between the claim and the floor, peers that elect without the overridden replica, and two overrides within a second were read.
+The last can still give a term below a forgotten one, and the fix of [bug 7](bug-07-two-histories.md) then puts that right.

@@ -196,6 +196,11 @@ impl Roster {
         self.known.iter().all(|seat| seat.boots == 0)
     }
 
+    /// Whether our own seat is known to have taken part.
+    pub fn has_taken_part(&self) -> bool {
+        self.known[self.own].boots > 0
+    }
+
     pub fn count_boot(&mut self) {
         let boots = &mut self.known[self.own].boots;
         *boots = boots.saturating_add(1);

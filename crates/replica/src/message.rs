@@ -28,8 +28,8 @@ pub(crate) enum Body {
     Routing(RoutingMessage),
     /// From a replica that is rejoining, to another shard: how far had mine got?
     Summons,
-    /// The answer: it had committed this.
-    Testimony(Position),
+    /// The answer: it had committed this. Unless the sender's disk is sound, it may have lost word of more.
+    Testimony { committed: Position, is_sound: bool },
     /// From a joiner to the seats of its shard.
     Copy(CopyReport),
     /// The leader's answer, if the copy from this position is too old.

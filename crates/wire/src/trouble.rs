@@ -213,7 +213,7 @@ impl fmt::Display for Trouble {
                 ("Its disk is empty, and no peer within reach has ever held data.", silent)
             }
             Self::FirstStart { silent } => (
-                "Its shard is new, and begins once all its replicas and a majority of every other \
+                "Its shard is new, and begins once all its replicas and those of every other \
                  shard have answered.",
                 silent,
             ),
