@@ -8,3 +8,7 @@ and full after a random number of events. That is a fault of every seed's repert
 **Tests.** The stories of bugs 35 and 37 use both, and fail without those fixes. The path `ClusterFileUnsaved` shows that seeds lose unsaved files.
 
 **What is left.** News of a server's own seats is still saved at once, because the simulator cannot bring back a holder that has left. A stuck archive does not hold up its snapshots.
+
+**Second reading.** 5,000 fresh seeds passed. An earlier, rough model had missed a deadline in 24 of 10,600 seeds. It kept an archive full for a number of polls, and woke nobody afterwards.
+On the present code it missed one in 2,000, in a shard of one replica, and that seed passed with the same model counted in time. Counted so, 6 of 3,000 seeds failed. One was real, and is [bug 71](bug-71-hold-back-deadlock.md).
+In the other five a leader stayed on a slow machine. Those were not traced, but a leader does not move to a follower whose archive keeps falling behind.
