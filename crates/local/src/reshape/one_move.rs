@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tokio::time::sleep;
 use tollgate_client::Client;
-use tollgate_wire::{CopyProgress, Move, Node, ReplicaStatus, Reply, Request, Role};
+use tollgate_wire::{CopyProgress, Move, Node, ReplicaStatus, Reply, Request, Role, Trouble};
 
 use super::{POLL, wait_until_up};
 use crate::survey;
@@ -17,6 +17,8 @@ const REFUSAL_MAX: Duration = Duration::from_secs(5);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// How often a move looks whether a replica that it needs has gone down.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A disk that takes this long over one sync counts as hung.
+const HUNG_SYNC_MS: u64 = 10_000;
 
 pub(super) struct OneMove {
     pub client: Client,
@@ -29,7 +31,9 @@ impl OneMove {
     /// holder is of no use to the shard anyway.
     pub async fn carry_out(&self, order: Move, at_once: bool) -> Result<()> {
         let cluster = self.client.cluster();
-        wait_until_up(cluster.machine(&order.machine).expect("it was planned"), self.say).await;
+        let machine =
+            cluster.machine(&order.machine).context("a machine has been taken out meanwhile")?;
+        wait_until_up(machine, self.say).await;
         // A seat that only changes its port cannot run twice on its machine.
         let copies_first = !at_once
             && !cluster.is_on(self.node, &order.machine)
@@ -47,9 +51,10 @@ impl OneMove {
         self.catch_up().await
     }
 
-    /// Whether the present holder answers, and has its shard's books.
+    /// Whether the present holder answers, has its shard's books, and can add to them.
     pub async fn is_sound(&self) -> bool {
-        survey::statuses(&self.client, [self.node]).await.iter().any(|status| !status.diverged)
+        let statuses = survey::statuses(&self.client, [self.node]).await;
+        statuses.iter().any(|it| !it.diverged && !it.trouble.as_ref().is_some_and(is_stuck))
     }
 
     /// Returns one of the `later` seats once that is down, while this one is still sound and in its
@@ -66,6 +71,14 @@ impl OneMove {
                     return node;
                 }
             }
+        }
+    }
+
+    /// Returns once `machine` has been taken out of the cluster. No replica will then serve there.
+    pub async fn removal_of(&self, machine: &str) {
+        while !self.client.cluster().has_removed(machine) {
+            sleep(WATCH_INTERVAL).await;
+            self.learn_cluster().await;
         }
     }
 
@@ -213,6 +226,11 @@ impl OneMove {
     }
 }
 
+/// Whether a replica that says this is of no more use to its shard than one that is down.
+fn is_stuck(trouble: &Trouble) -> bool {
+    matches!(trouble, Trouble::SlowDisk { ms: HUNG_SYNC_MS.. } | Trouble::UnreadableEntry { .. })
+}
+
 /// The index that a moved replica must apply. It stops rising once the replica serves, since under
 /// load one with a slow disk is always a few syncs behind its leader.
 #[derive(Default)]
@@ -241,6 +259,12 @@ mod tests {
             goal.is_reached((poll >= 2).then_some(leaders - 50), Some(leaders))
         });
         assert_eq!(done_at, Some(6));
+    }
+
+    #[test]
+    fn a_replica_whose_disk_hangs_counts_as_down_but_one_slow_sync_does_not() {
+        assert!(is_stuck(&Trouble::SlowDisk { ms: 60_000 }));
+        assert!(!is_stuck(&Trouble::SlowDisk { ms: 3_000 }));
     }
 
     #[test]

@@ -4,11 +4,13 @@ use std::{
     fs,
     net::{TcpListener, TcpStream},
     path::PathBuf,
+    time::Duration,
 };
 
 use rustix::process::Signal;
+use tokio::time::timeout;
 use tollgate_client::Client;
-use tollgate_local::{placement::nodes_on, read_cluster};
+use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on, read_cluster};
 use tollgate_wire::{Cluster, Machine, Move, Node, Request, Role};
 
 use super::{MACHINES, NONE, Shared, Site};
@@ -226,6 +228,39 @@ async fn a_command_that_is_run_again_is_not_done_while_a_seat_that_it_moved_is_u
     site.up("d", "");
     site.healthy().await;
     site.run("shrink c").await.says(0, "Done");
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_command_is_not_done_if_the_machine_of_an_unfilled_seat_comes_up_at_the_last_moment() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    site.stop("c", Signal::KILL).await;
+    let mut first = Daemon::start(site.command(&format!("replace c --with {}", site.spec("d"))));
+    first.prints("tollgate up --machine d").await;
+    // It passes for the gateway of d, whose replica has yet to start.
+    let _gateway = TcpListener::bind(site.cluster().machine("d").unwrap().gateway()).unwrap();
+    until(async || nodes_on(&site.cluster(), "c"), Vec::is_empty).await;
+    first.stop(Signal::KILL).await;
+
+    // This is the last step of a command that has so far found d down.
+    let file = |name| Some(site.scratch.path().join(name));
+    let (cluster, ca) = (file("cluster.toml"), file("secrets/ca.pem"));
+    let remote = Remote { url: String::new(), cluster, token: site.options().token, ca };
+    let pace = Pace { parallel: 1, at_once: false };
+    let mut reshaper = Reshaper::connect(&remote, pace, drop).await.unwrap();
+    let ended = timeout(Duration::from_secs(3), reshaper.check_filled()).await;
+    assert!(!matches!(ended, Ok(Ok(()))));
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_move_gives_up_once_its_destination_has_been_taken_out() {
+    let (site, load) = Site::init_with(ALL, 1).await.start().await;
+    let mut moving = Daemon::start(site.command(&format!("move 0.2 --to {}", site.spec("d"))));
+    moving.prints("Waiting for d").await;
+    site.run("shrink d").await.says(0, "Done");
+    moving.prints("has taken out machine d").await;
+    assert_eq!(moving.ended().await, Some(1));
     load.finish().await;
 }
 
