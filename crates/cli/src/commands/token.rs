@@ -159,5 +159,7 @@ fn describe(Grant { token, name, scopes }: &Grant) -> String {
         [] => format!("{RED}revoked{RED:#}"),
         scopes => scopes.iter().map(|scope| scope.name()).collect::<Vec<_>>().join(","),
     };
+    // A thief chooses the names of the tokens that it makes, and could erase them from a terminal.
+    let name = name.replace(char::is_control, "\u{fffd}");
     format!("{}  {name:20}  {rights}", id(token))
 }
