@@ -242,6 +242,7 @@ impl Books {
         Ok(match request {
             Request::Status => Reply::Status(Box::new(ReplicaStatus {
                 trouble: None,
+                silent: Vec::new(),
                 settings: Default::default(),
                 overridden: Vec::new(),
                 node: Node { shard: 0, seat: 0 },

@@ -1,6 +1,7 @@
 //! Spreading what is new in the cluster file, so that a replica that was away finds the others.
 //!
 //! Replicas tell each other a digest of their copies, and exchange and merge those that differ.
+//! Two followers say little else to each other, so this also shows whether they still can.
 
 use std::{
     collections::BTreeMap,
@@ -8,12 +9,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use tollgate_consensus::MAX_SEATS;
 use tollgate_wire::{Cluster, Node, Refusal, Seat};
 
 use crate::{Output, message::Body};
 
 const GOSSIP_PAUSE: Duration = Duration::from_secs(2);
 const ASKING_PAUSE: Duration = Duration::from_millis(250);
+/// A peer is silent after this long. One that has four peers tells each its digest every 8 s.
+const SILENT_AFTER: Duration = Duration::from_secs(12);
+/// The least time between two rounds of digests that requests for the status bring about.
+const REMINDER_PAUSE: Duration = Duration::from_millis(500);
 
 pub(crate) struct Gossip {
     pub cluster: Arc<Cluster>,
@@ -24,11 +30,45 @@ pub(crate) struct Gossip {
     told_at: Option<Instant>,
     /// The seat of the other shards that was last asked for the file, and when.
     asked: Option<(Seat, Instant)>,
+    /// When each seat of this shard was last heard, whatever it said.
+    heard_at: [Option<Instant>; MAX_SEATS],
+    reminded_at: Option<Instant>,
 }
 
 impl Gossip {
     pub fn new(cluster: Arc<Cluster>, node: Node) -> Self {
-        Self { digest: cluster.digest(), cluster, node, turns: 0, told_at: None, asked: None }
+        Self {
+            digest: cluster.digest(),
+            cluster,
+            node,
+            turns: 0,
+            told_at: None,
+            asked: None,
+            heard_at: Default::default(),
+            reminded_at: None,
+        }
+    }
+
+    pub fn note_heard(&mut self, now: Instant, from: Node) {
+        if from.shard == self.node.shard && from.seat < self.cluster.seat_count() {
+            self.heard_at[usize::from(from.seat)] = Some(now);
+        }
+    }
+
+    /// The seats of this shard that have not been heard lately, or not since this replica started.
+    pub fn silent(&self, now: Instant) -> Vec<Seat> {
+        let is_silent = |&seat: &Seat| {
+            self.heard_at[usize::from(seat)].is_none_or(|at| now > at + SILENT_AFTER)
+        };
+        self.own_shard().map(|peer| peer.seat).filter(is_silent).collect()
+    }
+
+    /// Lets this shard's seats hear from us, so that a path which works again is soon seen to.
+    pub fn remind(&mut self, now: Instant, out: &mut Output) {
+        if self.reminded_at.is_none_or(|at| now >= at + REMINDER_PAUSE) {
+            self.reminded_at = Some(now);
+            self.tell_own_shard(out);
+        }
     }
 
     /// The [`Cluster::digest`] of our copy.
@@ -134,5 +174,29 @@ impl Gossip {
     pub fn tell(&self, to: Node, out: &mut Output) {
         let (digest, epoch) = (self.digest, self.cluster.epoch());
         out.peers.push((to, Body::ClusterDigest { digest, epoch }.into()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_is_silent_until_it_is_first_heard_and_again_once_its_digests_stop() {
+        let file = r#"
+            id = "ours"
+            revision = 1
+            machines = [{ name = "a", host = "127.0.0.1", zone = "z", gateway_port = 1 }]
+            [[shards]]
+            seats = [{ machine = "a", port = 2 }, { machine = "a", port = 3 }, { machine = "a", port = 4 }]
+        "#;
+        let (own, start) = (Node { shard: 0, seat: 0 }, Instant::now());
+        let mut gossip = Gossip::new(Arc::new(file.parse().unwrap()), own);
+        for from in [Node { seat: 1, ..own }, Node::joiner(0), Node { shard: 1, seat: 2 }] {
+            gossip.note_heard(start, from);
+        }
+        let longest_gap = GOSSIP_PAUSE * (MAX_SEATS as u32 - 1);
+        assert_eq!(gossip.silent(start + longest_gap), [2]);
+        assert_eq!(gossip.silent(start + 2 * longest_gap), [1, 2]);
     }
 }

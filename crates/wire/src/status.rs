@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{Amount, ShardId};
 
-use crate::{Cap, Leadership, Node, Settings, Trouble};
+use crate::{Cap, Leadership, Node, Seat, Settings, Trouble};
 
 /// What part a replica plays.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct ReplicaStatus {
     pub role: Role,
     /// Why it is not serving, if it is not.
     pub trouble: Option<Trouble>,
+    /// The seats of its shard that it has not heard from lately.
+    pub silent: Vec<Seat>,
     /// Whom it follows.
     pub leadership: Leadership,
     /// The index of its last log entry.

@@ -61,6 +61,8 @@ pub enum Trouble {
     UnreadableEntry { index: u64 },
     /// Its archive has dropped events that its books still need, so it can neither lead nor supply a peer.
     MissingHistory,
+    /// It serves, but these peers, which serve too, do not hear it. Only a survey can tell this.
+    Unheard { by: Vec<Node> },
 }
 
 /// Why a disk is doubted.
@@ -102,6 +104,7 @@ impl Trouble {
             Self::Diverged => "diverged",
             Self::UnreadableEntry { .. } => "unreadable_entry",
             Self::MissingHistory => "missing_history",
+            Self::Unheard { .. } => "unheard",
         }
     }
 
@@ -157,6 +160,10 @@ impl Trouble {
             Self::NoLeader { .. } => {
                 "An election normally takes under a second. If this lasts, check that a majority \
                  of the shard's replicas are serving and can reach each other."
+            }
+            Self::Unheard { .. } => {
+                "Repair the network between them before you stop any machine, since the shard may \
+                 need both to elect its next leader."
             }
             Self::Replaced => "Stop it. The replica that has its seat now does its work.",
             Self::MissedMove { .. } => "Restart its machine with the latest cluster file.",
@@ -248,6 +255,7 @@ impl fmt::Display for Trouble {
             Self::Stalled { late } => {
                 return write!(f, "It leads, but commits nothing. It waits for {}.", names(late));
             }
+            Self::Unheard { by } => return write!(f, "It does not reach {}.", names(by)),
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
             Self::MissedMove { newcomer } => {
                 return write!(f, "It has missed the move of {newcomer}, and cannot verify it.");

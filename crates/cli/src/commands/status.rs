@@ -20,7 +20,8 @@ use crate::{
 
 /// A follower that is fed lazily is always a few entries behind; that is not worth showing.
 const LAG_SHOWN_MIN: u64 = 100;
-/// How long a check waits for links, which a new leader takes a moment to open.
+/// How long a check waits for links. A new leader takes a moment to open them, and replicas to hear
+/// each other again.
 const LINK_PATIENCE: Duration = Duration::from_secs(3);
 const FIGURES: [&str; 5] = ["TERM", "WALLETS", "EXPOSURE", "PENDING", "ESCROW"];
 
@@ -55,9 +56,10 @@ pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
 }
 
 fn lacks_only_links(status: &ClusterStatus) -> bool {
-    let mut replicas = status.shards.iter().flat_map(|shard| &shard.replicas);
-    status.shards.iter().any(|shard| !shard.links_down.is_empty())
-        && replicas.all(|replica| replica.trouble.is_none())
+    let replicas = status.shards.iter().flat_map(|shard| &shard.replicas);
+    let troubles = Vec::from_iter(replicas.filter_map(|replica| replica.trouble.as_ref()));
+    (!troubles.is_empty() || status.shards.iter().any(|shard| !shard.links_down.is_empty()))
+        && troubles.iter().all(|trouble| trouble.code == "unheard")
 }
 
 fn table(status: &ClusterStatus, named: bool) -> String {

@@ -475,6 +475,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
     let status = |leadership, leader| {
         Reply::Status(Box::new(ReplicaStatus {
             trouble: None,
+            silent: Vec::new(),
             settings: Default::default(),
             overridden: Vec::new(),
             node: Node { shard: 0, seat: 0 },
