@@ -36,12 +36,7 @@ impl Format {
     /// Prints a verdict, or what a command has changed. That stands whether or not anybody reads
     /// it, so a failure to print neither stops the command nor changes its exit code.
     pub fn report(self, json: &impl Serialize, text: impl Display) {
-        let line = self.line(json, text);
-        if let Err(error) = writeln!(anstream::stdout(), "{line}")
-            && error.kind() != io::ErrorKind::BrokenPipe
-        {
-            warn(format_args!("cannot print this result ({error}):\n{line}"));
-        }
+        say(self.line(json, text));
     }
 
     fn line(self, json: &impl Serialize, text: impl Display) -> String {
@@ -112,6 +107,21 @@ pub fn counted(count: impl Into<u64>, noun: &str) -> String {
     let count = count.into();
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
+
+/// Prints a line on standard output, or on standard error if that is full. It never fails.
+pub fn say(line: impl Display) {
+    if let Err(error) = writeln!(anstream::stdout(), "{line}")
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        warn(format_args!("cannot print this result ({error}):\n{line}"));
+    }
+}
+
+/// [`say`] as a macro. The usual `println!` would panic halfway through a command.
+macro_rules! say_line {
+    ($($text:tt)+) => { $crate::output::say(format_args!($($text)+)) };
+}
+pub(crate) use say_line as println;
 
 pub fn warn(text: impl Display) {
     note(format_args!("{YELLOW}warning:{YELLOW:#} {text}"));

@@ -12,10 +12,18 @@ pub mod echo;
 pub mod history;
 mod load;
 
-use std::{fmt::Display, io::Write};
+use std::{
+    fmt::Display,
+    io::{self, Write},
+};
 
-/// Prints a report, for programs or for people.
+/// Prints a report, for programs or for people. Its verdict stands whether or not anybody reads it.
 fn print(json: bool, report: &(impl serde::Serialize + Display)) -> anyhow::Result<()> {
     let text = if json { serde_json::to_string(report)? } else { report.to_string() };
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    if let Err(error) = writeln!(io::stdout(), "{text}")
+        && error.kind() != io::ErrorKind::BrokenPipe
+    {
+        let _ = writeln!(io::stderr(), "cannot print this result ({error}):\n{text}");
+    }
+    Ok(())
 }

@@ -2,12 +2,11 @@
 
 use std::path::PathBuf;
 
-use anstream::println;
 use anyhow::{Result, ensure};
 use tollgate_local::read_cluster;
 use tollgate_wire::tls::SecretsDir;
 
-use crate::exit::Exit;
+use crate::{exit::Exit, output::println};
 
 #[derive(clap::Args)]
 pub struct Args {

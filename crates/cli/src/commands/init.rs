@@ -2,7 +2,6 @@
 
 use std::{fs, path::PathBuf, str::FromStr};
 
-use anstream::println;
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement, write_cluster};
@@ -10,7 +9,7 @@ use tollgate_wire::{Cluster, Machine, Settings};
 
 use crate::{
     exit::Exit,
-    output::{counted, warn},
+    output::{counted, println, warn},
     settings::Overrides,
 };
 

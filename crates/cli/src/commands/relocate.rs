@@ -2,14 +2,13 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anstream::println;
 use anyhow::{Context, Result, ensure};
 use tokio::time::timeout;
 use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on};
 use tollgate_wire::{Cluster, Machine, Node, tls::SecretsDir};
 
 use super::init::{MachineSpec, warn_of_single_points};
-use crate::exit::Exit;
+use crate::{exit::Exit, output::println};
 
 #[derive(clap::Args)]
 pub struct ExpandArgs {
@@ -105,7 +104,6 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
     common
         .reshape(async |reshaper| {
             if is_gone(reshaper.cluster(), &machine) {
-                reshaper.finish_moves().await?;
                 return reshaper.check_filled().await;
             }
             reshaper.machine(&machine)?;

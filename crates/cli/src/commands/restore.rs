@@ -2,7 +2,6 @@
 
 use std::{fs, path::PathBuf};
 
-use anstream::println;
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, Layout, birth, dev_machines, placement, read_cluster, write_cluster};
@@ -12,7 +11,10 @@ use super::{
     dev::{paced, processes},
     found::in_parallel,
 };
-use crate::{exit::Exit, output::counted};
+use crate::{
+    exit::Exit,
+    output::{counted, println},
+};
 
 #[derive(clap::Args)]
 pub struct Args {

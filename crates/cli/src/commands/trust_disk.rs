@@ -6,13 +6,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anstream::{eprintln, println};
 use anyhow::{Context, Result, ensure};
 use tollgate_local::Folder;
 use tollgate_server::{GivenOrder, Order};
 use tollgate_wire::Node;
 
-use crate::exit::Exit;
+use crate::{
+    exit::Exit,
+    output::{note, println},
+};
 
 /// A server looks for orders five times a second, but a busy machine may keep it waiting.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -83,7 +85,7 @@ impl Machine {
         }
         ensure!(!answers.is_empty(), "no server is running in {shown}; start it, or check --dir");
         for (dir, _) in &waiting {
-            eprintln!("No server answered in {}, so it was left out.", dir.display());
+            note(format_args!("No server answered in {}, so it was left out.", dir.display()));
         }
         let mut reached = answers.concat();
         reached.sort_unstable();

@@ -7,7 +7,7 @@ use tollgate_ledger::Amount;
 use tollgate_local::Action;
 use tollgate_wire::{Cluster, Refusal, Request};
 
-use crate::harness::{Daemon, Dev};
+use crate::harness::{Daemon, Dev, tollgate};
 
 #[tokio::test]
 async fn a_wallets_life_with_tls_and_a_token() {
@@ -115,6 +115,23 @@ async fn the_exit_code_tells_the_outcome_whatever_becomes_of_the_output() {
         let wallets = [dev.wallet(0, 0).await, dev.wallet(0, 0).await];
         assert_eq!(run(format!("wallet close {} {}", wallets[0], wallets[1])).await, Some(0));
         assert!(dev.balance(wallets[1]).await.closed);
+    }
+}
+
+#[tokio::test]
+async fn a_violation_and_a_change_keep_their_exit_codes_whatever_becomes_of_the_output() {
+    let full = || Stdio::from(File::create("/dev/full").unwrap());
+    let closed = || Stdio::from(std::io::pipe().unwrap().1);
+    for output in [closed, full] {
+        let dir = tempfile::TempDir::new().unwrap();
+        let run = async |line: &str| {
+            let mut command = tollgate(dir.path(), line);
+            command.stdout(output()).stderr(output()).status().await.unwrap().code()
+        };
+        // A history without a header is a violation.
+        assert_eq!(run("check /dev/null").await, Some(3));
+        assert_eq!(run("init a=127.0.0.1 --shards 1 --replicas 1").await, Some(0));
+        assert_eq!(run("certify").await, Some(0));
     }
 }
 
