@@ -12,3 +12,5 @@ If only links are down, the check looks again for up to 3 s, since a new leader 
 `it_applies_nothing_and_does_not_spin_until_there_is_room` in the replica.
 
 **The cost.** The two troubles change the protocol, and a cluster with a slow disk no longer passes the check.
+
+**A second reading** ran the case again, and looked for other states in which the next stop ends a shard. It found [bug 81](bug-81-followers-cut-apart.md).

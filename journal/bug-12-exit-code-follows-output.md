@@ -9,3 +9,5 @@ By the same cause a failed audit or `status --check` exited with 0 into a closed
 there is ignored too. Only listings still end at a closed pipe. `token create` fails if it cannot print the token, since that exists nowhere else.
 
 **The test** is `commands::the_exit_code_tells_the_outcome_whatever_becomes_of_the_output`. The fix costs nothing.
+
+**A second reading** went through every place that prints, and found [bug 80](bug-80-violation-exits-0.md).

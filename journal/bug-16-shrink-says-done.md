@@ -9,3 +9,5 @@
 **The test** is `machines::growth::a_command_that_is_run_again_is_not_done_while_a_seat_that_it_moved_is_unfilled`.
 
 **The cost.** The command cannot tell whether a replica had caught up before its machine went down. So it also exits with 1 for a seat that was moved and filled long ago, if that machine is down now.
+
+**A second reading** ran the case again, and let the machine come up between the last two steps. That was [bug 82](bug-82-done-at-the-last-moment.md).

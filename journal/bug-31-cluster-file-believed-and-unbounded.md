@@ -26,3 +26,5 @@ Refusing files that give it a seat would not either, since it can name any other
 **Cost.** A removed machine's name cannot be used again. Names and zones have at most 64 bytes, and there are at most 2,048 machines, removed ones included; an existing
 file beyond that is refused. The digest that replicas exchange has changed (protocol 13).
 A move that crosses the removal of its machine leaves the shard one replica short until `tollgate replace` is run again.
+
+**A third reading** followed `removed.invalid` through `replace`, `shrink`, `expand` and a joiner, and found no honest change that it refuses. A move that crossed a removal hung, which was [bug 84](bug-84-move-to-a-removed-machine.md).

@@ -12,3 +12,5 @@ If one of them goes down, the move gives way to it and is taken up again afterwa
 **The tests** are `shrink_takes_out_a_dead_machine_together_with_live_ones` and `shrink_goes_on_when_one_of_its_machines_dies_meanwhile`, in `machines::growth`.
 
 **The cost** is one request a second for each seat that waits behind a move. A machine that only restarts during the command may have its seat moved without a copy.
+
+**A second reading** ran both cases again, and tried a machine that answers but is of no use. That was [bug 83](bug-83-shrink-behind-a-hung-disk.md).

@@ -9,3 +9,5 @@
 **The test** is `placement::tests::moves_of_two_shards_that_are_planned_apart_never_pick_one_port`.
 
 **The cost.** After moves a machine's ports are no longer adjacent, so a firewall must leave [a wider range](../docs/operations.md) open.
+
+**A second reading** ran the case again, and considered old cluster files and machines that share a host. Only one shard can choose a given port in either.

@@ -7,3 +7,5 @@
 **The fix.** Each second it also asks one of its own machine's replicas.
 
 **The test** is `machines::growth::a_machine_whose_peers_have_all_moved_learns_the_cluster_file_from_its_own_replica`. The cost is one more request a second on each machine.
+
+**A second reading** ran the case again. It found no way for an old copy on the machine to undo anything, since each answer is merged.

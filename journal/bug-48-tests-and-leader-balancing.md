@@ -13,3 +13,5 @@ The tests demanded that one leader keep its term, or that seat 0 lead within 90 
 - After `expand`, every machine must hold a preferred seat, which is a new assertion. Each must also lead, unless a log tells of such a handover.
 
 The product did not change, and nor did any limit, load or fault.
+
+**A second reading** checked each changed assertion. Without the evidence of a handover each is as it was, and with it the tests still demand a leader for every shard, the same process, and no other stopped replica.

@@ -9,3 +9,5 @@
 **Test.** `a_token_that_is_given_in_the_wrong_place_appears_in_no_error`, which failed without the fix.
 
 **Cost.** A syntax error in the cluster file is no longer underlined.
+
+**A second reading** found no other error that quotes a token which was given as a token. One that is typed in place of a path or a URL is still repeated, as any such argument is.

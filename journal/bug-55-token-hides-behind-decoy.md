@@ -9,3 +9,5 @@
 **Test.** `no_token_can_hide_behind_another_that_takes_its_name`, which failed without the fix.
 
 **Cost.** A token cannot be renamed, which no command did. The thief of an admin token can still make new tokens, so read `token list` after revoking one.
+
+**A second reading** tried a decoy with the same ID, and the root token's name, in vain. It found that a name could hide a token in the list, which was [bug 85](bug-85-name-erases-the-list.md).

@@ -9,3 +9,5 @@
 **Test.** `a_survey_from_before_a_move_is_not_shown_under_the_name_of_the_new_machine`, which failed without the fix.
 
 **Cost.** A replica that has just moved can show as down in one survey.
+
+**A second reading** looked for the same cause in the metrics. They take only the number of shards from the latest cluster file, which never changes.

@@ -9,3 +9,5 @@
 **Test.** `without_a_leader_to_check_its_token_a_gateway_shows_nobody_the_sum_of_the_balances`, which failed without the fix.
 
 **Cost.** While the gateway reaches no leader at all, `checkpoint` is null for every caller.
+
+**A second reading** followed the cached sums to both of their readers, the status and the metrics. Both pass the same check.
