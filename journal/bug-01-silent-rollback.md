@@ -22,3 +22,8 @@ The simulator's planted bugs `trust-without-mark`, `mark-vouches-for-rollback` a
 - A first start and a restore need every replica. A cluster of several shards takes the grace, 2 s, longer to return from a power cut.
 - Each sync is followed by one small write to memory, and each frame is hashed once more.
 - Reports between replicas and a replica's status each have one more field. The log can record that it is old, which an earlier release takes for damage.
+
+**A second reading.** It ran `up` as an ordinary user while another user tried to write, remove, link and plant the mark. The planted copy was not believed, and the status warned that there was no mark.
+All three planted bugs are caught within 150 seeds, and a changed ctime of the `server` file no longer hides a rollback. The systemd unit was only read, and not run.
+It found that a clone made no claim ([bug 60](bug-60-clone-made-no-claim.md)), and that a deleted mark stayed gone ([bug 73](bug-73-deleted-mark-stayed-gone.md)).
+A log that lacks its marked frame but reaches further is not accused. It counts as unmarked, so it waits and claims its seat.

@@ -11,3 +11,6 @@ A shard of one replica is such a majority too, and the override now works for it
 **The tests.** `marks::old_copies_of_most_folders_wait_for_the_operator` in both layouts, and `old_copies_of_a_majority_wait_even_with_every_replica_up` in consensus.
 
 **The cost.** A cluster whose folders were copied while it was stopped, or had `chown -R` run on them, no longer starts by itself. The override that starts it ignores other shards' word, so the operator must know that the copies are the latest.
+
+**A second reading.** It looked at copies beside empty and old disks, at copies that start one after another, and at `vouch` given to copies, and found no way past the wait.
+The test in consensus fails with the old rule put back, and the reproduction with real processes now waits for the operator.

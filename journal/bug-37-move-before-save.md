@@ -14,3 +14,6 @@ leading and applying, so a slow disk causes no election.
 
 **Cost.** A move, and the naming of a joiner, take effect two syncs later. Copies from a replica start again if it applies a move meanwhile.
 If the only disk that had saved the move is also lost in the power cut, the operator must hand out the old holder's cluster file.
+
+**A second reading.** The story fails if a replica goes by a move at once, and the reproduction with real processes passes.
+It followed a kill or a power cut between the commit, the save, the answer and the next snapshot, and found nothing new.

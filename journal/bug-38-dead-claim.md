@@ -13,3 +13,6 @@ claims the seat back by the usual rules. The simulated operator no longer helps.
 `a_disk_that_is_superseded_by_a_dead_one_takes_its_seat_back_at_its_next_start` in `crates/consensus` tells the story above.
 
 **Cost.** Two live disks with one address now take the seat in turns, at most every second or two, where the later one used to keep it. At most one counts at a time, as before.
+
+**A second reading.** It checked that the restart within the process cannot use the mark to escape the claim: a claim that took effect is known to every majority, and hearing of it makes the disk old whatever vouches for it.
+The random faults now include clones, which also claim ([bug 60](bug-60-clone-made-no-claim.md)).
