@@ -12,5 +12,5 @@ the order of the later answers, and the counters in its status, would tell the s
 **Tests.** `a_replaced_leader_tells_a_revoked_token_nothing_by_how_it_treats_a_payment` and `a_replaced_leader_tells_a_revoked_token_no_outcome_for_a_resend_or_a_ticket`
 failed without the fix. `a_leader_whose_lease_has_lapsed_serves_a_valid_token_once_a_majority_answers` covers honest callers.
 
-**Cost.** While a lease has lapsed, payments and tickets take one more round trip to a majority, and a payment that comes just after the lease is renewed can overtake one that still waits.
+**Cost.** While a lease has lapsed, payments and tickets take one more round trip to a majority.
 A leader that reaches no majority no longer answers them at all. A barrier for every payment would end the instant tier, so this guarantee rests on clocks, as that tier does.

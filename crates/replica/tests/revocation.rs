@@ -8,7 +8,7 @@ use std::{
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Amount, Books, Grant, Kind, MemoryArchive, Scope, Tier, Transfer, TransferId, WalletId,
+    Amount, Books, Grant, Kind, MemoryArchive, Scope, Status, Tier, Transfer, TransferId, WalletId,
 };
 use tollgate_replica::{Boot, Output, Replica, Session};
 use tollgate_wire::{
@@ -401,4 +401,28 @@ fn a_leader_whose_lease_has_lapsed_serves_a_valid_token_once_a_majority_answers(
     shard.now += Duration::from_millis(shard.replicas[0].cluster().settings.election_timeout_ms);
     let sent = shard.send(leader, THIEF, submit("late", Kind::Payment(wallet(2)), 1, Tier::Safe));
     assert!(matches!(shard.answer(sent), Ok(Reply::Answer(_))));
+}
+
+/// The lease comes back before the barrier passes, or more payments wait than a turn serves reads.
+#[test]
+fn a_payment_that_has_found_the_lease_lapsed_is_not_overtaken() {
+    for (is_heartbeat_ahead, ahead_count) in [(true, 0), (false, 2_000)] {
+        let mut shard = Shard::start();
+        let leader = shard.leader();
+        let timeout_ms = shard.replicas[0].cluster().settings.election_timeout_ms;
+        shard.now += Duration::from_millis(timeout_ms);
+        if is_heartbeat_ahead {
+            shard.step();
+        }
+        let pay =
+            |key: &str, to, amount| submit(key, Kind::Payment(wallet(to)), amount, Tier::Safe);
+        for number in 0..ahead_count {
+            shard.send(leader, THIEF, pay(&number.to_string(), 4, 1));
+        }
+        let first = shard.send(leader, THIEF, pay("first", 2, 100));
+        (0..2 - u32::from(is_heartbeat_ahead)).for_each(|_| shard.step());
+        shard.send(leader, THIEF, pay("second", 2, 100));
+        let Ok(Reply::Answer(answer)) = shard.answer(first) else { panic!("it was refused") };
+        assert_eq!(answer.status, Status::Completed, "behind {ahead_count} others");
+    }
 }

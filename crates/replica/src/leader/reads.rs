@@ -23,6 +23,8 @@ use crate::{Caller, Context, checkpoints::Checkpoints, loans::PIECE_BYTES};
 
 pub(super) enum Read {
     Client(Permit, Task),
+    /// A payment that came while the lease had lapsed. It skips the scheduler, to keep its place.
+    Payment(Permit, Request),
     /// The channel with this peer looks broken, as it also would to a deposed leader.
     Suspicion(ShardId),
     /// This peer's queries through this number are to be confirmed.
@@ -36,7 +38,7 @@ pub(super) enum Read {
 impl Read {
     fn caller(&self) -> Option<Caller> {
         match self {
-            Self::Client(permit, _) => Some(permit.caller),
+            Self::Client(permit, _) | Self::Payment(permit, _) => Some(permit.caller),
             Self::Suspicion(_) | Self::Queries(..) | Self::RollCall(..) | Self::Poll(..) => None,
         }
     }
@@ -47,16 +49,34 @@ pub(super) struct Reads {
     /// With the barrier that each needs, and when it arrived.
     queue: VecDeque<(u64, Instant, Read)>,
     asked: u64,
+    /// Whether a payment may be among them.
+    has_payments: bool,
 }
 
 impl Reads {
     pub fn defer(&mut self, now: Instant, read: Read) {
+        self.has_payments |= matches!(read, Read::Payment(..));
         self.queue.push_back((self.asked + 1, now, read));
     }
 
-    fn pop_if(&mut self, ready: impl Fn(u64, Instant) -> bool) -> Option<Read> {
-        let (.., read) = self.queue.pop_front_if(|(barrier, since, _)| ready(*barrier, *since))?;
-        Some(read)
+    /// Takes out the payments, in order, though their barriers have not passed.
+    pub fn take_payments(&mut self) -> Vec<(Permit, Request)> {
+        let mut payments = Vec::new();
+        if std::mem::take(&mut self.has_payments) {
+            for entry in std::mem::take(&mut self.queue) {
+                match entry {
+                    (.., Read::Payment(permit, request)) => payments.push((permit, request)),
+                    other => self.queue.push_back(other),
+                }
+            }
+        }
+        payments
+    }
+
+    fn pop_if(&mut self, ready: impl Fn(u64, Instant) -> bool) -> Option<(Instant, Read)> {
+        let (_, since, read) =
+            self.queue.pop_front_if(|(barrier, since, _)| ready(*barrier, *since))?;
+        Some((since, read))
     }
 
     /// Asks for a barrier if one is needed, and says whether it did.
@@ -70,7 +90,7 @@ impl Reads {
     }
 
     pub fn expire(&mut self, cx: &mut Context) {
-        while let Some(read) = self.pop_if(|_, since| cx.now - since >= PATIENCE) {
+        while let Some((_, read)) = self.pop_if(|_, since| cx.now - since >= PATIENCE) {
             read.caller().inspect(|&caller| cx.out.answer(caller, Err(Refusal::Undecided)));
         }
     }
@@ -83,9 +103,11 @@ impl Reads {
 impl Leader {
     pub fn handle_barrier(&mut self, cx: &mut Context, passed: u64) {
         self.stirred = Some(cx.now);
-        while let Some(read) = self.reads.pop_if(|barrier, _| barrier <= passed) {
+        while let Some((since, read)) = self.reads.pop_if(|barrier, _| barrier <= passed) {
+            self.hub.set_barrier_time(cx.now - since);
             match read {
                 Read::Client(permit, task) => self.scheduler.add(permit, task),
+                Read::Payment(permit, request) => self.serve_held(cx, permit, request),
                 Read::Suspicion(peer) => self.halt(peer),
                 Read::Queries(peer, through) => self.confirm_queries(cx, peer, through),
                 Read::RollCall(peer, call) => self.answer_roll(cx.now, peer, call),

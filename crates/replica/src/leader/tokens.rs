@@ -14,7 +14,11 @@ use tollgate_ledger::{Grant, Op, Scope, TokenHash};
 use tollgate_wire::{Refusal, Request};
 
 use super::{
-    FOLLOW_UP_BYTES, Leader, budgets::Class, reads::Read, scheduler::Task, waiting::NAME_BYTES,
+    FOLLOW_UP_BYTES, Leader,
+    budgets::{Class, Permit},
+    reads::Read,
+    scheduler::Task,
+    waiting::NAME_BYTES,
 };
 use crate::{Caller, Context, TokenId};
 
@@ -81,8 +85,29 @@ impl Leader {
             Err(_) if matches!(request, Request::Submit { .. }) => return Err(Refusal::Undecided),
             permit => permit?,
         };
-        self.reads.defer(now, Read::Client(permit, Task::Confirmed(request)));
+        let read = match request {
+            Request::Submit { .. } => Read::Payment(permit, request),
+            _ => Read::Client(permit, Task::Confirmed(request)),
+        };
+        self.reads.defer(now, read);
         Ok(())
+    }
+
+    /// Serves the payments that found the lease lapsed. It is back, and a later one has come.
+    pub fn release_payments(&mut self, cx: &mut Context) {
+        for (permit, request) in self.reads.take_payments() {
+            self.serve_held(cx, permit, request);
+        }
+    }
+
+    pub(super) fn serve_held(&mut self, cx: &mut Context, permit: Permit, request: Request) {
+        let caller = permit.caller;
+        // A resend needs its room again.
+        drop(permit);
+        let result = self.check_unrevoked(caller).and_then(|()| self.serve(cx, caller, request));
+        if let Err(refusal) = result {
+            cx.out.answer(caller, Err(refusal));
+        }
     }
 
     /// The next request whose barrier has passed. Serving it may leave work for another poll.

@@ -1,0 +1,224 @@
+//! Roll calls among whole replicas, where no story reaches: a halted channel, 64 shards, thousands
+//! of wallets, and zones that are far apart.
+
+use tollgate_consensus::{Disk, Position, Recovered};
+use tollgate_ledger::{
+    Amount, Books, Kind, MemoryArchive, Reason, Status, Tier, Transfer, TransferId,
+};
+use tollgate_wire::{Call, Cluster, Node, Refusal, Reply, Request};
+
+use super::*;
+use crate::{Boot, Output, PeerMessage, Replica};
+
+const STEP: Duration = Duration::from_millis(1);
+const DECLINED: Result<Status, Refusal> = Ok(Status::Rejected(Reason::InsufficientFunds));
+
+struct TestCluster {
+    now: Instant,
+    shards: u16,
+    seats: u8,
+    /// By shard, and then by seat.
+    replicas: Vec<Replica<MemoryArchive>>,
+    /// How long a message takes, and those that are under way.
+    delay: Duration,
+    messages: VecDeque<(Instant, Node, Node, PeerMessage)>,
+    /// The shard that neither hears nor is heard.
+    away: Option<ShardId>,
+    requests: u64,
+    answers: Vec<Result<Reply, Refusal>>,
+}
+
+impl TestCluster {
+    fn start(shards: u16, seats: u8, delay: Duration) -> Self {
+        let list = |items: Vec<String>| format!("[{}]", items.join(","));
+        let machine = |seat| {
+            format!("{{ name = 'm{seat}', host = 'm{seat}', zone = 'z', gateway_port = 1 }}")
+        };
+        let shard = |shard: u16| {
+            let seat = |seat| format!("{{ machine = 'm{seat}', port = {} }}", shard + 2);
+            format!("{{ seats = {} }}", list((0..seats).map(seat).collect()))
+        };
+        let file = format!(
+            "id = 'ours'\nrevision = 1\nmachines = {}\nshards = {}",
+            list((0..seats).map(machine).collect()),
+            list((0..shards).map(shard).collect())
+        );
+        let (now, cluster) =
+            (Instant::now(), std::sync::Arc::<Cluster>::new(file.parse().unwrap()));
+        let boot = |node: Node| {
+            let (books, snapshot) = (Books::new(node.shard, shards), Position::default());
+            let (recovered, entropy) = (Recovered::new(Disk::Founding, snapshot), [node.seat; 32]);
+            let boot = Boot { cluster: cluster.clone(), node, books, snapshot, recovered, entropy };
+            Replica::new(boot, MemoryArchive::default(), now)
+        };
+        let nodes = (0..shards).flat_map(|shard| (0..seats).map(move |seat| Node { shard, seat }));
+        let (replicas, messages, answers) =
+            (nodes.map(boot).collect(), VecDeque::new(), Vec::new());
+        let mut it = Self {
+            now,
+            shards,
+            seats,
+            replicas,
+            delay,
+            messages,
+            away: None,
+            requests: 0,
+            answers,
+        };
+        it.run_until(|it| {
+            let leaders = it.replicas.iter().filter_map(|replica| replica.leader.as_ref());
+            let linked = leaders.filter(|leader| leader.neighbours().len() + 1 == shards.into());
+            linked.count() == shards.into()
+        });
+        it
+    }
+
+    fn step(&mut self) {
+        self.now += STEP;
+        while let Some((_, from, to, message)) = self.messages.pop_front_if(|it| it.0 <= self.now) {
+            if self.away.is_none_or(|away| (from.shard == away) == (to.shard == away)) {
+                let index = usize::from(to.shard) * usize::from(self.seats) + usize::from(to.seat);
+                self.replicas[index].handle_peer(self.now, from, message);
+            }
+        }
+        for replica in &mut self.replicas {
+            let (from, due, mut out) = (replica.node(), self.now + self.delay, Output::default());
+            replica.poll(self.now, 0, &mut out);
+            out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+            self.answers.extend(out.clients.into_iter().map(|(_, it, _)| it.result));
+            let sent = out.peers.into_iter().filter(|(to, _)| !to.is_joiner());
+            self.messages.extend(sent.map(|(to, message)| (due, from, to, message)));
+        }
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        let end = self.now + Duration::from_secs(20);
+        while !is_done(self) {
+            assert!(self.now < end, "it did not happen");
+            self.step();
+        }
+    }
+
+    fn wait(&mut self, time: Duration) {
+        let end = self.now + time;
+        self.run_until(|it| it.now >= end);
+    }
+
+    fn leader(&mut self, shard: ShardId) -> &mut Replica<MemoryArchive> {
+        self.replicas.iter_mut().find(|it| it.node().shard == shard && it.is_leader()).unwrap()
+    }
+
+    fn halt(&mut self, shard: ShardId, peer: ShardId) {
+        self.leader(shard).leader.as_mut().unwrap().halt(peer);
+    }
+
+    /// Sends all of these at once, and gives their answers in the order in which they came.
+    fn ask(&mut self, requests: Vec<(ShardId, Request)>) -> Vec<Result<Reply, Refusal>> {
+        let (now, count) = (self.now, requests.len());
+        for (number, (shard, request)) in (0..).zip(requests) {
+            self.leader(shard).handle_call(now, 0, Call::Request(number, request));
+        }
+        self.run_until(|it| it.answers.len() == count);
+        std::mem::take(&mut self.answers)
+    }
+
+    /// Opens so many empty wallets on `shard`.
+    fn open(&mut self, shard: ShardId, count: usize) -> Vec<WalletId> {
+        let all = (1..).filter_map(WalletId::new).filter(|it| it.shard(self.shards) == shard);
+        let wallets = Vec::from_iter(all.take(count));
+        self.ask(vec![(shard, Request::Open(wallets.clone()))]).remove(0).unwrap();
+        wallets
+    }
+
+    /// Has each of these empty wallets redeem something, all at once.
+    fn overdraw(&mut self, wallets: &[WalletId]) -> Vec<Result<Status, Refusal>> {
+        self.requests += 1;
+        let request = |&wallet: &WalletId| {
+            let id = TransferId { wallet, key: self.requests.to_string().parse().unwrap() };
+            let transfer = Transfer { id, kind: Kind::Redemption, amount: Amount(1) };
+            let (tier, after) = (Tier::Safe, Vec::new());
+            (wallet.shard(self.shards), Request::Submit { transfer, tier, downgrade: false, after })
+        };
+        let status = |reply| match reply {
+            Reply::Answer(answer) => answer.status,
+            other => panic!("a transfer gave {other:?}"),
+        };
+        let answers = self.ask(wallets.iter().map(request).collect());
+        answers.into_iter().map(|answer| answer.map(status)).collect()
+    }
+
+    /// Demands that overdrafts on both ends of a halted channel are declined, at first and later.
+    fn assert_declines_despite_halt(mut self, shard: ShardId, peer: ShardId) {
+        let wallets = [self.open(shard, 1)[0], self.open(peer, 1)[0]];
+        self.halt(shard, peer);
+        for round in 0..4 {
+            let answers = self.overdraw(&wallets);
+            assert_eq!(answers, [DECLINED; 2], "{shard} has halted {peer}, in round {round}");
+            self.wait(Duration::from_millis(600));
+        }
+    }
+}
+
+#[test]
+fn a_halted_channel_stops_no_declines_even_if_one_end_is_the_usual_hub() {
+    for (shard, peer) in [(0, 1), (1, 0), (1, 2), (0, 2)] {
+        TestCluster::start(3, 1, STEP).assert_declines_despite_halt(shard, peer);
+    }
+}
+
+/// A reply takes a round trip to the hub and another for the read index, each of 30 ms.
+#[test]
+fn nor_does_it_across_zones() {
+    for (shard, peer) in [(0, 1), (0, 2)] {
+        TestCluster::start(3, 3, 15 * STEP).assert_declines_despite_halt(shard, peer);
+    }
+}
+
+#[test]
+fn across_zones_a_decline_needs_no_second_call() {
+    let mut cluster = TestCluster::start(3, 3, 15 * STEP);
+    let wallets = cluster.open(0, 1);
+    for _ in 0..3 {
+        let start = cluster.now;
+        assert_eq!(cluster.overdraw(&wallets), [DECLINED]);
+        // The call, the poll, the read index and the commit take a round trip each.
+        assert!(cluster.now - start < 135 * STEP, "it took {:?}", cluster.now - start);
+        cluster.wait(100 * STEP);
+    }
+}
+
+#[test]
+fn at_64_shards_a_halted_channel_stops_no_declines_and_a_shard_that_is_away_holds_up_no_answer() {
+    let mut cluster = TestCluster::start(64, 1, STEP);
+    let wallets = Vec::from_iter((0..63).map(|shard| cluster.open(shard, 1)[0]));
+    cluster.halt(1, 40);
+    assert_eq!(cluster.overdraw(&wallets), [DECLINED; 63]);
+
+    cluster.away = Some(63);
+    for most in [1_500 * STEP, 20 * STEP] {
+        let (start, answers) = (cluster.now, cluster.overdraw(&wallets));
+        let named = answers.iter().filter(|it| **it == Err(Refusal::FundsPending(Some(63))));
+        assert_eq!(named.count(), 63, "{answers:?}");
+        assert!(cluster.now - start <= most, "it took {:?}", cluster.now - start);
+    }
+    cluster.away = None;
+    cluster.wait(500 * STEP);
+    assert_eq!(cluster.overdraw(&wallets), [DECLINED; 63]);
+}
+
+/// A call names only so many wallets, and the rest are told to try again.
+#[test]
+fn more_overdrafts_than_a_call_can_name_are_declined_in_turn_behind_a_halted_channel() {
+    let mut cluster = TestCluster::start(3, 1, STEP);
+    let wallets = cluster.open(0, 3 * WALLETS_MAX);
+    cluster.halt(0, 2);
+    // So many are called directly at first, which shows that the shard is silent.
+    assert_eq!(cluster.overdraw(&wallets[..10]), [DECLINED; 10]);
+    let mut left = wallets.len();
+    for _ in 0..3 {
+        cluster.wait(Duration::from_millis(1_100));
+        let answers = cluster.overdraw(&wallets[..left]);
+        left = answers.iter().filter(|it| **it == Err(Refusal::FundsPending(Some(2)))).count();
+    }
+    assert_eq!(left, 0);
+}
