@@ -222,7 +222,13 @@ impl Nemesis {
             | Fault::Stall
             | Fault::CutClients => self.obstruct(world, fault, id, lasting),
             Fault::RestartClient => workload.restart_client(world),
-            Fault::FalseAlarm => world.false_alarm(node),
+            Fault::FalseAlarm => {
+                // A firewall that refuses a leader's followers may drop its packets too.
+                if world.leader(node.shard) == Some(id) {
+                    world.cut(world.ends([id]), world.ends(world.seated(node.shard)), lasting);
+                }
+                world.false_alarm(node);
+            }
             Fault::Pause => world.pause(id, self.dice.chance(0.5), lasting),
             Fault::Kill => world.stop(id, Stop::Kill, lasting),
             Fault::PowerCut => world.stop(id, Stop::PowerCut, lasting),
