@@ -258,9 +258,14 @@ fn a_replica_cannot_start_again_until_its_last_sync_has_ended() {
 #[test]
 fn the_neighbours_of_a_leader_that_has_stopped_wait_for_no_timeout() {
     let mut server = Server::new(1, 3);
+    // The timeout and the lease both run from its last word.
+    server.open_wallet(A);
+    server.run(MS * 5);
     server.break_invariant();
     // They wait only for its lease, which is five sixths of the timeout.
-    server.run(MS * (Settings::default().election_timeout_ms as u32 * 5 / 6 + 25));
+    server.run(MS * (Settings::default().election_timeout_ms as u32 * 5 / 6 - 10));
+    assert!(!server.host.replicas().any(Replica::is_leader));
+    server.run(MS * 35);
     assert!(server.host.replicas().any(Replica::is_leader));
 }
 

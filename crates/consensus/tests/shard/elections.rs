@@ -79,14 +79,17 @@ fn across_zones_it_takes_three_round_trips_more() {
 #[test]
 fn a_refused_dial_spares_the_timeout() {
     let (stalls, _) = failovers(ms(1), |shard| {
+        // The timeout and the lease both run from the leader's last word.
+        shard.propose(0);
+        shard.run(ms(3));
         shard.crash(0);
         shard.run(ms(2));
         for id in 1..5 {
             shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
         }
     });
-    // The lease of 250 ms is waited out, and the timeout of 300 ms is not.
-    assert!(stalls[990] < ms(290));
+    // The lease of 208 ms is waited out, and the timeout of 250 ms is not.
+    assert!(ms(200) < stalls[0] && stalls[990] < ms(240));
 }
 
 /// Runs until seat 0 has a successor, which it must not have while its tenure lasts.
