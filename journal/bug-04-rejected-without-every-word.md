@@ -26,3 +26,6 @@ and, with real processes, `a_payment_that_names_nothing_keeps_its_key_too_and_is
 
 A leader with overdrafts starts up to five extra polls and one search a second while a shard is away. That was not measured at 64 shards.
 The protocol changed, in version 13: `FundsPending` carries a shard, and a call to a hub no longer lists absent shards.
+
+**Second reading.** It tried halted channels, 64 shards, thousands of overdrawn wallets and a round trip of 30 ms, with whole replicas in memory (`roll/cluster_tests.rs`), and reran the first reproduction.
+It found no way to a wrong rejection, but two in which declines stopped though a hub could reach every shard: bugs [75](bug-75-hub-timed-out-across-zones.md) and [76](bug-76-later-overdraft-ends-hub-call.md).

@@ -11,3 +11,5 @@ The cascade only widened the gap: the same rejection was made whenever the held 
 **Tests.** The stories `nor_does_a_payment_that_is_about_to_be_reverted_fail_a_payroll` and `nor_does_one_that_has_spent_sound_pending_value_and_is_reverted_later`.
 
 **Cost.** A second spend of the same pending value is declined only once the first spend's fundings have arrived. If that takes longer than `funds_wait_ms`, it gets a 429.
+
+**Second reading.** It followed what held debits have drawn through each way in which a lot or a debit ends, and found no gap. Both stories fail if admission ignores that sum.

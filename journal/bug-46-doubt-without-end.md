@@ -12,3 +12,6 @@ A gateway never cancels by itself, since that would use up the key of a caller w
 and in Python `test_a_lost_answer_to_a_payment_above_the_cap_ends_in_a_status`.
 
 **Cost.** One new request in the protocol, and one new reason in logs, archives and backups. An earlier binary cannot read data that has that reason. The simulator's clients do not cancel yet.
+
+**Second reading.** It followed a cancel against a payment that waits, is tentative, is lost with its leader or expires, and found no wrong answer: whichever takes the ID first is committed before either is told.
+Both Rust tests fail if a cancel records nothing. A cancel does not interrupt a payment that waits for money, so steady resends can put it off.

@@ -11,3 +11,5 @@ The oracle's last excuse, for a leader that was misled about its lease, went wit
 **Tests.** The planted bug `absent-shard-rejects`, and `a_rejected_spend_of_pending_money_is_a_violation_even_in_an_outage`.
 
 **Cost.** None.
+
+**Second reading.** It found no excuse left in the oracle's rules on rejections, or in the check from outside. Seed 5 catches the planted bug.

@@ -17,3 +17,5 @@ but the simulated operator gave the latest file only to a replica that knew no r
 and `an_outcome_says_whether_an_earlier_sending_may_have_had_an_effect`. The change to the operator has no test of its own, since its seed needs that concentration of faults.
 
 **Cost.** A history has a new optional field, `resent`.
+
+**Second reading.** Each of the three tests fails when its rule is put back. The new excuse is for a call that was resent in doubt, and a mere redirect earns none.

@@ -14,3 +14,5 @@ failed without the fix. `a_leader_whose_lease_has_lapsed_serves_a_valid_token_on
 
 **Cost.** While a lease has lapsed, payments and tickets take one more round trip to a majority.
 A leader that reaches no majority no longer answers them at all. A barrier for every payment would end the instant tier, so this guarantee rests on clocks, as that tier does.
+
+**Second reading.** It showed that a held payment could be overtaken and then rejected, which is [bug 74](bug-74-held-payment-overtaken.md).

@@ -14,3 +14,6 @@ The changed timing made `news_of_a_move_spreads_at_once` fail, which showed an o
 Such a leader can no longer vouch, so they now slow its disks.
 
 **Cost.** A decline takes one more round trip, between each leader and its followers, and up to `read_wait_us` on a busy shard. Each poll makes an idle leader send a heartbeat, and the hub gives its own word in a frame of its own.
+
+**Second reading.** It found no other final answer that rests on the lease, and no way for a late reply to reach another poll. Waiting calls are bounded by their callers' pauses, and dropped after 2 s.
+The story fails if the lease is trusted again. The extra round trip outlasted the hub's timeout across zones, which is [bug 75](bug-75-hub-timed-out-across-zones.md).

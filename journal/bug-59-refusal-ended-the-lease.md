@@ -11,3 +11,6 @@ had 190 ms of its lease left, in which it could say `tentative` of a transfer th
 Three tests demanded a successor well within the lease, which is the bug itself. They now demand one after the lease and before the election timeout.
 
 **Cost.** A shard whose leader is killed stalls for about 270 ms, where it stalled for about 40. The aim is 500. A planned handover is as quick as before.
+
+**Second reading.** It found no other way for a follower to vote within a lease. But two of the three changed tests passed even if a refusal was ignored, since their leader had been silent for a while before it died, and one limit was above the timeout.
+It now speaks just before, and they bound the stall from both sides. The planted bug escaped 2,000 seeds, until the simulator's firewall also dropped the leader's packets.
