@@ -77,3 +77,107 @@ in the repository.
 | [lossy-leaders](lossy-leaders.md) | Followers count the heartbeats that they miss, and a leader that loses many is replaced |
 | [earlier-figures](earlier-figures.md) | The measurements of earlier builds, as they were reported |
 | [review](review.md) | What a second reader found that the simulator could not, the tests that could not fail, and a record of every reading of a changed test |
+
+## Bugs
+
+One entry for each numbered bug: how it showed, its cause, its fix, its test and its cost. Bugs 1 to 51 were known at commit `22038bf`, and the rest were found while fixing those.
+The README lists [those that are still open](../README.md#known-issues). See also [what no design can fix](no-fix.md), [what the fixes cost together](cost-of-the-fixes.md),
+and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md).
+
+| bug | |
+|---|---|
+| [1](bug-01-silent-rollback.md) | With the default settings, one rolled-back volume lost a safe payment |
+| [2](bug-02-lost-events-kept.md) | After `trust-disk`, a new key paid on every resend |
+| [3](bug-03-old-copies.md) | Old copies of most of a shard's folders rolled it back, even under `strict` |
+| [4](bug-04-rejected-without-every-word.md) | A funded spend was rejected for good |
+| [5](bug-05-founded-again.md) | `up --found` on lost disks began a shard afresh |
+| [6](bug-06-witness-forgets.md) | A witness that had just restarted missed the credit at the end of its log |
+| [7](bug-07-two-histories.md) | After a wrongly trusted disk, the stale history could win, or the new leader be ignored |
+| [8](bug-08-op-depended-on-archive.md) | With a retention, one damaged snapshot made a recent key pay twice |
+| [9](bug-09-rejected-for-a-doomed-spend.md) | A safe payment was rejected because of an instant one that was about to be reverted |
+| [10](bug-10-healthy-with-hung-disks.md) | `status --check` passed while the cluster could not spare a machine |
+| [11](bug-11-batch-outruns-its-funding.md) | A Python batch sent a salary whose funding had not been decided |
+| [12](bug-12-exit-code-follows-output.md) | The exit code told what became of the output, and not of the money |
+| [13](bug-13-clock-ahead-sticks.md) | A clock that was ahead for a second misdated a shard for a year |
+| [14](bug-14-events-before-opening.md) | A wallet's stream and history missed events from before it was opened |
+| [15](bug-15-conflict-waits-for-payee.md) | A reused key got no 409 while the first payee's shard was down |
+| [16](bug-16-shrink-says-done.md) | `shrink` said "Done" while a seat was unfilled |
+| [17](bug-17-tokenless-lockout.md) | Idle connections without a token locked every client out |
+| [18](bug-18-certificate-chain.md) | One TLS handshake stopped a server for 13 s |
+| [19](bug-19-log-fills-disk.md) | Greetings from a stranger filled the data disk |
+| [20](bug-20-http2-memory.md) | 200 HTTP/2 connections took a gateway to 2.5 GB |
+| [21](bug-21-uncounted-work.md) | Key updates and long greetings stalled a server into elections |
+| [22](bug-22-newcomers-starve.md) | Large frames without a token kept new connections out |
+| [23](bug-23-gateway-strangers.md) | Callers without a token held up a gateway in three ways |
+| [24](bug-24-revoked-token-spreads-cluster-file.md) | A revoked token ended the cluster through one follower that was cut off |
+| [25](bug-25-revoked-token-trusts-disk.md) | A revoked root token had an empty disk trusted, and a safe payment was lost |
+| [26](bug-26-stale-leader-serves-revoked-token.md) | A paused leader gave a revoked token every balance and the shard's secret |
+| [27](bug-27-revoked-token-keeps-places.md) | A revoked token kept a gateway's streams and its budget for batches |
+| [28](bug-28-full-token-list.md) | After 10,000 tokens, root could not be revoked and no token could be made |
+| [29](bug-29-restore-revives-token.md) | A restore revived a revoked token |
+| [30](bug-30-gateway-forges-cluster-file.md) | A gateway's certificate was enough to fake a revocation and end the cluster |
+| [31](bug-31-cluster-file-believed-and-unbounded.md) | A removed machine undid its removal, and the cluster file's fields had no bounds |
+| [32](bug-32-data-readable-by-all.md) | Data folders and exports were readable by every user |
+| [32](bug-32-python-error-shows-token.md) | An error showed the token |
+| [33](bug-33-archive-slows-with-history.md) | The archive slowed with the square of its history, and outgrew its memory |
+| [34](bug-34-override-reused-terms.md) | After `trust-disk` with every replica up, the term went back |
+| [35](bug-35-stuck-archive.md) | A replica whose archive was stuck was elected, and never replaced |
+| [36](bug-36-one-wrong-clock.md) | With a retention, one wrong clock of five stopped a shard |
+| [37](bug-37-move-before-save.md) | Under `strict`, a power cut as a seat moved left its shard without a leader |
+| [38](bug-38-dead-claim.md) | The claim of a dead process stopped the real disk for good |
+| [39](bug-39-dead-shard-fills-desk.md) | Payments to dead shards made a healthy one refuse everything |
+| [40](bug-40-shrink-and-dead-machines.md) | `shrink` could not take out dead machines, and waited for one that died meanwhile |
+| [41](bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s |
+| [42](bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy |
+| [43](bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
+| [43](bug-43-same-port.md) | Two moves picked one port, and both hung |
+| [43](bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met |
+| [43](bug-43-slow-joiner.md) | A joiner that copied more slowly than its shard wrote never got its seat |
+| [43](bug-43-up-never-learns.md) | `up` never learnt the cluster file from its own replicas |
+| [44](bug-44-election-storm.md) | An overloaded host never calmed down |
+| [45](bug-45-halted-channel.md) | No command repairs a halted channel (open) |
+| [45](bug-45-hung-snapshot.md) | A hung snapshot let the log grow without limit |
+| [45](bug-45-lineage-grows.md) | The lineage grows while a seat is away (open) |
+| [45](bug-45-memory-levels-off.md) | Memory seemed to leak, and levels off (no bug) |
+| [45](bug-45-slow-backup-page.md) | One slow page failed a whole backup |
+| [45](bug-45-unexplained-hang.md) | The set-up that did not finish (not reproduced) |
+| [46](bug-46-doubt-without-end.md) | The doubt about a capped payment never ended |
+| [47](bug-47-oracle-excused-absent-shards.md) | The oracle took a leader's word that a shard was absent |
+| [48](bug-48-tests-and-leader-balancing.md) | Three tests failed when a leader left a slow machine |
+| [49](bug-49-simulator-blind.md) | The simulator saved the cluster file at once, and its archives were never full |
+| [50](bug-50-checks-blind-to-resends.md) | Two rules did not know of the client's own resends, and two seeds were untraced |
+| [51](bug-51-documents-contradicted.md) | The documents contradicted each other in thirteen places |
+| [52](bug-52-foreign-archive.md) | A replica believed any archive that was long enough |
+| [53](bug-53-stale-leader-shows-balances.md) | A replaced leader showed a revoked token any balance |
+| [54](bug-54-errors-quote-a-token.md) | Two errors quoted a token |
+| [55](bug-55-token-hides-behind-decoy.md) | A stolen admin token hid behind a decoy |
+| [56](bug-56-status-mixes-holders.md) | Just after a move, the status showed the old replica under the new machine's name |
+| [57](bug-57-gateway-shows-cached-sums.md) | With no leader, a gateway showed a revoked token the sum of all balances |
+| [58](bug-58-roll-call-trusted-the-lease.md) | A replaced leader could get a funded payment rejected |
+| [59](bug-59-refusal-ended-the-lease.md) | A firewall could end a leader's lease behind its back |
+| [60](bug-60-clone-made-no-claim.md) | A clone of a whole volume counted beside its original |
+| [61](bug-61-gateway-log-flood.md) | A caller without a token wrote a gateway's log without limit |
+| [62](bug-62-followers-crowd-out-tickets.md) | Those who followed payments to a dead shard kept other tickets out |
+| [63](bug-63-founded-witnesses.md) | `up --found` could still begin a shard afresh beside a disk that knew better |
+| [64](bug-64-handover-to-the-same-follower.md) | A leader whose archive was stuck chose the same hopeless successor for ever |
+| [65](bug-65-joiner-with-lost-history.md) | A replacement that had copied a lost history was elected |
+| [66](bug-66-task-for-each-refusal.md) | Refused streams of HTTP/2 still took a gateway's memory |
+| [67](bug-67-undated-keys-deleted-early.md) | A kill and then a power cut left an honest archive damaged |
+| [68](bug-68-snapshot-ahead-of-a-skip.md) | A snapshot could get ahead of an archive that had skipped |
+| [69](bug-69-index-unchecked-after-cut.md) | After a cut, a lost index went unnoticed |
+| [70](bug-70-follower-with-a-gap.md) | A follower that lacked part of its history looked healthy, and lent its books |
+| [71](bug-71-hold-back-deadlock.md) | The fix of bug 7 could stop a shard that needed a log-only replica |
+| [72](bug-72-no-handover-on-slow-disks.md) | On slow disks, a leader with a stuck archive never handed over |
+| [73](bug-73-deleted-mark-stayed-gone.md) | A mark that was deleted while its server ran stayed gone |
+| [74](bug-74-held-payment-overtaken.md) | A payment that was held for the lease was overtaken, and rejected |
+| [75](bug-75-hub-timed-out-across-zones.md) | Across zones, a hub timed out on every poll |
+| [76](bug-76-later-overdraft-ends-hub-call.md) | A later overdraft ended the wait of earlier ones for their hub |
+| [77](bug-77-override-during-start.md) | `trust-disk` passed over replicas that were still loading |
+| [78](bug-78-descriptors-for-greetings.md) | Greetings could take the descriptors that are left for files |
+| [79](bug-79-claim-that-cannot-be-outbid.md) | A garbled claim set off a storm of reports |
+| [80](bug-80-violation-exits-0.md) | A violation exited with 0 into a closed pipe |
+| [81](bug-81-followers-cut-apart.md) | `status --check` passed while two followers could not reach each other |
+| [82](bug-82-done-at-the-last-moment.md) | `shrink` said "Done" if the machine of an unfilled seat came up at the last moment |
+| [83](bug-83-shrink-behind-a-hung-disk.md) | `shrink` waited behind one of its own machines whose disk hung |
+| [84](bug-84-move-to-a-removed-machine.md) | A move waited for a machine that had been removed |
+| [85](bug-85-name-erases-the-list.md) | A token's name could erase lines of `token list` |
