@@ -96,7 +96,9 @@ async fn bodies_that_never_end_cost_a_bounded_budget_and_give_it_back() {
     let mut hogs = join_all((0..64).map(|_| hog(&dev, 0))).await;
     open().await.ok();
 
-    // The budget is 64 MiB. Near it, a hog may be the one that is shed, so they are added singly.
+    // The budget is 64 MiB, and a hog lasts only 10 s, so those that surely fit are sent together.
+    // Near the limit, a hog may be the one that is shed, so the rest are added singly.
+    hogs.extend(join_all((0..60).map(|_| hog(&dev, 1 << 20))).await);
     let mut answer = open().await;
     while answer.status == 200 && hogs.len() < 64 + 72 {
         hogs.push(hog(&dev, 1 << 20).await);
