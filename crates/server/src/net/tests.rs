@@ -527,7 +527,8 @@ fn the_connections_of_revoked_tokens_give_way_like_those_that_have_shown_none() 
     let stolen = 2..2 * NEWCOMERS_ONE_IN as u8;
     let honest = [all.client_with(&[0]), all.client_with(&[2, 0])];
     let _thieves: Vec<_> = stolen.clone().map(|token| all.client_with(&[token])).collect();
-    all.networks[0].note_revoked(stolen.map(|token| TokenId::of(&[token; 32])).collect());
+    all.networks[0]
+        .note_revoked(Instant::now(), stolen.map(|token| TokenId::of(&[token; 32])).collect());
     let more: Vec<_> = (0..5).map(|_| all.client_with(&[0])).collect();
     assert!(honest.iter().chain(&more).all(|(_, id)| all.networks[0].connections.contains_key(id)));
 }
@@ -658,4 +659,20 @@ fn a_spare_gives_its_place_to_a_client() {
     all.networks[0].clients_max = 2;
     let _newcomer = all.client();
     assert_eq!((all.networks[0].connections[&id].spare, all.networks[0].clients), (None, 2));
+}
+
+#[test]
+fn a_client_loses_its_spare_with_its_last_token() {
+    let mut all = Shardlet::open();
+    let (_main, id) = all.client_with(&[1, 2]);
+    all.networks[0].connection(id).name = Some(7);
+    let _spare = all.connect(&framed(&Hello { purpose: Some(Purpose::Spare(7)), ..hello() }));
+    all.run_until(|all| all.networks[0].clients == 2);
+
+    for (token, clients) in [(1, 2), (2, 1)] {
+        let revoked = [TokenId::of(&[token; 32])].into_iter().collect();
+        all.networks[0].note_revoked(Instant::now(), revoked);
+        assert_eq!(all.networks[0].clients, clients);
+    }
+    assert_eq!(all.networks[0].connections[&id].spare, None);
 }
