@@ -8,4 +8,12 @@ To see it again, wipe two of three shared servers of 64 shards, start them with 
 
 **Cause.** `Server::obey` gives the override only to the replicas that have been loaded. The command cannot tell one that is loading from one that has no need of it.
 
-**Fix.** There is none yet. A server could take the order only once its replicas have loaded, and say meanwhile that it is starting. Until then, give the command again if `tollgate status` still shows replicas that wait.
+Before that, while it reads its log, a server takes no orders at all, and both this command and `vouch` took it for stopped. They exited with 0 if another server of the folder had answered.
+
+**Fix.** A server does nothing with an override while a replica that it is meant for is loading, and says so. Both commands repeat their order to such a server, and to one that holds
+the lock on its folder but does not answer. After a minute they exit with 1. A vouch needs no more, since a replica that is loading finds it in the mark.
+
+**Tests.** `the_override_waits_for_a_replica_that_is_loading` and `an_order_waits_for_a_server_that_has_its_folder_but_takes_no_orders_yet`. Both were seen to fail without the fix.
+
+**Cost.** The commands can take a minute, also if a server is paused. If one replica's load hangs, the others must be named. To see whether a silent server runs, the command tries its lock,
+so a server that starts in that very instant finds its folder in use and must be started again.

@@ -13,7 +13,7 @@ use tollgate_consensus::Position;
 use tollgate_ledger::Cut;
 use tollgate_wire::{Cluster, Node};
 
-use crate::{Order, lifecycle::Loaded};
+use crate::{Answer, Order, lifecycle::Loaded};
 
 pub enum Event {
     /// The log has synced its batch.
@@ -30,7 +30,7 @@ pub enum Event {
     /// The server's own copy of the cluster file has been flushed.
     ClusterSaved(anyhow::Result<()>),
     /// An operator has spoken of the disk, and waits to hear which replicas that has reached.
-    Order(Order, Sender<Vec<Node>>),
+    Order(Order, Sender<Answer>),
     /// A thread has panicked, and somebody may be waiting for its work.
     ThreadDied,
 }

@@ -35,7 +35,7 @@ use tollgate_wire::{Cluster, ServerId};
 
 pub use self::{
     memory::{MEMORY_BYTES_DEFAULT, MEMORY_BYTES_MIN},
-    orders::{GivenOrder, Order},
+    orders::{Answer, GivenOrder, Order},
 };
 
 /// Which server to run, and with what.

@@ -159,6 +159,15 @@ impl Lifecycle {
         }
     }
 
+    /// The replicas that are being loaded, or whose first load has yet to begin.
+    pub fn loading(&self) -> impl Iterator<Item = Node> {
+        self.seats.iter().filter_map(|(&node, seat)| match seat.state {
+            State::Loading => Some(node),
+            State::Down(_) => seat.cluster.is_none().then_some(node),
+            State::Running { .. } => None,
+        })
+    }
+
     /// Keeps the folder of a replica that has been loaded, and gives the replica.
     pub fn note_started(&mut self, now: Instant, loaded: Loaded) -> Replica<DiskArchive> {
         let Loaded { mut replica, snapshots, folder } = loaded;

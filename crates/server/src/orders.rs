@@ -21,7 +21,7 @@ use crate::events::{Event, Notifier};
 
 /// Holds a random number, and the order.
 const ORDER: &str = "order";
-/// Holds the same number, and the replicas that the order has reached.
+/// Holds the same number, and the answer.
 const ANSWER: &str = "order-answer";
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -53,6 +53,30 @@ impl fmt::Display for Order {
     }
 }
 
+/// What a server has made of an order.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// It has been carried out, and has reached these replicas.
+    Reached(Vec<Node>),
+    /// Nothing has been done, because a replica that it is meant for is still loading.
+    Loading,
+}
+
+impl Answer {
+    fn parse(text: &str) -> Option<Self> {
+        if text == "loading" { Some(Self::Loading) } else { parse_nodes(text).map(Self::Reached) }
+    }
+}
+
+impl fmt::Display for Answer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Reached(nodes) => write!(f, "{}", names(nodes)),
+            Self::Loading => write!(f, "loading"),
+        }
+    }
+}
+
 /// An order that has been left for a server. Dropping it takes it back, unless it has been read.
 pub struct GivenOrder {
     dir: PathBuf,
@@ -68,9 +92,9 @@ impl GivenOrder {
         Ok(given)
     }
 
-    /// The replicas that it has reached, once the server has carried it out.
-    pub fn answer(&self) -> Option<Vec<Node>> {
-        parse_nodes(&self.own_text(ANSWER)?)
+    /// The server's answer, once it has given one.
+    pub fn answer(&self) -> Option<Answer> {
+        Answer::parse(&self.own_text(ANSWER)?)
     }
 
     fn own_text(&self, name: &str) -> Option<String> {
@@ -96,9 +120,9 @@ pub fn watch(dir: &Path, notifier: Notifier) -> io::Result<()> {
     let take = move || {
         let (number, text) = read(&order)?;
         fs::remove_file(&order).ok()?;
-        let (sender, reached) = mpsc::channel();
+        let (sender, reply) = mpsc::channel();
         notifier.send(Event::Order(Order::parse(&text)?, sender));
-        write(&answer, &number, &names(&reached.recv().ok()?)).ok()
+        write(&answer, &number, &reply.recv().ok()?.to_string()).ok()
     };
     let watch = move || {
         loop {

@@ -1,14 +1,16 @@
 //! `tollgate vouch` and `tollgate trust-disk`: an operator's word in place of a mark, or of the peers'.
 
 use std::{
-    path::PathBuf,
+    fs::{File, TryLockError},
+    mem,
+    path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
 use tollgate_local::Folder;
-use tollgate_server::{GivenOrder, Order};
+use tollgate_server::{Answer, GivenOrder, Order};
 use tollgate_wire::Node;
 
 use crate::{
@@ -18,6 +20,8 @@ use crate::{
 
 /// A server looks for orders five times a second, but a busy machine may keep it waiting.
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// How long the order is repeated to a server that is starting.
+const START_WAIT_MAX: Duration = Duration::from_secs(60);
 const ANSWER_POLL: Duration = Duration::from_millis(20);
 
 #[derive(clap::Args)]
@@ -70,27 +74,57 @@ pub fn run(Args { mut replicas, yes, machine }: Args) -> Result<Exit> {
 impl Machine {
     /// Gives `order` to every server that runs in the folder, and returns the replicas that it reached.
     fn give(&self, order: &Order) -> Result<Vec<Node>> {
-        let (shown, mut waiting) = (self.dir.display(), Vec::new());
+        let shown = self.dir.display();
         let servers = Folder::new(&self.dir).server_folders();
-        for dir in servers.with_context(|| format!("cannot read {shown}; check --dir"))? {
-            let given = GivenOrder::new(&dir, order).with_context(|| {
-                format!("cannot write to {}; run this as its owner", dir.display())
-            })?;
-            waiting.push((dir, given));
-        }
-        let (start, mut answers) = (Instant::now(), Vec::new());
-        while !waiting.is_empty() && start.elapsed() < ANSWER_WAIT_MAX {
-            thread::sleep(ANSWER_POLL);
-            waiting.retain(|(_, given)| given.answer().map(|it| answers.push(it)).is_none());
+        let mut pending = servers.with_context(|| format!("cannot read {shown}; check --dir"))?;
+        let (start, mut answers, mut stopped) = (Instant::now(), Vec::new(), Vec::new());
+        let mut has_noted = false;
+        loop {
+            for (dir, answer) in give_once(mem::take(&mut pending), order)? {
+                match answer {
+                    Some(Answer::Reached(nodes)) => answers.push(nodes),
+                    None if !is_in_use(&dir) => stopped.push(dir),
+                    Some(Answer::Loading) | None => pending.push(dir),
+                }
+            }
+            let Some(dir) = pending.first().map(|dir| dir.display()) else { break };
+            ensure!(
+                start.elapsed() < START_WAIT_MAX,
+                "the server in {dir} is still starting, or is stuck, so it has not answered; \
+                 {} others have taken the order; run this again",
+                answers.len()
+            );
+            if !mem::replace(&mut has_noted, true) {
+                note(format_args!("Waiting for the server in {dir}, which is still starting."));
+            }
         }
         ensure!(!answers.is_empty(), "no server is running in {shown}; start it, or check --dir");
-        for (dir, _) in &waiting {
+        for dir in &stopped {
             note(format_args!("No server answered in {}, so it was left out.", dir.display()));
         }
         let mut reached = answers.concat();
         reached.sort_unstable();
         Ok(reached)
     }
+}
+
+/// Leaves `order` in each server's folder, and takes it back where no answer has come in time.
+fn give_once(dirs: Vec<PathBuf>, order: &Order) -> Result<Vec<(PathBuf, Option<Answer>)>> {
+    let mut given = Vec::new();
+    for dir in &dirs {
+        let context = || format!("cannot write to {}; run this as its owner", dir.display());
+        given.push(GivenOrder::new(dir, order).with_context(context)?);
+    }
+    let start = Instant::now();
+    while given.iter().any(|it| it.answer().is_none()) && start.elapsed() < ANSWER_WAIT_MAX {
+        thread::sleep(ANSWER_POLL);
+    }
+    Ok(dirs.into_iter().zip(given.iter().map(GivenOrder::answer)).collect())
+}
+
+/// A server locks its folder before it reads its log, and takes orders only after that.
+fn is_in_use(dir: &Path) -> bool {
+    File::open(dir).is_ok_and(|dir| matches!(dir.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 fn names(nodes: &[Node]) -> String {

@@ -2,13 +2,13 @@
 //!
 //! Each shard has three replicas, and in most tests a payment is on A and B alone.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{fs, io::Write, path::PathBuf, process::Command, time::Duration};
 
 use tollgate_ledger::{Status, Tier, WalletId};
 use tollgate_server::{GivenOrder, Order};
 use tollgate_wire::{Node, ReplicaStatus};
 
-use crate::harness::{Dev, copy_folder, files_in, in_both_layouts, until};
+use crate::harness::{Daemon, Dev, copy_folder, files_in, in_both_layouts, until};
 
 const A: Node = Node { shard: 0, seat: 0 };
 const B: Node = Node { shard: 0, seat: 1 };
@@ -151,6 +151,43 @@ async fn old_copies_of_most_folders_wait_for_the_operator(machines: Option<u16>)
     dev.run("trust-disk --dir .").await.says(1, "LOSE COMMITTED TRANSFERS");
     dev.run("trust-disk --dir . --yes").await.says(0, "Replica 0.0 will go by its disk");
     assert_eq!(dev.finals(wallets).await, [100, 0]);
+}
+
+#[tokio::test]
+async fn the_override_waits_for_a_replica_that_is_loading() {
+    let (dev, wallets) = start(Some(3)).await;
+    pay_and_kill(&dev, wallets).await;
+    dev.forget_mark(B);
+    // The replica cannot be loaded until somebody writes to this pipe.
+    let (identity, kept) = (dev.dir_of(B).join("identity"), dev.folder().path().join("kept"));
+    fs::rename(&identity, &kept).unwrap();
+    assert!(Command::new("mkfifo").arg(&identity).status().unwrap().success());
+    let pipe = identity.clone();
+    let opened = tokio::task::spawn_blocking(|| fs::File::options().write(true).open(pipe));
+    dev.resume(B).await;
+    let mut pipe = opened.await.unwrap().unwrap();
+
+    let line = format!("trust-disk --yes --dir {}", dev.server_dir_of(B).display());
+    let mut command = Daemon::start(dev.command(&line));
+    command.prints("which is still starting").await;
+    fs::rename(&kept, &identity).unwrap();
+    pipe.write_all(&fs::read(identity).unwrap()).unwrap();
+    drop(pipe);
+    command.prints("Replica 0.1 will go by its disk").await;
+    assert_eq!(command.ended().await, Some(0));
+}
+
+#[tokio::test]
+async fn an_order_waits_for_a_server_that_has_its_folder_but_takes_no_orders_yet() {
+    let (dev, _) = start(None).await;
+    dev.resume(C).await;
+    dev.caught_up(C).await;
+    dev.pause(C).await;
+    let mut command = Daemon::start(dev.command("vouch --dir ."));
+    command.prints("which is still starting").await;
+    dev.resume(C).await;
+    command.prints("0.0, 0.1, 0.2").await;
+    assert_eq!(command.ended().await, Some(0));
 }
 
 #[tokio::test]
