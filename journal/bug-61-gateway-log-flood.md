@@ -11,3 +11,5 @@ the gateway had never sent, 17 bytes each, and the gateway logged 5,000 lines. A
 which now makes this attack and counts the gateway's log. Both were seen to fail without the fix.
 
 **Cost.** `TOLLGATE_LOG` replaces the default filter, so whoever sets it should add `h2=off`.
+
+**Second reading.** It searched every library of the binary for warnings. Those of `hyper` and `rustls` are not compiled in, and the gateway itself logs nothing for a request. It found nothing more.

@@ -12,3 +12,5 @@ and 895 MB. What remains is the library's record of each stream, and the streams
 **Test.** `a_stream_that_is_refused_takes_no_task`, which was seen to fail without the fix.
 
 **Cost.** One small allocation for each connection.
+
+**Second reading.** It followed each way of refusing a stream. The flag is set for every request just before the library hands over that request's task, and a stream that waits for the check of its token already holds a place. It found nothing more.

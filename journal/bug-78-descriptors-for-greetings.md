@@ -10,3 +10,5 @@ token could fill every place for clients and greetings, and leave a server that 
 **Test.** `greetings_cannot_take_the_descriptors_that_are_left_for_files`, which was seen to fail without the fix.
 
 **Cost.** Such a process asks for up to 768 more descriptors, and takes that many fewer clients if it cannot have them.
+
+**Second reading.** It checked that the limit on greetings and the reservation come from one function and one cluster file, and that spares count as clients. It found nothing more.
