@@ -11,3 +11,6 @@ of which a connection gets about 44,000 requests, and far fewer on a shared serv
 **Test.** `those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets`, which fails without the fix.
 
 **Cost.** Those requests are told to ask again an eighth sooner. The ticket of a lost payment to the dead shard itself still takes its turn among them.
+
+**Second reading.** It looked for other ways into that budget, and for other payments that are never credited. Requests that wait for a lapsed lease use it too, but only until a barrier passes.
+A halted channel escaped the fix, which is [bug 92](bug-92-halted-channel-crowds-out-tickets.md).
