@@ -142,6 +142,24 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
     }
 }
 
+/// Lets the other shard answer our link, and then halts the channel with it.
+fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
+    let from = Node { shard: 1, seat: 0 };
+    leader.handle_link(cx, from, LinkMessage::Knock(1));
+    let frame = link::Frame {
+        term: 1,
+        link: 1,
+        to_term: 1,
+        sequence: 0,
+        committed: 0,
+        checkpoint: 0,
+        items: vec![Item::Allowance(leader.links.link(1).number, Amount::ZERO)],
+    };
+    leader.handle_link(cx, from, LinkMessage::Frame(frame));
+    assert!(leader.is_live(1));
+    leader.halt(1);
+}
+
 /// A client follows each debit until it is credited, by a resend or by its ticket.
 #[test]
 fn those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets() {
@@ -150,8 +168,11 @@ fn those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets() {
         kind: Kind::Payment(payee.parse().unwrap()),
         amount: Amount(1),
     };
-    for by_ticket in [false, true] {
+    for (by_ticket, is_halted) in [(false, false), (true, false), (false, true), (true, true)] {
         lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+            if is_halted {
+                halt_live_channel(leader, cx);
+            }
             leader.set_allowance(4 << 20);
             let secret = leader.secret;
             let show_ticket = |transfer: Transfer| {
