@@ -32,3 +32,6 @@ So the promise holds if the copy ends before the room is used up, or within 10 s
 That is 20 minutes with a process for each replica, and as little as 15 s on a server all of whose 64 replicas are log-only.
 
 **Cost.** A replica keeps some more log on disk between a fetch and the next rise of the complete index. A donor may send four more snapshots at a time. The protocol has a third urgency, within version 13.
+
+**A third reading** attacked the two corrections, and found no fault. A complete index that is not yet synced can release only records that a durable snapshot stands in for.
+A start lowers that index no further than to the snapshot, so the point from which the log is kept never falls.

@@ -9,3 +9,6 @@
 **The test** is `a_backup_waits_for_a_page_that_takes_longer_than_the_deadline`, which fails without the fix.
 
 **The cost.** If a shard is lost for good during a backup, the command fails after five minutes, where it took 10 s.
+
+**A second reading** found no fault in the longer deadline. Two backups were taken under load, between spells of full disks, and restored. Each held every payment acknowledged before it,
+and when every key was sent again, each had paid exactly once.

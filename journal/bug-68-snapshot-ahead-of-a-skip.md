@@ -10,3 +10,5 @@ The next start found the archive behind the snapshot, and discarded the log too.
 **Test.** `a_snapshot_of_books_within_a_skipped_stretch_survives_a_crash` in `storage`, which fails without the fix.
 
 **Cost.** One more write of the archive for such a snapshot.
+
+**A second reading** looked for another way in which a snapshot can get ahead of its archive, and found none. Every save waits for the archive, which first makes the head that it found durable.

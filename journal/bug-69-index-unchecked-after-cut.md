@@ -10,3 +10,5 @@ and knew none of its dated keys. As leader the replica would have paid each of t
 **Test.** `an_index_that_is_lost_after_a_cut_is_damage` in `storage`, which fails without the fix.
 
 **Cost.** One more number in the head. That is part of format 10, which has not been released.
+
+**A second reading** found that a count of writes cannot tell an index from a peer's. That is [bug 90](bug-90-mixed-archives.md), which is fixed.

@@ -11,3 +11,5 @@ It also sent its books to a peer whose archive was from a lost history. That pee
 **Tests.** The two that begin with `a_follower_that_has_dropped_events` in `replica`. Both fail without the fix.
 
 **Cost.** A replica that is catching up beside a trimmed archive cannot be a donor until it has caught up.
+
+**A second reading** checked that leading, lending and the status all ask the same question, and found no fault. It ran nothing new.

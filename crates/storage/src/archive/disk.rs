@@ -24,6 +24,7 @@ use crate::{
 pub(super) const EVENT_TABLES: &str = "events/tables";
 pub(super) const RUN_TABLES: &str = "index/tables";
 pub(super) const SETTLED_TABLES: &str = "index/settled";
+pub(super) const MIXED: &str = "the archive's index has files of another";
 pub(super) const CHECKSUM_BYTES: usize = 8;
 /// A file is written this much at a time.
 const BUFFER_BYTES: usize = 32 << 10;

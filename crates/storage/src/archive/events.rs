@@ -42,11 +42,17 @@ const DELETED_BLINDLY_MAX: u64 = 1 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Head {
+    /// Is drawn for a new archive. The pieces of its tables are numbered from there, so that a table of
+    /// any other archive fails its checksums.
+    first_piece: u32,
     pub last: u64,
     /// The last event with a dated key, or 0 if that has been cut off.
     pub anchor: u64,
     pub dated_writes: u64,
     pub undated_writes: u64,
+    /// The IDs of the two parts of the index that took those writes.
+    pub dated_id: u64,
+    pub undated_id: u64,
     pub floor: Floor,
     /// Where each full block of the last table ends. One that was skipped is empty.
     offsets: Vec<u32>,
@@ -77,7 +83,7 @@ impl Events {
                 {
                     return damaged("the head of the archive's events is missing");
                 }
-                Head::default()
+                Head { first_piece: rand::random(), ..Head::default() }
             }
             Err(error) => return Err(error.into()),
         };
@@ -124,7 +130,7 @@ impl Events {
         if !self.is_named.swap(true, SeqCst) {
             disk::make_folder(&folder, 3)?;
             if !self.disk.path(Name::Head).try_exists()? {
-                self.save(&Head::default(), &mut rests)?;
+                self.save(&self.head(), &mut rests)?;
             }
         }
         let (mut open, mut has_new_table) = (None, false);
@@ -150,12 +156,12 @@ impl Events {
                     open.insert(Appender::new(&self.disk.path(name), name, offset.into())?)
                 }
             };
-            file.push(head.offsets.len() as u64, &head.partial, &mut rests)?;
+            file.push(head.piece(head.offsets.len() as u64), &head.partial, &mut rests)?;
             head.partial.clear();
             head.offsets.push(file.len().try_into().expect("a table is small"));
             if head.last.is_multiple_of(TABLE_EVENTS) {
                 let offsets: Vec<_> = head.offsets.drain(..).flat_map(u32::to_le_bytes).collect();
-                file.push(OFFSETS, &offsets, &mut rests)?;
+                file.push(head.piece(OFFSETS), &offsets, &mut rests)?;
                 file.sync()?;
                 open = None;
             }
@@ -206,15 +212,19 @@ impl Events {
             head.floor.dropped / TABLE_EVENTS..below.min(head.table() + u64::from(is_begun));
         let Some(table) = kept.next_back() else { return Ok(None) };
         let name = Name::Events(table);
-        let mut offsets = head.offsets;
+        let mut offsets = head.offsets.clone();
         if table < head.last / TABLE_EVENTS {
             let sealed = self.disk.read_end(name, OFFSETS_BYTES)?;
-            offsets = decode_offsets(self.disk.unseal(name, OFFSETS, &sealed)?);
+            offsets = decode_offsets(self.disk.unseal(name, head.piece(OFFSETS), &sealed)?);
         }
         let bytes = self.disk.read(name, 0..offsets.last().copied().unwrap_or(0).into())?;
         for place in 0..offsets.len() {
             let Some(Range { start, end }) = extent(&offsets, place) else { continue };
-            self.disk.unseal(name, place as u64, &bytes[start as usize..end as usize])?;
+            self.disk.unseal(
+                name,
+                head.piece(place as u64),
+                &bytes[start as usize..end as usize],
+            )?;
         }
         Ok(Some((table, bytes.len() as u64)))
     }
@@ -224,7 +234,7 @@ impl Events {
             return Ok(head.partial[..].into());
         }
         let (table, place) = (number / TABLE_BLOCKS, number % TABLE_BLOCKS);
-        self.disk.cached(Name::Events(table), place, || {
+        self.disk.cached(Name::Events(table), head.piece(place), || {
             let range = extent(&self.offsets(head, table)?, place as usize);
             self.disk.read(Name::Events(table), range.ok_or_else(|| unreadable(()))?)
         })
@@ -235,7 +245,9 @@ impl Events {
             return Ok(head.offsets.clone());
         }
         let name = Name::Events(table);
-        let bytes = self.disk.cached(name, OFFSETS, || self.disk.read_end(name, OFFSETS_BYTES))?;
+        let bytes = self
+            .disk
+            .cached(name, head.piece(OFFSETS), || self.disk.read_end(name, OFFSETS_BYTES))?;
         Ok(decode_offsets(&bytes))
     }
 
@@ -252,6 +264,10 @@ impl Events {
 }
 
 impl Head {
+    fn piece(&self, place: u64) -> u64 {
+        u64::from(self.first_piece) + place
+    }
+
     /// The table of the next event.
     fn table(&self) -> u64 {
         self.last / TABLE_EVENTS

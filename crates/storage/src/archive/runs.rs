@@ -19,6 +19,8 @@ use std::{
     },
 };
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::{
     disk::{make_folder, sync_folder},
     gulps::{COMPACTION_LEISURE, Pacing, Rests},
@@ -95,6 +97,11 @@ impl Runs {
             run.find(fingerprint, &mut numbers)?;
         }
         Ok(numbers)
+    }
+
+    /// Tells this index from any other, once it has a run.
+    pub fn id(&self) -> u64 {
+        xxh3_64(&self.secret)
     }
 
     pub fn len(&self) -> usize {

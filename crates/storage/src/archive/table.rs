@@ -34,6 +34,8 @@ pub(super) const PIECE_BITS: u32 = 24;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Summary {
+    /// The ID of the index that it was written for.
+    pub index: u64,
     pub entries: u64,
     /// The last of these is the root.
     pages: u64,
@@ -174,13 +176,13 @@ struct Page {
 }
 
 impl Builder {
-    pub fn new(disk: &Disk, name: Name) -> Result<Self> {
+    pub fn new(disk: &Disk, name: Name, index: u64) -> Result<Self> {
         let path = disk.path(name);
         let file = Appender::new(&disk::draft_of(&path), name, 0)?;
         Ok(Self {
             path,
             file,
-            table: Table { name, summary: Summary::default() },
+            table: Table { name, summary: Summary { index, ..Summary::default() } },
             levels: Vec::new(),
         })
     }

@@ -181,3 +181,50 @@ fn the_first_snapshot_of_a_restore_knows_its_archive_too() {
     shell(root.path(), &format!("rm -r archive && cp -a {}/archive .", other.path().display()));
     assert_eq!(reopened(root.path()), (Some("the archive is not the snapshot's".into()), 0));
 }
+
+/// A folder with a snapshot and an archive of the keys below the last of `ends`, written in those pieces.
+fn written_in(ends: &[u64]) -> TempDir {
+    let root = TempDir::new().unwrap();
+    found(root.path(), &cluster(3), &SERVER).unwrap();
+    let Single { mut books, mut archive, mut snapshots, .. } = open(root.path());
+    for &end in ends {
+        let keys = books.last_event()..end;
+        issue(&mut books, &mut archive, keys);
+        snapshots.save(position(end), &books).unwrap();
+    }
+    root
+}
+
+/// Replicas write the same events in different pieces, so a count of writes says nothing of a peer's files.
+#[test]
+fn a_part_of_the_index_that_was_copied_from_a_peer_is_damage() {
+    let copies: [(&[u64], _); 2] = [
+        (&[20, 50], "rm -r archive/undated && cp -a $peer/undated archive"),
+        (&[20, 50], "cp $peer/index/tables/0-1 archive/index/tables"),
+    ];
+    for (ends, copy) in copies {
+        let (peer, root) = (written_in(ends), written_in(&[70, 100]));
+        shell(root.path(), &format!("peer={}/archive; {copy}", peer.path().display()));
+        let Single { archive, damage, .. } = open(root.path());
+        let is_forgotten = |&key: &u64| archive.find(Mark::Decision, &id(key)).is_none();
+        assert_eq!((0..archive.last()).find(is_forgotten), None, "{copy}");
+        assert_eq!(damage.as_deref(), Some("the archive's index has files of another"));
+    }
+}
+
+/// The snapshot's last event is not in that table, so its hash shows nothing.
+#[test]
+fn a_table_of_events_that_was_copied_from_another_history_is_damage() {
+    let (other, root) = (written_in(&[0]), written_in(&[1_100]));
+    let mut opened = open(other.path());
+    issue(&mut opened.books, &mut opened.archive, 9_000..10_100);
+    opened.snapshots.save(position(1), &opened.books).unwrap();
+    drop(opened);
+    let tables = "archive/events/tables";
+    shell(root.path(), &format!("cp {}/{tables}/0 {tables}", other.path().display()));
+    // A start verifies only as much as it has time for, and leaves the rest to the first read.
+    let Single { archive, .. } = open(root.path());
+    let lookup = AssertUnwindSafe(|| archive.find(Mark::Decision, &id(0)));
+    let is_forgotten = panic::catch_unwind(lookup).is_ok_and(|found| found.is_none());
+    assert!(archive.last() == 0 || !is_forgotten, "the key would pay again");
+}
