@@ -18,3 +18,6 @@ A folder can hold two new files, `archive-cut` and `lost-events-*.txt`.
 
 **Second reading.** The restart for the cut ends the override, but the replica has joined by then and its mark vouches for it: `one_override_outlasts_the_cut` shows that in both layouts.
 A kill at each sync of a cut, with a power cut after it, loses nothing. But a cut left the index of dated keys unchecked, which is [bug 69](bug-69-index-unchecked-after-cut.md).
+
+**A full disk** was staged later, while the lost events were being written, with no bytes or no inodes left. Each replica stopped, and made its cut by itself within 5 s of getting room.
+All 70,000 lost keys then paid once when they were sent again twice.
