@@ -34,7 +34,7 @@ in the repository.
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
 | [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |
-| [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB |
+| [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB. It has since [been replaced](bug-33-archive-slows-with-history.md) |
 | [shared-archives](shared-archives.md) | The archives of a server share threads and memory, never make it wait, and fail one at a time |
 | [archive-cost](archive-cost.md) | What the archive costs the replicas' thread, and how reads of the disk left it |
 | [random-keys](random-keys.md) | One Bloom filter over all keys that are not UUIDv7, and sorted files of their fingerprints behind it |
