@@ -2,7 +2,14 @@
 //!
 //! Each shard has three replicas, and in most tests a payment is on A and B alone.
 
-use std::{fs, io::Write, path::PathBuf, process::Command, time::Duration};
+use std::{
+    fs,
+    io::Write,
+    os::unix::fs::{MetadataExt, chown},
+    path::PathBuf,
+    process::Command,
+    time::Duration,
+};
 
 use tollgate_ledger::{Status, Tier, WalletId};
 use tollgate_server::{GivenOrder, Order};
@@ -199,9 +206,9 @@ async fn the_status_warns_if_strict_is_off_or_a_server_has_no_place_for_a_mark()
     dev.kill(A).await;
     dev.forget_mark(A);
     fs::create_dir(dev.mark_of(A)).unwrap();
-    let is_root = std::os::unix::fs::chown(dev.mark_of(A), Some(65_534), None).is_ok();
     let line = "replica --shard 0 --seat 0 --dir replicas/0.0";
-    if is_root {
+    if fs::metadata(dev.mark_of(A)).unwrap().uid() == 0 {
+        chown(dev.mark_of(A), Some(65_534), None).unwrap();
         dev.resume(A).await;
         dev.caught_up(A).await;
         dev.run("status --check").await.says(0, "no place for a mark");
