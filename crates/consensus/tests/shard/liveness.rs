@@ -5,6 +5,9 @@
 //! Random faults first leave the shard in any state. Then a bare majority is healed, and its disks
 //! may take up to a second for each sync. Every other machine is given troubles that never end.
 //! The checks of [`crate::oracle`] hold throughout, and no leader may be replaced within its lease.
+//!
+//! A replica's first start needs a leader or every peer. If the faults have kept one from ending, and
+//! the majority waits for that reason, the others are healed too, and the shard then has its 10 s.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -208,6 +211,10 @@ impl Siege {
             self.propose(&mut probes);
             self.shard.run(STEP);
             self.check_leases(first_term);
+            if self.shard.now - since > PROMISE && self.awaits_first_start() {
+                self.heal_the_others();
+                since = self.shard.now;
+            }
             longest = longest.max(self.shard.now - since);
             assert!(longest <= PROMISE, "no commit for 10 s\n{}", self.describe());
             let has_committed = |(&id, &(term, index)): (&Id, &(u64, u64))| {
@@ -220,6 +227,29 @@ impl Siege {
             }
         }
         longest
+    }
+
+    /// Whether one of the majority has never taken part, and the others are not yet healed.
+    fn awaits_first_start(&self) -> bool {
+        let Shard { spared, holders, .. } = &self.shard;
+        let is_founding = |id: &Id| self.shard.process(*id).consensus.is_founding();
+        spared.len() < holders.len() && spared.iter().any(is_founding)
+    }
+
+    fn heal_the_others(&mut self) {
+        self.habits.clear();
+        self.shard.cuts.clear();
+        for id in 0..self.shard.machines.len() {
+            if !self.shard.spared.contains(&id) {
+                self.shard.crash(id);
+            }
+        }
+        for id in self.shard.holders.clone() {
+            if !self.shard.spared.contains(&id) {
+                self.heal(id, ms(0));
+                self.shard.spared.push(id);
+            }
+        }
     }
 
     fn leaders(&self) -> Vec<(Id, u64)> {
