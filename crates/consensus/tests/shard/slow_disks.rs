@@ -321,3 +321,26 @@ fn a_failed_candidate_with_the_longest_log_leaves_slow_disks_time_for_their_turn
     shard.until("one is elected", |shard| shard.leader().is_some());
     assert_ne!(shard.leader(), Some(0));
 }
+
+/// The start ends in trust, since seat 0 is late. Then seats 0 and 1 each win, and are cut off
+/// before they could answer.
+#[test]
+#[should_panic(expected = "two failed leaders have used up the 10 s")]
+fn a_slow_majority_answers_within_10_s_although_both_others_win_and_fail() {
+    let mut shard = Shard::found(1, Config { strict: false, ..Config::new(0, 5) });
+    ALL.into_iter().for_each(|id| shard.crash(id));
+    slow_down(&mut shard, &[2, 3, 4], ms(1000));
+    shard.weather.delay = ms(15)..ms(18);
+    let start = shard.now;
+    ALL[1..].iter().for_each(|&id| shard.start(id));
+    shard.run(ms(2100));
+    shard.start(0);
+    for (id, reign) in [(0, ms(1050)), (1, ms(700))] {
+        shard.until("it leads", |shard| shard.leader() == Some(id));
+        assert_eq!(shard.try_commit(reign), None);
+        shard.cut(&[id], &ALL);
+    }
+    shard.commit();
+    let wait = shard.now - start;
+    assert!(wait <= ms(10_000), "two failed leaders have used up the 10 s: {wait:?}");
+}
