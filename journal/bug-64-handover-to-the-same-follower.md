@@ -10,3 +10,5 @@ so the shard answered nobody, although three sound replicas could reach each oth
 **Test.** `it_is_replaced_even_if_its_quickest_follower_cannot_be_elected` in `crates/consensus`, which failed without the fix.
 
 **Cost.** None. Each failed attempt still takes about 3 s.
+
+**Second reading.** A failure was remembered in vain if the hopeless follower alone was caught up. That is [bug 87](bug-87-hopeless-successor-among-slow-disks.md).
