@@ -11,3 +11,5 @@ Its status is `missing_commit`, and it stops as diverged once the shard's log ha
 **Test.** `nor_can_a_replacement_that_has_only_a_copy_of_the_lost_history` in `crates/consensus`, which failed without the fix.
 
 **Cost.** Such a replica waits until its folder is emptied, or it is given the override.
+
+**Second reading.** No honest disk was found that the rule refuses. But the stale commit stayed with the peers, and refuted their restarts. That is [bug 88](bug-88-lost-commit-refutes-every-restart.md).

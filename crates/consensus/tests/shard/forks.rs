@@ -393,3 +393,24 @@ fn nor_can_a_replacement_that_has_only_a_copy_of_the_lost_history() {
     commit(&mut shard, 30);
     assert_that_only_a_stops(&mut shard);
 }
+
+/// Its peers remember that it told of a commit in a higher term, which no log of theirs has reached.
+#[test]
+fn once_that_replacement_is_emptied_its_word_keeps_no_restart_waiting() {
+    let (mut shard, before) = before_the_fork(1);
+    set_clocks(&mut shard, 3600);
+    commit_without_b(&mut shard, 30);
+    let mut copy = Drive::empty(Disk::Lost);
+    copy.snapshot = shard.process(C).state;
+    set_clocks(&mut shard, 0);
+    roll_back_and_commit_without_a(&mut shard, before, 3);
+    shard.machines[A].drive = copy;
+    bring_back_a(&mut shard);
+    shard.run(ms(3000));
+
+    shard.restart_with(A, Drive::empty(Disk::Lost));
+    shard.until("A has caught up", |shard| mute(shard, A).is_none());
+    commit(&mut shard, 3);
+    (A..=C).for_each(|id| shard.restart_with(id, shard.machines[id].drive.clone()));
+    assert!(shard.try_commit(ms(10_000)).is_some(), "\n{}", shard.describe());
+}
