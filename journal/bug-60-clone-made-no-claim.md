@@ -22,3 +22,6 @@ another machine has none for it, and on the same machine the original holds the 
 - If most of a shard's volumes are rolled back by mistake and started, they claim their seats even if another shard then refutes them. The right volumes need `trust-disk` when they are put back.
 
 **What is left.** A clone that an operator vouches for makes no claim, and nor does one under `strict = false`. [No design avoids that](no-fix.md#disks).
+
+**Second reading.** Clones, stale marks and crashes in the middle of a claim were tried against each way to a floor. The grace could run out unheard, which is [bug 86](bug-86-grace-runs-out-while-cut-off.md),
+and a first start made no claim, which is [bug 93](bug-93-clone-at-a-first-start.md).
