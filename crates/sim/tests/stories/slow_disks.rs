@@ -65,6 +65,28 @@ stories! {
         wait 2500ms
         snapshots fetched by seat 2 of alice   => 1
     "
+    and_so_it_is_under_strict_by_a_replica_that_has_its_mark: "
+        keep a short log
+        fund alice 100
+        kill seat 2 of alice
+        keep busy alice for 30 payments
+        slow disks 1 of alice by 30000ms
+        launch seat 2 of alice
+        wait 2500ms
+        snapshots fetched by seat 2 of alice   => 1
+    "
+    or_a_grace_later_by_one_that_has_rebooted_and_is_vouched_for: "
+        keep a short log
+        fund alice 100
+        stop seat 2 of alice
+        keep busy alice for 30 payments
+        slow disks 1 of alice by 30000ms
+        start seat 2 of alice
+        wait 100ms
+        vouch for seat 2 of alice
+        wait 4400ms
+        snapshots fetched by seat 2 of alice   => 1
+    "
     a_leader_whose_archive_is_stuck_hands_over_and_does_not_get_the_lead_back: "
         fund alice 100
         jam the archive of seat 0 of alice
