@@ -16,3 +16,6 @@ a majority of sound witnesses or all its replicas. And a founded disk keeps to t
 `a_disk_that_is_founded_again_is_not_trusted_beside_a_peer_that_never_saw_its_seat_start` in `crates/consensus`. Both failed without the fix.
 
 **Cost.** A cluster's first start, also after a restore, now needs every replica of every shard, and each replica asks all of them. A testimony has one more field on the wire.
+
+**Second reading.** Mixtures of founded, empty and surviving disks were read, and showed no way to begin a shard afresh. Real clusters were founded machine by machine, expanded at once, and restored,
+and `dev` started 64 shards on five servers. While one machine was missing, the status named replicas on it as the ones awaited.

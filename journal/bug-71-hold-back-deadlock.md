@@ -10,3 +10,5 @@ and needed a snapshot before it could take another entry. The shard committed no
 **Test.** `a_leader_after_a_trusted_disk_applies_what_a_full_follower_needs_for_its_snapshot` in `crates/consensus`, which failed without the fix.
 
 **Cost.** None.
+
+**Second reading.** A leader that is deposed, elected again or handing over while it holds its term back was read, and showed nothing. Nothing speaks for the shard until the term's own first batch is applied.

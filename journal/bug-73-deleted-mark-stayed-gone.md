@@ -10,3 +10,5 @@ Each server then wrote its mark to a file without a name, and the status gave no
 **The test.** `marks::a_mark_that_is_deleted_while_its_server_runs_is_made_again`. Without the fix the file never returns.
 
 **The cost.** One `lstat` a second. A test that wants to stand for a reboot must stop the server before it deletes the mark.
+
+**Second reading.** A kill between making the file and writing its note leaves an empty mark, which says nothing. A clone that takes the name first finds no note, and so claims its seats. Nothing was found.

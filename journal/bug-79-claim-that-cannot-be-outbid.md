@@ -9,3 +9,5 @@
 **Test.** `a_claim_that_cannot_be_outbid_is_not_believed` in `crates/consensus`, and that seed.
 
 **Cost.** None.
+
+**Second reading.** A claim just below the limit is still believed. The seat outbids it once and is then ignored, so it is silent and makes no storm. Only a garbled message can bear such a claim.
