@@ -77,11 +77,9 @@ impl Folder {
         }
     }
 
-    /// The data folder of every server that has run here, in either layout. The path may also be that of
-    /// a single server's.
+    /// The data folder of every server that has run here or is starting, in either layout. The path may
+    /// also be that of a single server's.
     pub fn server_folders(&self) -> io::Result<Vec<PathBuf>> {
-        // Each has a file of this name, which says whose it is.
-        let is_of_server = |dir: &PathBuf| dir.join("server").is_file();
         fs::read_dir(&self.0)?;
         let mut folders = vec![self.0.clone(), self.data(Layout::Shared)];
         for data in [Layout::Shared, Layout::ProcessPerReplica].map(|it| self.data(it)) {
@@ -89,8 +87,19 @@ impl Folder {
                 folders.extend(fs::read_dir(data)?.flatten().map(|entry| entry.path()));
             }
         }
-        folders.retain(is_of_server);
+        folders.retain(|dir| Self::has_server(dir) || (*dir != self.0 && Self::is_in_use(dir)));
         Ok(folders)
+    }
+
+    /// Whether a server has written the file that says whose folder `dir` is.
+    pub fn has_server(dir: &Path) -> bool {
+        dir.join("server").is_file()
+    }
+
+    /// Whether a server has locked `dir`, which it does before it reads or writes anything there.
+    pub fn is_in_use(dir: &Path) -> bool {
+        let is_locked = |dir: File| matches!(dir.try_lock_shared(), Err(TryLockError::WouldBlock));
+        dir.is_dir() && File::open(dir).is_ok_and(is_locked)
     }
 
     /// One replica's snapshot and archive.

@@ -159,11 +159,10 @@ impl Lifecycle {
         }
     }
 
-    /// The replicas that are being loaded, or whose first load has yet to begin.
+    /// The replicas that are being loaded, or that wait for their next load.
     pub fn loading(&self) -> impl Iterator<Item = Node> {
         self.seats.iter().filter_map(|(&node, seat)| match seat.state {
-            State::Loading => Some(node),
-            State::Down(_) => seat.cluster.is_none().then_some(node),
+            State::Loading | State::Down(_) => Some(node),
             State::Running { .. } => None,
         })
     }

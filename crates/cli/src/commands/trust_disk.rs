@@ -1,14 +1,14 @@
 //! `tollgate vouch` and `tollgate trust-disk`: an operator's word in place of a mark, or of the peers'.
 
 use std::{
-    fs::{File, TryLockError},
+    io::ErrorKind,
     mem,
-    path::{Path, PathBuf},
+    path::PathBuf,
     thread,
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use tollgate_local::Folder;
 use tollgate_server::{Answer, GivenOrder, Order};
 use tollgate_wire::Node;
@@ -83,7 +83,7 @@ impl Machine {
             for (dir, answer) in give_once(mem::take(&mut pending), order)? {
                 match answer {
                     Some(Answer::Reached(nodes)) => answers.push(nodes),
-                    None if !is_in_use(&dir) => stopped.push(dir),
+                    None if !Folder::is_in_use(&dir) => stopped.push(dir),
                     Some(Answer::Loading) | None => pending.push(dir),
                 }
             }
@@ -91,7 +91,8 @@ impl Machine {
             ensure!(
                 start.elapsed() < START_WAIT_MAX,
                 "the server in {dir} is still starting, or is stuck, so it has not answered; \
-                 {} others have taken the order; run this again",
+                 {} others have taken the order; run this again, and if its log tells of a replica \
+                 that cannot be loaded, name the others",
                 answers.len()
             );
             if !mem::replace(&mut has_noted, true) {
@@ -112,19 +113,20 @@ impl Machine {
 fn give_once(dirs: Vec<PathBuf>, order: &Order) -> Result<Vec<(PathBuf, Option<Answer>)>> {
     let mut given = Vec::new();
     for dir in &dirs {
-        let context = || format!("cannot write to {}; run this as its owner", dir.display());
-        given.push(GivenOrder::new(dir, order).with_context(context)?);
+        // A server that has yet to write to its folder must find it empty.
+        let left = Folder::has_server(dir).then(|| GivenOrder::new(dir, order));
+        given.push(left.transpose().map_err(|error| {
+            let is_denied = error.kind() == ErrorKind::PermissionDenied;
+            let remedy = if is_denied { "; run this as its owner" } else { "" };
+            anyhow!("cannot write to {}: {error}{remedy}", dir.display())
+        })?);
     }
+    let answers = || given.iter().map(|it| it.as_ref()?.answer());
     let start = Instant::now();
-    while given.iter().any(|it| it.answer().is_none()) && start.elapsed() < ANSWER_WAIT_MAX {
+    while answers().any(|answer| answer.is_none()) && start.elapsed() < ANSWER_WAIT_MAX {
         thread::sleep(ANSWER_POLL);
     }
-    Ok(dirs.into_iter().zip(given.iter().map(GivenOrder::answer)).collect())
-}
-
-/// A server locks its folder before it reads its log, and takes orders only after that.
-fn is_in_use(dir: &Path) -> bool {
-    File::open(dir).is_ok_and(|dir| matches!(dir.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    Ok(dirs.into_iter().zip(answers()).collect())
 }
 
 fn names(nodes: &[Node]) -> String {

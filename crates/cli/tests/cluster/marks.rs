@@ -15,7 +15,7 @@ use tollgate_ledger::{Status, Tier, WalletId};
 use tollgate_server::{GivenOrder, Order};
 use tollgate_wire::{Node, ReplicaStatus};
 
-use crate::harness::{Daemon, Dev, copy_folder, files_in, in_both_layouts, until};
+use crate::harness::{BINARY, Daemon, Dev, Ran, copy_folder, files_in, in_both_layouts, until};
 
 const A: Node = Node { shard: 0, seat: 0 };
 const B: Node = Node { shard: 0, seat: 1 };
@@ -195,6 +195,58 @@ async fn an_order_waits_for_a_server_that_has_its_folder_but_takes_no_orders_yet
     dev.resume(C).await;
     command.prints("0.0, 0.1, 0.2").await;
     assert_eq!(command.ended().await, Some(0));
+}
+
+#[tokio::test]
+async fn the_override_waits_for_a_replica_that_pauses_between_failed_loads() {
+    let (dev, wallets) = start(Some(3)).await;
+    pay_and_kill(&dev, wallets).await;
+    dev.forget_mark(B);
+    // Every load fails while a folder stands in for this file.
+    let (identity, kept) = (dev.dir_of(B).join("identity"), dev.folder().path().join("kept"));
+    fs::rename(&identity, &kept).unwrap();
+    fs::create_dir(&identity).unwrap();
+    dev.resume(B).await;
+    let has_failed = |log: &PathBuf| fs::read_to_string(log).unwrap().contains("is tried again");
+    until(async || files_in(&dev.folder().logs()), |logs| logs.iter().any(has_failed)).await;
+
+    let line = format!("trust-disk --yes --dir {}", dev.server_dir_of(B).display());
+    let mut command = Daemon::start(dev.command(&line));
+    command.prints("which is still starting").await;
+    // No load may find the file missing.
+    dev.pause(B).await;
+    fs::remove_dir(&identity).unwrap();
+    fs::rename(&kept, &identity).unwrap();
+    dev.resume(B).await;
+    command.prints("Replica 0.1 will go by its disk").await;
+    assert_eq!(command.ended().await, Some(0));
+}
+
+#[tokio::test]
+async fn an_order_waits_for_a_server_that_has_yet_to_write_to_its_empty_folder() {
+    let (dev, _) = start(None).await;
+    let dir = dev.server_dir_of(C);
+    fs::remove_dir_all(&dir).unwrap();
+    fs::create_dir(&dir).unwrap();
+    // This is the first thing that a server does.
+    let lock = fs::File::open(&dir).unwrap();
+    lock.lock().unwrap();
+    let mut command = Daemon::start(dev.command("vouch --dir ."));
+    command.prints("which is still starting").await;
+    assert!(files_in(&dir).is_empty());
+    lock.unlock().unwrap();
+    command.prints("so it was left out").await;
+    assert_eq!(command.ended().await, Some(0));
+}
+
+#[tokio::test]
+async fn an_order_that_finds_no_room_does_not_blame_the_user() {
+    let dev = Dev::start(1, 1).await;
+    let mut command = tokio::process::Command::new("sh");
+    let script = r#"trap '' XFSZ; ulimit -f 0; exec "$0" vouch --dir ."#;
+    command.args(["-c", script, BINARY]).current_dir(dev.folder().path());
+    let ran = Ran::of(command).await;
+    assert!(!ran.says(1, "cannot write to").stderr.contains("owner"), "{ran:?}");
 }
 
 #[tokio::test]
