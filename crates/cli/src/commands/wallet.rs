@@ -1,6 +1,6 @@
 //! `tollgate wallet`: open, show, close, history.
 
-use std::{ops::RangeInclusive, str::FromStr};
+use std::{io::ErrorKind, ops::RangeInclusive, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_client::Client;
@@ -110,7 +110,12 @@ async fn show(client: &Client, wallets: Wallets, format: Format) -> Result<Exit>
                 exit = Exit::No;
                 continue;
             };
-            format.print(&api::Wallet::new(wallet, balance.clone()), describe(wallet, &balance))?;
+            let json = api::Wallet::new(wallet, balance.clone());
+            match format.print(&json, describe(wallet, &balance)) {
+                // Nobody reads on, but the exit code must still say whether any wallet is missing.
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => {}
+                printed => printed?,
+            }
         }
     }
     Ok(exit)

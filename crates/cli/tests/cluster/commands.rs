@@ -119,6 +119,17 @@ async fn the_exit_code_tells_the_outcome_whatever_becomes_of_the_output() {
 }
 
 #[tokio::test]
+async fn a_missing_wallet_decides_the_exit_code_although_nobody_reads_the_others() {
+    let dev = Dev::start(1, 1).await;
+    let (open, missing) = (dev.wallet(0, 0).await, dev.unopened(0));
+    for (first, second, code) in [(missing, open, 3), (open, missing, 3), (open, open, 0)] {
+        let mut command = dev.command(&format!("wallet show {first} {second}"));
+        command.stdout(std::io::pipe().unwrap().1).stderr(Stdio::null());
+        assert_eq!(command.status().await.unwrap().code(), Some(code));
+    }
+}
+
+#[tokio::test]
 async fn a_violation_and_a_change_keep_their_exit_codes_whatever_becomes_of_the_output() {
     let full = || Stdio::from(File::create("/dev/full").unwrap());
     let closed = || Stdio::from(std::io::pipe().unwrap().1);
