@@ -10,3 +10,5 @@ A later payment from the same wallet found the lease renewed, and took the money
 **Test.** `a_payment_that_has_found_the_lease_lapsed_is_not_overtaken`, both of whose cases failed without the fix.
 
 **Cost.** All that was held is served in one turn. That is what came during the lapse, and at most the budget for resends.
+
+**Second reading.** The code was read for a revocation, an expiry and a change of leader while a payment is held. The token is checked again on release, and a payment that is dropped has not been proposed. Nothing was found.

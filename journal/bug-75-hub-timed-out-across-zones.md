@@ -11,3 +11,5 @@ A fixed 100 ms was tried first, and made three stories miss their deadlines.
 **Tests.** `across_zones_a_decline_needs_no_second_call` and `nor_does_it_across_zones`, which failed without the fix.
 
 **Cost.** Across zones, or just after a slow read index, a lost reply is noticed up to 50 ms later. Beyond a round trip of 50 ms a hub is of no use, as it was before bug 58.
+
+**Second reading.** The code was read for a very slow and a very quick read index. The wait stays between its bounds, and it decides only when a shard is called directly. Nothing was found.

@@ -11,3 +11,5 @@ even those whose hub was about to bring its word.
 **Test.** `more_overdrafts_than_a_call_can_name_are_declined_in_turn_behind_a_halted_channel`, which failed without the fix.
 
 **Cost.** While a shard is away, a refusal in a flood may wait for one poll.
+
+**Second reading.** The code was read for a flood in which some call is always at a hub. Each such call ends by its deadline and gives up the calls before it, so no refusal waits for ever. Nothing was found.

@@ -10,3 +10,5 @@ The other three had syncs of a second. Every handover went to the quick one and 
 **Test.** `and_even_if_that_follower_is_the_only_one_whose_disk_keeps_up` in `crates/consensus`, which failed without the fix.
 
 **Cost.** None.
+
+**Second reading.** The choice of a successor was read together with the fix of bug 91. A follower that has failed ranks below every other that is near, so each gets its turn. Nothing was found.

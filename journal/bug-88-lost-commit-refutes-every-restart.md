@@ -10,3 +10,5 @@ From then on, whenever the whole shard restarted, every replica showed `missing_
 **Test.** `once_that_replacement_is_emptied_its_word_keeps_no_restart_waiting` in `crates/consensus`, which failed without the fix.
 
 **Cost.** One election in that case. If the whole shard restarts before any replica has taken a floor from a leader, it still needs the override once, since a commit has indeed been lost.
+
+**Second reading.** The raised term was followed through the code for each way to a floor. It spends a vote and grants none, and only a leader's floor or an override can lie below a commit that is told of. Nothing was found.

@@ -14,3 +14,5 @@ With the fixes of bugs 64 and 72 added to that commit, both seeds failed at the 
 With this fix and those of bugs 64, 72 and 87 added to `3c17482`, both seeds keep their course until the first handover, and then pass. Without this one, seed 8396 still fails.
 
 **Cost.** If the successor dies before it is asked, the leader proposes nothing for up to 2.5 s longer. It was already refusing new payments. A replica that starts during a handover may rejoin only after it.
+
+**Second reading.** The code was read for a replica that starts during a handover, and for handovers that follow each other. Such a replica gets no floor rather than an early one, so it can only wait. Nothing was found.
