@@ -223,8 +223,8 @@ impl Nemesis {
             | Fault::CutClients => self.obstruct(world, fault, id, lasting),
             Fault::RestartClient => workload.restart_client(world),
             Fault::FalseAlarm => {
-                // A firewall that refuses a leader's followers may drop its packets too.
-                if world.leader(node.shard) == Some(id) {
+                // A firewall that refuses a leader's followers may drop its packets too, or not.
+                if world.leader(node.shard) == Some(id) && lasting.is_multiple_of(2) {
                     world.cut(world.ends([id]), world.ends(world.seated(node.shard)), lasting);
                 }
                 world.false_alarm(node);
