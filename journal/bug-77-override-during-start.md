@@ -17,3 +17,5 @@ the lock on its folder but does not answer. After a minute they exit with 1. A v
 
 **Cost.** The commands can take a minute, also if a server is paused. If one replica's load hangs, the others must be named. To see whether a silent server runs, the command tries its lock,
 so a server that starts in that very instant finds its folder in use and must be started again.
+
+**A second reading.** It tried a wiped folder without a `server` file, a replica between failed loads, and an order that finds no room. They are [bug 98](bug-98-orders-overlook-starting-servers.md) and [bug 97](bug-97-order-blames-the-user.md).

@@ -10,3 +10,5 @@ and a survey gives such a peer the trouble `unheard` if it answers. A replica th
 **The test** is `followers_that_cannot_reach_each_other_fail_the_health_check`, which failed without the fix.
 
 **The cost.** The status has one more field (protocol 13). While somebody watches it, a replica sends each peer up to two more small messages a second. A cut takes up to 12 s to show.
+
+**A second reading.** It looked for false alarms in twelve starts of clusters of three and five seats, in both layouts and on busy cores, and after 14 idle seconds. There was none. By reading, a replica that has just restarted may list a peer as silent in one status, which the 3 s of `--check` cover.

@@ -10,3 +10,5 @@ A machine that came up in between was in neither list, though its replica had co
 **The test** is `a_command_is_not_done_if_the_machine_of_an_unfilled_seat_comes_up_at_the_last_moment`, which failed without the fix. It calls the last step itself, since the moment is too short to hit from outside.
 
 **The cost** is one more request for each moved seat.
+
+**A second reading.** It read the change for a seat that is neither waited for nor named, and found none. It ran no new case.

@@ -10,3 +10,5 @@
 The whole case was run by hand before and after the fix, with a preloaded library that hangs the syncs.
 
 **The cost.** Such a seat moves without a copy beforehand, as a dead one does. A replica with any other lasting trouble still holds up its shard's other moves, so move it first.
+
+**A second reading.** It stuck an archive while the log still synced, and `shrink` waited behind that replica. That is [bug 100](bug-100-shrink-behind-a-stuck-archive.md).

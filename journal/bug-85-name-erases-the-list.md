@@ -7,3 +7,5 @@
 **The fix.** It prints a replacement character for each control character. Such a token is revoked by its ID.
 
 **The test** is `no_name_can_erase_a_line_of_the_list`, which failed without the fix. The fix costs nothing.
+
+**A second reading.** It read which characters are replaced. Those include the 8-bit control codes, but not the marks that reverse the direction of text, which cannot erase a line. It ran no new case.

@@ -10,3 +10,5 @@ and without paying for them, which nobody without a token may.
 **Test.** `a_client_loses_its_spare_with_its_last_token`, which was seen to fail without the fix.
 
 **Cost.** None.
+
+**A second reading.** It read the change for a client that keeps another token, and for one that loses its last, and found no fault. It ran no new case.

@@ -13,3 +13,5 @@ A file of any other archive is then damage, which is found at the start or else 
 
 **Cost.** Three more numbers in the head, and one in each table of dated keys. That is part of format 10, which has not been released. A damaged table cannot be repaired with a peer's file, although both hold the same events.
 A copy of a whole archive keeps its IDs, so they do not tell the files of such a copy from the original's.
+
+**A second reading.** It read the change for a crash between the first table and the head, and for a table that is opened without its ID being checked, and found no fault. It ran no new case.

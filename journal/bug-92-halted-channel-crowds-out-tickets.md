@@ -10,3 +10,5 @@ the ticket of a payment within the payer's shard was refused as `overloaded`.
 **Test.** `those_who_follow_payments_to_a_dead_shard_leave_room_for_other_tickets` now has that case too, which was seen to fail without the fix.
 
 **Cost.** None.
+
+**A second reading.** It read the other uses of a live link, and found none that gives out room. The changed test keeps both of its earlier cases.
