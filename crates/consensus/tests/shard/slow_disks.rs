@@ -344,3 +344,19 @@ fn a_slow_majority_answers_within_10_s_although_both_others_win_and_fail() {
     let wait = shard.now - start;
     assert!(wait <= ms(10_000), "two failed leaders have used up the 10 s: {wait:?}");
 }
+
+/// Seats 1 and 2 cannot hear each other, and are the first to stand, one after the other.
+#[test]
+#[should_panic(expected = "two slow candidates depose each other for ever")]
+fn a_majority_commits_although_two_slow_candidates_cannot_hear_each_other() {
+    let config = Config { election_timeout: ms(100), heartbeat: ms(20), ..Config::new(0, 5) };
+    let mut shard = Shard::found(1, config);
+    slow_down(&mut shard, &[1, 2], ms(1000));
+    for (id, wait) in [(2, ms(450)), (3, ms(1000)), (4, ms(1000))] {
+        shard.act(id, |process, now| process.consensus.hold_elections(now + wait));
+    }
+    shard.cut(&[1], &[2]);
+    shard.crash(0);
+    let commit = shard.try_commit(ms(10_000));
+    assert!(commit.is_some(), "two slow candidates depose each other for ever");
+}
