@@ -10,4 +10,4 @@ The fix of bug 7 has since added a sync to the first answer after a disk is trus
 
 **Why it is open.** Refusing a vote to a slow or recently failed candidate can keep out the only replica that could win, and the extra commit protects against lost data. No fix has been tried.
 
-**Test.** `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` in `crates/consensus`, which is expected to fail. It takes 10.4 s. The random tests are unchanged in this respect, and still fail for those two seeds.
+**Test.** `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` in `crates/consensus`, which is expected to fail. It takes 10.4 s. The random tests make no exception for it.

@@ -91,6 +91,29 @@ The checker was wrong once too: it did not know that a refund can be spent onwar
 
 ## Earlier long runs
 
+Seeds 90,000,000 to 90,059,999 at commit `e17c94d`, in all five layouts: **5 failed, and each cause has since been fixed.** Two broke P12, and three were stalls or the simulator's fault.
+None lost or created money, and every rare path was reached. That was 147 simulated hours and 10 million completed transfers, in 6 minutes on 16 threads. The run has not been repeated since the fixes, after which seeds 0 to 9,999 passed.
+
+| seeds | what went wrong | outcome |
+|---|---|---|
+| 90004724, 90022130 | The superseded disks of two seats made a majority with one replica that had missed a claim. One of them was trusted, and rejoined without entries that its seat had committed | Fixed: [a doubted peer does not count](rejoining.md#two-superseded-disks) |
+| 90021686 | The leader of an idle shard took a follower that had everything to be behind, so a joiner did not get its seat | Fixed: [an answer ends a backlog](joiners.md#what-went-wrong) |
+| 90055535 | With `funds_wait_ms` at 0, a payment that was short and named its funding was answered `funds_pending` for ever | Fixed: [that shard has 250 ms to answer](funds-pending.md#asking-about-a-named-funding) |
+| 90040337 | The simulator took a repeated order for a move that might yet commit, and so held a sound disk in doubt | The simulator was fixed, as told below |
+
+Most changes give a seed another schedule, so that it may pass for no reason. Each of the product's fixes therefore has a test, which fails without it:
+`two_superseded_disks_do_not_make_a_majority_for_each_other`, `a_follower_that_has_everything_counts_as_caught_up_on_an_idle_shard`
+and `its_shard_has_time_to_answer_even_with_no_wait_for_funds`.
+
+| reached | times | reached | times |
+|---|--:|---|--:|
+| reverted on a ticket | 125,891 | a log's tail overwritten | 52,336 |
+| reverted in a cascade | 34,711 | a replica skipped ahead in the log | 134,796 |
+| acknowledged by a deposed leader | 1,174 | a disk found copied, or damaged | 163,484 |
+| answered `funds_pending` | 775,589 | a joiner took its seat | 53,880 |
+| a receipt settled through relays | 83,566 | a good majority with syncs of 1 s | 5,209 |
+| a checkpoint with money in escrow | 430,078 | restored from such a checkpoint | 4,383 |
+
 Seeds 20,000,000 to 20,099,999 at commit `047ecbe`, in all five layouts: **18 failed, and each cause has since been fixed.** None lost or created money, and every rare path was reached.
 That was 239 simulated hours and 14 million completed transfers, in 7 minutes on a busy 32-core machine.
 
@@ -111,5 +134,5 @@ and `a_shard_believes_the_newcomers_of_another_when_nobody_is_left_to_tell_it_of
 The two runs before it had one failure each, and both are fixed: a client that [never found the leader](seat-authority.md#a-client-that-knows-more-than-the-cluster)
 in seed 2,017,861, and [one among the seeds from 1,000,000](told-of-reverts.md#one-more-from-the-long-run).
 
-[The latest run](../docs/testing.md#the-last-long-run) had one failure that was the simulator's own, seed 90,040,337. Its operator ordered one seat to the same machine twice.
+The run at `e17c94d` had one failure that was the simulator's own, seed 90,040,337. Its operator ordered one seat to the same machine twice.
 The first move committed just as the second order arrived, so the leader rightly answered that it was done. The simulator took that for a new proposal, and waited for ever for it to commit.
