@@ -181,3 +181,19 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [83](bug-83-shrink-behind-a-hung-disk.md) | `shrink` waited behind one of its own machines whose disk hung |
 | [84](bug-84-move-to-a-removed-machine.md) | A move waited for a machine that had been removed |
 | [85](bug-85-name-erases-the-list.md) | A token's name could erase lines of `token list` |
+| [86](bug-86-grace-runs-out-while-cut-off.md) | The grace that a claim began ran out while no witness could be asked |
+| [87](bug-87-hopeless-successor-among-slow-disks.md) | A hopeless successor was still chosen for ever if it alone was caught up |
+| [88](bug-88-lost-commit-refutes-every-restart.md) | A stale replacement's commit kept every later restart of its shard waiting |
+| [89](bug-89-revoked-client-keeps-its-spare.md) | A client whose token was revoked kept its spare connection |
+| [90](bug-90-mixed-archives.md) | An archive believed files that came from another |
+| [91](bug-91-handover-behind-a-slow-commit.md) | A stuck leader's handover never got as far as asking its successor |
+| [92](bug-92-halted-channel-crowds-out-tickets.md) | Those who followed payments over a halted channel kept other tickets out |
+| [93](bug-93-clone-at-a-first-start.md) | At a first start, a clone still counted beside its original |
+| [94](bug-94-never-took-part.md) | A replica that has never taken part does not count toward a majority (open) |
+| [95](bug-95-failed-leaders-on-slow-disks.md) | On slow disks, faulty replicas that win elections can use up the 10 s (open) |
+| [96](bug-96-missing-wallet-into-a-closed-pipe.md) | `wallet show` of a missing wallet exited with 0 into a closed pipe |
+| [97](bug-97-order-blames-the-user.md) | `trust-disk` and `vouch` blamed the user for a full disk |
+| [98](bug-98-orders-overlook-starting-servers.md) | An order still overlooked two kinds of starting replica |
+| [99](bug-99-grace-runs-out-in-a-sync-or-a-pause.md) | The grace still ran out unheard during a slow sync or a pause |
+| [100](bug-100-shrink-behind-a-stuck-archive.md) | `shrink` waits behind one of its own machines whose archive is stuck (open) |
+| [101](bug-101-slow-candidates-take-turns.md) | Two slow candidates that cannot hear each other depose each other in turn (open) |
