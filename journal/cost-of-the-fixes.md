@@ -36,4 +36,5 @@ The slower failover is probably why a cascade on shared servers, where other lea
 
 ## Formats
 
-The protocol is now version 13 and the data folder format 10. Neither works with what `22038bf` speaks or wrote, and each is refused with an error that says so. A restore revokes the backup's tokens unless it is told to keep them.
+The protocol is now version 13 and the data folder format 10. Neither works with what `22038bf` speaks or wrote, and each is refused with an error that says so. A backup that `22038bf` made does restore, which is the way to upgrade.
+A restore revokes the backup's tokens unless it is told to keep them.
