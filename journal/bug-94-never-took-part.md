@@ -10,3 +10,5 @@ A peer could then tell the two cases apart. That changes the format of the log a
 
 **Test.** `a_majority_commits_although_one_of_it_was_cut_off_during_its_first_start` in `crates/consensus`, which is expected to fail.
 If a random liveness run stalls with such a replica in its majority, it heals the other replicas, and then demands a commit within 10 s.
+
+**Second reading.** That healing excuses more than this bug. See [the reading](review.md#false-alarms-and-first-starts).

@@ -9,3 +9,5 @@
 **Test.** `a_missing_wallet_decides_the_exit_code_although_nobody_reads_the_others`, which was seen to fail without the fix.
 
 **Cost.** A large range that is piped into `head` is read to its end.
+
+**Second reading.** The code was read for a closed standard error, a full output and other commands that stop before their verdict. Warnings ignore a failed write, and `wallet open` prints only at its end. Nothing was found.

@@ -9,3 +9,6 @@
 **Test.** `an_order_that_finds_no_room_does_not_blame_the_user`, which was seen to fail without the fix. It uses a limit on the size of files in place of a full disk.
 
 **Cost.** None.
+
+**Second reading.** By reading, a failed write leaves no draft behind, and the orders already left with other servers are taken back unless they have been taken.
+If the disk fills between the order and its answer, the server obeys but the command says that it is starting or stuck. Giving the order again is harmless.

@@ -11,3 +11,6 @@ Both it and `vouch` also passed in silence over a server that had locked a wiped
 
 **Cost.** While one replica of a server cannot be loaded, an override that names none reaches none of that server's, and exits with 1 after a minute. It then says to name the others.
 A process that has not yet locked its folder cannot be told from one that was never started.
+
+**Second reading.** By reading, no starting replica is still overlooked, and a seat that has moved away stops counting as loading at its next turn.
+The command tests a folder's lock by taking it for an instant, and a server tries that lock only once. So a server that starts in that instant would stop, saying that its folder is in use, and need another start. That was not reproduced.
