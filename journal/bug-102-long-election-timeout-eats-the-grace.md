@@ -13,4 +13,13 @@ The first version of the fix never ended the grace of a shard's only replica, wh
 
 **Cost.** With a `heartbeat_ms` over 600, the grace runs slower than the clock.
 
-**What remains.** A shard that hears its own peers, but no other shard for the whole grace, [goes on without witnesses](no-fix.md#disks). Nobody has yet tried to break this fix.
+**What remains.** A shard that hears its own peers, but no other shard for the whole grace, [goes on without witnesses](no-fix.md#disks).
+
+**A second reading found that the fix at `8e7207b` is incomplete.** It varied the first test above, with five seeds for each case and a witness that answers 3/8 of a grace after the fault has ended.
+A pause never lost the commit, and neither did any cut at the default settings. At the default grace, neither did a cut of everybody from everybody, with timeouts up to 2,000 ms. Two cases lost it with every seed:
+
+- **A cut into two pairs and a single replica**, at a timeout of 1,000 or 2,000 ms. One peer's report is enough for `has_just_heard`, and the lost majority still counts as heard for two timeouts, which is the whole grace.
+  The commit was kept at 500 ms, and at 1,000 ms with a grace of 8 s. A trial that required reports from a majority in the last 600 ms, or a witness's answer, kept it in every case at the default grace.
+- **Either cut with a grace of 600 or 1,000 ms**, at the default timeout. The 600 ms do not shrink with the grace, so too little of it is left. The trial did not change that.
+
+Repeated cuts and real processes were not tried.
