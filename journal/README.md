@@ -197,5 +197,5 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [99](bug-99-grace-runs-out-in-a-sync-or-a-pause.md) | The grace still ran out unheard during a slow sync or a pause |
 | [100](bug-100-shrink-behind-a-stuck-archive.md) | `shrink` waits behind one of its own machines whose archive is stuck (open) |
 | [101](bug-101-slow-candidates-take-turns.md) | Two slow candidates that cannot hear each other depose each other in turn (open) |
-| [102](bug-102-long-election-timeout-eats-the-grace.md) | With a long election timeout, a cut still used up the grace |
+| [102](bug-102-long-election-timeout-eats-the-grace.md) | With a long election timeout, a cut can use up the grace (fixed in part) |
 | [103](bug-103-ticket-outlives-the-retention.md) | A ticket that is first shown after the retention never ends (no fix) |

@@ -1,4 +1,4 @@
-# Bug 102: with a long election timeout, a cut still used up the grace
+# Bug 102: with a long election timeout, a cut can use up the grace (fixed in part)
 
 **How it showed.** It was found in a second reading of [bug 99](bug-99-grace-runs-out-in-a-sync-or-a-pause.md). With `election_timeout_ms = 1000` and the default grace, every volume of a shard went back across a reboot,
 and the network failed just after the start. When it healed, the replicas elected a leader at once, and lost a commit that another shard would have told them of.
@@ -23,3 +23,6 @@ A pause never lost the commit, and neither did any cut at the default settings. 
 - **Either cut with a grace of 600 or 1,000 ms**, at the default timeout. The 600 ms do not shrink with the grace, so too little of it is left. The trial did not change that.
 
 Repeated cuts and real processes were not tried.
+
+Both cases are open, and `nor_does_a_split_with_a_long_election_timeout` and `nor_does_a_split_with_a_short_grace` are expected to fail. The trial was left out, because with slow heartbeats a majority's reports may never
+fall within 600 ms, and the grace would then not end. Bugs 86, 99 and this one all come of using time to stand for having asked. The next attempt should count the answers of other shards instead.
