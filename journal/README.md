@@ -199,3 +199,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [101](bug-101-slow-candidates-take-turns.md) | Two slow candidates that cannot hear each other depose each other in turn (open) |
 | [102](bug-102-long-election-timeout-eats-the-grace.md) | With a long election timeout, a cut can use up the grace (fixed in part) |
 | [103](bug-103-ticket-outlives-the-retention.md) | A ticket that is first shown after the retention never ends (no fix) |
+| [104](bug-104-first-start-on-a-starved-host.md) | The first start of 320 processes on two cores takes more than a minute (open) |

@@ -23,3 +23,5 @@ when it is next used, and not before. Shared servers are not affected.
 
 **Second reading.** The reproduction passes, and each test fails without its fix. The larger room for greetings had no descriptors: [bug 78](bug-78-descriptors-for-greetings.md).
 [The drills](limits-and-honest-traffic.md) ran at 64 shards with TLS.
+
+**Since then** the first start of this case has become so slow that it fails again, though with no storm. That is [bug 104](bug-104-first-start-on-a-starved-host.md).
