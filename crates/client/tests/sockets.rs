@@ -267,7 +267,7 @@ impl Books {
                     issued: 100,
                     balances: self.balances,
                     last_event: 0,
-                    channels: vec![ChannelCut { settled: 0, outbox: Vec::new(), received: 0 }],
+                    channels: vec![ChannelCut::default()],
                     digest: 0,
                 }),
                 self.has_cut.then(|| self.pending().into()),
