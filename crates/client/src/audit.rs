@@ -1,6 +1,6 @@
 //! The audit: at a fresh checkpoint, money is conserved and pending value is backed.
 
-use tollgate_ledger::{ShardId, Torn};
+use tollgate_ledger::{ShardId, Torn, Totals};
 
 use crate::{Backing, Client, Error, Missing};
 
@@ -23,7 +23,7 @@ pub struct Audit {
     /// Whether it passed: every shard answered, final and escrow add up to issued, no unbacked lot
     /// is overdue, and no channel is torn or halted.
     pub balanced: bool,
-    /// Two shards whose cuts contradict each other.
+    /// Two shards whose cuts contradict each other. The escrow of such channels is left out.
     pub torn: Option<Torn>,
     /// Halted channels: the shard that says so, and its peer.
     pub halted: Vec<(ShardId, ShardId)>,
@@ -44,13 +44,10 @@ impl Client {
 
     async fn examine(&self, audit: &mut Audit) -> Result<(), Missing> {
         let (checkpoint, backing) = self.take_checkpoint_with_backing().await?;
-        let totals = checkpoint.totals();
-        (audit.checkpoint, audit.backing) = (checkpoint.number, backing);
-        audit.torn = totals.err();
-        if let Ok(totals) = totals {
-            (audit.issued, audit.r#final) = (totals.issued, totals.balances);
-            (audit.escrow, audit.receipts) = (totals.escrow, totals.receipts);
-        }
+        let (totals, torn) = Totals::without_torn(&checkpoint.cuts);
+        (audit.checkpoint, audit.backing, audit.torn) = (checkpoint.number, backing, torn);
+        (audit.issued, audit.r#final) = (totals.issued, totals.balances);
+        (audit.escrow, audit.receipts) = (totals.escrow, totals.receipts);
         for (shard, status) in (0..).zip(self.leaders().await?) {
             let peers = status.leader.into_iter().flat_map(|leader| leader.halted);
             audit.halted.extend(peers.map(|peer| (shard, peer)));

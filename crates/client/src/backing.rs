@@ -27,7 +27,7 @@ pub struct Backing {
 impl Backing {
     /// Takes each shard's two sides of one checkpoint, in the order of shards.
     pub fn of(cuts: &[Cut], pending: &[PendingCut]) -> Self {
-        let escrow = Totals::of(cuts).map_or(0, |totals| totals.escrow);
+        let escrow = Totals::without_torn(cuts).0.escrow;
         let mut backing = Self { total: escrow, ..Self::default() };
         let mut debits = HashMap::new();
         for (source, cut) in (0..).zip(pending) {

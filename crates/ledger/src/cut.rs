@@ -32,14 +32,29 @@ pub struct Cut {
 }
 
 /// One channel at a cut.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChannelCut {
     /// The sequence number through which receipts for the peer had been dropped.
     pub settled: u64,
     /// The amounts of the receipts after that.
     pub outbox: Vec<Amount>,
+    /// The running hash at each of them.
+    pub hashes: Vec<u64>,
     /// The sequence number of the last receipt applied from the peer.
     pub received: u64,
+    /// The running hash at that one.
+    pub received_hash: u64,
+}
+
+impl ChannelCut {
+    /// The amounts that the destination has yet to apply, or none if it contradicts this source.
+    fn in_flight(&self, destination: &Self) -> Option<&[Amount]> {
+        let applied = destination.received.checked_sub(self.settled)? as usize;
+        // A source that has lost receipts writes others under their numbers.
+        let hash = applied.checked_sub(1).and_then(|last| self.hashes.get(last));
+        let agrees = hash.is_none_or(|&hash| hash == destination.received_hash);
+        self.outbox.get(applied..).filter(|_| agrees)
+    }
 }
 
 impl Books {
@@ -60,7 +75,9 @@ impl Books {
         let channels = front.channels.iter().map(|channel| ChannelCut {
             settled: channel.settled(),
             outbox: channel.amounts().collect(),
+            hashes: channel.outbox.iter().map(|it| it.receipt.head.hash).collect(),
             received: channel.received.sequence,
+            received_hash: channel.received.hash,
         });
         Cut {
             number: front.checkpoint,
@@ -102,20 +119,27 @@ pub struct Torn {
 impl Totals {
     /// Sums every shard's cut of one checkpoint, given in the order of shards.
     pub fn of(cuts: &[Cut]) -> Result<Self, Torn> {
-        let mut totals = Self::default();
+        let (totals, torn) = Self::without_torn(cuts);
+        torn.map_or(Ok(totals), Err)
+    }
+
+    /// The same without the escrow of channels that are torn, and the first of those.
+    pub fn without_torn(cuts: &[Cut]) -> (Self, Option<Torn>) {
+        let (mut totals, mut torn) = (Self::default(), None);
         for (from, source) in cuts.iter().enumerate() {
             totals.issued += source.issued;
             totals.balances += source.balances;
             for (to, channel) in source.channels.iter().enumerate() {
-                let in_flight = (cuts.get(to).and_then(|cut| cut.channels.get(from)))
-                    .and_then(|theirs| theirs.received.checked_sub(channel.settled))
-                    .and_then(|applied| channel.outbox.get(applied as usize..))
-                    .ok_or(Torn { from: from as ShardId, to: to as ShardId })?;
+                let theirs = cuts.get(to).and_then(|cut| cut.channels.get(from));
+                let Some(in_flight) = theirs.and_then(|theirs| channel.in_flight(theirs)) else {
+                    torn.get_or_insert(Torn { from: from as ShardId, to: to as ShardId });
+                    continue;
+                };
                 totals.escrow += in_flight.iter().map(|amount| u128::from(amount.0)).sum::<u128>();
                 totals.receipts += in_flight.len() as u64;
             }
         }
-        Ok(totals)
+        (totals, torn)
     }
 
     /// Whether final balances and escrow add up to what was issued.

@@ -6,11 +6,12 @@ use anyhow::Result;
 use serde_json::json;
 use tollgate_backup::Backup;
 use tollgate_gateway::api::Sum;
+use tollgate_ledger::Totals;
 use tollgate_local::Remote;
 
 use crate::{
     exit::Exit,
-    output::{Format, GREEN, RED, counted, time},
+    output::{Format, GREEN, RED, counted, note, time},
 };
 
 #[derive(clap::Args)]
@@ -33,9 +34,13 @@ pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
     } else {
         Backup::take(&remote.connect().await?, &dir).await?
     };
-    let (manifest, totals) = (backup.manifest(), checkpoint.totals()?);
+    let (manifest, (totals, torn)) = (backup.manifest(), Totals::without_torn(&checkpoint.cuts));
+    if let Some(torn) = torn {
+        note(format_args!("In this backup {torn}, and so would those that are restored from it."));
+    }
+    let is_balanced = torn.is_none() && totals.is_balanced();
     let (id, events) = (manifest.id(), manifest.shards.iter().map(|it| it.events).sum::<u64>());
-    let verdict = match totals.is_balanced() {
+    let verdict = match is_balanced {
         true => format!("{GREEN}balanced{GREEN:#}"),
         false => format!("{RED}NOT BALANCED{RED:#}"),
     };
@@ -58,8 +63,8 @@ pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
         "issued": Sum(totals.issued),
         "final": Sum::from(totals.balances),
         "escrow": Sum::from(totals.escrow),
-        "balanced": totals.is_balanced(),
+        "balanced": is_balanced,
     });
     format.report(&report, text);
-    Ok(Exit::unless(totals.is_balanced()))
+    Ok(Exit::unless(is_balanced))
 }

@@ -10,7 +10,7 @@ use tollgate_local::Remote;
 
 use crate::{
     exit::Exit,
-    output::{Format, counted, time},
+    output::{Format, counted, note, time},
 };
 
 #[derive(clap::Args)]
@@ -30,9 +30,17 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
     create_empty(&dir)?;
     // Beside the output, since the usual place for temporary files may be small, or in memory.
     let scratch = TempDir::with_prefix_in("backup-", &dir)?;
-    let backup = match from {
-        Some(from) => Backup::open(&from)?,
-        None => Backup::take(&remote.connect().await?, scratch.path()).await?.0,
+    let (backup, checkpoint) = match from {
+        Some(from) => {
+            let backup = Backup::open(&from)?;
+            backup.verify().map(|checkpoint| (backup, checkpoint))?
+        }
+        None => Backup::take(&remote.connect().await?, scratch.path()).await?,
+    };
+    let flaw = match checkpoint.totals() {
+        Ok(totals) if totals.is_balanced() => None,
+        Ok(_) => Some("final + escrow is not what was issued".into()),
+        Err(torn) => Some(torn.to_string()),
     };
     let Exported { balances, history, escrow } = backup.export(&dir)?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
@@ -46,5 +54,8 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
     let rows = json!({ "balances": balances, "history": history, "escrow": escrow });
     let report = json!({ "checkpoint": checkpoint, "at_ms": at_ms, "rows": rows });
     format.report(&report, lines.join("\n"));
-    Ok(Exit::Done)
+    if let Some(flaw) = &flaw {
+        note(format_args!("These files do not reconcile, because {flaw}."));
+    }
+    Ok(Exit::unless(flaw.is_none()))
 }

@@ -1,7 +1,7 @@
 //! The cluster's health, and its checkpoints.
 
 use serde::{Deserialize, Serialize};
-use tollgate_ledger::{ShardId, TransferId};
+use tollgate_ledger::{ShardId, Totals, TransferId};
 use tollgate_wire::{Counters, Role, Seat, Settings};
 use utoipa::ToSchema;
 
@@ -220,7 +220,7 @@ impl From<tollgate_client::Checkpoint> for Checkpoint {
             at_ms: checkpoint.at_ms(),
             issued: Sum(cuts.iter().map(|cut| cut.issued).sum()),
             r#final: cuts.iter().map(|cut| cut.balances).sum::<u128>().into(),
-            escrow: checkpoint.totals().map_or(0, |totals| totals.escrow).into(),
+            escrow: Totals::without_torn(cuts).0.escrow.into(),
             pending: backing.map(|backing| backing.pending.into()),
             backing: backing.map(|backing| backing.total.into()),
             unbacked: backing.map(|backing| backing.unbacked_value().into()),
