@@ -28,6 +28,12 @@ To treat every long pause as a reboot would cost the promise of service after a 
 A hypervisor can tell its guest, through a VM generation ID, and a server that saw that change could stop and remove its mark. But Linux passes it on only as an event that arrives some time after the process runs again, and not every hypervisor has one.
 That would narrow the case and not close it. It was not built.
 
+**No command repairs a halted channel.** Alice is issued 100 and pays Bob 60, on another shard. Hers loses that debit, and an operator overrides the evidence. Bob redeems his 60, and Alice the 100 that her shard shows.
+Both are told `completed`, each by a shard that needs no other for it. Now 160 have left a ledger that issued 100. A repair must undo a final transfer, let a balance go below zero, or create 60, and each of these breaks a promise.
+Nor can a repair be kept for the cases in which the money is still there. The peer remembers only the receipts, and not what else was lost with them. If Alice had also paid Carol 40 within her shard, the disks would be the same as if she had not,
+and a repair that made the audit balance would hide that loss. Only the clients know. So the repair is theirs: a restore, and a replay of their own records, in which the second spending is rejected by name.
+[Bug 45](bug-45-halted-channel.md) has the tests, and `a_channel_that_has_halted_can_be_repaired` is expected to fail.
+
 ## Instant payments
 
 **Pending value outlives its dead debit.** An instant debit exists only in its leader's memory, and the payee sees it before anything is on a disk. Let that leader crash just after its offer left.

@@ -13,6 +13,7 @@ mod commands;
 mod disks;
 mod drills;
 mod failover;
+mod halted;
 mod harness;
 mod http;
 mod machines;
