@@ -27,6 +27,9 @@ struct Args {
     /// Garble frames too, and demand only that no replica panics.
     #[arg(long)]
     fuzz: bool,
+    /// Have the clients cancel some of their transfers.
+    #[arg(long)]
+    cancels: bool,
     /// Put the replicas on machines in this way, whatever the seed draws.
     #[arg(long, conflicts_with = "paths")]
     layout: Option<Layout>,
@@ -40,8 +43,8 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, trace, fuzz, layout, paths, hunt } = Args::parse();
-    let mut batch = Batch::new(Mode { trace, fuzz, layout });
+    let Args { seed, count, trace, fuzz, cancels, layout, paths, hunt } = Args::parse();
+    let mut batch = Batch::new(Mode { trace, fuzz, cancels, layout });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

@@ -80,6 +80,12 @@ impl Oracle {
                 ensure!(honoured, "P6", "the ticket for {id} was answered {answer:?}");
                 self.check_status(holder, (now, asked), transfer, answer)
             }
+            // The client sends it again to hear its status, and that must not be what makes it.
+            (Request::Cancel(transfer), Ok(_)) => {
+                let is_decided = self.truth.fate(&transfer.id).is_some();
+                ensure!(is_decided, "P3", "{transfer:?} was cancelled, and its ID is still free");
+                Ok(())
+            }
             (Request::Balances(wallets), Ok(Reply::Balances(balances))) => {
                 self.check_balances((shard, asked), wallets, balances)
             }

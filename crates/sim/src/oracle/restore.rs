@@ -23,6 +23,7 @@ impl Oracle {
         let mut paths = self.paths;
         let (attempts, submissions) = (self.attempts, self.submissions);
         let mut heir = Self { attempts, submissions, ..Self::new(cluster) };
+        heir.truth.cancels = self.truth.cancels;
         for (shard, term, at_ms, op) in &self.truth.journal {
             if heir.truth.books(*shard).checkpoint() < checkpoint {
                 let position = Position { term: *term, ..start };

@@ -20,6 +20,9 @@ impl Oracle {
             (Refusal::Expired | Refusal::UndatedKey, Request::Submit { transfer, .. }) => {
                 (horizon.bars(&transfer.id), was_paid(&transfer.id).then_some(Path::ResendExpired))
             }
+            (Refusal::Expired | Refusal::UndatedKey, Request::Cancel(transfer)) => {
+                (horizon.bars(&transfer.id), None)
+            }
             (Refusal::Expired, Request::Lookup { id, ticket, .. }) => {
                 (horizon.bars(id), ticket.as_ref().map(|_| Path::TicketExpired))
             }

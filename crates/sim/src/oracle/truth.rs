@@ -20,6 +20,8 @@ pub struct Truth {
     fates: HashMap<TransferId, Fate>,
     /// The lost transfers that were reverted after a later request had decided their IDs.
     pub superseded: HashSet<Transfer>,
+    /// The transfers that a replica has been asked to cancel.
+    pub cancels: HashSet<Transfer>,
     balances: BTreeMap<WalletId, i128>,
     issued: i128,
     /// The last checkpoint that every shard has cut.
@@ -89,6 +91,7 @@ impl Truth {
             shards: (0..shards).map(shard).collect(),
             fates: HashMap::default(),
             superseded: HashSet::default(),
+            cancels: HashSet::default(),
             balances: BTreeMap::new(),
             issued: 0,
             checkpoint: 0,
@@ -224,8 +227,7 @@ impl Truth {
             // A leader does not count on the redemptions that it has only proposed.
             Reason::SupplyLimit => transfer.amount > books.issuable().beyond(Amount(1 << 40)),
             Reason::LeaderLost | Reason::FundsWithdrawn | Reason::Superseded => false,
-            // No simulated client cancels.
-            Reason::Cancelled => false,
+            Reason::Cancelled => self.cancels.contains(transfer),
         };
         ensure!(deserved, "rejection", "{transfer:?} of {payer:?} was rejected for {reason:?}");
         Ok(())

@@ -13,6 +13,8 @@ use crate::{
 
 /// The deadline of the requests that are made again until they are answered.
 const PATIENCE: Micros = 60 * SECOND;
+/// The share of sendings that are cancelled, in a run that has cancels.
+const CANCELLING: f64 = 0.15;
 
 pub struct Call {
     /// None between a client's restart and its asking again.
@@ -27,6 +29,7 @@ pub enum Purpose {
     Submit,
     /// The end of a transfer that has been acknowledged, perhaps with a ticket.
     FollowUp(TransferId, Option<Ticket>),
+    Cancel(Transfer),
     Lookup(TransferId),
     Read(WalletId),
     /// Follows a shard's whole feed from this place.
@@ -112,6 +115,16 @@ impl Workload {
         tier: Tier,
         after: Vec<TransferId>,
     ) {
+        if self.cancels && self.dice.chance(CANCELLING) {
+            // Each comes by way of any client, so a cancel may also overtake its transfer.
+            match self.dice.chance(0.3) {
+                true => self.cancel(world, transfer.clone()),
+                false => {
+                    let wait = self.dice.scale(1..3 * SECOND);
+                    self.agenda.add(world.now + wait, Chore::Cancel(transfer.clone()));
+                }
+            }
+        }
         let (call, downgrade) = (self.tags + 1, self.dice.chance(self.mix.downgrade));
         let sent = Sent {
             at_us: world.now,
@@ -126,6 +139,20 @@ impl Workload {
         let shard = world.shard_of(transfer.id.wallet);
         let request = Request::Submit { transfer, tier, downgrade, after };
         self.ask(world, shard, request, Purpose::Submit);
+    }
+
+    /// The checker takes a cancel for a sending that is never answered, since either may decide the ID.
+    pub(super) fn cancel(&mut self, world: &mut World, transfer: Transfer) {
+        self.history.push(Record::Sent(Sent {
+            at_us: world.now,
+            call: self.tags + 1,
+            transfer: transfer.clone(),
+            tier: Tier::Fast,
+            downgrade: false,
+            after: Vec::new(),
+        }));
+        let shard = world.shard_of(transfer.id.wallet);
+        self.ask(world, shard, Request::Cancel(transfer.clone()), Purpose::Cancel(transfer));
     }
 
     pub(super) fn read(&mut self, world: &mut World, id: WalletId) {
@@ -213,6 +240,9 @@ impl Workload {
             (Purpose::FollowUp(..), Ok(Reply::Answer(answer))) => {
                 let outcome = Outcome::of_lookup(answer).expect("a lookup names its transfer");
                 self.record_result(world, tag, Ok(outcome));
+            }
+            (Purpose::Cancel(transfer), Ok(_)) => {
+                self.send(world, transfer, Tier::Fast, Vec::new())
             }
             (Purpose::Lookup(id), Ok(Reply::Answer(answer))) => {
                 let outcome = (&answer.status).into();

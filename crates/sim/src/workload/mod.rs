@@ -87,6 +87,7 @@ enum Chore {
     Surge(ShardId),
     SpendOnward(Transfer),
     Close(WalletId),
+    Cancel(Transfer),
     /// Asks again about an acknowledged transfer, for a client that has restarted.
     FollowUp(Tag),
 }
@@ -96,6 +97,8 @@ pub struct Workload {
     pub history: Vec<Record>,
     /// Whether keys are UUIDv7, and any transfer ever sent may be sent or looked up again.
     pub dated: bool,
+    /// Whether some transfers are cancelled.
+    pub cancels: bool,
     mix: Mix,
     dice: Dice,
     agenda: Agenda<Chore>,
@@ -122,6 +125,7 @@ impl Workload {
         Self {
             history: Vec::new(),
             dated: false,
+            cancels: false,
             wallets: (1..=shards * mix.wallets_per_shard).map(wallet).collect(),
             mix,
             dice,
@@ -224,6 +228,7 @@ impl Workload {
                 let transfer = self.new_transfer(world, payer, Kind::Payment(payee), amount);
                 self.send(world, transfer, tier, after);
             }
+            Chore::Cancel(transfer) => self.cancel(world, transfer),
             Chore::Close(id) => {
                 self.ask(world, world.shard_of(id), Request::Close(id), Purpose::Errand);
             }
