@@ -11,7 +11,7 @@ A gateway never cancels by itself, since that would use up the key of a caller w
 **Tests.** `cancelling_ends_the_doubt_about_a_payment_that_every_resend_finds_capped`, `a_transfer_that_is_under_way_is_not_cancelled_and_a_cancelled_one_is_not_begun`,
 and in Python `test_a_lost_answer_to_a_payment_above_the_cap_ends_in_a_status`.
 
-**Cost.** One new request in the protocol, and one new reason in logs, archives and backups. An earlier binary cannot read data that has that reason. The simulator's clients do not cancel yet.
+**Cost.** One new request in the protocol, and one new reason in logs, archives and backups. An earlier binary cannot read data that has that reason.
 
 **Second reading.** It followed a cancel against a payment that waits, is tentative, is lost with its leader or expires, and found no wrong answer: whichever takes the ID first is committed before either is told.
-Both Rust tests fail if a cancel records nothing. A cancel does not interrupt a payment that waits for money, so steady resends can put it off.
+Both Rust tests fail if a cancel records nothing. A cancel did not interrupt a payment that waits for money, which is [bug 105](bug-105-resends-put-off-a-cancel.md).

@@ -106,6 +106,33 @@ fn a_transfer_that_is_under_way_is_not_cancelled_and_a_cancelled_one_is_not_begu
     });
 }
 
+/// Each resend that has joined a waiting payment waits in its turn, so the ID might never be free.
+#[test]
+fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
+        let rent = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        leader.submit(cx, caller(0), rent.clone(), Tier::Safe, false, Vec::new()).unwrap();
+        let claim = desk::Claim::Resender(Box::new(rent.clone()), false, Box::default());
+        let resender = desk::Watcher::new(cx.now, caller(1), Tier::Safe, claim);
+        leader.answer_inquiry(cx, rent.id.clone(), resender);
+
+        for _ in 0..2 {
+            assert_eq!(leader.cancel(cx, caller(2), rent.clone()), Err(Refusal::Undecided));
+        }
+        let rejection = Op::Reject(rent, Reason::Cancelled, None);
+        assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&rejection));
+        leader.review_waiting(cx);
+        assert!(leader.waiting.is_empty() && cx.out.clients.is_empty());
+
+        leader.applied(cx, &rejection);
+        let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
+        let cancelled = tollgate_ledger::Status::Rejected(Reason::Cancelled);
+        assert_eq!(answers, [&Ok(Reply::Answer(cancelled.into())); 2]);
+        assert_eq!(leader.desk.len(), 0);
+    });
+}
+
 /// Commits the debits of so many payments to the other shard, which never answers.
 fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64) {
     for number in 0..count {
