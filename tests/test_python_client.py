@@ -2,13 +2,14 @@
 
 import json
 import re
+import ssl
 import sys
 import uuid
 from itertools import islice
 
 import httpx
 import pytest
-from conftest import PATIENCE_S, ROOT, dev_cluster
+from conftest import BINARY, PATIENCE_S, ROOT, dev_cluster
 
 from tollgate import Client, Outcome, Payment, TollgateError, new_key
 
@@ -292,6 +293,43 @@ def test_tls_and_tokens():
         dev.client(ca=ca, token=token.strip()).open_wallets([1])
         with pytest.raises(TollgateError, match="unauthenticated"):
             dev.client(ca=ca, token="guess").wallet(1)
+
+
+def test_a_token_that_can_only_read_waits_for_a_tentative_payment():
+    class Impatient(httpx.HTTPTransport):
+        """Has the gateway end each wait at once, and heals the funding's shard after the second."""
+
+        answers = 0
+
+        def handle_request(self, request):
+            request.url = request.url.copy_add_param("timeout_ms", "1")
+            response = super().handle_request(request)
+            self.answers += 1
+            if self.answers == 2:
+                fault("heal")
+            return response
+
+    with dev_cluster("--shards=2", "--replicas=3", "--secure") as dev:
+        ca, root = str(dev.dir / "secrets/ca.pem"), (dev.dir / "secrets/root.token").read_text()
+        access = ["--ca", ca, "--token", root.strip()]
+        ledger, tls = dev.client(ca=ca, token=root), ssl.create_default_context(cafile=ca)
+
+        def fault(action, **options):
+            body = {"action": action, "shard": 0} | options
+            bearer = {"Authorization": f"Bearer {root.strip()}"}
+            options = dict(json=body, headers=bearer, verify=tls, timeout=PATIENCE_S)
+            httpx.post(f"{dev.url}/v1/faults", **options).raise_for_status()
+
+        token = dev.run(BINARY, "token", "create", "reader", "--scopes=read", *access).split()[-1]
+        ledger.open_wallets([1, 2, 3])
+        ledger.issue(key="in", to=2, amount=100)
+        ledger.transfer(key="first", payer=2, payee=1, amount=1)
+        fault("isolate-leader", hold_ms=3_600_000)
+        ledger.transfer(key="salary", payer=2, payee=1, amount=80, tier="instant")
+        rent = ledger.transfer(key="rent", payer=1, payee=3, amount=50, tier="instant")
+        assert rent.depends_on == ("2:salary",)
+        reader = dev.client(token=token, transport=Impatient(verify=tls))
+        assert reader.lookup(rent.id, wait="safe").terminal
 
 
 def test_a_token_is_stripped_and_appears_in_no_error():

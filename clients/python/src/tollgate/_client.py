@@ -181,12 +181,20 @@ class Client:
         """A transfer's status once it satisfies `wait`, or as it is when the deadline passes."""
         params = {"wait": wait} | ({"ticket": ticket} if ticket else {})
         too_early = {"instant": (), "fast": ("tentative",), "safe": ("tentative", "debited")}[wait]
-        tries = _Tries(self._deadline_s)
+        tries, path, adopts_ticket = _Tries(self._deadline_s), f"transfers/{quote(id)}", not ticket
         while True:
-            outcome = Outcome.from_json(self._call("GET", f"transfers/{quote(id)}", params=params))
+            try:
+                outcome = Outcome.from_json(self._call("GET", path, params=params))
+            except TollgateError as error:
+                # A token that can only read is told a ticket, but may not show it.
+                if error.code != "forbidden" or not adopts_ticket or "ticket" not in params:
+                    raise
+                del params["ticket"]
+                adopts_ticket = False
+                continue
             if outcome.status not in too_early or not tries.pause():
                 return outcome
-            if outcome.ticket:
+            if outcome.ticket and adopts_ticket:
                 params.setdefault("ticket", outcome.ticket)
 
     def settle(self, outcome: Outcome) -> Outcome:
