@@ -29,3 +29,5 @@ The protocol changed, in version 13: `FundsPending` carries a shard, and a call 
 
 **Second reading.** It tried halted channels, 64 shards, thousands of overdrawn wallets and a round trip of 30 ms, with whole replicas in memory (`roll/cluster_tests.rs`), and reran the first reproduction.
 It found no way to a wrong rejection, but two in which declines stopped though a hub could reach every shard: bugs [75](bug-75-hub-timed-out-across-zones.md) and [76](bug-76-later-overdraft-ends-hub-call.md).
+
+**A third reading** staged two silent shards that only different hubs reach, and found that declines stopped. That is [bug 112](bug-112-two-hubs.md).

@@ -174,6 +174,31 @@ fn nor_does_it_across_zones() {
     }
 }
 
+/// Shard 0 hears shard 3 only through shard 1, and shard 4 only through shard 2.
+#[test]
+fn nor_do_two_that_only_different_hubs_can_bridge() {
+    let mut cluster = TestCluster::start(5, 1, STEP);
+    let wallets = cluster.open(0, 100);
+    for (shard, peer) in [(0, 3), (0, 4), (1, 4), (2, 3)] {
+        cluster.halt(shard, peer);
+    }
+    for count in [1, 1, 1, 1, 1, 1, 100, 100] {
+        assert_eq!(cluster.overdraw(&wallets[..count]), vec![DECLINED; count]);
+        cluster.wait(Duration::from_millis(600));
+    }
+
+    // Nobody waits for a hub that has gone, although it was the only way to shard 4.
+    cluster.away = Some(2);
+    for most in [1_500 * STEP, 20 * STEP, 20 * STEP] {
+        let (start, answers) = (cluster.now, cluster.overdraw(&wallets[..1]));
+        assert!(matches!(answers[..], [Err(Refusal::FundsPending(Some(2 | 4)))]), "{answers:?}");
+        assert!(cluster.now - start <= most, "it took {:?}", cluster.now - start);
+    }
+    cluster.away = None;
+    cluster.wait(500 * STEP);
+    assert_eq!(cluster.overdraw(&wallets[..1]), [DECLINED]);
+}
+
 #[test]
 fn across_zones_a_decline_needs_no_second_call() {
     let mut cluster = TestCluster::start(3, 3, 15 * STEP);
