@@ -344,6 +344,11 @@ def a_reverted_volume_helps_to_acknowledge_a_debit(history, _):
     answer_during(history, "reverted volume")
 
 
+@forges("witnesses_are_awaited")
+def a_shard_that_went_back_acknowledges_a_debit(history, _):
+    answer_during(history, "absent witness")
+
+
 @forges("old_copies_wait")
 def a_majority_of_old_copies_acknowledges_a_debit(history, _):
     answer_during(history, "old copies")

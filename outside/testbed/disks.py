@@ -56,27 +56,34 @@ def roll_back_in_place(replica, _rng):
 
 
 async def snapshot_volume(replica):
-    """Copies a running replica's folder. A link to each file keeps its inode alive, as a volume's snapshot does."""
+    """Pauses a running replica for `keep_volume`."""
     replica.pause()
     await asyncio.sleep(0.05)
-    for place in (_copy(replica), _links(replica)):
-        shutil.rmtree(place, ignore_errors=True)
-    shutil.copytree(replica.folder, _copy(replica))
-    shutil.copytree(replica.folder, _links(replica), copy_function=os.link, ignore=shutil.ignore_patterns(*NAMEPLATES))
+    keep_volume(replica)
     replica.start()
 
 
-def revert_volume(replica):
-    """Every file is again what it was at `snapshot_volume`, with the same inode and birth time."""
+def keep_volume(replica, label=""):
+    """Copies the folder. A link to each file keeps its inode alive, as a volume's snapshot does."""
+    copy, links = _copy(replica, label), _links(replica, label)
+    for place in (copy, links):
+        shutil.rmtree(place, ignore_errors=True)
+    shutil.copytree(replica.folder, copy)
+    shutil.copytree(replica.folder, links, copy_function=os.link, ignore=shutil.ignore_patterns(*NAMEPLATES))
+
+
+def revert_volume(replica, label=""):
+    """Every file is again what it was at `keep_volume`, with the same inode and birth time."""
+    copy, links = _copy(replica, label), _links(replica, label)
     for path in sorted(replica.folder.rglob("*"), reverse=True):
         if path.is_file() and path.name not in NAMEPLATES:
             path.unlink()
         elif path.is_dir() and not any(path.iterdir()):
             path.rmdir()
-    shutil.copytree(_links(replica), replica.folder, copy_function=os.link, dirs_exist_ok=True)
-    for name in (path.relative_to(_links(replica)) for path in _files(_links(replica))):
-        shutil.copyfile(_copy(replica) / name, replica.folder / name)
-    shutil.rmtree(_links(replica))
+    shutil.copytree(links, replica.folder, copy_function=os.link, dirs_exist_ok=True)
+    for name in (path.relative_to(links) for path in _files(links)):
+        shutil.copyfile(copy / name, replica.folder / name)
+    shutil.rmtree(links)
 
 
 def reboot(server):
@@ -115,12 +122,12 @@ def _flip(replica, path, at):
     replica.damaged = True
 
 
-def _copy(replica):
-    return replica.log.with_suffix(".copy")
+def _copy(replica, label=""):
+    return replica.log.with_suffix(f".{label}copy")
 
 
-def _links(replica):
-    return replica.log.with_suffix(".links")
+def _links(replica, label):
+    return replica.log.with_suffix(f".{label}links")
 
 
 def _aside(replica):

@@ -18,17 +18,18 @@ from recorder import probes
 from recorder.api import insist, transfer_id
 from recorder.session import is_healthy, say
 
-from . import cancels, disks, floods, fundings, hardware, moves, rollbacks, tokens
+from . import cancels, disks, floods, fundings, hardware, moves, rollbacks, tokens, witnesses
 
 RECOVERY_LIMIT_S = 60
 OVERRIDE_AFTER_S = 5
 # These come only if they are asked for, by their own names or by their group's.
 GROUPS = {
     module.__name__.rpartition(".")[2]: module.FAULTS
-    for module in (rollbacks, fundings, tokens, floods, hardware, moves, cancels)
+    for module in (rollbacks, witnesses, fundings, tokens, floods, hardware, moves, cancels)
 }
+CUTTING_GROUPS = ("rollbacks", "witnesses", "fundings", "tokens")
 NEED_NETWORK = {"wipe_majority", "wipe_and_found_majority"}.union(
-    *({group, *(fault.__name__ for fault in GROUPS[group])} for group in ("rollbacks", "fundings", "tokens"))
+    *({group, *(fault.__name__ for fault in GROUPS[group])} for group in CUTTING_GROUPS)
 )
 
 

@@ -81,6 +81,11 @@ def reverted_volume_waits(history, check):
     check_silence(history, check, "reverted volume")
 
 
+@rule("B5", "requests to a shard whose every volume went back while its witness was away", needs_whole=False)
+def witnesses_are_awaited(history, check):
+    check_silence(history, check, "absent witness")
+
+
 @rule("P12", "requests to a shard with old copies for a majority of its folders", needs_whole=False)
 def old_copies_wait(history, check):
     check_silence(history, check, "old copies")
