@@ -4,20 +4,58 @@ import http.client
 import itertools
 import json
 import random
+import signal
 import ssl
 import time
 import uuid
+from dataclasses import dataclass, field
+from pathlib import Path
 
+REPOSITORY = Path(__file__).resolve().parents[2]
 SHARDS = 4
 RECOVERY_LIMIT_S = 60
 # A gateway looks for a lost leader ten times a second.
 FINDING_LIMIT_S = 2
 RETENTION_S = 8
+# With these, a leader whose followers are paused goes on speculating for long enough to be probed.
+PATIENT = ["election_timeout_ms=4000", "caps.age_ms=60000", "strain_limit_percent=0"]
 PROBES = []
+LONE_PROBES = {}
+
+
+@dataclass
+class Setup:
+    """The cluster that a probe has to itself."""
+
+    shards: int = SHARDS
+    replicas: int = 3
+    # With a number of machines, each runs `tollgate up`. Otherwise the probe runs each process itself.
+    machines: int | None = None
+    settings: list = field(default_factory=list)
+    environment: dict = field(default_factory=dict)
+    retention_s: float | None = None
+    may_cut: bool = False
+    small_disks: bool = False
+    needs_httpx: bool = False
+    is_slow: bool = False
 
 
 def probe(rows, retention=False):
     return lambda test: PROBES.append((rows, retention, test))
+
+
+def alone(rows, **setup):
+    return lambda test: LONE_PROBES.update({test.__name__: (rows, Setup(**setup), test)})
+
+
+def until(is_true, what, limit_s=RECOVERY_LIMIT_S):
+    deadline = time.monotonic() + limit_s
+    while True:
+        is_late = time.monotonic() > deadline
+        if is_true():
+            return
+        assert not is_late, f"it was not true within {limit_s} s that {what}"
+        time.sleep(0.05)
 
 
 def new_key(ahead_s=0):
@@ -30,16 +68,40 @@ class Caller:
     def __init__(self, cluster):
         self.cluster, self.serial = cluster, itertools.count(1)
 
-    def send(self, method, path, body=None, token=None):
-        token, gateway = self.cluster.token if token is None else token, self.cluster.gateways[0]
+    def send(self, method, path, body=None, token=None, via=0, headers=None):
+        token, gateway = self.cluster.token if token is None else token, self.cluster.gateways[via]
         tls = ssl.create_default_context(cafile=self.cluster.ca)
         connection = http.client.HTTPSConnection(gateway.host, gateway.ports[0], context=tls, timeout=20)
-        headers = {"Authorization": f"Bearer {token}"} if token else {}
+        headers = ({"Authorization": f"Bearer {token}"} if token else {}) | (headers or {})
         connection.request(method, path, body and json.dumps(body), headers)
         return connection.getresponse()
 
-    def ask(self, method, path, body=None):
-        return json.load(self.send(method, path, body))
+    def ask(self, method, path, body=None, via=0):
+        return json.load(self.send(method, path, body, via=via))
+
+    def insist(self, method, path, body=None, via=0):
+        """Asks again for as long as the gateway says to, or is still starting."""
+        deadline = time.monotonic() + RECOVERY_LIMIT_S
+        while True:
+            try:
+                response = self.send(method, path, body, via=via)
+                if response.status not in (429, 503) or time.monotonic() > deadline:
+                    return json.load(response)
+            except ConnectionRefusedError:
+                assert time.monotonic() < deadline, "the gateway did not start"
+            time.sleep(0.1)
+
+    def status(self):
+        return json.loads(self.cluster.operate("status", "--json").stdout)
+
+    def metrics(self):
+        return "".join(self.send("GET", "/metrics", via=via).read().decode() for via in range(len(self.cluster.urls)))
+
+    def history(self, wallet):
+        page = self.insist("GET", path := f"/v1/wallets/{wallet}/history?limit=1000")
+        yield from page["events"]
+        while page["next"]:
+            yield from (page := self.insist("GET", f"{path}&cursor={page['next']}"))["events"]
 
     def wallet(self, shard, amount=0):
         wallet = next(self.serial) * SHARDS + shard
@@ -65,6 +127,7 @@ class Caller:
         while self.run("status", "--check"):
             assert time.monotonic() < deadline, "the cluster did not recover"
             time.sleep(0.2)
+        until(self.is_listening, "the gateway had started")
         # That command asked the replicas. The gateway rightly answers 503 until it too has found each leader.
         deadline = time.monotonic() + FINDING_LIMIT_S
         for shard in range(SHARDS):
@@ -72,11 +135,36 @@ class Caller:
                 assert time.monotonic() < deadline, f"the gateway did not find the leader of shard {shard}"
                 time.sleep(0.02)
 
+    def is_listening(self):
+        try:
+            return self.send("GET", "/healthz").status == 200
+        except ConnectionError:
+            return False
+
     def lose_shard(self):
         """Kills shard 1 until gateways have given up on it. Shard 0 shares no server with it."""
         for server in self.cluster.shards[1]:
             server.kill()
         time.sleep(3.5)
+
+    def wait_for_first_seats(self):
+        """Seat 0 takes the lead back by itself, and must not do so in the middle of a probe."""
+        until(lambda: all(shard["leader"] == 0 for shard in self.status()["shards"]), "seat 0 led every shard")
+        # A new leader must commit an entry, be found by the gateway, and meet the other leaders.
+        wallets = [self.wallet(shard, SHARDS) for shard in range(SHARDS)]
+        for ends in itertools.permutations(wallets, 2):
+            expect(self.pay(*ends, 1), status="completed")
+
+    def stall(self, *shards):
+        """Pauses their followers, and returns the server of the first one's leader."""
+        self.wait_for_first_seats()
+        for server in {server for shard in shards for server in self.cluster.shards[shard][1:]}:
+            server.pause()
+        return self.cluster.shards[shards[0]][0]
+
+    def resume(self):
+        for server in self.cluster.servers:
+            server.signal(signal.SIGCONT)
 
 
 def expect(answer, **fields):

@@ -16,8 +16,9 @@ COMMAND_LIMIT_S = 90
 class SupervisedCluster(Cluster):
     """Each process here is one machine's `up`, whose own processes die with it."""
 
-    def __init__(self, binary, folder, shards, replicas, settings, _may_cut, shared):
-        super().__init__(binary, folder, shards, replicas, settings, False, shared, replicas + SPARE_MACHINES)
+    def __init__(self, binary, folder, shards, replicas, settings, _may_cut, shared, machine_count=None):
+        machine_count = machine_count or replicas + SPARE_MACHINES
+        super().__init__(binary, folder, shards, replicas, settings, False, shared, machine_count)
         self.servers = self.processes = [self._up(machine) for machine in self.file["machines"]]
         self.read_file()
 

@@ -84,3 +84,14 @@ def version_of(address):
     with connection.socket:
         connection.write(bytes(6))
         return int(connection.read().split(b"speaks version ")[1].split()[0])
+
+
+def answers_without_tls(address, version):
+    """Whether a plain greeting gets anything but an alert of TLS."""
+    with socket.create_connection(address, LIMIT_S) as plain:
+        frames = [varint(version) + bytes(5), b"\1\1\0\0", b"\0\1\0\1" + SERVES]
+        plain.sendall(b"".join(struct.pack("<I", len(frame)) + frame for frame in frames))
+        try:
+            return plain.recv(1) not in (b"", b"\x15")
+        except ConnectionResetError:
+            return False

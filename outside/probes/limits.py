@@ -1,0 +1,225 @@
+"""Caps, waits, tokens, metrics and the gateway's limits."""
+
+import contextlib
+import json
+import re
+import ssl
+import struct
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from testbed import native
+
+from .caller import PATIENT, REPOSITORY, SHARDS, alone, events, expect, until
+
+HEADERS, DATA, RST_STREAM, SETTINGS, GOAWAY = 1, 0, 3, 4, 7
+END_STREAM, END_HEADERS, REFUSED_STREAM = 1, 4, 7
+# What a busy machine may add to a time that is promised.
+SLACK_S = 2
+
+
+def frame(kind, flags, stream, content=b""):
+    return len(content).to_bytes(3) + struct.pack(">BBI", kind, flags, stream) + content
+
+
+@alone("D10 F19", environment={"TOLLGATE_GATEWAY_CONNECTIONS_MAX": "16"})
+def a_refused_stream_has_no_effect(it):
+    payer, payee, gateway = it.wallet(0, 1000), it.wallet(1), it.cluster.gateways[0]
+    fields = {":method": "POST", ":scheme": "https", ":path": "/v1/transfers", ":authority": gateway.host}
+    fields["authorization"] = f"Bearer {it.cluster.token}"
+    head = b"".join(b"\0" + native.sized(name.encode()) + native.sized(text.encode()) for name, text in fields.items())
+    tls = ssl.create_default_context(cafile=it.cluster.ca)
+    tls.check_hostname = False
+    tls.set_alpn_protocols(["h2"])
+    connection = native.connect((gateway.host, gateway.ports[0]), tls)
+    reader, refused, paid = connection.makefile("rb"), [], 0
+    connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0))
+    # The first round comes before the connection's token has succeeded, and the second after.
+    for first in (1, 401):
+        requests = {stream: it.payment(payer, payee, 1) for stream in range(first, first + 400, 2)}
+        bodies = dict.fromkeys(requests, b"")
+        connection.sendall(b"".join(
+            frame(HEADERS, END_HEADERS, stream, head) + frame(DATA, END_STREAM, stream, json.dumps(request).encode())
+            for stream, request in requests.items()
+        ))  # fmt: skip
+        while bodies:
+            size, (kind, flags, stream) = int.from_bytes(reader.read(3)), struct.unpack(">BBI", reader.read(6))
+            content = reader.read(size)
+            assert kind != GOAWAY, content
+            if kind == RST_STREAM and bodies.pop(stream, None) is not None:
+                assert int.from_bytes(content) == REFUSED_STREAM, content
+                refused.append(requests[stream]["key"])
+            elif kind == DATA:
+                bodies[stream] += content
+                if flags & END_STREAM:
+                    expect(json.loads(bodies.pop(stream)), status="completed")
+                    paid += 1
+    assert refused and paid, (len(refused), paid)
+    expect(it.pay(payer, payee, 1), status="completed")
+    assert {event["key"] for event in it.history(payer)}.isdisjoint(refused)
+    expect(it.ask("GET", f"/v1/wallets/{payee}"), final=paid + 1)
+
+
+@alone("F19 D3")
+def requests_beyond_a_limit_are_refused(it):
+    payer, payee = it.wallet(0, 10**6), it.wallet(1)
+    rows = [it.payment(payer, payee, 1, "fast") for _ in range(10_001)]
+    expect(it.ask("POST", "/v1/transfers/batch", rows), code="batch_too_large")
+    assert it.send("POST", "/v1/wallets", {"range": {"first": 1000, "last": 101_000}}).status == 422
+    assert it.send("POST", "/v1/wallets", {"range": {"first": 1, "last": str(2**64 - 1)}}).status == 422
+    expect(it.ask("GET", "/v1/wallets/1000"), code="not_found")
+    assert it.send("GET", "/v1/status", headers={f"x-{n}": "y" for n in range(101)}).status == 431
+    for path, body in (("/v1/issues", {"to": payer}), ("/v1/redemptions", {"from": payer})):
+        expect(it.ask("POST", path, body | {"amount": 1}), code="invalid_input")
+        assert it.send("POST", path, body | {"amount": 1, "key": "a"}, headers={"Idempotency-Key": "b"}).status == 422
+    assert it.send("POST", "/v1/transfers/batch", rows[:2], headers={"Idempotency-Key": "b"}).status == 422
+    streams = [it.send("GET", "/v1/events") for _ in range(2048 // SHARDS + 1)]
+    assert [stream.status for stream in streams] == [200] * (2048 // SHARDS) + [429]
+    expect(it.pay(payer, payee, 1), status="completed")
+    expect(it.ask("GET", f"/v1/wallets/{payer}"), final=10**6 - 1)
+
+
+@alone("D2 P11", settings=["wallets_max=10"])
+def a_shard_has_no_more_wallets_than_its_limit(it):
+    ids = range(SHARDS * 100, SHARDS * 140, SHARDS)
+    with ThreadPoolExecutor(20) as pool:
+        list(pool.map(lambda at: it.send("POST", "/v1/wallets", {"ids": list(ids[at : at + 2])}), range(0, 40, 2)))
+    opened = [id for id in ids if it.send("GET", f"/v1/wallets/{id}").status == 200]
+    assert len(opened) == 10, opened
+    expect(it.ask("DELETE", f"/v1/wallets/{opened.pop()}"), closed=True)
+    expect(it.ask("POST", "/v1/wallets", {"id": SHARDS * 200}), code="wallet_limit")
+    assert it.run("set", "wallets_max=5") == 0
+    assert it.send("POST", "/v1/wallets", {"ids": opened}).status < 300
+
+
+@alone("P2 B2", settings=[*PATIENT, "pending_timeout_ms=3000"])
+def pending_value_goes_in_time(it):
+    payer, payee, third = it.wallet(1, 100), it.wallet(0), it.wallet(0)
+    leader = it.stall(1)
+    expect(gift := it.pay(payer, payee, 80, "instant"), status="tentative")
+    until(lambda: it.ask("GET", f"/v1/wallets/{payee}")["pending"] == 80, "it was shown as pending")
+    shown = time.monotonic()
+    expect(onward := it.pay(payee, third, 50, "instant"), status="tentative")
+    # Its leader lives on, and is heard. It only cannot commit.
+    for _ in range(3):
+        it.pay(payer, payee, 80, "instant", key=gift["key"])
+    time.sleep(max(0, shown + 3 + SLACK_S - time.monotonic()))
+    for wallet in (payee, third):
+        expect(it.ask("GET", f"/v1/wallets/{wallet}"), pending=0, final=0)
+    expect(it.ask("GET", f"/v1/transfers/{onward['id']}"), status="reverted", caused_by=gift["id"])
+    leader.kill()
+
+
+@alone("D41", settings=[*PATIENT, "pending_timeout_ms=600000"])
+def a_lower_timeout_withdraws_older_pending_value(it):
+    payer, payee = it.wallet(1, 100), it.wallet(0)
+    leader = it.stall(1)
+    expect(it.pay(payer, payee, 80, "instant"), status="tentative")
+    until(lambda: it.ask("GET", f"/v1/wallets/{payee}")["pending"] == 80, "it was shown as pending")
+    leader.pause()
+    assert it.run("set", "pending_timeout_ms=500"), "it did not say that a shard was left out"
+    until(lambda: not it.ask("GET", f"/v1/wallets/{payee}")["pending"], "it was withdrawn", SLACK_S)
+
+
+@alone("P9", settings=[*PATIENT, "caps.incoming=3000"])
+def pending_value_stays_within_the_payees_cap(it):
+    # The followers of one shard are the leaders of its neighbours on shared servers.
+    sources, payee = [1] if it.cluster.shared else [1, 2, 3], it.wallet(0)
+    payers = [it.wallet(shard, 10**6) for shard in sources]
+    it.stall(*sources)
+    rows = [it.payment(payer, payee, 100, "instant") | {"downgrade": False} for _ in range(40) for payer in payers]
+    results = it.ask("POST", "/v1/transfers/batch", rows)["results"]
+    accepted = [row for row, result in zip(rows, results) if result["status"] == "tentative"]
+    assert 0 < len(accepted) <= 30, len(accepted)
+    assert all(result["status"] == "tentative" or result.get("cap") == "allowance" for result in results), [
+        r for r in results if r["status"] != "tentative" and "cap" not in r
+    ]
+    assert it.ask("GET", f"/v1/wallets/{payee}")["pending"] <= 3000
+
+
+@alone("F2", settings=PATIENT)
+def an_uncommitted_id_is_taken(it):
+    payer, payee, other = it.wallet(1, 100), it.wallet(0), it.wallet(1)
+    it.stall(1)
+    expect(first := it.pay(payer, payee, 10, "instant"), status="tentative")
+    ways = [(payee, 11), (other, 10)]
+    rows = [it.payment(payer, *way, tier) | {"key": first["key"]} for way in ways for tier in ("instant", "safe")]
+    with ThreadPoolExecutor() as pool:
+        answers = [pool.submit(it.ask, "POST", "/v1/transfers", row) for row in rows]
+        time.sleep(0.5)
+        it.resume()
+        for answer in answers:
+            expect(answer.result(), code="conflict")
+    expect(it.ask("GET", f"/v1/transfers/{first['id']}?wait=safe&ticket={first['ticket']}"), status="completed")
+    expect(it.ask("GET", f"/v1/wallets/{payer}"), final=90)
+
+
+@alone("P8", settings=[*PATIENT, "funds_wait_ms=4000"])
+def a_later_payment_does_not_take_awaited_money(it):
+    funder, payer, payee = it.wallet(1, 10), it.wallet(0, 10), it.wallet(0)
+    it.stall(1)
+    expect(it.pay(funder, payer, 10, "instant"), status="tentative")
+    until(lambda: it.ask("GET", f"/v1/wallets/{payer}")["pending"], "it was shown as pending")
+    rows = [it.payment(payer, payee, 20), *(it.payment(payer, payee, 5, tier) for tier in ("instant", "fast", "safe"))]
+    with ThreadPoolExecutor() as pool:
+        batch = pool.submit(it.ask, "POST", "/v1/transfers/batch", rows)
+        time.sleep(0.5)
+        it.resume()
+        first, *later = batch.result()["results"]
+    expect(first, status="completed")
+    assert not any(result["status"] in ("tentative", "debited", "completed") for result in later), later
+
+
+@alone("F12 D68")
+def a_revocation_ends_streams_and_spares_no_token(it):
+    cluster, wallet = it.cluster, it.wallet(0, 5)
+    admin = json.loads(cluster.operate("token", "create", "next", "--scopes=admin,issue", "--json").stdout)["token"]
+    streams = [it.send("GET", f"/v1/events{query}") for query in ("", f"?wallet={wallet}")]
+    assert cluster.operate("token", "revoke", "root", token=admin).returncode == 0
+    root, cluster.token = cluster.token, admin
+    issued = it.issue(wallet, 1)
+    for stream in streams:
+        with contextlib.suppress(ConnectionError):
+            for count, event in enumerate(events(stream)):
+                assert event.get("id") != issued["id"] and count < 5, f"the stream went on with {event}"
+    cluster.stop()
+    it.heal()
+    assert it.send("GET", f"/v1/wallets/{wallet}", token=root).status == 401
+
+
+@alone("D56")
+def metrics_count_everything_once(it):
+    def total(name):
+        return sum(map(float, re.findall(rf"(?m)^tollgate_{name}(?:{{.*)? (\S+)$", it.metrics())))
+
+    payers, poor = [it.wallet(shard, 10**4) for shard in range(SHARDS)], it.wallet(0)
+    for via, payer in enumerate(payers * 3):
+        request = it.payment(payer, payer + 4001, 2000, "instant")
+        for _ in range(2):
+            expect(it.ask("POST", "/v1/transfers", request, via=via % 3), downgraded="amount")
+        expect(it.ask("POST", "/v1/transfers", it.payment(poor, payer, 1), via=via % 3), status="rejected")
+    expect(it.ask("POST", "/v1/checkpoints"), balanced=True)
+    wanted = {"leader": SHARDS, "replica_up": 3 * SHARDS, "checkpoint_issued": 10**4 * SHARDS}
+    wanted |= dict.fromkeys(["downgraded_total", "rejected_total", "refunded_total"], 3 * SHARDS)
+    until(lambda: all(total(name) == count for name, count in wanted.items()), f"the sums were {wanted}")
+    names = set(re.findall(r"tollgate_\w+", (REPOSITORY / "deploy/alerts.yml").read_text()))
+    assert not names.difference(re.findall(r"(?m)^\w+", it.metrics()))
+    # The rule for a shard without a leader needs a series of that shard, and none that says that it has one.
+    it.lose_shard()
+    assert not re.search(r'tollgate_leader\{shard="1".* 1', metrics := it.metrics())
+    assert len(re.findall(r'tollgate_replica_up\{shard="1".* 0', metrics)) == 3
+
+
+@alone("D54", may_cut=True)
+def leaders_that_cannot_meet_use_relays(it):
+    payer, payee, cluster = it.wallet(0, 100), it.wallet(1, 100), it.cluster
+    it.wait_for_first_seats()
+    for cut in (cluster.network.cut, cluster.network.silence):
+        cut([cluster.shards[0][0]], [cluster.shards[1][0]])
+        began = time.monotonic()
+        for ends in ((payer, payee), (payee, payer)):
+            expect(it.insist("POST", "/v1/transfers", it.payment(*ends, 1)), status="completed")
+        expect(it.insist("POST", "/v1/transfers", it.payment(payer, payee, 1000)), reason="insufficient_funds")
+        assert time.monotonic() - began < 10
+        cluster.network.heal()
+        until(lambda: not any(shard["links_relayed"] for shard in it.status()["shards"]), "they went directly again")
