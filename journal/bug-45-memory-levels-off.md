@@ -17,3 +17,7 @@ although that run made nearly twice as many transfers. So we take the growth for
 Gateways carried no load, and stayed at 3 MiB. No process had more than 56 open files, none stopped by itself, `bench` found no violation, and every audit balanced.
 
 **What it does not show.** The filter of random keys goes on growing in steps, to its limit of 64 MiB for each archive. A leak of much less than 1 MiB a minute would not have been seen.
+
+**Three declined spends.** In the first two soaks `bench` counted three spends as declined after their funding was acknowledged, and kept no history. Two later runs of five minutes, with 2.4 million transfers and a kill or a pause
+every few seconds, kept theirs, and each of their 121,225 declines was traced. All but 15 came from wallets that had been acknowledged no money, and those 15 from wallets to which a credit was reverted.
+`bench` counted two, whose fundings were lost with their leader, and whose ticket's answer came 2 and 14 ms after the decline. It cannot know at that moment that the funding is lost. No decline was wrong.
