@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tollgate_client::{Client, PendingTracker};
-use tollgate_ledger::{ShardId, WalletId};
+use tollgate_client::{Client, Error, PendingTracker};
+use tollgate_ledger::{ShardId, Tier, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Node, Refusal, Reply, Request};
 
 use crate::{
@@ -140,22 +140,40 @@ impl Follower {
     /// A guess may lie among events that were already forgotten, which the reader never asked for.
     /// Nothing that it did ask for can have been forgotten before a retention has passed. Half of
     /// that leaves room for clocks that differ.
-    fn may_skip_forgotten_events(&self) -> bool {
+    ///
+    /// The retention may have been shorter since the guess, so the shard's horizon must not have
+    /// passed the guess either. A key with that date is refused as expired just if it has.
+    async fn may_skip_forgotten_events(&self) -> Result<bool, Error> {
         let retention = self.client.cluster().settings.retention().unwrap_or(Duration::MAX);
         let age = |at_ms| Duration::from_millis(unix_ms().saturating_sub(at_ms));
-        self.guessed_at_ms.is_some_and(|at_ms| age(at_ms) < retention / 2)
+        let Some(at_ms) = self.guessed_at_ms.filter(|&at_ms| age(at_ms) < retention / 2) else {
+            return Ok(false);
+        };
+        let wallet = u64::from(self.shard) + u64::from(self.client.shard_count());
+        let (high, low) = ((at_ms >> 16) as u32, at_ms as u16);
+        let id = format!("{wallet}:{high:08x}-{low:04x}-7000-8000-000000000000");
+        match self.client.lookup(id.parse().expect("that is an ID"), None, Tier::Instant).await {
+            Err(error) if error.refusal() == Some(&Refusal::Expired) => Ok(false),
+            Err(error) if error.refusal() != Some(&Refusal::NotFound) => Err(error),
+            Err(_) | Ok(_) => Ok(true),
+        }
     }
 
     async fn next_page(&mut self) -> (Vec<FeedItem>, News) {
         loop {
             let (after, limit) = (Some(self.cursor), self.feeds.page_items());
-            let page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
+            let mut page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
             if let Err(error) = &page
                 && let Some(&Refusal::Forgotten(through)) = error.refusal()
-                && self.may_skip_forgotten_events()
             {
-                self.cursor.event = through;
-                return (Vec::new(), News::Through(through));
+                match self.may_skip_forgotten_events().await {
+                    Ok(true) => {
+                        self.cursor.event = through;
+                        return (Vec::new(), News::Through(through));
+                    }
+                    Ok(false) => {}
+                    Err(error) => page = Err(error),
+                }
             }
             match page.map_err(Problem::from) {
                 Ok(page) => {

@@ -140,3 +140,42 @@ async fn a_stream_that_is_opened_while_a_shard_is_gone_does_not_expire_when_it_r
         while events.next("credited").await["id"] != paid.transfer.id.to_string() {}
     }
 }
+
+/// The present setting says that nothing so recent can have been forgotten, but an earlier one has.
+#[tokio::test]
+async fn such_a_stream_skips_nothing_in_silence_when_it_resumes_under_a_longer_retention() {
+    let kept = TempDir::new().unwrap();
+    let start = async |hours| {
+        Dev::start_with(2, 1, |config| {
+            config.dir = kept.path().into();
+            config.settings.retention_hours = hours;
+        })
+        .await
+    };
+    let dev = start(None).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
+    let node = Node { shard: 1, seat: 0 };
+    dev.kill(node).await;
+    let cursor = Http::new(&dev).events("").await.last_id;
+    dev.resume(node).await;
+    dev.pay(alice, bob, 10, Tier::Safe).await;
+    let (credit, _) = dev.client.history(bob, None, 1).await.unwrap().events[0];
+    dev.stop().await;
+
+    let dev = start(Some(0.001)).await;
+    let read_credit = async || {
+        dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
+        dev.client.history(bob, Some(credit), 1).await
+    };
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    until(read_credit, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.stop().await;
+
+    let dev = start(Some(1.0)).await;
+    let mut events = Http::new(&dev).events(&format!("wallet={bob}&cursor={cursor}")).await;
+    let mut first = json!({"type": "cursor"});
+    while matches!(first["type"].as_str(), Some("cursor" | "stalled")) {
+        first = events.message().await.unwrap();
+    }
+    has(&first, json!({"code": "cursor_expired"}));
+}

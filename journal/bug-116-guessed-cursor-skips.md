@@ -1,0 +1,13 @@
+# Bug 116: a stream skipped events in silence after the retention was raised
+
+**How it showed.** By reading, and then with real processes. A stream was opened while a shard was gone, and its reader went away before the shard was back. A credit came, and was forgotten under the retention.
+The operator then raised the retention. The reader resumed, and got the later events with no `cursor_expired`, so it never learnt that it had missed the credit (D32).
+
+**Cause.** Such a cursor is a guess, and may pass over forgotten events if it is younger than half the retention. The gateway went by the present setting, which says nothing of what an earlier one has forgotten.
+With the setting removed, a guess of any age could skip.
+
+**Fix.** The gateway also asks the shard whether its horizon has passed the time of the guess, by looking up a key with that date. If it has, the stream ends with `cursor_expired`.
+
+**Test.** `such_a_stream_skips_nothing_in_silence_when_it_resumes_under_a_longer_retention`, which failed without the fix.
+
+**Cost.** One lookup when such a stream first reaches its shard. The new check compares two machines' clocks, so after a change of the retention it can be wrong by as much as the guessing gateway's clock was ahead.
