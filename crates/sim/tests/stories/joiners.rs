@@ -167,9 +167,13 @@ stories! {
         wait 2000ms
         copy and move seat 1 of bob
         wait 2000ms
-        copy and move seat 2 of bob
+        stop seat 2 of bob
         wait 2000ms
-        copy and move seat 3 of bob
+        move seat 2 of bob
+        wait 2000ms
+        stop seat 3 of bob
+        wait 2000ms
+        move seat 3 of bob
         wait 2000ms
         stop seat 4 of bob
         wait 2000ms

@@ -134,9 +134,11 @@ stories! {
         separate alice from bob
         pay alice bob 10 fast          => debited
         stop shard of alice
-        move seat 0 of bob
+        copy and move seat 0 of bob
         wait 2000ms
-        copy and move seat 1 of bob
+        stop seat 1 of bob
+        wait 1000ms
+        move seat 1 of bob
         wait 2000ms
         stop seat 2 of bob
         wait 3000ms
@@ -169,10 +171,19 @@ stories! {
         stop shard of alice
         move seat 1 of bob
         wait 2000ms
+        stop seat 0 of bob
+        wait 2000ms
         move seat 0 of bob
         wait 2000ms
         move seat 2 of bob             => refused
         copy and move seat 2 of bob    => refused
+        stop seat 2 of bob
+        wait 2000ms
+        move seat 2 of bob             => refused
+        start seat 2 of bob
+        wait 2000ms
+        stop seat 1 of bob
+        wait 2000ms
         move seat 1 of bob
         wait 2000ms
         generations of bob             => 1 2 0
@@ -182,6 +193,22 @@ stories! {
         wait 2000ms
         generations of bob             => 1 2 1
         pay alice bob 10 safe          => completed
+    "
+    a_shard_keeps_a_majority_of_the_living_seats_that_an_absent_shard_knows: "
+        five seats
+        fund alice 100
+        fund bob 1
+        stop shard of alice
+        move seat 1 of bob
+        wait 2000ms
+        copy and move seat 2 of bob
+        wait 2000ms
+        move seat 0 of bob             => refused
+        move seat 3 of bob             => refused
+        copy and move seat 3 of bob    => refused
+        move seat 1 of bob
+        wait 2000ms
+        generations of bob             => 0 2 1 0 0
     "
     a_new_leader_knows_which_seats_an_absent_shard_had_heard_of: "
         fund alice 100
@@ -195,56 +222,77 @@ stories! {
         stop shard of alice
         restart shard of bob
         wait 4000ms
+        stop seat 1 of bob
+        wait 2000ms
         move seat 1 of bob
         wait 2000ms
         generations of bob             => 1 2 1
+        stop seat 0 of bob
+        wait 2000ms
         move seat 0 of bob             => refused
     "
 }
 
-/// Each of two shards moves all the seats that it may while the other is down, as are all others.
-const MISSED_MOVES: &str = "
-    set strict false
-    fund alice 100
-    fund bob 1
-    fund carol 1
-    fund dave 1
-    separate the operators
-    stop shard of carol
-    stop shard of dave
-    stop shard of alice
-    move seat 0 of bob
+/// Each of two shards makes `moves` while the other is down, as are all others. Then each loses the
+/// seats that are not among the `survivors`, and they must meet.
+fn meet_after(moves: &str, survivors: &[u8]) {
+    let mut story = String::from(
+        "
+        set strict false
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        separate the operators
+        stop shard of carol
+        stop shard of dave
+        stop shard of alice
+        ",
+    );
+    story += &moves.replace("NAME", "bob");
+    story += "stop shard of bob; restart shard of alice\nwait 4000ms";
+    story += &moves.replace("NAME", "alice");
+    story += "stop seat 2 of alice\n";
+    story.extend(survivors.iter().map(|seat| format!("start seat {seat} of bob\n")));
+    story += "
+        wait 5000ms
+        pay alice bob 10 fast          => debited
+        wait 10000ms
+        balance bob                    => final 11
+    ";
+    tollgate_sim::tell(&story);
+}
+
+/// Seat 0 moves, and seat 1 dies and is replaced. The other shard then knows only seat 2.
+const ONE_SEAT_KEPT: &str = "
+    move seat 0 of NAME
     wait 2000ms
-    move seat 1 of bob
+    stop seat 1 of NAME
     wait 2000ms
-    move seat 2 of bob                 => refused
-    stop shard of bob
-    restart shard of alice
-    wait 4000ms
-    move seat 0 of alice
+    move seat 1 of NAME
     wait 2000ms
-    move seat 1 of alice
-    wait 2000ms
-    move seat 2 of alice               => refused
-    stop seat 2 of alice
-    start seat 0 of bob
-    start seat 1 of bob
-";
-const MEETING: &str = "
-    wait 5000ms
-    pay alice bob 10 fast              => debited
-    wait 10000ms
-    balance bob                        => final 11
+    move seat 2 of NAME                => refused
 ";
 
 #[test]
 fn two_shards_that_missed_each_others_moves_meet_at_one_seat_that_was_kept() {
-    tollgate_sim::tell(&[MISSED_MOVES, "start seat 2 of bob", MEETING].concat());
+    meet_after(ONE_SEAT_KEPT, &[0, 1, 2]);
 }
 
-/// A known issue. Each shard has kept the one seat that the other knows, and both of those are dead.
+#[test]
+fn two_shards_that_missed_each_others_moves_meet_although_each_loses_a_replica() {
+    let all_that_may_move = "
+        move seat 0 of NAME
+        wait 2000ms
+        move seat 1 of NAME            => refused
+        move seat 2 of NAME            => refused
+    ";
+    meet_after(all_that_may_move, &[0, 1]);
+}
+
+/// A known issue. Of the replicas that each shard knows of the other, a majority has died.
 #[test]
 #[should_panic(expected = "at `balance bob`")]
 fn two_shards_meet_although_the_seats_that_they_kept_are_dead() {
-    tollgate_sim::tell(&[MISSED_MOVES, MEETING].concat());
+    meet_after(ONE_SEAT_KEPT, &[0, 1]);
 }
