@@ -38,6 +38,12 @@ fn segments(disk: &MemoryDisk) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| log::segment_number(name).is_some()).collect()
 }
 
+fn delete_folder(disk: &MemoryDisk, name: &str) {
+    let folder = disk.subfolder(name).unwrap();
+    folder.list().unwrap().iter().for_each(|name| folder.remove(name).unwrap());
+    folder.sync_names().unwrap();
+}
+
 fn indexes<A>(opened: &Opened<A>) -> Vec<u64> {
     opened.recovered.entries().map(|entry| entry.position.index).collect()
 }
@@ -320,6 +326,7 @@ fn a_seat_that_has_moved_away_keeps_nothing_in_the_log_and_comes_back_empty() {
             server.append(0, [standing(2)]);
         } else {
             server.cluster.shards[1].seats[0].generation = 1;
+            delete_folder(&server.disk, "1.0");
         }
         server = server.restart();
         server.churn(30);
@@ -334,6 +341,32 @@ fn a_seat_that_has_moved_away_keeps_nothing_in_the_log_and_comes_back_empty() {
         let opened = server.restart().open(1);
         assert_eq!((opened.disk, indexes(&opened)), (Disk::Intact, vec![1]));
     }
+}
+
+#[test]
+fn a_seat_that_has_moved_away_keeps_its_records_for_as_long_as_its_folder() {
+    let mut server = Server::used(2);
+    let held = indexes(&server.open(1));
+    // It leaves while the server runs, is away at a start, and comes back to another folder.
+    server.cluster.shards[1].seats[0].generation = 1;
+    server.store.retire_deleted(&server.cluster);
+    server = server.restart();
+    assert_eq!(server.open(1).disk, Disk::Lost);
+    server.append(1, [standing(3), entry(1, 10)]);
+    server.churn(30);
+
+    server.cluster.shards[1].seats[0].generation = 0;
+    server = server.restart();
+    assert_eq!(indexes(&server.open(1)), held);
+
+    server.cluster.shards[1].seats[0].generation = 1;
+    delete_folder(&server.disk, "1.0");
+    server.store.retire_deleted(&server.cluster);
+    assert_eq!(indexes(&server.open(1)), [1]);
+    server.append(1, [standing(4)]);
+    server.cluster.shards[1].seats[0].generation = 0;
+    let opened = server.restart().open(1);
+    assert_eq!((opened.disk, indexes(&opened)), (Disk::Lost, vec![]));
 }
 
 #[test]
