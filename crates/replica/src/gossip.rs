@@ -55,11 +55,14 @@ impl Gossip {
         }
     }
 
+    /// Whether this shard has such a seat, and it was heard no longer ago than `within`.
+    pub fn has_heard(&self, now: Instant, seat: Seat, within: Duration) -> bool {
+        self.heard_at.get(usize::from(seat)).copied().flatten().is_some_and(|at| now <= at + within)
+    }
+
     /// The seats of this shard that have not been heard lately, or not since this replica started.
     pub fn silent(&self, now: Instant) -> Vec<Seat> {
-        let is_silent = |&seat: &Seat| {
-            self.heard_at[usize::from(seat)].is_none_or(|at| now > at + SILENT_AFTER)
-        };
+        let is_silent = |&seat: &Seat| !self.has_heard(now, seat, SILENT_AFTER);
         self.own_shard().map(|peer| peer.seat).filter(is_silent).collect()
     }
 

@@ -7,8 +7,9 @@
 //! A move can be prepared by a joiner, which copies the shard first. Naming the joiner is an entry
 //! too, but it changes no seat. The move that follows is the same as any other.
 //!
-//! A shard keeps, for each other shard, one seat where that shard knows it to be. Two shards that
-//! had each missed all of the other's moves would never meet again.
+//! A shard keeps, for each other shard, a majority of its seats where that shard knows them to be. Two
+//! shards that each knew no living replica of the other would never meet again. A replica that is down
+//! leads nobody to its shard, so it may be replaced as long as one known seat stays.
 
 use tollgate_consensus::{Consensus, Position};
 use tollgate_wire::{Cluster, Move, Node, Refusal};
@@ -17,6 +18,13 @@ use crate::{joiner::CopyReport, leader::Leader, newcomers::seal_key};
 
 /// A copy that is not recent will do if it lacks no more entries than this.
 const BEHIND_ENTRIES_MAX: u64 = 500;
+
+/// How many of a shard's other seats every other shard must know, for one seat to move.
+#[derive(Clone, Copy)]
+pub(crate) enum Kept {
+    One,
+    Majority,
+}
 
 /// What a leader makes of a joiner's report.
 pub(crate) enum Verdict {
@@ -49,7 +57,8 @@ pub(crate) fn judge_copy(
     }
     let (machine, port) = (placement.machine.clone(), placement.port);
     let order = Move { seat: node.seat, generation: placement.generation - 1, machine, port };
-    match plan(&order, (cluster, own), (consensus, leader), secret) {
+    // A majority was known when the joiner was named, and any other move since would have ended that.
+    match plan(&order, Kept::One, (cluster, own), (consensus, leader), secret) {
         Ok(Some(next)) => Verdict::Move(Box::new(next)),
         Ok(None) | Err(_) => Verdict::Wait,
     }
@@ -68,7 +77,7 @@ pub(crate) fn plan_copy(
     }
     let mut next = cluster.clone();
     if !cluster.is_on(node, &order.machine) {
-        stay_findable(&mut next, node, leader)?;
+        stay_findable(&mut next, node, Kept::Majority, leader)?;
         next.begin_joining(node, &order.machine, order.port);
         next.check_addresses([Node::joiner(own.shard)]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
     } else if cluster.joiner_of(node).is_some() {
@@ -81,6 +90,7 @@ pub(crate) fn plan_copy(
 /// has been made already.
 pub(crate) fn plan(
     order: &Move,
+    kept: Kept,
     (cluster, own): (&Cluster, Node),
     (consensus, leader): (&Consensus, &Leader),
     secret: &[u8; 32],
@@ -97,17 +107,26 @@ pub(crate) fn plan(
         ));
     }
     let mut next = cluster.clone();
-    stay_findable(&mut next, node, leader)?;
+    stay_findable(&mut next, node, kept, leader)?;
     next.move_seat(node, &order.machine, order.port, &seal_key(secret));
     next.check_addresses([node]).map_err(|flaw| Refusal::Invalid(flaw.0))?;
     Ok(Some(next))
 }
 
-/// Refuses to give up the last seat at which some other shard can find this one. Records in `next`
-/// what all of them have heard, so that a later leader can go by it while one is away.
-fn stay_findable(next: &mut Cluster, moving: Node, leader: &Leader) -> Result<(), Refusal> {
+/// Refuses a move after which some other shard may know too few of this one's seats. Records in
+/// `next` what all of them have heard, so that a later leader can go by it while one is away.
+fn stay_findable(
+    next: &mut Cluster,
+    moving: Node,
+    kept: Kept,
+    leader: &Leader,
+) -> Result<(), Refusal> {
     let peers = (0..next.shard_count()).filter(|&peer| peer != moving.shard);
     let seats = 0..next.seat_count();
+    let least = match kept {
+        Kept::One => 1,
+        Kept::Majority => seats.len() / 2 + 1,
+    };
     let shard = &mut next.shards[usize::from(moving.shard)];
     let known_to_all = |seat| peers.clone().map(|it| leader.generation_known_to(it, seat)).min();
     shard.note_heard_of(&Vec::from_iter(seats.clone().map_while(known_to_all)));
@@ -115,9 +134,10 @@ fn stay_findable(next: &mut Cluster, moving: Node, leader: &Leader) -> Result<()
         let known = shard.heard_of[usize::from(seat)].max(leader.generation_known_to(peer, seat));
         seat != moving.seat && known >= shard.seats[usize::from(seat)].generation
     };
-    match peers.clone().find(|&peer| !seats.clone().any(|seat| can_find(peer, seat))) {
+    let known_count = |peer| seats.clone().filter(|&seat| can_find(peer, seat)).count();
+    match peers.clone().find(|&peer| known_count(peer) < least) {
         Some(peer) => Err(Refusal::Invalid(format!(
-            "shard {peer} may know no other replica of shard {} than {moving}; \
+            "without {moving}, shard {peer} may know too few replicas of shard {} to find it; \
              bring shard {peer} back first, so that it hears of the earlier moves",
             moving.shard
         ))),
