@@ -28,3 +28,22 @@ file beyond that is refused. The digest that replicas exchange has changed (prot
 A move that crosses the removal of its machine leaves the shard one replica short until `tollgate replace` is run again.
 
 **A third reading** followed `removed.invalid` through `replace`, `shrink`, `expand` and a joiner, and found no honest change that it refuses. A move that crossed a removal hung, which was [bug 84](bug-84-move-to-a-removed-machine.md).
+
+**A fourth reading** ran the open part with real processes. No wrong answer was given, but shared servers destroyed their logs, which was [bug 115](bug-115-a-file-destroyed-the-log.md).
+The shard now stops with its data intact. In that run it came back once every copy of the forged file and the deceived machine's folder had been deleted.
+That repair fails if a replica stayed up long enough to log a forged generation of another seat.
+
+The open part is also wider than we had written. A machine that starts with an old folder dials the removed machine together with the others, and believes whichever answers first.
+And the file is only one of three things that it passes on. The others are the holders that every message of consensus names, and its log, which the removed machine can write by posing as its leader.
+We found those two by reading. These designs were weighed against all three, and none was built.
+
+| design | why it fails |
+|---|---|
+| The machine with the old file refuses the removed one | It cannot. It sees what it would see if that machine were a member and the others were down, and then the two must serve as a majority |
+| A replica takes its own shard's seats only from its log, or from a peer of that shard | The deceived machine is such a peer. The log alone would not do, since a replica that missed a move must hear the newcomer before it can get the log |
+| Those who know of a removal refuse a copy that lacks it | The removed machine sends its forgeries first, and then the true news of its removal |
+| Believe only what two machines say | A shard must be found through one living replica. Two deceived machines would also be enough |
+| New seal keys at each removal | Holders, entries, addresses and removals have no seal |
+| Record who vouched for each fact, and drop what a removed machine vouched for | It would have to follow votes, holders and entries through every machine that passed them on. Dropping an entry that the machine sent while it was still a member could lose a commit |
+
+So a fix must survive a replica that lies, which Tollgate does not attempt anywhere else. We have not shown that none exists.

@@ -132,11 +132,6 @@ impl Lifecycle {
             if !matches!(seat.state, State::Down(until) if until <= now && can_start(node)) {
                 return true;
             }
-            if let Some(old) =
-                seat.cluster.take_if(|it| it.generation(node) != self.view.generation(node))
-            {
-                self.store.retire(&old, node);
-            }
             let is_ours =
                 self.server.runs(&self.view, node) && self.view.is_on(node, &self.machine);
             if is_ours {

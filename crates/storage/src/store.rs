@@ -79,9 +79,7 @@ impl<A: Archive> Store<A> {
             contents => (contents?, None),
         };
         let log = Arc::new(SharedLog::resume(files.clone(), contents, claim_mark(&identity)?)?);
-        // A seat may have moved while this server was down, or just before its tombstone was synced.
-        let has_moved = |id: &GroupId| cluster.generation(id.node) > Some(id.generation);
-        log.groups().into_iter().filter(has_moved).for_each(|id| log.retire(id));
+        retire_deleted(&*files, server, &log, moved_groups(&log, cluster))?;
 
         let (server, folders, appender) = (server.clone(), Mutex::default(), Log::new(log.clone()));
         let shared =
@@ -96,19 +94,35 @@ impl<A: Archive> Store<A> {
     /// If in this generation, its archive, its [`Snapshots`](crate::Snapshots) and its [`Folder`] must
     /// also have been dropped, or the error is [`Error::StillOpen`].
     pub fn open_replica(&self, cluster: &Cluster, node: Node) -> Result<Opened<A>> {
-        let Shared { server, log, log_damage, open_archive, .. } = &*self.0;
+        let Shared { files, server, log, log_damage, open_archive, .. } = &*self.0;
         let id = GroupId::new(cluster, node)?;
         let name = folder_name(server, id);
         let folder = self.claim_folder(id, &name)?;
         let recovery = Recovery { folder: &folder, log, id, cluster };
         let opened = recovery.open(log_damage.as_deref(), || open_archive(&name, &folder))?;
         let is_earlier = |other: &GroupId| other.node == node && other.generation < id.generation;
-        log.groups().into_iter().filter(is_earlier).for_each(|other| log.retire(other));
+        retire_deleted(
+            &**files,
+            server,
+            log,
+            log.groups().into_iter().filter(is_earlier).collect(),
+        )?;
         Ok(opened)
     }
 
-    /// Lets go of the records of a replica whose seat has moved away. `cluster` is a file that still
-    /// had the seat here. This does no I/O, and leaves the replica's own folder as it is.
+    /// Lets go of the records of the replicas whose seats have moved away, and whose folders have
+    /// since been deleted. This never waits for the disk, and after a failure the next call does it.
+    pub fn retire_deleted(&self, cluster: &Cluster) {
+        let Shared { files, server, log, .. } = &*self.0;
+        let moved = moved_groups(log, cluster);
+        if !moved.is_empty() {
+            let (folder, server, log) = (files.clone(), server.clone(), log.clone());
+            files.spawn(Box::new(move || _ = retire_deleted(&*folder, &server, &log, moved))).ok();
+        }
+    }
+
+    /// Lets go of a stopped replica's records as if its folder had been deleted. `cluster` is a file
+    /// that still had the seat here. This does no I/O.
     pub fn retire(&self, cluster: &Cluster, node: Node) {
         if let Ok(id) = GroupId::new(cluster, node) {
             self.0.log.retire(id);
@@ -155,6 +169,27 @@ impl<A: Archive> Store<A> {
         folders.insert(id, Arc::downgrade(&files));
         Ok(Folder(files))
     }
+}
+
+fn moved_groups(log: &SharedLog, cluster: &Cluster) -> Vec<GroupId> {
+    let has_moved = |id: &GroupId| cluster.generation(id.node) > Some(id.generation);
+    log.groups().into_iter().filter(has_moved).collect()
+}
+
+/// A replica's records are kept for as long as its folder. They may be the last copy of a commit
+/// until its successor serves, and the cluster file that tells of the move may even be forged.
+fn retire_deleted(
+    files: &dyn Files,
+    server: &ServerId,
+    log: &SharedLog,
+    mut moved: Vec<GroupId>,
+) -> io::Result<()> {
+    if !moved.is_empty() {
+        let names = files.list()?;
+        moved.retain(|&id| !names.contains(&folder_name(server, id)));
+    }
+    moved.into_iter().for_each(|id| log.retire(id));
+    Ok(())
 }
 
 /// A replica's folder within its server's. A server of one replica has no need of a second level.

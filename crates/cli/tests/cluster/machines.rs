@@ -4,6 +4,7 @@
 //! A test is given the machines that run a shared server. The others have a process for each replica.
 
 mod growth;
+mod removal;
 
 use std::{collections::BTreeMap, fs};
 
