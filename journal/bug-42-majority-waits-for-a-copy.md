@@ -13,25 +13,33 @@ A second reading found two faults in that fix, and both are fixed. Each could ma
 **Needed copies queued. Fixed in part.** A shard that had stalled waited behind the copies of shards that were still committing, and those may never end. Its copy now takes their turn
 (`a_shard_that_has_stalled_does_not_wait_for_the_copies_of_those_that_still_commit`). It still waits behind four other stalled shards, whose copies do end, since their histories stand still.
 Lifting the limit was weighed and not built. Eleven streams can fill a server's 32 MiB of unsent messages, which then drops those of every replica, and 64 would hold all books twice.
-`nor_for_the_copies_of_other_shards_that_have_stalled` is expected to fail.
+Since the next fix a shard no longer stalls when its memory is full, so its place in the queue does not matter (`no_shard_waits_for_the_copies_of_others_however_many_depend_on_log_only_replicas`).
 
-**A log-only replica was full. Open.** The shard then commits nothing until the copy ends. Reading the unapplied log back from the disk was designed and not built. It needs the same on the leader,
-which can save no snapshot meanwhile, and it only moves the wait. If the leader dies, its successor must copy and apply all of that log. At 4 MiB for each round trip of 30 ms, 10 s
-carry 1.3 GiB, which is five times today's limit. A shared server would gain much more, since its limit can be as low as 1.5 MiB, so this is still worth trying.
-`a_majority_goes_on_committing_however_long_its_log_only_replica_copies` is expected to fail.
+**A log-only replica was full. Fixed, up to a far higher limit.** The shard then committed nothing until the copy had ended. On a server all of whose 64 replicas were log-only, that could be after 15 s
+at the target's load. Seed 700054478 of the simulator first showed it, with a limit of 3,049 bytes. The cause was that the whole log had to be in memory, on that replica and on its leader.
 
-Seed 700054478 of the simulator first showed this, with a limit of 3,049 bytes. It passes now only because other fixes have changed its course, and another seed can meet the same cause.
+Any replica now *evicts* the oldest synced entries that it may not trim, once they fill half of its memory for the log (`consensus/src/evicted.rs`). It keeps their positions, as one for each leader,
+so elections and log matching work as before. It reads them back from the disk in order to apply them, to feed a follower, and to answer a successor. An entry that is read back is used only
+if it has the position that the log has at its index. Nothing new is written, so a crash has no new state to find, and neither the protocol nor the folder's format has changed.
+A start keeps at most 256 MiB of a replica's log in memory. A replica tells other shards what its unapplied entries say of them, so it searches each entry as that is evicted, and searches the disk at a start.
 
-The second reader looked for a smaller fix, by reading, and found none. Nothing of these was built.
-- A log-only replica could drop its synced entries from memory and never read them again, since its snapshot will cover them. But if the leader then dies, they are the only copy that the majority has, and a successor must fetch them.
-- Reading them back needs a log of which only the end is in memory: for that fetch, for a leader that feeds a returning follower, and for a start, which today reads the whole log into memory.
-  Nobody may trim beyond the complete index, so the log on every disk would also grow for as long as the copy takes, against P11.
-- Refusing new payments early would keep room for escrow. But other shards go on sending receipts, which fill that room.
+A first version also evicted what a healthy leader was about to apply. Seeds 1632 and 2057 of the simulator then missed the 10 s, because on a slow disk each entry waited for a read.
+So a complete replica keeps its unapplied entries, unless it is a follower with more than 1 MiB of them, and a read is at least that large.
 
-So the promise holds if the copy ends before the room is used up, or within 10 s of that. By calculation, a shard at the target's load has 780 transfers a second, which with their receipts and entries count for about 0.1 MiB.
-That is 20 minutes with a process for each replica, and as little as 15 s on a server all of whose 64 replicas are log-only.
+The tests are `a_majority_goes_on_committing_however_long_its_log_only_replica_copies`, which was an expected failure, the three that follow it, `random_faults_break_no_promise_when_replicas_evict_entries`,
+`entries_are_read_back_by_position_also_after_they_have_been_copied_forward`, `it_bears_witness_to_what_its_evicted_entries_say`, and the story
+`what_does_not_fit_in_memory_is_read_back_after_a_restart_and_for_a_successor`. The simulator evicts in all layouts, and the tests of a full replica now set the limit on evicted entries to 0.
+
+**What remains.** Both are expected failures.
+- A replica evicts at most 1,048,576 entries, which is 28 minutes at the 625 a second that `round_gap_us` allows a busy shard. Beyond that the shard stalls as before, and may wait behind four others
+  (`and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`). Some limit is needed. Storage takes 24 bytes of memory for each write that is live,
+  a log that fills the disk stops every shard of its server, and a copy that is slower than the load ends only once the load stops. An index with one item for each segment would allow a higher limit, and was not built.
+- If the leader dies meanwhile, its successor must copy and apply all of that log. At 4 MiB for each round trip of 30 ms, 10 s carry 1.3 GiB (`a_successor_commits_within_10_s_however_much_has_been_evicted`).
+  Without eviction such a shard would have stopped much earlier, and for longer. For the same reason a leader copies no more than 256 MiB to put before a fetched snapshot.
 
 **Cost.** A replica keeps some more log on disk between a fetch and the next rise of the complete index. A donor may send four more snapshots at a time. The protocol has a third urgency, within version 13.
+While a shard depends on a log-only replica, its log grows on every disk. A start reads all of a server's log, so it then takes longer for every shard of that server.
+The index of that log takes up to 24 MiB for each such replica, outside the memory budget. A server has one more thread, which reads the log back.
 
 **A third reading** attacked the two corrections, and found no fault. A complete index that is not yet synced can release only records that a durable snapshot stands in for.
 A start lowers that index no further than to the snapshot, so the point from which the log is kept never falls.

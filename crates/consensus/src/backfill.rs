@@ -10,8 +10,9 @@
 
 use std::time::{Duration, Instant};
 
+use crate::log::Log;
 use crate::message::LogChunk;
-use crate::{Config, Entry, Position, Seat};
+use crate::{Config, Limits, Position, Seat};
 
 pub(crate) struct Backfill {
     peers: Vec<Seat>,
@@ -21,31 +22,7 @@ pub(crate) struct Backfill {
     ask_at: Instant,
     /// The position in the request that is not yet answered.
     asked: Option<Position>,
-    copy: Option<Prefix>,
-}
-
-/// Consecutive entries that come before a log.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Prefix {
-    /// The position just before `entries`.
-    pub base: Position,
-    pub entries: Vec<Entry>,
-}
-
-impl Prefix {
-    pub fn last(&self) -> Position {
-        self.entries.last().map_or(self.base, |entry| entry.position)
-    }
-
-    /// Adds an entry in place of any with the same or a higher index, or else begins again after it.
-    pub fn put(&mut self, entry: Entry) {
-        if (self.base.index + 1..=self.last().index + 1).contains(&entry.position.index) {
-            self.entries.truncate((entry.position.index - self.base.index - 1) as usize);
-            self.entries.push(entry);
-        } else {
-            *self = Self { base: entry.position, entries: Vec::new() };
-        }
-    }
+    copy: Option<Log>,
 }
 
 impl Backfill {
@@ -67,11 +44,13 @@ impl Backfill {
             (self.asked, self.copy) = (None, None);
             return None;
         }
-        if now < self.ask_at {
+        // The copy is not on our disk, so it cannot be evicted.
+        let is_too_long = |copy: &Log| copy.bytes() >= Limits::default().log_only_bytes;
+        if now < self.ask_at || self.copy.as_ref().is_some_and(is_too_long) {
             return None;
         }
         // We do not know the term at the complete index. The peer takes this as an upper bound.
-        let after = self.copy.as_ref().map_or(Position { index: complete, ..base }, Prefix::last);
+        let after = self.copy.as_ref().map_or(Position { index: complete, ..base }, Log::last);
         self.turn += usize::from(self.asked.replace(after).is_some());
         self.ask_at = now + self.patience;
         Some((self.peers[self.turn.checked_rem(self.peers.len())?], after))
@@ -84,20 +63,22 @@ impl Backfill {
         from: Seat,
         chunk: LogChunk,
         base: Position,
-    ) -> Option<Prefix> {
+    ) -> Option<Log> {
         let may_hold_base = chunk.previous.index < base.index && chunk.last >= base;
         if self.asked != Some(chunk.after) || chunk.entries.is_empty() || !may_hold_base {
             return None;
         }
         self.turn = self.peers.iter().position(|&peer| peer == from)?;
-        let start = || Prefix { base: chunk.previous, entries: Vec::new() };
-        let mut copy = self.copy.take().unwrap_or_else(start);
-        if copy.last() != chunk.previous {
+        let mut copy = self.copy.take().unwrap_or_else(|| Log::new(chunk.previous));
+        if chunk.previous.index == 0 {
+            copy.reset(chunk.previous);
+        } else if copy.last() != chunk.previous {
             // The chunks so far came from a log that has parted from this one. Begin again.
             (self.asked, self.ask_at) = (None, now);
             return None;
         }
-        copy.entries.extend(chunk.entries.into_iter().filter(|it| it.position.index <= base.index));
+        let entries = chunk.entries.into_iter().filter(|it| it.position.index <= base.index);
+        entries.for_each(|entry| copy.put(entry));
         if copy.last().index < base.index {
             (self.asked, self.ask_at, self.copy) = (None, now, Some(copy));
             return None;
@@ -109,6 +90,7 @@ impl Backfill {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Entry;
 
     const BASE: Position = Position { term: 3, index: 4, nonce: 0 };
 
@@ -132,7 +114,11 @@ mod tests {
             };
             backfill.accept(now, peer, chunk, BASE)
         })?;
-        Some(copy.entries.iter().map(|entry| entry.position.term).collect())
+        Some(
+            copy.read(copy.base().index, BASE.index, usize::MAX)
+                .map(|entry| entry.position.term)
+                .collect(),
+        )
     }
 
     #[test]

@@ -173,9 +173,20 @@ impl Follower {
         progress.next_idx <= node.log().last().index
             && !progress.paused
             && !self.is_full
+            && node.log().missing_after(self.sent_through(node)).is_none()
             && self.flights.len() < MAX_FLIGHTS.min(self.arrived + self.window)
             && self.flight_bytes - self.arrived_bytes < limits.flight_bytes
             && self.flight_bytes / MAX_UNSYNCED_WINDOWS < limits.flight_bytes
+    }
+
+    /// Has the entries that it needs next read from the disk, if they have been evicted and it is heard.
+    pub fn read_ahead(&mut self, now: Instant, config: &Config, node: &mut Node) {
+        let is_heard = self.heard_at.is_some_and(|at| now < at + config.election_timeout);
+        self.backlogged |= is_heard && node.must_read(self.seat, self.sent_through(node));
+    }
+
+    fn sent_through(&self, node: &Node) -> u64 {
+        (node.progress(self.seat).next_idx - 1).max(node.log().base().index)
     }
 
     /// Whether the entry at `index` has yet to be sent to it.

@@ -18,6 +18,7 @@
 //! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |
 //! | `loss` | a leader whose messages often go missing is replaced, though it is never long silent |
 //! | `consensus::log_only` | a replica that is far behind counts toward commits before it has a snapshot |
+//! | `evicted` | a long log that cannot be trimmed leaves memory, and is read back from the disk |
 //! | `writer`, `outbox` | no promise leaves before it is on disk |
 //!
 //! Left out on purpose: configuration changes (seats are fixed, and a replica moves by taking over
@@ -27,6 +28,7 @@ mod backfill;
 mod config;
 mod consensus;
 mod election;
+mod evicted;
 mod follower;
 mod forgotten_terms;
 mod leadership;
@@ -47,7 +49,7 @@ mod writer;
 pub use config::{Config, Limits};
 pub use consensus::{Consensus, Output, Role, WaitingFor};
 pub use message::Message;
-pub use record::{Entry, MAX_SEATS, Position, Record, Seat, Standing, Write};
+pub use record::{Answer, Entry, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};
 pub use rejoin::{Evidence, Mute, PeerSummary};
 pub use sync_delay::sync_delay;

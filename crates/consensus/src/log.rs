@@ -1,14 +1,18 @@
-//! The end of the log, in memory, synced or not.
+//! The end of the log, synced or not.
 //!
 //! An entry that has been applied is kept only to spare a slow follower a snapshot. Old ones go a
 //! few at a time, so memory is level, and no turn frees a whole snapshot's worth.
+//!
+//! The log is usually all in memory. If it is long and cannot be trimmed, its oldest entries are
+//! [evicted](crate::evicted). It still knows their positions, so elections and log matching are as before.
 
 use std::collections::VecDeque;
+use std::ops::RangeBounds;
 
 use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, StorageError};
 
-use crate::backfill::Prefix;
+use crate::evicted::Evicted;
 use crate::{Entry, Limits, Position};
 
 /// A log that outgrows this is given room at once for [`Limits::kept_entries`] and for all that is
@@ -17,10 +21,13 @@ const SHORT_ENTRIES: usize = 1 << 11;
 /// The most entries that are freed at once.
 const TRIM_STEP_ENTRIES: usize = 128;
 
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Log {
-    seats: u8,
-    /// The position just before `entries`.
+    pub seats: u8,
+    /// The position just before the first entry.
     base: Position,
+    /// The entries between `base` and `entries`.
+    pub evicted: Evicted,
     entries: VecDeque<Entry>,
     /// Their weight, and that of all that have ever been put.
     bytes: usize,
@@ -28,19 +35,24 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    pub fn new(seats: u8, snapshot: Position, entries: VecDeque<Entry>) -> Self {
-        let base = as_base(snapshot);
-        Self { seats, base, bytes: entries.iter().map(Entry::weight).sum(), bytes_put: 0, entries }
+    pub fn new(base: Position) -> Self {
+        Self { base: as_base(base), ..Self::default() }
     }
 
     pub fn base(&self) -> Position {
         self.base
     }
 
-    pub fn last(&self) -> Position {
-        self.entries.back().map_or(self.base, |entry| entry.position)
+    /// The position after which every entry is in memory.
+    pub fn memory_base(&self) -> Position {
+        self.evicted.last().unwrap_or(self.base)
     }
 
+    pub fn last(&self) -> Position {
+        self.entries.back().map_or_else(|| self.memory_base(), |entry| entry.position)
+    }
+
+    /// The weight of the entries that have not been evicted.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -51,32 +63,56 @@ impl Log {
 
     /// The position at `index`, if that is the base or an entry still held.
     pub fn position(&self, index: u64) -> Option<Position> {
-        match index.checked_sub(self.base.index)? {
-            0 => Some(self.base),
-            offset => self.entries.get(offset as usize - 1).map(|entry| entry.position),
+        match index.checked_sub(self.memory_base().index + 1) {
+            Some(offset) => self.entries.get(offset as usize).map(|entry| entry.position),
+            None if index > self.base.index => self.evicted.position(index),
+            None => (index == self.base.index).then_some(self.base),
         }
     }
 
     /// The last of our positions that a log which ends at `theirs` could also hold.
     pub fn last_match(&self, theirs: Position) -> Option<Position> {
         let could_match = |ours: &Position| ours.index <= theirs.index && ours.may_precede(theirs);
-        let count = self.entries.partition_point(|entry| could_match(&entry.position));
-        self.position(self.base.index + count as u64).filter(could_match)
+        self.position(self.last_index_where(could_match)).filter(could_match)
     }
 
     /// The position of the first entry whose term is above `term`.
     pub fn first_after_term(&self, term: u64) -> Option<Position> {
-        let count = self.entries.partition_point(|entry| entry.position.term <= term);
-        self.entries.get(count).map(|entry| entry.position)
+        self.position(self.last_index_where(|position| position.term <= term) + 1)
+    }
+
+    /// The end of the leading entries for which `holds` is true, by binary search.
+    fn last_index_where(&self, holds: impl Fn(&Position) -> bool) -> u64 {
+        let (mut low, mut high) = (self.base.index, self.last().index);
+        while low < high {
+            let middle = high - (high - low) / 2;
+            match self.position(middle).filter(&holds) {
+                Some(_) => low = middle,
+                None => high = middle - 1,
+            }
+        }
+        low
+    }
+
+    /// The position of the entry after `after`, if that has to be read from the disk.
+    pub fn missing_after(&self, after: u64) -> Option<Position> {
+        let is_evicted = (self.base.index..self.memory_base().index).contains(&after);
+        (is_evicted && self.evicted.find(after + 1).is_none()).then(|| self.position(after + 1))?
     }
 
     /// The entries after `after` and up to `through`: the first, and more while `bytes` last.
+    /// It may stop early at one that has been evicted.
     pub fn read(&self, after: u64, through: u64, bytes: usize) -> impl Iterator<Item = &Entry> {
+        let entries = match after.checked_sub(self.memory_base().index) {
+            Some(count) => Some(self.entries.range(count as usize..)),
+            None => self.evicted.find(after + 1),
+        };
         let mut taken = 0;
-        self.entries.range(self.count_to(after)..self.count_to(through)).take_while(move |entry| {
+        let wanted = entries.unwrap_or_default().zip(after + 1..through + 1);
+        wanted.map_while(move |(entry, index)| {
             let first = taken == 0;
             taken += entry.weight();
-            first || taken <= bytes
+            (entry.position.index == index && (first || taken <= bytes)).then_some(entry)
         })
     }
 
@@ -92,26 +128,30 @@ impl Log {
     pub fn truncate(&mut self, index: u64) {
         let dropped = self.entries.drain(self.count_to(index)..);
         self.bytes -= dropped.map(|entry| entry.weight()).sum::<usize>();
-    }
-
-    /// Makes the log begin earlier. The prefix must end at its base.
-    pub fn prepend(&mut self, prefix: Prefix) {
-        self.base = as_base(prefix.base);
-        for entry in prefix.entries.into_iter().rev() {
-            self.bytes += entry.weight();
-            self.entries.push_front(entry);
+        if index == self.base.index {
+            self.evicted.clear();
+        } else if index < self.memory_base().index {
+            self.evicted.truncate(index);
         }
     }
 
+    /// Makes the log begin earlier. The prefix must end at its base.
+    pub fn prepend(&mut self, prefix: Self) {
+        self.base = prefix.base;
+        self.evicted.prepend(prefix.evicted, prefix.entries);
+    }
+
     pub fn reset(&mut self, snapshot: Position) {
+        self.evicted.clear();
         self.entries.clear();
-        (self.base, self.bytes) = (snapshot, 0);
+        (self.base, self.bytes) = (as_base(snapshot), 0);
     }
 
     /// Forgets the entries up to `base`, which it holds.
     pub fn cut(&mut self, base: Position) {
         let forgotten = self.entries.drain(..self.count_to(base.index));
         self.bytes -= forgotten.map(|entry| entry.weight()).sum::<usize>();
+        self.evicted.cut(base.index);
         self.base = base;
     }
 
@@ -119,15 +159,34 @@ impl Log {
     /// of the last snapshot.
     pub fn trim(&mut self, applied: u64, snapshot: u64, limits: &Limits) {
         self.fit(limits.kept_entries.saturating_add(limits.kept_entries / 11).max(SHORT_ENTRIES));
+        // The disk may let go of these at any time.
+        let needless = applied.min(self.memory_base().index);
+        if needless > self.base.index {
+            self.cut(self.position(needless).expect("it is within the log"));
+        }
         for _ in 0..TRIM_STEP_ENTRIES {
-            let is_covered = self.base.index < snapshot && self.bytes > limits.tail_bytes;
-            let is_surplus = is_covered
+            let is_spare = self.base.index < snapshot || self.bytes > limits.log_only_bytes;
+            let is_surplus = (is_spare && self.bytes > limits.tail_bytes)
                 || self.entries.len() > limits.kept_entries
                 || self.bytes > limits.kept_bytes;
             let needless = |entry: &mut Entry| is_surplus && entry.position.index <= applied;
             let Some(oldest) = self.entries.pop_front_if(needless) else { return };
             (self.base, self.bytes) = (oldest.position, self.bytes - oldest.weight());
         }
+    }
+
+    /// Whether it holds more in memory than `limits` would keep of applied entries.
+    pub fn is_beyond_tail(&self, limits: &Limits) -> bool {
+        self.bytes > limits.tail_bytes.min(limits.kept_bytes)
+            || self.entries.len() > limits.kept_entries
+    }
+
+    /// Takes the oldest entry out of memory, if its index is among those that are `evictable`.
+    pub fn evict(&mut self, evictable: impl RangeBounds<u64>) -> Option<Entry> {
+        let oldest = self.entries.pop_front_if(|it| evictable.contains(&it.position.index))?;
+        self.bytes -= oldest.weight();
+        self.evicted.push(oldest.position);
+        Some(oldest)
     }
 
     /// The entries go round their buffer, so in time all of its capacity is resident.
@@ -141,7 +200,7 @@ impl Log {
     }
 
     fn count_to(&self, index: u64) -> usize {
-        (index - self.base.index) as usize
+        index.saturating_sub(self.memory_base().index) as usize
     }
 }
 

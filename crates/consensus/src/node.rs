@@ -7,11 +7,13 @@
 //! `raft` knows an entry by its term and index alone. So before it is shown a peer's entries, any of
 //! ours that differ from them only in the nonce are dropped.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use raft::eraftpb::{self, MessageType};
 use raft::{Progress, ProgressState, Raft, StateRole};
 
-use crate::backfill::Prefix;
+use crate::evicted::Evicted;
 use crate::lineage::Lineage;
 use crate::log::{Log, to_raft};
 use crate::message::{Append, Canvass, LogChunk, Outcome, Vote};
@@ -61,15 +63,15 @@ impl Node {
         let lineage = recovered.standing.as_ref().map(|it| it.lineage.clone()).unwrap_or_default();
         let mut writer = Writer::new(recovered.standing.as_ref());
         let mut prefix = recovered.take_prefix();
-        let (entries, commit) = recovered.into_log().unwrap_or_else(|| {
+        let (mut log, commit) = recovered.into_log().unwrap_or_else(|| {
             writer.reset(base);
             prefix = None;
-            Default::default()
+            (Log::new(base), 0)
         });
         // `batch_append` must stay off: under loss it commits different entries at one index.
         let settings =
             raft::Config { skip_bcast_commit: true, ..raft::Config::new(id(config.seat)) };
-        let log = Log::new(config.seats, base, entries);
+        log.seats = config.seats;
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&settings, log, &logger).expect("the settings are constant");
         raft.term = term;
@@ -340,8 +342,24 @@ impl Node {
         self.raft.mut_store().trim(applied, snapshot, limits);
     }
 
+    /// Takes the oldest entry out of memory, if it is synced and its index is in `range`.
+    pub fn evict(&mut self, range: RangeInclusive<u64>) -> Option<Entry> {
+        let last = self.synced().index.min(*range.end());
+        self.raft.mut_store().evict(*range.start()..=last)
+    }
+
+    pub fn evicted(&mut self) -> &mut Evicted {
+        &mut self.raft.mut_store().evicted
+    }
+
+    /// Whether the entry after `after` has to be read from the disk. If so, that is done for `seat`.
+    pub fn must_read(&mut self, seat: Seat, after: u64) -> bool {
+        let missing = self.log().missing_after(after);
+        missing.map(|first| self.evicted().want(seat, first)).is_some()
+    }
+
     /// Takes back entries that our durable snapshot covers, and that therefore need no write.
-    pub fn prepend(&mut self, prefix: Prefix) {
+    pub fn prepend(&mut self, prefix: Log) {
         self.raft.mut_store().prepend(prefix);
     }
 
@@ -442,8 +460,9 @@ mod tests {
         let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Founding, at(1)), 0);
         node.become_candidate();
         node.win();
-        let entries = vec![Entry { position: at(1), data: Bytes::new() }];
-        node.prepend(Prefix { base: at(0), entries });
+        let mut prefix = Log::new(at(0));
+        prefix.put(Entry { position: at(1), data: Bytes::new() });
+        node.prepend(prefix);
         node.handle_outcome(1, Outcome::Refused { index: 1, hint: Position { term: 1, ..at(1) } });
         assert_eq!(node.log().base(), Position::default());
     }

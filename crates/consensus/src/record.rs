@@ -173,3 +173,43 @@ pub struct Write {
     /// Never empty. A crash must keep all of them or none: a skip is not valid without its reset.
     pub records: Vec<Record>,
 }
+
+/// Asks for entries that have been synced, and are no longer in memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Read {
+    /// The first one. The disk may have others with its index, or may have dropped it meanwhile.
+    pub first: Position,
+    /// Those that follow it are wanted too, until they come to this size.
+    pub bytes: usize,
+}
+
+impl Read {
+    /// Gathers the answer from a disk's records, which are to be shown to it in the order of writing.
+    pub fn answer(self) -> Answer {
+        Answer { read: self, entries: Vec::new(), bytes: 0, is_done: false }
+    }
+}
+
+/// The entries for a [`Read`], as far as they have been found.
+pub struct Answer {
+    read: Read,
+    /// They are consecutive.
+    pub entries: Vec<Entry>,
+    bytes: usize,
+    /// Whether later records would add nothing.
+    pub is_done: bool,
+}
+
+impl Answer {
+    /// Takes the next record.
+    pub fn take(&mut self, record: Record) {
+        let Record::Entry(entry) = record else { return };
+        if self.is_done || (self.entries.is_empty() && entry.position != self.read.first) {
+            return;
+        }
+        let is_next = entry.position.index == self.read.first.index + self.entries.len() as u64;
+        self.bytes += entry.weight();
+        self.is_done = !is_next || self.bytes >= self.read.bytes;
+        self.entries.extend(is_next.then_some(entry));
+    }
+}

@@ -1,10 +1,8 @@
 //! Rebuilds a replica's log and standing from what storage found on its disk.
 
-use std::collections::VecDeque;
-
-use crate::backfill::Prefix;
+use crate::log::Log;
 use crate::record::Doubt;
-use crate::{Entry, Position, Record, Standing};
+use crate::{Entry, Limits, Position, Record, Standing};
 
 /// What storage can tell about its own files.
 ///
@@ -31,16 +29,16 @@ pub struct Recovered {
     pub(crate) snapshot: Position,
     pub(crate) standing: Option<Standing>,
     commit: u64,
-    /// Consecutive entries after `base`, all beyond the snapshot's index.
-    entries: VecDeque<Entry>,
-    /// The position just before `entries`, as the records have it.
-    base: Position,
-    /// Records are missing before `base`, whatever the checksums say.
+    /// Consecutive entries, all beyond the snapshot's index. Its base is as the records have it.
+    log: Log,
+    /// Records are missing before that base, whatever the checksums say.
     gap: bool,
     /// The positions that the log was allowed to skip to.
     skips: Vec<Position>,
     /// The last consecutive entries that the snapshot stands in for.
-    covered: Prefix,
+    covered: Log,
+    /// Beyond this, the oldest entries of either are evicted.
+    memory_bytes: usize,
 }
 
 impl Recovered {
@@ -49,18 +47,23 @@ impl Recovered {
     /// A shard founded with any state at all must give its snapshot an index above 0: that is how
     /// an empty replica later finds out that the log alone is not enough.
     pub fn new(disk: Disk, snapshot: Position) -> Self {
-        let entries = VecDeque::new();
         Self {
             disk,
             snapshot,
             standing: None,
             commit: 0,
-            entries,
-            base: snapshot,
+            log: Log::new(snapshot),
             gap: false,
             skips: Vec::new(),
-            covered: Prefix::default(),
+            covered: Log::default(),
+            memory_bytes: Limits::default().log_only_bytes,
         }
+    }
+
+    /// Replaces the default limit on the entries that it keeps in memory.
+    #[must_use]
+    pub fn with_memory_bytes(self, memory_bytes: usize) -> Self {
+        Self { memory_bytes, ..self }
     }
 
     /// Takes the next record, in the order of writing.
@@ -70,60 +73,51 @@ impl Recovered {
             Record::Commit(index) => self.commit = self.commit.max(index),
             Record::Reset(position) => {
                 self.restart_at(position);
-                self.covered = Prefix { base: position, entries: Vec::new() };
+                self.covered.reset(position);
             }
             Record::Skip(position) => self.skip(position),
             Record::Entry(entry) if entry.position.index <= self.snapshot.index => {
                 self.restart_at(entry.position);
-                self.covered.put(entry);
+                put(&mut self.covered, entry, self.memory_bytes);
             }
-            Record::Entry(entry) => self.append(entry),
+            Record::Entry(entry) => {
+                if !put(&mut self.log, entry, self.memory_bytes) {
+                    // What follows is kept, since a later skip may excuse what is missing.
+                    (self.commit, self.gap) = (0, true);
+                }
+            }
         }
     }
 
-    /// The entries after the snapshot, as the records have them.
+    /// The entries after the snapshot, as the records have them. Of a very long log, only the last.
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
-        self.entries.iter()
+        self.log.read(self.log.memory_base().index, self.log.last().index, usize::MAX)
     }
 
     /// The position after which the log begins: the snapshot's, or a later one after a skip.
     pub fn start(&self) -> Position {
-        let is_log_only = self.skips.contains(&self.base) && self.base.index > self.snapshot.index;
-        if is_log_only && !self.gap { self.base } else { self.snapshot }
+        let base = self.log.base();
+        let is_log_only = self.skips.contains(&base) && base.index > self.snapshot.index;
+        if is_log_only && !self.gap { base } else { self.snapshot }
     }
 
     /// If the log does not hold `to`, a reset comes next.
     fn skip(&mut self, to: Position) {
-        let held = self.entries.iter().position(|entry| entry.position == to);
-        if let Some(count) = held.map(|place| place + 1).or((self.base == to).then_some(0)) {
-            self.entries.drain(..count);
-            (self.base, self.gap) = (to, false);
+        if self.log.position(to.index) == Some(to) {
+            self.log.cut(to);
+            self.gap = false;
         }
         self.skips.push(to);
     }
 
     fn restart_at(&mut self, base: Position) {
-        self.entries.clear();
-        (self.base, self.commit, self.gap) = (base, 0, false);
-    }
-
-    fn append(&mut self, entry: Entry) {
-        match (entry.position.index - 1).checked_sub(self.base.index) {
-            Some(kept) if kept <= self.entries.len() as u64 => {
-                self.entries.truncate(kept as usize);
-                self.entries.push_back(entry);
-            }
-            // What follows is kept, since a later skip may excuse what is missing.
-            _ => {
-                self.restart_at(entry.position);
-                self.gap = true;
-            }
-        }
+        self.log.reset(base);
+        (self.commit, self.gap) = (0, false);
     }
 
     /// Storage's verdict, corrected by what the records themselves show.
     pub(crate) fn disk(&self) -> Disk {
-        let incomplete = self.gap || self.base.index > self.start().index;
+        let incomplete = self.gap || self.log.base().index > self.start().index;
         match (self.disk, &self.standing) {
             _ if incomplete => Disk::Lost,
             (Disk::Founding, Some(_)) => Disk::Intact,
@@ -144,20 +138,32 @@ impl Recovered {
 
     /// The log from the complete index up to a snapshot that was fetched beyond it, if that is where
     /// the log begins. Without it a leader could offer a follower neither the log nor a skip.
-    pub(crate) fn take_prefix(&mut self) -> Option<Prefix> {
+    pub(crate) fn take_prefix(&mut self) -> Option<Log> {
         let mut prefix = std::mem::take(&mut self.covered);
         let kept_from = self.standing.as_ref()?.log_kept_from(self.snapshot.index);
-        let needless = prefix.entries.partition_point(|entry| entry.position.index <= kept_from);
-        prefix.base =
-            prefix.entries.drain(..needless).next_back().map_or(prefix.base, |it| it.position);
+        prefix.position(kept_from).into_iter().for_each(|base| prefix.cut(base));
         let connects = prefix.last() == self.snapshot && self.start() == self.snapshot;
-        (connects && !prefix.entries.is_empty()).then_some(prefix)
+        (connects && prefix.base() != prefix.last()).then_some(prefix)
     }
 
     /// The entries after the [start](Self::start), and an index known to be committed. `None` if the records
     /// do not continue the snapshot, as after a crash just after saving one fetched from a peer.
-    pub(crate) fn into_log(self) -> Option<(VecDeque<Entry>, u64)> {
-        let last = self.base.index + self.entries.len() as u64;
-        (self.base == self.start() && !self.gap).then(|| (self.entries, self.commit.min(last)))
+    pub(crate) fn into_log(self) -> Option<(Log, u64)> {
+        let commit = self.commit.min(self.log.last().index);
+        (self.log.base() == self.start() && !self.gap).then_some((self.log, commit))
     }
+}
+
+/// Adds an entry in place of any with the same or a higher index. If it does not connect, this says
+/// so, and the log begins again after it.
+fn put(log: &mut Log, entry: Entry, memory_bytes: usize) -> bool {
+    if !(log.base().index + 1..=log.last().index + 1).contains(&entry.position.index) {
+        log.reset(entry.position);
+        return false;
+    }
+    log.put(entry);
+    while log.bytes() > memory_bytes {
+        log.evict(..);
+    }
+    true
 }

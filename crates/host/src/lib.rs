@@ -19,7 +19,7 @@ mod turn;
 
 use std::time::{Duration, Instant};
 
-use tollgate_consensus::Write;
+use tollgate_consensus::{Read, Write};
 use tollgate_ledger::Books;
 use tollgate_replica::{Haste, PeerMessage, Session, Snapshot, TokenId};
 use tollgate_wire::{Cluster, Node, Response};
@@ -63,6 +63,8 @@ pub struct Output {
     pub disk_slowness: Option<Duration>,
     /// To append with one sync, and report with [`Host::handle_synced`]. There is one batch at a time.
     pub batch: Vec<(Node, Write)>,
+    /// To read from the log, and report with [`Host::handle_read`]. A replica has one at a time.
+    pub reads: Vec<(Node, Read)>,
     /// To save, and report with [`Host::handle_snapshot_ended`]. A replica has one at a time.
     pub snapshots: Vec<SnapshotOrder>,
     /// To [add up](Books::cut) on another thread, and report with [`Host::handle_summed`].

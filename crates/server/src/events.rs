@@ -9,7 +9,7 @@ use std::{
 };
 
 use mio::Waker;
-use tollgate_consensus::Position;
+use tollgate_consensus::{Entry, Position};
 use tollgate_ledger::Cut;
 use tollgate_wire::{Cluster, Node};
 
@@ -19,6 +19,8 @@ pub enum Event {
     /// The log has synced its batch.
     Synced(io::Result<()>),
     Loaded(Node, anyhow::Result<Box<Loaded>>),
+    /// Some of a replica's entries have been read back from the log.
+    Read(Node, Vec<Entry>),
     /// A snapshot has been saved, or given up because its replica has stopped.
     SnapshotEnded(Node, Option<Position>),
     /// A replica's books at a checkpoint have been added up.

@@ -16,7 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
-use tollgate_consensus::Position;
+use tollgate_consensus::{Position, Read};
 use tollgate_host::{SnapshotOrder, Stop};
 use tollgate_ledger::Books;
 use tollgate_replica::{Boot, Replica, Snapshot};
@@ -39,6 +39,7 @@ const RESTART_PAUSE_MAX: Duration = Duration::from_secs(5);
 const STEADY: Duration = Duration::from_secs(30);
 /// A snapshot that fails loses nothing, and a full disk may get room, so it is tried again.
 const SNAPSHOT_RETRY_AFTER: Duration = Duration::from_secs(1);
+const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A snapshot that has queued for this long takes no rests, since others are queuing behind it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -61,6 +62,7 @@ pub struct Lifecycle {
     seats: BTreeMap<Node, Seat>,
     loaders: Pool,
     savers: Pool,
+    readers: Pool,
     /// One thread, since all shards cut at the same moment and would otherwise take every core.
     summer: Pool,
     notifier: Notifier,
@@ -105,6 +107,7 @@ impl Lifecycle {
             seats: BTreeMap::new(),
             loaders: Pool::new("loader", threads, || {}, &notifier)?,
             savers: Pool::new("snapshot", threads, tollgate_storage::give_way, &notifier)?,
+            readers: Pool::new("log reader", 1, || {}, &notifier)?,
             summer: Pool::new("checkpoint", 1, tollgate_storage::give_way, &notifier)?,
             notifier,
         };
@@ -251,6 +254,20 @@ impl Lifecycle {
         });
     }
 
+    /// Reads back entries that a replica has evicted, on another thread.
+    pub fn read(&self, node: Node, read: Read) {
+        let store = self.store.clone();
+        self.readers.run(move || {
+            let entries = store.read_log(node, read).unwrap_or_else(|error| {
+                error!(%node, %error, "cannot read the log");
+                // The replica asks again at once.
+                thread::sleep(READ_RETRY_AFTER);
+                Vec::new()
+            });
+            Event::Read(node, entries)
+        });
+    }
+
     /// Adds up a replica's books at a checkpoint, on another thread.
     pub fn sum(&self, node: Node, books: Books) {
         self.summer.run(move || Event::Summed(node, Box::new(books.cut())));
@@ -278,13 +295,14 @@ fn load(
     let replica = panic::catch_unwind(AssertUnwindSafe(|| {
         let mut replica = Replica::on_machine(machine, boot, archive, Instant::now());
         replica.replay();
-        replica
+        replica.search_log(|read| store.read_log(node, read)).map(|()| replica)
     }));
     let Ok(replica) = replica else {
         // If the archive has failed, this says why, once any damage has been marked.
         handle.make_durable(0)?;
         bail!("what is on its disk breaks an invariant");
     };
+    let replica = replica?;
     info!(port, ?disk, snapshot = snapshot.index, applied = replica.applied().index, "loaded");
     Ok(Box::new(Loaded { replica, snapshots, folder }))
 }

@@ -47,6 +47,7 @@ pub enum Path {
     BootedLogOnly,
     CommittedThanksToLogOnly,
     LogOnlyFull,
+    LogReadBack,
     BootedFromSnapshot,
     DiskFoundCopied,
     DiskFoundDamaged,

@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, Mutex, Weak},
 };
 
-use tollgate_consensus::Position;
+use tollgate_consensus::{Entry, Position, Read};
 use tollgate_ledger::{Archive, Books, Event};
 use tollgate_wire::{Cluster, Node, ServerId};
 
@@ -108,6 +108,13 @@ impl<A: Archive> Store<A> {
             log.groups().into_iter().filter(is_earlier).collect(),
         )?;
         Ok(opened)
+    }
+
+    /// Reads back entries that an open replica has evicted. It waits for the disk. If that has
+    /// damaged them, the next append fails too.
+    pub fn read_log(&self, node: Node, read: Read) -> Result<Vec<Entry>> {
+        let log = &self.0.log;
+        log.open_group(node).map_or(Ok(Vec::new()), |id| log.read_entries(id, read))
     }
 
     /// Lets go of the records of the replicas whose seats have moved away, and whose folders have

@@ -20,10 +20,12 @@
 //! copies that first (see `log_fetch`).
 //!
 //! No replica trims its log beyond the complete index, so a leader can offer each follower either
-//! the log or a skip. That is bounded, because a commit beyond the complete index needs a log-only
-//! replica, which takes only [`Limits::log_only_bytes`](crate::Limits::log_only_bytes). That holds on disk too, also
-//! behind a snapshot that was fetched. A leader that never had the entries before such a snapshot asks
-//! its peers for them (see `backfill`).
+//! the log or a skip. That holds on disk too, also behind a snapshot that was fetched. A leader that
+//! never had the entries before such a snapshot asks its peers for them (see `backfill`).
+//!
+//! What does not fit in memory is [evicted](crate::evicted). The whole is bounded, because a commit
+//! beyond the complete index needs a log-only replica, which takes no more entries once it has evicted
+//! [`Limits::evicted_entries`](crate::Limits::evicted_entries) and its memory is full too.
 
 use std::time::Instant;
 
@@ -169,7 +171,8 @@ impl Consensus {
         // Each skip may make a snapshot useless that is on its way, so skips are few and long. The
         // other half of the limit is room for a time in which the complete index stands still.
         let (log, complete) = (self.node.log(), self.skipping.complete);
-        let is_half_full = log.bytes() >= self.limits.log_only_bytes / 2;
+        let is_half_full =
+            log.bytes() >= self.limits.log_only_bytes / 2 || log.evicted.last().is_some();
         let frees_half = complete > log.base().index.midpoint(log.last().index);
         if self.is_log_only() && is_half_full && frees_half {
             let target = log.position(complete).expect("it is committed, and beyond the base");

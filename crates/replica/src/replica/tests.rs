@@ -1,6 +1,6 @@
 //! What a replica does with a log that no story can give it.
 
-use tollgate_consensus::{Disk, Entry, Record, Recovered};
+use tollgate_consensus::{Disk, Entry, Limits, Record, Recovered};
 use tollgate_ledger::{
     Amount, Batch, Event, Fact, Kind, MemoryArchive, Op, Reason, Transfer, TransferId, WalletId,
 };
@@ -271,4 +271,36 @@ fn a_shard_that_has_forgotten_a_term_is_told_of_it_by_one_that_has_met_its_leade
     let statuses = replicas.map(|replica| replica.status(now));
     assert_eq!(statuses[0].leadership.term, 501);
     assert!(statuses.into_iter().all(|it| it.leader.unwrap().links_down.is_empty()));
+}
+
+/// It may be the last to know of a commit that another shard has lost.
+#[test]
+fn it_bears_witness_to_what_its_evicted_entries_say() {
+    let entry = |index| {
+        let data = Batch { at_ms: 0, ops: vec![Op::Witness(1, 1, 100 - index)] }.encode().into();
+        Record::Entry(Entry { position: Position { term: 1, index, nonce: 0 }, data })
+    };
+    let find = |read: Read| {
+        let mut answer = read.answer();
+        (1..=20).for_each(|index| answer.take(entry(index)));
+        Ok::<_, ()>(answer.entries)
+    };
+    // They are evicted at the start, or by the first poll.
+    for memory_bytes in [200, usize::MAX] {
+        let (node, snapshot, now) =
+            (Node { shard: 0, seat: 0 }, Position::default(), Instant::now());
+        let mut recovered =
+            Recovered::new(Disk::Founding, snapshot).with_memory_bytes(memory_bytes);
+        (1..=20).for_each(|index| recovered.replay(entry(index)));
+        let (cluster, books) = (cluster(3).into(), Books::new(0, 2));
+        let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+        let limits =
+            Limits { log_only_bytes: 400, tail_bytes: 0, replay_bytes: 0, ..Limits::default() };
+        let mut replica = Replica::new(boot, MemoryArchive::default(), now).with_limits(limits);
+        replica.search_log(find).unwrap();
+        replica.poll(now, 0, &mut Output::default());
+        assert!(replica.usage().log_bytes <= 200);
+        let Replica { witnesses, state, consensus, .. } = &mut replica;
+        assert_eq!(witnesses.testimony(&state.books, consensus, 1).index, 99);
+    }
 }

@@ -9,7 +9,7 @@ use std::{
     ops::Range,
 };
 
-use tollgate_consensus::{Disk, Record, Write};
+use tollgate_consensus::{Disk, Read, Record, Write};
 use tollgate_wire::Node;
 
 use super::{
@@ -71,6 +71,21 @@ impl Group {
             Evidence::Founding => Disk::Founding,
             Evidence::None => Disk::Intact,
         }
+    }
+
+    /// A few of the batches that may hold the entries for `read`, from `number` on, which it advances.
+    pub fn next_batches(&self, read: Read, number: &mut u64) -> Vec<LiveBatch> {
+        let earlier = self.batches.partition_point(|batch| batch.covered_by <= read.first.index);
+        let start = earlier.max(number.saturating_sub(self.first) as usize);
+        let mut bytes = 0;
+        let batches =
+            Vec::from_iter(self.batches.iter().skip(start).copied().take_while(|batch| {
+                let has_room = bytes <= read.bytes / 4;
+                bytes += batch.place.bytes as usize;
+                has_room
+            }));
+        *number = self.first + (start + batches.len()) as u64;
+        batches
     }
 
     fn batch(&mut self, number: u64) -> Option<&mut LiveBatch> {

@@ -3,6 +3,7 @@
 use std::{fs, sync::Mutex, thread};
 
 use tempfile::TempDir;
+use tollgate_consensus::Read;
 
 use super::{
     folder::{flip, shell},
@@ -128,6 +129,27 @@ impl Server {
         }
         most
     }
+}
+
+#[test]
+fn entries_are_read_back_by_position_also_after_they_have_been_copied_forward() {
+    let mut server = Server::used(2);
+    let _opened = server.open(1);
+    let at = |term, index| Position { term, ..position(index) };
+    let replacement = |index| Record::Entry(Entry { position: at(2, index), data: [7][..].into() });
+    (11..=40).for_each(|index| server.append(1, [entry(index, 100)]));
+    (13..=60).for_each(|index| server.append(1, [replacement(index)]));
+    let before = segments(&server.disk);
+    server.churn(300);
+    assert!(!segments(&server.disk).contains(&before[before.len() - 3]));
+
+    let read = |first, bytes| server.store.read_log(node(1), Read { first, bytes }).unwrap();
+    let records = |first, bytes| Vec::from_iter(read(first, bytes).into_iter().map(Record::Entry));
+    assert_eq!(records(at(1, 6), 0), [entry(6, 100)]);
+    assert_eq!(records(at(1, 39), 1 << 20), [entry(39, 100), entry(40, 100)]);
+    assert_eq!(records(at(2, 13), 500)[..2], [replacement(13), replacement(14)]);
+    assert_eq!(records(at(2, 20), 1 << 20), Vec::from_iter((20..=60).map(replacement)));
+    assert_eq!([read(at(1, 2), 0), read(at(3, 20), 0), read(at(2, 61), 0)], [[], [], []]);
 }
 
 #[test]

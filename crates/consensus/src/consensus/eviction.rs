@@ -1,0 +1,84 @@
+//! When entries are [evicted](crate::evicted), and how they are read back.
+
+use std::time::Instant;
+
+use super::receive::APPENDS_PER_CHUNK;
+use super::{Consensus, Output};
+use crate::{Entry, Read};
+
+/// A read is kept for each seat, so it takes at most this fraction of the memory for the log. It is
+/// never less than [`Limits::replay_bytes`](crate::Limits::replay_bytes), or a slow disk would give too little.
+const READS_PER_LOG: usize = 16;
+
+impl Consensus {
+    /// Takes the answer to [`Output::read`]. If it is empty, the read is asked for again while needed.
+    pub fn handle_read(&mut self, now: Instant, entries: Vec<Entry>) {
+        self.unsettle();
+        self.now = now;
+        let base = self.node.log().base().index;
+        self.node.evicted().end_read(base, entries);
+        for seat in self.config.peers().filter(|_| !self.rejoin.is_halted()).collect::<Vec<_>>() {
+            if let Some(after) = self.deferred_fetches[usize::from(seat)] {
+                self.handle_fetch_log(seat, after);
+            }
+        }
+    }
+
+    /// Shows `take` the unapplied entries that were evicted at the start, as `read` finds them.
+    pub fn read_evicted<E>(
+        &self,
+        read: impl Fn(Read) -> Result<Vec<Entry>, E>,
+        mut take: impl FnMut(&Entry),
+    ) -> Result<(), E> {
+        let log = self.node.log();
+        let mut after = self.applied.max(log.base().index);
+        while let Some(first) = log.missing_after(after) {
+            let mut entries = read(Read { first, bytes: self.read_bytes() })?;
+            entries.retain(|entry| self.can_continue(entry.position));
+            entries.iter().for_each(&mut take);
+            after = entries.last().expect("the disk has what it gave at the start").position.index;
+        }
+        Ok(())
+    }
+
+    /// Evicts the oldest entries that may not be trimmed, down to half of their room in memory. The
+    /// other half is for those that are not yet synced.
+    pub(super) fn evict(&mut self, out: &mut Output) {
+        let most = self.node.log().base().index.saturating_add(self.limits.evicted_entries);
+        while self.node.log().bytes() > self.limits.log_only_bytes / 2
+            && let Some(last) = self.last_evictable()
+            && let Some(entry) = self.node.evict(self.last_trimmable() + 1..=last.min(most))
+        {
+            out.evicted.extend((entry.position.index > self.applied).then_some(entry));
+        }
+    }
+
+    /// A shard that is well must not come to wait for reads. So a complete replica keeps what it is
+    /// about to apply, unless it is a follower with a long backlog. If its caller cannot keep up, it
+    /// keeps that too, and so comes to hold its shard back.
+    fn last_evictable(&self) -> Option<u64> {
+        let log = self.node.log();
+        if self.is_log_only() {
+            return Some(u64::MAX);
+        }
+        let has_backlog = self.leadership.is_none()
+            && !self.is_apply_paused
+            && log.bytes() > self.limits.replay_bytes;
+        log.is_beyond_tail(&self.limits).then_some(if has_backlog {
+            u64::MAX
+        } else {
+            self.applied
+        })
+    }
+
+    pub(super) fn begin_read(&mut self, out: &mut Output) {
+        let bytes = self.read_bytes();
+        out.read = self.node.evicted().begin_read(bytes).or(out.read);
+    }
+
+    fn read_bytes(&self) -> usize {
+        let Self { limits, .. } = self;
+        let chunk = limits.append_bytes * APPENDS_PER_CHUNK;
+        chunk.min(limits.log_only_bytes / READS_PER_LOG).max(limits.replay_bytes)
+    }
+}
