@@ -3,12 +3,12 @@
 //! Machine N has seat N of every shard. Disks take no time, and a message takes one step.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::{Disk, Limits, Position, Recovered};
+use tollgate_consensus::{Disk, Limits, Position, Record, Recovered};
 use tollgate_host::{
     Clock, Envelope, FROZEN_MAX, GossipFilter, Host, Output, Pools, SnapshotOrder, Stop,
 };
@@ -40,6 +40,8 @@ impl Clock for Now {
 struct Servers {
     cluster: Arc<Cluster>,
     hosts: Vec<Host<MemoryArchive>>,
+    /// All that each replica has written.
+    logs: BTreeMap<Node, Vec<Record>>,
     now: Instant,
     /// Whether a replica's messages are lost, in both directions.
     is_cut: Box<dyn Fn(Node) -> bool>,
@@ -60,6 +62,10 @@ struct Servers {
 impl Servers {
     /// Every shard has a leader on machine 0.
     fn new(shards: u16, seats: u8, pools: Pools) -> Self {
+        Self::evicting(shards, seats, pools, Limits::default().evicted_entries)
+    }
+
+    fn evicting(shards: u16, seats: u8, pools: Pools, evicted_entries: u64) -> Self {
         let settings = Settings { snapshot_bytes: 4_096, ..Settings::default() };
         let (cluster, now) = (Arc::new(cluster(shards, seats, settings)), Instant::now());
         let host = |_| Host::new(cluster.clone(), now).with_pools(pools);
@@ -71,13 +77,19 @@ impl Servers {
             entropy[..8].copy_from_slice(&number.to_le_bytes());
             let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
             // With small pieces, a copy takes many round trips.
-            let limits = Limits { append_bytes: 256, ..Limits::default() };
+            let limits = Limits {
+                append_bytes: 256,
+                replay_bytes: 1_024,
+                evicted_entries,
+                ..Limits::default()
+            };
             let replica = Replica::new(boot, MemoryArchive::default(), now).with_limits(limits);
             hosts[usize::from(node.seat)].start(replica);
         }
         let mut servers = Self {
             cluster,
             hosts,
+            logs: BTreeMap::new(),
             now,
             is_cut: Box::new(|_| false),
             piece_steps: 0,
@@ -97,7 +109,16 @@ impl Servers {
 
     /// The last `behind` machines have missed more than the leaders' logs hold, and are back.
     fn with_machines_behind(seats: u8, behind: u8) -> Self {
-        let mut servers = Self::new(SHARDS, seats, SMALL_POOLS);
+        Self::new(SHARDS, seats, SMALL_POOLS).fall_behind(behind)
+    }
+
+    /// The same for one machine of three, whose log-only replicas are full once their memory is.
+    fn with_a_machine_behind_that_evicts_nothing() -> Self {
+        Self::evicting(SHARDS, 3, SMALL_POOLS, 0).fall_behind(1)
+    }
+
+    fn fall_behind(self, behind: u8) -> Self {
+        let (seats, mut servers) = (self.cluster.seat_count(), self);
         servers.is_cut = Box::new(move |node| node.seat >= seats - behind);
         for _ in 0..100 {
             (0..SHARDS).for_each(|shard| servers.open_wallets(shard, 50));
@@ -119,6 +140,14 @@ impl Servers {
             assert_eq!(out.stopped, []);
             if !out.batch.is_empty() {
                 host.handle_synced(self.now);
+            }
+            for (node, write) in out.batch {
+                self.logs.entry(node).or_default().extend(write.records);
+            }
+            for (node, read) in out.reads {
+                let mut answer = read.answer();
+                self.logs[&node].iter().for_each(|record| answer.take(record.clone()));
+                host.handle_read(node, answer.entries);
             }
             let answers = out.clients.iter().map(|(_, response, _)| &response.result);
             self.overloaded += answers.filter(|it| **it == Err(Refusal::Overloaded)).count();
@@ -284,8 +313,7 @@ fn a_copy_that_a_majority_needs_does_not_wait_for_those_under_way() {
 
 /// Every shard needs its replica on machine 2, where all turns go to copies of long histories. Gives
 /// those shards, and one that waits for a turn.
-fn with_all_turns_taken_by_needed_copies() -> (Servers, Vec<u16>, u16) {
-    let mut servers = Servers::with_machines_behind(3, 1);
+fn with_all_turns_taken_by_needed_copies(mut servers: Servers) -> (Servers, Vec<u16>, u16) {
     servers.piece_steps = 400;
     servers.run_until(|it| it.hosts[2].replicas().all(Replica::is_log_only));
     servers.is_cut = Box::new(|node| node.seat == 1);
@@ -313,18 +341,41 @@ fn stalled_and_copying(servers: &mut Servers, shards: &[u16]) -> usize {
 
 #[test]
 fn a_shard_that_has_stalled_does_not_wait_for_the_copies_of_those_that_still_commit() {
-    let (mut servers, _, queued) = with_all_turns_taken_by_needed_copies();
+    let servers = Servers::with_a_machine_behind_that_evicts_nothing();
+    let (mut servers, _, queued) = with_all_turns_taken_by_needed_copies(servers);
     assert_eq!(stalled_and_copying(&mut servers, &[queued]), 1);
     assert_eq!(servers.copying(2), COPIES_MAX);
     servers.piece_steps = 0;
     servers.run_until(|it| it.copied(2).len() == SHARDS.into());
 }
 
-/// Bug 42, which is open.
+/// Each of these shards writes many times its share of the memory, and none of them stalls.
+#[test]
+fn no_shard_waits_for_the_copies_of_others_however_many_depend_on_log_only_replicas() {
+    let servers = Servers::with_machines_behind(3, 1);
+    let (mut servers, mut shards, queued) = with_all_turns_taken_by_needed_copies(servers);
+    shards.push(queued);
+    let before = Vec::from_iter(shards.iter().map(|&shard| servers.wallets(shard)));
+    assert_eq!(stalled_and_copying(&mut servers, &shards), 0, "it waits behind other copies");
+    for (&shard, before) in shards.iter().zip(before) {
+        assert_eq!(servers.wallets(shard), before + 50 * 2_000);
+    }
+    assert!(servers.log_bytes(0).max(servers.log_bytes(2)) <= SMALL_POOLS.log_bytes);
+
+    // Machine 1 is fed from the leaders' disks.
+    servers.is_cut = Box::new(|_| false);
+    servers.run_until(|it| {
+        it.hosts[1].replicas().all(|own| own.books().wallet_count() == it.wallets(own.node().shard))
+    });
+    assert_eq!(servers.copied(1), []);
+}
+
+/// What is left of bug 42, with the limit on evicted entries scaled down.
 #[test]
 #[should_panic(expected = "it waits behind other copies")]
 fn nor_for_the_copies_of_other_shards_that_have_stalled() {
-    let (mut servers, mut shards, queued) = with_all_turns_taken_by_needed_copies();
+    let servers = Servers::with_a_machine_behind_that_evicts_nothing();
+    let (mut servers, mut shards, queued) = with_all_turns_taken_by_needed_copies(servers);
     shards.push(queued);
     let copying = stalled_and_copying(&mut servers, &shards);
     assert!(copying >= COPIES_MAX);
@@ -344,7 +395,7 @@ fn no_turn_at_fetching_is_spent_on_a_donor_that_is_dead() {
 
 #[test]
 fn logs_stay_within_their_pool_and_every_shard_has_room_while_all_depend_on_log_only_replicas() {
-    let mut servers = Servers::with_machines_behind(3, 1);
+    let mut servers = Servers::with_a_machine_behind_that_evicts_nothing();
     servers.piece_steps = u32::MAX;
     servers.run_until(|it| it.hosts[2].replicas().all(Replica::is_log_only));
     servers.is_cut = Box::new(|node| node.seat == 1);

@@ -1,6 +1,6 @@
 //! A disk that keeps exactly what storage promises to keep.
 
-use tollgate_consensus::{Disk, Record, Recovered};
+use tollgate_consensus::{Disk, Entry, Limits, Read, Record, Recovered};
 
 use crate::oracle::State;
 
@@ -22,8 +22,15 @@ impl Drive {
         Self { verdict, ..self.clone() }
     }
 
-    pub fn recover(&self) -> Recovered {
-        let mut recovered = Recovered::new(self.verdict, self.snapshot.position);
+    pub fn read(&self, read: Read) -> Vec<Entry> {
+        let mut answer = read.answer();
+        self.records.iter().cloned().for_each(|record| answer.take(record));
+        answer.entries
+    }
+
+    pub fn recover(&self, limits: &Limits) -> Recovered {
+        let mut recovered = Recovered::new(self.verdict, self.snapshot.position)
+            .with_memory_bytes(limits.log_only_bytes);
         self.records.iter().cloned().for_each(|record| recovered.replay(record));
         recovered
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use tollgate_consensus::{Consensus, Message, Output, Role, Seat, Write, sync_delay};
+use tollgate_consensus::{Consensus, Message, Output, Read, Role, Seat, Write, sync_delay};
 
 use crate::oracle::{Oracle, State};
 
@@ -25,6 +25,8 @@ pub struct Process {
     pub wake: Instant,
     /// A peer's snapshot, and when it will have arrived.
     pub fetching: Option<(Instant, State)>,
+    /// A read of its log, and when it will be done.
+    pub reading: Option<(Instant, Read)>,
     /// Its own snapshot, until consensus releases it for saving.
     pub frozen: Option<State>,
     /// Each barrier with the highest index that anyone had applied when it was set.
@@ -49,6 +51,7 @@ impl Process {
             apply_time: Duration::ZERO,
             wake: now,
             fetching: None,
+            reading: None,
             frozen: None,
             barriers: VecDeque::new(),
             barriers_set: 0,
@@ -61,7 +64,12 @@ impl Process {
     pub fn due(&self) -> Instant {
         let sync = self.unsynced.front().map(|(at, _)| *at);
         let fetch = self.fetching.map(|(at, _)| at);
-        [sync, fetch].into_iter().flatten().fold(self.wake, Instant::min).max(self.paused_until)
+        let read = self.reading.map(|(at, _)| at);
+        [sync, fetch, read]
+            .into_iter()
+            .flatten()
+            .fold(self.wake, Instant::min)
+            .max(self.paused_until)
     }
 
     /// When the disk will be done with a write that is issued now. It delays its syncs as a host does.

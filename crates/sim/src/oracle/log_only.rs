@@ -28,6 +28,7 @@ impl Oracle {
     pub(super) fn check_log_only(&mut self, holder: Running) -> Check {
         let replica = holder.replica;
         let applied = replica.applied().index;
+        let evicted = self.limits.evicted_entries as usize;
         let observed = self.observed(holder);
         let has_caught_up = observed.skipped_to.take_if(|to| *to <= applied).is_some();
         if observed.skipped_to.is_none() {
@@ -43,7 +44,7 @@ impl Oracle {
             return Ok(());
         }
         let weight = |entry: &Entry| size_of::<Entry>() + entry.data.len();
-        let bytes = observed.entries.values().map(weight).sum();
+        let bytes = observed.entries.values().skip(evicted).map(weight).sum();
         let before = std::mem::replace(&mut observed.unapplied_bytes, bytes);
         let had_room = before < self.limits.log_only_bytes;
         ensure!(

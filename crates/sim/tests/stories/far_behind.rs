@@ -135,4 +135,25 @@ stories! {
         wait 2500ms
         keep busy alice for 200 payments
     "
+    what_does_not_fit_in_memory_is_read_back_after_a_restart_and_for_a_successor: "
+        keep a short log and 4000 bytes in memory
+        fund alice 1000
+        stop seat 2 of alice
+        keep busy alice for 30 payments
+        withhold history from seat 2 of alice
+        start seat 2 of alice
+        wait 2500ms
+        kill seat 1 of alice
+        keep busy alice for 200 payments
+        kill seat 0 of alice
+        kill seat 2 of alice
+        launch seat 0 of alice
+        launch seat 2 of alice
+        wait 5000ms
+        keep busy alice for 200 payments
+        stop seat 0 of alice
+        launch seat 1 of alice
+        wait 5000ms
+        pay alice bob 10 safe                  => completed
+    "
 }
