@@ -2,7 +2,7 @@
 
 use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
-    Attempt, Head, Kind, MemoryArchive, Reason, Receipt, Tier, Transfer, TransferId,
+    Attempt, Head, Kind, MemoryArchive, Reason, Receipt, Report, Tier, Transfer, TransferId,
 };
 use tollgate_speculation::{News, Offer};
 use tollgate_wire::{
@@ -167,6 +167,25 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
             assert_eq!(told.count() + leader.desk.len(), count as usize);
         });
     }
+}
+
+/// It is settled once the refund has committed, and no frame need follow that.
+#[test]
+fn a_report_that_waits_for_a_refund_leaves_evidence_of_its_senders_commit() {
+    lead(&Op::Cut(1), |leader, cx| {
+        let report = Report { through: Head { sequence: 2, hash: 0 }, last_refund: 1 };
+        let frame = link::Frame {
+            term: 1,
+            link: 1,
+            to_term: 1,
+            sequence: 0,
+            committed: 7,
+            checkpoint: 0,
+            items: vec![Item::Report(report)],
+        };
+        leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Frame(frame));
+        assert_eq!(leader.speculation.effects.ops, [Op::Witness(1, 1, 7)]);
+    });
 }
 
 /// Lets the other shard answer our link, and then halts the channel with it.
