@@ -4,7 +4,7 @@
 
 **Cause.** It gave that advice for every error.
 
-**Fix.** It gives that advice only if permission was denied. An order still needs room for a small file, as the server does in order to start and to rejoin, so make room first.
+**Fix.** It gives that advice only if permission was denied.
 
 **Test.** `an_order_that_finds_no_room_does_not_blame_the_user`, which was seen to fail without the fix. It uses a limit on the size of files in place of a full disk.
 
@@ -12,3 +12,14 @@
 
 **Second reading.** By reading, a failed write leaves no draft behind, and the orders already left with other servers are taken back unless they have been taken.
 If the disk fills between the order and its answer, the server obeys but the command says that it is starting or stuck. Giving the order again is harmless.
+
+## An order needed room
+
+**How it showed.** A server's log is written ahead of time, so a server can wait and rejoin on a disk that is full. But `vouch` and `trust-disk` could not reach it, since the order and its answer were new files.
+
+**Fix.** A server makes both files when it starts, and they are written in place. A checksum tells a reader that one is half written. The command follows no link, since it may run as root.
+
+**Test.** `an_order_and_its_answer_take_no_room`, which was seen to fail without the fix. It checks that no file is made and that none grows, since only root can fill a file system of its own.
+`an_order_is_not_written_through_a_link` guards what the fix could have broken.
+
+**Cost.** Each server's folder has two more files, of 8 KiB. On a file system that copies on write, an order needs room all the same, as every write to the log does.

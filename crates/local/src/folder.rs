@@ -92,7 +92,7 @@ impl Folder {
     }
 
     /// Whether a server has written the file that says whose folder `dir` is.
-    pub fn has_server(dir: &Path) -> bool {
+    fn has_server(dir: &Path) -> bool {
         dir.join("server").is_file()
     }
 

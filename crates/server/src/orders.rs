@@ -3,19 +3,25 @@
 //! A replica that waits to rejoin may not know which tokens have been revoked, so no token can give
 //! such an order. Being able to write to the data folder is the proof instead. A server takes only
 //! the orders that are written while it runs, so a volume that is rolled back cannot repeat one.
+//!
+//! The server makes the files when it starts, and they are written in place, so that an order needs
+//! no room on the disk.
 
 use std::{
     fmt,
-    fs::{self, File, Permissions},
-    io::{self, ErrorKind, Write},
-    os::unix::fs::PermissionsExt,
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::mpsc,
     thread,
     time::Duration,
 };
 
+use rustix::fs::{Mode, OFlags};
 use tollgate_wire::Node;
+use tracing::warn;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::events::{Event, Notifier};
 
@@ -23,6 +29,8 @@ use crate::events::{Event, Notifier};
 const ORDER: &str = "order";
 /// Holds the same number, and the answer.
 const ANSWER: &str = "order-answer";
+/// The room that is kept for each. It holds the names of a thousand replicas.
+const FILE_BYTES: usize = 8 << 10;
 const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What an operator can say of a server's disk.
@@ -79,33 +87,34 @@ impl fmt::Display for Answer {
 
 /// An order that has been left for a server. Dropping it takes it back, unless it has been read.
 pub struct GivenOrder {
-    dir: PathBuf,
+    path: PathBuf,
     number: String,
 }
 
 impl GivenOrder {
-    /// Leaves `order` in a server's data folder.
+    /// Leaves `order` in a server's data folder. It fails with `NotFound` until the server has made
+    /// the file for that.
     pub fn new(dir: &Path, order: &Order) -> io::Result<Self> {
         let number = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
-        let given = Self { dir: dir.into(), number: number.to_string() };
-        write(&dir.join(ORDER), &given.number, &order.to_string())?;
+        let given = Self { path: dir.join(ORDER), number: number.to_string() };
+        write(&given.path, &given.number, &order.to_string())?;
         Ok(given)
     }
 
     /// The server's answer, once it has given one.
     pub fn answer(&self) -> Option<Answer> {
-        Answer::parse(&self.own_text(ANSWER)?)
+        Answer::parse(&self.own_text(&self.path.with_file_name(ANSWER))?)
     }
 
-    fn own_text(&self, name: &str) -> Option<String> {
-        read(&self.dir.join(name)).filter(|it| it.0 == self.number).map(|(_, text)| text)
+    fn own_text(&self, path: &Path) -> Option<String> {
+        read(path).filter(|it| it.0 == self.number).map(|(_, text)| text)
     }
 }
 
 impl Drop for GivenOrder {
     fn drop(&mut self) {
-        for name in [ORDER, ANSWER].into_iter().filter(|name| self.own_text(name).is_some()) {
-            fs::remove_file(self.dir.join(name)).ok();
+        if self.own_text(&self.path).is_some() {
+            write(&self.path, &self.number, "").ok();
         }
     }
 }
@@ -113,41 +122,60 @@ impl Drop for GivenOrder {
 /// Reports each later order in `dir` from a thread of its own, and writes the server's answer.
 pub fn watch(dir: &Path, notifier: Notifier) -> io::Result<()> {
     let (order, answer) = (dir.join(ORDER), dir.join(ANSWER));
-    match fs::remove_file(&order) {
-        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
-        _ => {}
-    }
-    let take = move || {
-        let (number, text) = read(&order)?;
-        fs::remove_file(&order).ok()?;
+    let files = [order.clone(), answer.clone()];
+    let clear_both = move || files.iter().try_for_each(|path| clear(path));
+    // A server starts without them, as it may have to on a full disk, and then keeps trying.
+    let mut is_ready =
+        clear_both().inspect_err(|error| warn!(%error, "cannot take orders yet")).is_ok();
+    let mut last = None;
+    let mut take = move || {
+        let (number, text) = read(&order).filter(|it| Some(&it.0) != last.as_ref())?;
+        let number = last.insert(number);
         let (sender, reply) = mpsc::channel();
         notifier.send(Event::Order(Order::parse(&text)?, sender));
-        write(&answer, &number, &reply.recv().ok()?.to_string()).ok()
+        write(&answer, number, &reply.recv().ok()?.to_string()).ok()
     };
     let watch = move || {
         loop {
-            take();
+            is_ready = is_ready || clear_both().is_ok();
+            is_ready.then(&mut take);
             thread::sleep(WATCH_INTERVAL);
         }
     };
     thread::Builder::new().name("orders".into()).spawn(watch).map(drop)
 }
 
-fn read(path: &Path) -> Option<(String, String)> {
-    let file = fs::read_to_string(path).ok()?;
-    file.split_once('\n').map(|(number, text)| (number.into(), text.into()))
+/// Makes the file if need be, and fills it with zeros.
+fn clear(path: &Path) -> io::Result<()> {
+    let file = open(path, OFlags::WRONLY).or_else(|_| {
+        fs::remove_file(path).ok();
+        open(path, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)
+    })?;
+    file.write_all_at(&[0; FILE_BYTES], 0)
 }
 
-/// The file appears whole, and the server can read it even if root has written it.
+/// Root may be the caller, and must not follow a link that the folder's owner has made.
+fn open(path: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?.into())
+}
+
+/// Gives the number and the text, unless they are being written.
+fn read(path: &Path) -> Option<(String, String)> {
+    let file = io::read_to_string(open(path, OFlags::RDONLY).ok()?).ok()?;
+    let mut lines = file.lines();
+    let (number, text) = lines.next().zip(lines.next())?;
+    file.starts_with(&record(number, text)).then(|| (number.into(), text.into()))
+}
+
 fn write(path: &Path, number: &str, text: &str) -> io::Result<()> {
-    let draft = path.with_extension(number);
-    let mut file = File::create_new(&draft)?;
-    let mut publish = || {
-        file.set_permissions(Permissions::from_mode(0o644))?;
-        write!(file, "{number}\n{text}")?;
-        fs::rename(&draft, path)
-    };
-    publish().inspect_err(|_| _ = fs::remove_file(&draft))
+    open(path, OFlags::WRONLY)?.write_all_at(record(number, text).as_bytes(), 0)
+}
+
+/// Ends with a checksum. What follows that in a file is left over from earlier ones.
+fn record(number: &str, text: &str) -> String {
+    let lines = format!("{number}\n{text}\n");
+    format!("{lines}{:x}\n", xxh3_64(lines.as_bytes()))
 }
 
 fn names(nodes: &[Node]) -> String {

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tollgate_local::Folder;
 use tollgate_server::{Answer, GivenOrder, Order};
 use tollgate_wire::Node;
@@ -113,13 +113,16 @@ impl Machine {
 fn give_once(dirs: Vec<PathBuf>, order: &Order) -> Result<Vec<(PathBuf, Option<Answer>)>> {
     let mut given = Vec::new();
     for dir in &dirs {
-        // A server that has yet to write to its folder must find it empty.
-        let left = Folder::has_server(dir).then(|| GivenOrder::new(dir, order));
-        given.push(left.transpose().map_err(|error| {
-            let is_denied = error.kind() == ErrorKind::PermissionDenied;
-            let remedy = if is_denied { "; run this as its owner" } else { "" };
-            anyhow!("cannot write to {}: {error}{remedy}", dir.display())
-        })?);
+        given.push(match GivenOrder::new(dir, order) {
+            Ok(order) => Some(order),
+            // The server has yet to make its files.
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) => {
+                let is_denied = error.kind() == ErrorKind::PermissionDenied;
+                let remedy = if is_denied { "; run this as its owner" } else { "" };
+                bail!("cannot write to {}: {error}{remedy}", dir.display());
+            }
+        });
     }
     let answers = || given.iter().map(|it| it.as_ref()?.answer());
     let start = Instant::now();

@@ -5,10 +5,10 @@
 use std::{
     fs,
     io::Write,
-    os::unix::fs::{MetadataExt, chown},
+    os::unix::fs::{MetadataExt, chown, symlink},
     path::PathBuf,
     process::Command,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use tollgate_ledger::{Status, Tier, WalletId};
@@ -247,6 +247,33 @@ async fn an_order_that_finds_no_room_does_not_blame_the_user() {
     command.args(["-c", script, BINARY]).current_dir(dev.folder().path());
     let ran = Ran::of(command).await;
     assert!(!ran.says(1, "cannot write to").stderr.contains("owner"), "{ran:?}");
+}
+
+/// Only root can make a disk that is really full. An order takes no room if it adds no name to the
+/// folder, and no block to a file.
+#[tokio::test]
+async fn an_order_and_its_answer_take_no_room() {
+    let dev = Dev::start_with(1, 1, |config| config.machines = Some(1)).await;
+    let dir = dev.server_dir_of(A);
+    let blocks =
+        || ["order", "order-answer"].map(|it| Some(dir.join(it).metadata().ok()?.blocks()));
+    let before = blocks();
+    fs::File::open(&dir).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    dev.run("vouch --dir .").await.says(0, "Vouched for the disk of 0.0");
+    assert_eq!(dir.metadata().unwrap().modified().unwrap(), UNIX_EPOCH, "a file was made");
+    assert!(blocks() == before && before.iter().all(|&it| it > Some(0)), "{before:?}");
+}
+
+/// Root may give an order, and the folder's owner must not be able to direct it at another file.
+#[tokio::test]
+async fn an_order_is_not_written_through_a_link() {
+    let dev = Dev::start(1, 1).await;
+    let (order, other) = (dev.server_dir_of(A).join("order"), dev.folder().path().join("other"));
+    fs::write(&other, "kept").unwrap();
+    _ = fs::remove_file(&order);
+    symlink(&other, &order).unwrap();
+    let _given = GivenOrder::new(&dev.server_dir_of(A), &Order::Vouch);
+    assert_eq!(fs::read_to_string(other).unwrap(), "kept");
 }
 
 #[tokio::test]
