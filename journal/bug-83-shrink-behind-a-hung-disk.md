@@ -9,6 +9,6 @@
 **The test** is `a_replica_whose_disk_hangs_counts_as_down_but_one_slow_sync_does_not`. It covers only that rule, since only a dev cluster takes faults, and that cannot shrink.
 The whole case was run by hand before and after the fix, with a preloaded library that hangs the syncs.
 
-**The cost.** Such a seat moves without a copy beforehand, as a dead one does. A replica with any other lasting trouble still holds up its shard's other moves, so move it first.
+**The cost.** Such a seat moves without a copy beforehand, as a dead one does.
 
 **A second reading.** It stuck an archive while the log still synced, and `shrink` waited behind that replica. That is [bug 100](bug-100-shrink-behind-a-stuck-archive.md).

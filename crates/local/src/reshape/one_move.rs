@@ -19,6 +19,15 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A disk that takes this long over one sync counts as hung.
 const HUNG_SYNC_MS: u64 = 10_000;
+/// A replica that is in trouble at this many looks in a row counts as stuck.
+const TROUBLED_LOOKS_MAX: u32 = 10;
+
+/// A seat that must move before the others of its shard.
+pub(super) struct Blocker {
+    pub node: Node,
+    /// Whether it has long been in trouble. It then moves as if it were down, although it answers.
+    pub is_stuck: bool,
+}
 
 pub(super) struct OneMove {
     pub client: Client,
@@ -57,18 +66,25 @@ impl OneMove {
         statuses.iter().any(|it| !it.diverged && !it.trouble.as_ref().is_some_and(is_stuck))
     }
 
-    /// Returns one of the `later` seats once that is down, while this one is still sound and in its
-    /// `generation`. The leader would then never let this one move.
-    pub async fn held_up_by(&self, generation: u32, later: &[Node]) -> Node {
+    /// Returns one of the `later` seats once that stays in trouble, or is down while this one is
+    /// sound, and if this one is still in its `generation`. The leader would then never let this one move.
+    pub async fn held_up_by(&self, generation: u32, later: &[Node]) -> Blocker {
+        let mut troubled_looks = vec![0; later.len()];
         loop {
             sleep(WATCH_INTERVAL).await;
-            for &node in later {
+            let mut well = self.statuses().await;
+            well.retain(|it| matches!(it.trouble, None | Some(Trouble::Stalled { .. })));
+            // A trouble that most have, as under a heavy load, is no reason to change places.
+            let are_most_well = well.len() > self.seats().count() / 2;
+            for (&node, looks) in later.iter().zip(&mut troubled_looks) {
                 let other = Self { node, client: self.client.clone(), say: self.say };
-                if !other.is_sound().await
-                    && self.is_sound().await
+                let is_troubled = are_most_well && well.iter().all(|it| it.node != node);
+                *looks = if is_troubled { *looks + 1 } else { 0 };
+                let is_stuck = *looks >= TROUBLED_LOOKS_MAX;
+                if (is_stuck || !other.is_sound().await && self.is_sound().await)
                     && self.client.cluster().generation(self.node) == Some(generation)
                 {
-                    return node;
+                    return Blocker { node, is_stuck };
                 }
             }
         }

@@ -7,14 +7,18 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join_all;
 use rustix::process::Signal;
 use tokio::time::timeout;
 use tollgate_client::Client;
-use tollgate_local::{Pace, Remote, Reshaper, placement::nodes_on, read_cluster};
-use tollgate_wire::{Cluster, Machine, Move, Node, Request, Role};
+use tollgate_ledger::{Kind, Tier, Transfer, WalletId};
+use tollgate_local::{Folder, Layout, Pace, Remote, Reshaper, placement::nodes_on, read_cluster};
+use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role, Trouble};
 
 use super::{MACHINES, NONE, Shared, Site};
-use crate::harness::{Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, until};
+use crate::harness::{
+    Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, payment, until,
+};
 
 const NEW: [&str; 3] = ["d", "e", "f"];
 const ALL: Shared = &["a", "b", "c", "d", "e", "f"];
@@ -186,6 +190,34 @@ impl Site {
 async fn shrink_takes_out_a_dead_machine_together_with_live_ones() {
     let (mut site, load) = Site::found_with_spares().await;
     site.stop(&site.machine_of_seat(2), Signal::KILL).await;
+    site.run("shrink a b c").await.says(0, "Done");
+    site.healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn shrink_moves_a_replica_whose_archive_is_stuck_first() {
+    let (site, load) = Site::found_with_spares().await;
+    let (stuck, client) = (Node { shard: 0, seat: 2 }, site.client().with_deadline(PATIENCE));
+    // Opening a pipe that nobody reads never returns, like a write to a disk that hangs.
+    let folder = Folder::new(site.scratch.path().join(site.machine_of_seat(2)));
+    let dir = folder.replica(&site.cluster(), Layout::Shared, stuck);
+    fs::create_dir_all(dir.join("archive/events")).unwrap();
+    let draft = dir.join("archive/events/current.draft");
+    assert!(std::process::Command::new("mkfifo").arg(draft).status().unwrap().success());
+    let wallet = WalletId::new(1).unwrap();
+    client.open([wallet]).await.unwrap();
+    let fill = async || {
+        let issue = || Transfer { kind: Kind::Issue, ..payment(wallet, wallet, 1) };
+        let handles = Vec::from_iter((0..4_096).map(|_| client.submit(issue(), Tier::Safe, false)));
+        join_all(handles.iter().map(|it| it.acknowledged())).await;
+        let Ok(Reply::Status(status)) = client.ask_node(stuck, Request::Status).await else {
+            return None;
+        };
+        status.trouble
+    };
+    until(fill, |trouble| *trouble == Some(Trouble::ArchiveBehind)).await;
+
     site.run("shrink a b c").await.says(0, "Done");
     site.healthy().await;
     load.finish().await;
