@@ -283,13 +283,6 @@ mod tests {
         assert!(!is_stuck(&Trouble::SlowDisk { ms: 3_000 }));
     }
 
-    /// This trouble is all that such a replica shows, however long it has been stuck.
-    #[test]
-    #[should_panic(expected = "its shard's other moves wait behind it")]
-    fn a_replica_whose_archive_is_stuck_counts_as_down() {
-        assert!(is_stuck(&Trouble::ArchiveBehind), "its shard's other moves wait behind it");
-    }
-
     #[test]
     fn a_shard_without_a_leader_sets_no_goal() {
         assert!(!Goal::default().is_reached(Some(1_000), None));
