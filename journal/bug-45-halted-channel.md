@@ -26,3 +26,4 @@ A backup of the halted cluster itself is no way out, since it holds both sides o
 
 **A second reading** staged a lost debit and a lost credit, the reuse of the lost numbers before the shards talk, and restarts of either end. No key was credited twice, since the hashes of the receipts forbid it.
 It found that a lost credit halted nothing ([bug 106](bug-106-lost-credit-went-unnoticed.md)), and that the audit, backups and exports misreported the loss ([bug 107](bug-107-torn-checkpoint-misreported.md)).
+Both losses were also staged by hand with `--found`, on shared servers with three replicas a shard. The founded shard waited until it was overridden, and its channel then halted, also after a restart of every machine.

@@ -9,3 +9,4 @@
 **The test** is `no_name_can_erase_a_line_of_the_list`, which failed without the fix. The fix costs nothing.
 
 **A second reading.** It read which characters are replaced. Those include the 8-bit control codes, but not the marks that reverse the direction of text, which cannot erase a line. It ran no new case.
+A later run with real processes found that `--json` let the 8-bit codes through, which is [bug 119](bug-119-control-codes-in-json.md).

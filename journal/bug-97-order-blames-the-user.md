@@ -23,3 +23,5 @@ If the disk fills between the order and its answer, the server obeys but the com
 `an_order_is_not_written_through_a_link` guards what the fix could have broken.
 
 **Cost.** Each server's folder has two more files, of 8 KiB. On a file system that copies on write, an order needs room all the same, as every write to the log does.
+
+**By hand,** a server was started without its mark on a RAM disk with no free block or inode. `vouch` reached it, and its shards committed again. Three orders that were given at once all arrived.

@@ -1,8 +1,9 @@
 //! How a command ends, in a form that a script can act on.
 
-use std::{io, process::ExitCode};
+use std::{fmt, io, process::ExitCode};
 
 use tollgate_client::{Effect, ErrorKind};
+use tollgate_ledger::TransferId;
 use tollgate_wire::Refusal;
 
 use crate::output::{RED, note};
@@ -39,6 +40,17 @@ impl From<Exit> for ExitCode {
     }
 }
 
+/// The context of a refusal that came before any look at the transfer. That may well have been made,
+/// so the command must not exit as if the answer were no.
+#[derive(Debug)]
+pub struct NoVerdict(pub TransferId);
+
+impl fmt::Display for NoVerdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "this did nothing, and does not tell whether {} has been made", self.0)
+    }
+}
+
 /// Prints an error, on one line so that a supervisor can quote it, and classifies it.
 pub fn report(error: &anyhow::Error) -> Exit {
     // The reader of a listing has seen enough, as `head` does.
@@ -55,7 +67,7 @@ pub fn report(error: &anyhow::Error) -> Exit {
     match (&cause.kind, cause.effect) {
         (_, Effect::Unknown) => Exit::Unknown,
         (ErrorKind::Refused(_), Effect::None) if cause.retry_after().is_some() => Exit::NotNow,
-        (ErrorKind::Refused(_), Effect::None) => Exit::No,
+        (ErrorKind::Refused(_), Effect::None) if !error.is::<NoVerdict>() => Exit::No,
         (_, Effect::None) => Exit::Failed,
     }
 }

@@ -40,7 +40,15 @@ impl Format {
     }
 
     fn line(self, json: &impl Serialize, text: impl Display) -> String {
-        if self.json { serde_json::to_string(json).expect("it is JSON") } else { text.to_string() }
+        if !self.json {
+            return text.to_string();
+        }
+        // JSON may leave the 8-bit control codes as they are, and a terminal would obey them.
+        let mut line = serde_json::to_string(json).expect("it is JSON");
+        while let Some(code) = line.chars().find(|it| it.is_control()) {
+            line = line.replace(code, &format!("\\u{:04x}", u32::from(code)));
+        }
+        line
     }
 
     /// Prints how far a transfer has got, and says whether that is good news.

@@ -3,10 +3,13 @@
 use anyhow::{Context, Result};
 use tollgate_ledger::{Tier, TransferId};
 use tollgate_local::Remote;
-use tollgate_wire::Ticket;
+use tollgate_wire::{Refusal, Ticket};
 
 use super::transfer::tiers;
-use crate::{exit::Exit, output::Format};
+use crate::{
+    exit::{Exit, NoVerdict},
+    output::Format,
+};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,5 +31,11 @@ pub struct Args {
 pub async fn run(Args { id, ticket, wait, format, remote }: Args) -> Result<Exit> {
     let id = id.or_else(|| Some(ticket.as_ref()?.transfer.id.clone())).expect("one is required");
     let outcome = remote.connect().await?.lookup(id.clone(), ticket, wait).await;
-    Ok(format.outcome(&outcome.with_context(|| id.to_string())?))
+    match outcome {
+        Ok(outcome) => Ok(format.outcome(&outcome)),
+        Err(error) if error.refusal().is_some_and(|it| *it != Refusal::NotFound) => {
+            Err(error).context(NoVerdict(id))
+        }
+        Err(error) => Err(error).context(id),
+    }
 }

@@ -14,7 +14,7 @@ use tollgate_local::Remote;
 use tollgate_wire::Refusal;
 
 use crate::{
-    exit::Exit,
+    exit::{Exit, NoVerdict},
     output::{Format, note},
 };
 
@@ -139,7 +139,12 @@ impl Common {
     ) -> Result<Exit> {
         let id = transfer.id.clone();
         let failed = |error: Error| {
+            let is_denied =
+                matches!(error.refusal(), Some(Refusal::Unauthenticated | Refusal::Forbidden(_)));
             let verdict = match error.effect {
+                Effect::None if is_denied => {
+                    return anyhow::Error::new(error).context(NoVerdict(id.clone()));
+                }
                 Effect::None => format!("{id} was not made"),
                 Effect::Unknown if tier == Tier::Instant && !downgrade => {
                     format!("{id} may have been made (repeat with the same --key, or add --cancel)")
