@@ -169,7 +169,7 @@ impl Gossip {
         self.own_shard().for_each(|peer| self.tell(peer, out));
     }
 
-    fn own_shard(&self) -> impl Iterator<Item = Node> {
+    pub fn own_shard(&self) -> impl Iterator<Item = Node> {
         let seats = (0..self.cluster.seat_count()).map(|seat| Node { seat, ..self.node });
         seats.filter(|&peer| peer != self.node)
     }

@@ -4,9 +4,15 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
-use tollgate_wire::Cluster;
+use tollgate_wire::{Cluster, Node};
 
-use crate::{fetch::CatchUp, joiner::CopyReport, leader::LinkMessage, routing::RoutingMessage};
+use crate::{
+    fetch::CatchUp,
+    joiner::CopyReport,
+    leader::LinkMessage,
+    routing::RoutingMessage,
+    witnesses::{Progress, Testimony},
+};
 
 /// A message from one replica to another.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,10 +32,13 @@ pub(crate) enum Body {
     Link(LinkMessage),
     /// Among the replicas of two shards whose leaders cannot reach each other.
     Routing(RoutingMessage),
-    /// From a replica that is rejoining, to another shard: how far had mine got?
-    Summons,
-    /// The answer: it had committed this. Unless the sender's disk is sound, it may have lost word of more.
-    Testimony { committed: Position, is_sound: bool },
+    /// From a replica that is rejoining, to another shard: how far had mine got? If that is part of an
+    /// inquiry, the receiver passes it on to its peers.
+    Summons { asker: Node, inquiry: Option<u64> },
+    /// The answer, which goes back the same way.
+    Testimony(Testimony),
+    /// Within a shard: which other shards have answered.
+    Inquiry(Progress),
     /// From a joiner to the seats of its shard.
     Copy(CopyReport),
     /// The leader's answer, if the copy from this position is too old.

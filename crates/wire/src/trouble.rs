@@ -5,6 +5,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tollgate_ledger::ShardId;
 
 use crate::Node;
 
@@ -63,6 +64,8 @@ pub enum Trouble {
     MissingHistory,
     /// It serves, but these peers, which serve too, do not hear it. Only a survey can tell this.
     Unheard { by: Vec<Node> },
+    /// Most of its shard's replicas have no mark, and these other shards have not said what they know of it.
+    AwaitsShards { shards: Vec<ShardId> },
 }
 
 /// Why a disk is doubted.
@@ -105,6 +108,7 @@ impl Trouble {
             Self::UnreadableEntry { .. } => "unreadable_entry",
             Self::MissingHistory => "missing_history",
             Self::Unheard { .. } => "unheard",
+            Self::AwaitsShards { .. } => "awaits_shards",
         }
     }
 
@@ -127,6 +131,11 @@ impl Trouble {
                 "Bring the silent replicas back. Or, if its machine has only rebooted and its volume \
                  was not restored, cloned or rolled back, run `tollgate vouch --dir DIR` on that \
                  machine."
+            }
+            Self::AwaitsShards { .. } => {
+                "Bring those shards back, each with a leader or with all its replicas. Or, if this \
+                 shard's machines have only rebooted and no volume was restored, cloned or rolled \
+                 back, run `tollgate vouch --dir DIR` on a majority of them."
             }
             Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \
@@ -256,6 +265,15 @@ impl fmt::Display for Trouble {
                 return write!(f, "It leads, but commits nothing. It waits for {}.", names(late));
             }
             Self::Unheard { by } => return write!(f, "It does not reach {}.", names(by)),
+            Self::AwaitsShards { shards } => {
+                let shards = Vec::from_iter(shards.iter().map(|shard| format!("shard {shard}")));
+                return write!(
+                    f,
+                    "Most of its shard's replicas have started without a mark, as after a reboot, \
+                     so only another shard could tell if their disks are old. It waits for {}.",
+                    shards.join(", ")
+                );
+            }
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
             Self::MissedMove { newcomer } => {
                 return write!(f, "It has missed the move of {newcomer}, and cannot verify it.");
