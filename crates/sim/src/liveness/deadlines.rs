@@ -8,12 +8,16 @@
 //!
 //! The first holds however slow the core's disks are. The other two are chains of commits, which a
 //! failing leader may break at any link, so on slow disks they get time for some syncs as well.
+//! Nothing is demanded of a shard while it has rebooted and cannot ask one of the others.
 
 use std::collections::VecDeque;
 
 use tollgate_ledger::ShardId;
 
-use super::{Core, Faults, premise::are_connected};
+use super::{
+    Core, Faults,
+    premise::{are_connected, lacks_a_witness},
+};
 use crate::{
     agenda::{MS, Micros, SECOND},
     dice::Dice,
@@ -98,9 +102,31 @@ impl Deadlines {
             && self.channels.iter().all(|channel| channel.receipts.is_empty())
     }
 
-    pub fn check(&mut self, world: &mut World, workload: &mut Workload) -> Result<(), Miss> {
-        (0..world.shape.shards).try_for_each(|shard| self.check_probe(world, workload, shard))?;
-        (0..self.channels.len()).try_for_each(|place| self.check_channel(world, place))
+    pub fn check(
+        &mut self,
+        world: &mut World,
+        workload: &mut Workload,
+        cores: &[Core],
+    ) -> Result<(), Miss> {
+        let may_wait =
+            Vec::from_iter(cores.iter().map(|it| lacks_a_witness(world, cores, it.shard)));
+        for (shard, &may_wait) in (0..).zip(&may_wait) {
+            if may_wait {
+                let probe = &mut self.probes[usize::from(shard)];
+                probe.since = probe.since.max(world.now);
+            } else {
+                self.check_probe(world, workload, shard)?;
+            }
+        }
+        for place in 0..self.channels.len() {
+            let Channel { from, to, ref mut receipts } = self.channels[place];
+            if may_wait[usize::from(from)] || may_wait[usize::from(to)] {
+                receipts.clear();
+            } else {
+                self.check_channel(world, place)?;
+            }
+        }
+        Ok(())
     }
 
     fn check_probe(

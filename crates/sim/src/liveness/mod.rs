@@ -51,7 +51,7 @@ pub fn check(world: &mut World, workload: &mut Workload, mut dice: Dice) {
             workload.wind_down();
         }
         pass(world, workload, &mut faults, world.now + GLANCE);
-        if let Err(miss) = deadlines.check(world, workload) {
+        if let Err(miss) = deadlines.check(world, workload, &cores) {
             world.oracle.fail("liveness", miss.describe(world, &cores, &faults));
         }
     }

@@ -59,6 +59,22 @@ impl Core {
     }
 }
 
+/// Whether a shard may wait for another that is away. Under `strict` it does if no majority of its
+/// replicas has marks or has rejoined, and none can both ask that shard and be answered.
+pub fn lacks_a_witness(world: &World, cores: &[Core], shard: ShardId) -> bool {
+    let seated = world.seated(shard);
+    let is_sure = |&&id: &&HolderId| world.is_trusted(id) || world.is_well(id);
+    let can_ask = |other: &Core| {
+        let is_two_way = |&one: &HolderId| {
+            other.members.iter().any(|&it| world.reaches(one, it) && world.reaches(it, one))
+        };
+        cores[usize::from(shard)].members.iter().any(is_two_way)
+    };
+    world.shape.settings.strict
+        && seated.iter().filter(is_sure).count() <= seated.len() / 2
+        && !cores.iter().all(can_ask)
+}
+
 /// Whether a path leads each way between two cores, by way of the replicas of their two shards.
 ///
 /// Nobody can reach or believe a replica of another shard without having heard of its move. But what
