@@ -31,6 +31,29 @@ stories! {
         # The writes that were under way are lost.
         roll back seat 0 of alice; roll back seat 1 of alice; start seat 2 of alice
         wait 5000ms
+        trouble of seat 0 of alice     => awaits_shards
+        restart shard of bob; restart shard of carol; restart shard of dave
+        wait 5000ms
+        balance alice                  => final 100
+        generations of alice           => 0 0 1
+    "
+    without_strict_it_returns_while_the_other_shards_are_away: "
+        set strict false
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of bob
+        stop shard of carol
+        stop shard of dave
+        slow disks 0,1 of alice by 500ms
+        copy and move seat 2 of alice
+        # Only the old holder, whose disk is quick, could save the news in time.
+        wait for a move of alice; stop seat 2 of alice; save seat 0 of alice; save seat 1 of alice
+        wait 400ms
+        # The writes that were under way are lost.
+        roll back seat 0 of alice; roll back seat 1 of alice; start seat 2 of alice
+        wait 5000ms
         balance alice                  => final 100
         generations of alice           => 0 0 1
     "
@@ -125,6 +148,7 @@ stories! {
         outdated replicas              => none
     "
     a_shard_believes_the_newcomers_of_another_when_nobody_is_left_to_tell_it_of_them: "
+        set strict false
         fund alice 100
         fund bob 1
         fund carol 1
@@ -149,6 +173,7 @@ stories! {
         balance bob                    => final 11
     "
     a_leader_that_missed_a_move_on_another_shard_is_told_of_it: "
+        set strict false
         fund alice 100
         fund bob 1
         fund carol 1
@@ -211,6 +236,7 @@ stories! {
         generations of bob             => 0 2 1 0 0
     "
     a_new_leader_knows_which_seats_an_absent_shard_had_heard_of: "
+        set strict false
         fund alice 100
         fund bob 1
         move seat 0 of bob
