@@ -27,6 +27,7 @@ groups:
           description: >-
             Bring its replicas back. If `tollgate status` says that some have started without a mark, and
             no volume was rolled back, run `tollgate vouch --dir /var/lib/tollgate` on their machines.
+            If it says that they wait for other shards, bring back the shards that it names first.
 
       - alert: TollgateEscrowStuck
         expr: max by (shard) (tollgate_escrow_age_seconds) > 10

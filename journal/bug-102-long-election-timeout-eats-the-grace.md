@@ -1,4 +1,4 @@
-# Bug 102: with a long election timeout, a cut can use up the grace (fixed in part)
+# Bug 102: with a long election timeout, a cut can use up the grace
 
 **How it showed.** It was found in a second reading of [bug 99](bug-99-grace-runs-out-in-a-sync-or-a-pause.md). With `election_timeout_ms = 1000` and the default grace, every volume of a shard went back across a reboot,
 and the network failed just after the start. When it healed, the replicas elected a leader at once, and lost a commit that another shard would have told them of.
@@ -6,14 +6,12 @@ and the network failed just after the start. When it healed, the replicas electe
 **Cause.** A lost peer counts as heard for two election timeouts, and a pause counts for one. The grace runs meanwhile, and the settings allow a grace as short as one timeout.
 So a cut takes 0.6 s of the 2 s at the default, 1 s at a timeout of 500 ms, and all of it at 1,000 ms. At 2,000 ms a single pause does so too.
 
-**Fix.** The grace counts at most 600 ms after the last report or answer, and at most that much of a pause. With the default timeout that is what it counted before.
+**The first fix.** The grace counts at most 600 ms after the last report or answer, and at most that much of a pause. With the default timeout that is what it counted before.
 
 **Tests.** `a_cut_does_not_use_up_the_grace_however_long_the_election_timeout` in `crates/consensus`, whose witness answers 1.25 s after the cut has healed, and `and_the_grace_still_ends_however_long_the_election_timeout`.
 The first version of the fix never ended the grace of a shard's only replica, which hears no reports. Simulator seeds 22, 62 and 122 showed that.
 
 **Cost.** With a `heartbeat_ms` over 600, the grace runs slower than the clock.
-
-**What remains.** A shard that hears its own peers, but no other shard for the whole grace, [goes on without witnesses](no-fix.md#disks).
 
 **A second reading found that the fix at `8e7207b` is incomplete.** It varied the first test above, with five seeds for each case and a witness that answers 3/8 of a grace after the fault has ended.
 A pause never lost the commit, and neither did any cut at the default settings. At the default grace, neither did a cut of everybody from everybody, with timeouts up to 2,000 ms. Two cases lost it with every seed:
@@ -24,5 +22,29 @@ A pause never lost the commit, and neither did any cut at the default settings. 
 
 Repeated cuts and real processes were not tried.
 
-Both cases are open, and `nor_does_a_split_with_a_long_election_timeout` and `nor_does_a_split_with_a_short_grace` are expected to fail. The trial was left out, because with slow heartbeats a majority's reports may never
-fall within 600 ms, and the grace would then not end. Bugs 86, 99 and this one all come of using time to stand for having asked. The next attempt should count the answers of other shards instead.
+The trial was left out, because with slow heartbeats a majority's reports may never
+fall within 600 ms, and the grace would then not end. Bugs 86, 99 and this one all come of using time to stand for having asked.
+
+## The second fix
+
+**Under `strict`, answers are counted and not time.** A shard in which no majority is marked, vouched for or rejoined takes a floor from its peers' reports only once every other shard has answered, as at a first start.
+That also ends the loss of a commit whose witness is silent for the whole grace, which had been listed as having no fix.
+
+- A shard has answered through all its replicas, or through a leader that has committed in its term and a majority in that term. A mere majority is not enough: its volumes may have gone back too,
+  and an entry that only an absent replica holds may still commit. A first start now goes by the same rule.
+- Replicas that are recovering answer too, so shards that wait for each other all return.
+- The question is named after the processes in the asker's seats, and the answer repeats that name. An answer from before any of them started does not count.
+
+**Without `strict`, the grace is counted in rounds of greetings that a majority has answered**, each for at most two heartbeats. That replaces the grace that a claim began, the time of the last answer and the 600 ms of bugs 86, 99 and 102.
+A marked replica goes by the clock, as before.
+
+**Tests.** `nor_does_a_split_with_a_long_election_timeout` and `nor_does_a_split_with_a_short_grace`, which were expected to fail, pass with and without `strict`.
+New are `under_strict_a_shard_without_marks_waits_for_the_other_shards_however_long_they_take` and `an_answer_from_before_a_peer_restarted_does_not_count` in `crates/consensus`,
+and the stories in `marks.rs` from `a_shard_whose_volumes_all_go_back_waits_for_one_that_knows_better` on.
+
+**Cost.** After a reboot of most of its replicas, a shard waits while another is away, or while none of its replicas has a path both ways to that one. If one machine does not survive a power cut, shards that are not on it wait too,
+until an operator has vouched for those that are. `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to fail. When every shard answers, a power cut no longer costs the 2 s of the grace.
+The protocol is version 14, and the status has the new code `awaits_shards`.
+
+**What is left.** With `strict = false` or after `vouch`, a witness that is silent for the grace is done without. And a witness tells only what it has logged.
+A frame from before the reboot that its leader reads only after it has answered, or that it has not yet proposed, is missed.

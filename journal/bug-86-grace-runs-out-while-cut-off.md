@@ -14,3 +14,5 @@ When it healed, they elected a leader at once. They lost a commit that another s
 **What is left.** The grace still runs for the two election timeouts in which a lost peer counts as heard. A witness that is silent for the whole grace is done without, as before.
 
 **Second reading.** The cut was tried together with slow syncs, and a pause in its place. Each still used up the grace and lost a commit, which is [bug 99](bug-99-grace-runs-out-in-a-sync-or-a-pause.md).
+
+This mechanism has since been replaced by [the second fix of bug 102](bug-102-long-election-timeout-eats-the-grace.md#the-second-fix). The tests remain.

@@ -16,3 +16,5 @@ Just after the start, the replicas were paused, or were cut off while their sync
 **Second reading.** The three tests fail with the fix undone. No hang was found in 480 simulated power cuts with no witness answering: three and five seats, with and without `strict`, syncs of up to a second, and a cut or none.
 Every replica had rejoined within 5.3 s of the start or of the healing, and each shard committed. Repeated pauses stretch the grace further than the cost above says: running for 60 ms in each second, a shard rejoined after 8.5 s, where it took 3.2 s before.
 Without `strict` it does not rejoin while such pauses last, with or without this fix. The grace can still end unheard if the election timeout is long, which is [bug 102](bug-102-long-election-timeout-eats-the-grace.md).
+
+This mechanism has since been replaced by [the second fix of bug 102](bug-102-long-election-timeout-eats-the-grace.md#the-second-fix). The tests remain.

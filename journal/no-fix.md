@@ -11,9 +11,12 @@ Only a record that survives both a reboot and a rollback could tell the two apar
 The argument stands, and `a_bare_majority_serves_within_10_s_of_a_reboot` is expected to fail.
 
 **Every volume that holds a commit goes back across a reboot.** Each disk then equals a true earlier state, and the cluster as a whole equals one that lost power at that moment, which must return by itself.
-This stands only if nobody remembers better. A peer that has heard of the commit refutes the disks, and so does another shard that answers within the grace.
-A shard that knows better but is silent for the whole grace does not. Waiting for it would keep every shard down after a power cut for as long as any one is away.
+This stands only if nobody remembers better. A peer that has heard of the commit refutes the disks, and so does another shard that has recorded it.
+This entry used to give up on a shard that knows better but is silent for the whole grace. That was a choice of time over a right answer, and [it has been reversed](bug-102-long-election-timeout-eats-the-grace.md).
 Disks that are all lost and founded again are the same case, with the first start as the earlier state. A client may hold an answer that shows the loss, but the cluster does not know its clients and cannot wait for them.
+
+**After a reboot of a majority, a shard waits while another is away.** The absent shard may hold a credit whose debit has gone back with these volumes, or it may not. Until it answers, the disks and the messages are the same.
+So `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to fail. An operator who vouches, or `strict = false`, chooses time instead.
 
 **A clone of a whole volume at its original's address.** The argument was that each side sees an ordinary restart. Since the mark exists, that is no longer so: a clone has none.
 A start without a mark now claims its seat, which fences the original out ([bug 60](bug-60-clone-made-no-claim.md)). What stands is narrower. An operator who vouches, or `strict = false`, asks that the disk be enough for a bare majority.

@@ -89,6 +89,96 @@ stories! {
         heal
         balances                       => alice 20, bob 81
     "
+    a_shard_whose_volumes_all_go_back_waits_for_one_that_knows_better: "
+        fund alice 100
+        fund bob 1
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        pay alice bob 80 safe          => completed
+        stop shard of bob
+        stop shard of alice
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 20000ms
+        trouble of seat 0 of alice     => awaits_shards
+        restart shard of bob
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        balance alice                  => no answer
+        it waits for good
+    "
+    a_mere_majority_of_that_one_is_not_enough_since_it_may_have_gone_back_too: "
+        fund alice 100
+        fund bob 1
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 1 of bob; save seat 2 of bob
+        pay alice bob 80 safe          => completed
+        stop shard of bob
+        stop shard of alice
+        roll back seat 1 of bob; roll back seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 5000ms
+        trouble of seat 0 of alice     => awaits_shards
+        start seat 0 of bob
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
+    its_leader_and_a_majority_are: "
+        fund alice 100
+        fund bob 1
+        stop seat 0 of bob
+        restart shard of alice
+        balance alice                  => final 100
+    "
+    one_replica_with_a_path_asks_for_its_peers_even_if_it_has_a_mark: "
+        fund alice 100
+        fund bob 1
+        cut 0,1 of alice from 0,1,2 of bob
+        cut 2 of alice from 1,2 of bob
+        start seat 0 of alice; start seat 1 of alice
+        balance alice                  => final 100
+    "
+    two_shards_that_wait_for_each_other_both_return: "
+        fund alice 100
+        pay alice bob 80 safe          => completed
+        stop shard of alice; stop shard of bob
+        restart shard of alice; restart shard of bob
+        balances                       => alice 20, bob 80
+    "
+    an_operator_who_vouches_for_a_majority_ends_the_wait_for_another_shard: "
+        fund alice 100
+        fund bob 1
+        stop shard of bob
+        restart shard of alice
+        balance alice                  => no answer
+        vouch for seat 0 of alice
+        vouch for seat 1 of alice
+        balance alice                  => final 100
+    "
+    a_shard_with_marks_does_not_wait_for_another: "
+        fund alice 100
+        fund bob 1
+        stop shard of bob
+        kill seat 0 of alice; kill seat 1 of alice; kill seat 2 of alice
+        launch seat 0 of alice; launch seat 1 of alice; launch seat 2 of alice
+        balance alice                  => final 100
+    "
+}
+
+/// The promise of service within 10 s is missed here, since the absent shard may be the only one to know of a lost commit.
+#[test]
+#[should_panic(expected = "left: \"awaits_shards\"")]
+fn a_shard_serves_within_10_s_of_a_reboot_while_another_is_away() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        stop shard of bob
+        restart shard of alice
+        wait 10000ms
+        trouble of seat 0 of alice     => none
+        balance alice                  => final 100
+        ",
+    );
 }
 
 /// The promise of service within 10 s is missed here, since the very same disks and messages could
