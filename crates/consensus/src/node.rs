@@ -237,8 +237,8 @@ impl Node {
     /// Takes entries from the leader that we follow. `Synced` is true only after the next write.
     pub fn handle_append(&mut self, from: Seat, append: Append) -> Outcome {
         let (previous, last) = (append.previous, self.log().last());
-        if previous.index > last.index && previous.term == 0 {
-            // `raft` takes term 0 to match any entry that it lacks.
+        if previous.index > 0 && previous.term == 0 && !self.holds(previous) {
+            // `raft` takes term 0 to match any entry that it lacks, or that we are about to drop.
             return Outcome::Refused { index: previous.index, hint: last };
         }
         if append.entries.is_empty() && previous == last {
@@ -452,6 +452,35 @@ mod tests {
             });
             assert!((1..=count).all(|index| node.holds(at(index))));
         }
+    }
+
+    #[test]
+    fn an_append_after_an_entry_of_term_zero_is_refused_although_it_has_namesakes() {
+        let start = Position::default();
+        let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Founding, start), 0);
+        let entry = |index, nonce| Entry {
+            position: Position { term: 1, index, nonce },
+            data: Bytes::new(),
+        };
+        let append = |previous, entries| Append {
+            term: 1,
+            round: 0,
+            has_barrier: false,
+            beat: 0,
+            previous,
+            oldest: false,
+            entries,
+            commit: 0,
+            complete: None,
+            recalls: 0,
+            stall: None,
+            known: None,
+            lineage: None,
+        };
+        node.follow(1, 1);
+        node.handle_append(1, append(start, vec![entry(1, 7), entry(2, 7)]));
+        let garbled = append(Position { index: 1, ..start }, vec![entry(2, 8)]);
+        assert!(matches!(node.handle_append(1, garbled), Outcome::Refused { .. }));
     }
 
     #[test]
