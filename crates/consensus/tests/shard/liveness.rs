@@ -6,8 +6,8 @@
 //! may take up to a second for each sync. Every other machine is given troubles that never end.
 //! The checks of [`crate::oracle`] hold throughout, and no leader may be replaced within its lease.
 //!
-//! A replica's first start needs a leader or every peer. If the faults have kept one from ending, and
-//! the majority waits for that reason, the others are healed too, and the shard then has its 10 s.
+//! A shard's first start needs every replica. If the faults have kept it from ever having a leader, and
+//! it gets none in 10 s, the others are healed too, and the shard then has its 10 s.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -229,11 +229,10 @@ impl Siege {
         longest
     }
 
-    /// Whether one of the majority has never taken part, and the others are not yet healed.
+    /// Whether the oracle has never seen a leader, and the others are not yet healed.
     fn awaits_first_start(&self) -> bool {
-        let Shard { spared, holders, .. } = &self.shard;
-        let is_founding = |id: &Id| self.shard.process(*id).consensus.is_founding();
-        spared.len() < holders.len() && spared.iter().any(is_founding)
+        let Shard { spared, holders, oracle, .. } = &self.shard;
+        spared.len() < holders.len() && oracle.leaders.is_empty()
     }
 
     fn heal_the_others(&mut self) {
