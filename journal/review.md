@@ -296,3 +296,18 @@ With `b014cce` reverted, 16 of the run's 18 failing seeds pass. Seeds 20,015,084
 | `ccc11f7` | Two tests expect `funds_pending` where they expected a rejection | Justified | Reading alone |
 
 The [reading before it](#a-second-reading-tests-that-were-changed-after-they-failed) is above.
+
+### Seed 930053853
+
+This seed of the simulator failed at `6511a39`, and was traced on that commit. Shard 1 has three seats, under `strict`.
+
+| time | what happens |
+|---|---|
+| 19,004.881 ms | The leader in seat 0 takes seat 1's acknowledgment of entry 109, which moves seat 1. The simulator counts the seat as moved from here |
+| 19,004.884 ms | The leader loses power before it has applied that, or told anybody. All three logs end at 109, and all three know only 108 to be committed |
+| 19,078 ms | It starts without a mark, and hears both peers. It claims its seat, and needs a second report from each |
+| 19,079 ms | The lasting faults begin. Seat 1's old holder is outside the core, so it is rebooted too, and seat 0 hears nothing from it for 10 s. The new holder is a joiner, and is silent in consensus |
+| 29,380 ms | All is healed. Seat 0 rejoins 9 ms later, the move commits after 18 ms, and the new holder has rejoined after 25 ms |
+
+So the majority within reach was seat 2 and a rebooted seat 0, with the status `strict`. That is the wait after a reboot. The joiner could not have stood in for the old holder:
+had seat 0's volume gone back, a commit might have been on the old holder's disk alone. The simulator's premise is what errs, since it takes a joiner that no replica has seated for the third replica.
