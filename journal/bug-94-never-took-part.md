@@ -1,14 +1,21 @@
-# Bug 94: a replica that has never taken part does not count toward a majority (open)
+# Bug 94: a replica that had never taken part did not count toward a majority
 
 **How it showed.** In seeds 2516 and 6919 of the liveness tests in `crates/consensus`, a replica was cut off after its peers had heard it, and before its own first start had ended. The others elected a leader.
-Later a majority needed that replica while another was away, and it waited although no disk had been lost. The wait ends when the absent replica returns, or with `trust-disk`.
+Later a majority needed that replica while another was away, and it waited although no disk had been lost.
 
 **Cause.** Since [bug 63](bug-63-founded-witnesses.md), a founded disk needs a leader or every peer until it has itself taken part. Its peers cannot tell it from a disk that took part, was lost, and was founded again.
+Yet they began the shard on the strength of its report alone, so a shard could hold money and not survive one failure.
 
-**Why it is open.** Trusting that disk would bring bug 63 back, which loses commits. A fix needs one more round in a first start: each founded disk syncs a random name, and nobody takes part before it has synced the names of all its peers.
-A peer could then tell the two cases apart. That changes the format of the log and the protocol, and has not been tried. The window is the few syncs of a shard's first start, and it closes once the replica hears a leader.
+**Fix.** Nobody stands in a shard's first election until every seat is known to have synced its first start. So once a shard has had a leader, each of its founded disks has taken part, and counts like any other.
+No disk is trusted that was not trusted before, and neither the protocol nor the log's format changes. The status during the wait is `first_start`, with the seats awaited, and `trust-disk` ends it.
 
-**Test.** `a_majority_commits_although_one_of_it_was_cut_off_during_its_first_start` in `crates/consensus`, which is expected to fail.
-If a random liveness run stalls with such a replica in its majority, it heals the other replicas, and then demands a commit within 10 s.
+The alternative was to have each founded disk sync a random name, and its peers remember it. That changes both formats, and under `strict` it would need a mark for a disk that has never claimed its seat.
 
-**Second reading.** That healing excuses more than this bug. See [the reading](review.md#false-alarms-and-first-starts).
+**Test.** `a_majority_commits_although_one_of_it_was_cut_off_during_its_first_start` in `crates/consensus` cuts the replica off at each of 60 moments, with and without `strict` and a restart. It fails without the fix.
+It replaces an expected failure of that name, which needed the other two to begin without the third at the one moment at which they now wait for it.
+
+**Cost.** A first start takes one more sync, and needs every replica for that much longer. A replica that fails just then delays the first leader until it is back, where the others used to begin without it.
+Every replica must also hear the other shards itself, where a majority was enough. A shard that began under an earlier build is not helped.
+
+**The random tests** used to excuse any stall in which the code under test said that a replica was founding. The liveness test now heals the others only if its own oracle has never seen a leader.
+The test of random faults now skips its bare majority in that same case. Its seed 58 ends with two replicas that have synced their first start and a third that has not, and that is the cost above.

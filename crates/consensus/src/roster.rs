@@ -201,6 +201,11 @@ impl Roster {
         self.known[self.own].boots > 0
     }
 
+    /// Whether `seat` is known to have taken part.
+    pub fn has_started(&self, seat: Seat) -> bool {
+        self.known[usize::from(seat)].boots > 0
+    }
+
     pub fn count_boot(&mut self) {
         let boots = &mut self.known[self.own].boots;
         *boots = boots.saturating_add(1);

@@ -21,6 +21,7 @@ pub(crate) fn diagnose(
         Some(match consensus.waiting_for()? {
             WaitingFor::Disk(time) => Trouble::SlowDisk { ms: time.as_millis() as u64 },
             WaitingFor::Log(holders) => Trouble::MissingEntries { holders: nodes(&holders) },
+            WaitingFor::Founders(late) => Trouble::FirstStart { silent: nodes(&late) },
             WaitingFor::Leader(silent) => Trouble::NoLeader { silent: nodes(&silent) },
             WaitingFor::Followers(late) => Trouble::Stalled { late: nodes(&late) },
         })

@@ -15,6 +15,8 @@ pub enum WaitingFor {
     Disk(Duration),
     /// It has no leader, and votes for no log that ends before one that these peers hold.
     Log(Vec<Seat>),
+    /// Its shard has never had a leader, and these peers have not ended their first start.
+    Founders(Vec<Seat>),
     /// It has no leader, and has not lately heard from these peers.
     Leader(Vec<Seat>),
     /// It leads, and has long committed nothing, because these followers have not synced its entries.
@@ -37,6 +39,8 @@ impl Consensus {
             (!late.is_empty()).then_some(WaitingFor::Followers(late))
         } else if has_leader {
             None
+        } else if self.awaits_founders() {
+            Some(WaitingFor::Founders(peers().filter(|&it| !self.roster.has_started(it)).collect()))
         } else if self.mute() == Some(Mute::CatchingUp) {
             let holders = self.rejoin.peers_ahead_of(self.node.log().last());
             (!holders.is_empty()).then_some(WaitingFor::Log(holders))
