@@ -22,8 +22,9 @@
 //! end the term.
 //!
 //! A candidate that crashes or is cut off again and again may always be the first to ask. So one
-//! that had our vote and committed nothing must wait until the others have had their turns. So must
-//! the last leader, for as long as our disk makes an election dear, which on a quick one is no time.
+//! that had our vote and committed nothing must wait until the others have had their turns, and while
+//! one of them is about to win. The last leader must wait too, for as long as our disk makes an
+//! election dear, which on a quick one is no time.
 
 use std::time::{Duration, Instant};
 
@@ -74,6 +75,8 @@ pub(crate) struct Election {
     syncing_until: BySeat<Option<Instant>>,
     /// Until when we help nobody to end the term, because it is about to be won.
     patient_until: Instant,
+    /// Until when, for the same reason, we help no candidate that has already had our vote in vain.
+    unproven_barred_until: Instant,
     /// When we last heard a leader that we did not blame for a stall, or our last vote reached the disk.
     quiet_since: Instant,
     /// The seats that have had our vote since the last commit.
@@ -117,6 +120,7 @@ impl Election {
             next_notice: None,
             syncing_until: BySeat::default(),
             patient_until: now,
+            unproven_barred_until: now,
             quiet_since: now,
             unproven: BySeat::default(),
             lossy_until: BySeat::default(),
@@ -232,6 +236,12 @@ impl Election {
         self.patient_until = now + self.notice_interval() * NOTICE_INTERVALS;
     }
 
+    /// The same, however quick our own disk is. Two slow candidates could otherwise depose each
+    /// other for ever, if a sync outlasts their penalty.
+    pub fn bar_unproven(&mut self, now: Instant) {
+        self.unproven_barred_until = now + self.notice_interval() * NOTICE_INTERVALS;
+    }
+
     fn is_winner_expected(&self, now: Instant) -> bool {
         now < self.patient_until
     }
@@ -290,6 +300,9 @@ impl Election {
         let disk_time = penalty.min(2 * sync_time);
         let wait = match self.phase {
             Phase::Voting => return false,
+            _ if self.unproven[usize::from(from)] && now < self.unproven_barred_until => {
+                return false;
+            }
             // The others may have to sync a copy of its log before they can stand.
             _ if self.unproven[usize::from(from)] => penalty + disk_time,
             _ if Some(now) < self.lossy_until[usize::from(from)] => penalty,

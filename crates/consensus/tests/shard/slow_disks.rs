@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tollgate_consensus::{Config, Role};
 
 use crate::ms;
+use crate::random::for_each_seed;
 use crate::shard::{Id, Shard};
 
 const ALL: [Id; 5] = [0, 1, 2, 3, 4];
@@ -347,7 +350,6 @@ fn a_slow_majority_answers_within_10_s_although_both_others_win_and_fail() {
 
 /// Seats 1 and 2 cannot hear each other, and are the first to stand, one after the other.
 #[test]
-#[should_panic(expected = "two slow candidates depose each other for ever")]
 fn a_majority_commits_although_two_slow_candidates_cannot_hear_each_other() {
     let config = Config { election_timeout: ms(100), heartbeat: ms(20), ..Config::new(0, 5) };
     let mut shard = Shard::found(1, config);
@@ -359,4 +361,24 @@ fn a_majority_commits_although_two_slow_candidates_cannot_hear_each_other() {
     shard.crash(0);
     let commit = shard.try_commit(ms(10_000));
     assert!(commit.is_some(), "two slow candidates depose each other for ever");
+}
+
+#[test]
+fn so_it_does_whatever_the_timeout_and_their_syncs_are() {
+    for_each_seed("0..200", |seed| {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let election_timeout = ms(rng.random_range(50..300));
+        let heartbeat = election_timeout / 5;
+        let mut shard =
+            Shard::found(seed, Config { election_timeout, heartbeat, ..Config::new(0, 5) });
+        for id in 1..5 {
+            let sync_time = if id < 3 { rng.random_range(700..=1000) } else { 0 };
+            slow_down(&mut shard, &[id], ms(sync_time));
+            let wait = ms(if id < 3 { rng.random_range(0..700) } else { 1000 });
+            shard.act(id, |process, now| process.consensus.hold_elections(now + wait));
+        }
+        shard.cut(&[1], &[2]);
+        shard.crash(0);
+        shard.commit();
+    });
 }
