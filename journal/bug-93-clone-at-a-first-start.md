@@ -12,4 +12,4 @@ Later each of the two reached one peer, and the original helped to elect a leade
 **Cost.** A first start, also after a restore, takes up to three more syncs.
 
 **Second reading.** A crash between the claim and the floor, and a marked original beside a clone, were followed through the code, and neither loses a commit.
-The fix does widen the window of [bug 94](bug-94-never-took-part.md). With syncs of 100 ms on one replica and 20 ms on its peers, a cut left it waiting at 22 of 600 moments a millisecond apart under `strict`, and at none without.
+The fix did widen the window of [bug 94](bug-94-never-took-part.md), which has since been fixed. With syncs of 100 ms on one replica and 20 ms on its peers, a cut left it waiting at 22 of 600 moments a millisecond apart under `strict`, and at none without.
