@@ -1,17 +1,18 @@
-# Bug 45, in part: the lineage grows while a seat is away (open)
+# Bug 45, in part: the lineage grew while a seat was away
 
-**How it showed.** One seat of three stayed down through 600 elections, and the others' lineage grew to 9,950 bytes (P11). The expected failure `the_lineage_stays_short_while_a_seat_is_away` shows that.
-It is cut back once the seat has returned or been replaced.
+**How it showed.** One seat of three stayed down through 600 elections, and the others' lineage grew to 9,950 bytes (P11). It was cut back only once the seat had returned or been replaced.
 
 **The cause.** The [lineage](forgotten-terms.md#telling-histories-apart-without-a-clock) must reach back to the last commit that every seat is known to have. It is how a returning replica learns whether its commits are in the shard's history.
 
-**What was tried.**
+**What failed.** Keeping only the last 128 leaders took a replica with another history for a sound one. Keeping the first few too has the same defect, since a rollback can hide that the seat had returned.
 
-| bound | result |
-|---|---|
-| Keep the last 128 leaders | Built, and taken out. The lineage stayed short, but consensus then took a replica with another history for a sound one. `a_stale_replica_is_known_however_many_elections_it_has_missed` now guards against that |
-| Keep the first and the last few | By argument, it has the same defect. A rollback can hide that the seat had returned, so its history may part from ours at any leader in between |
-| Stop a replica whose last commit is in the forgotten part | By argument, it is safe. But it stops honest replicas until an operator wipes them, and their peers could no longer tell that they hold those replicas' commits |
+**The fix.** A replica keeps the 64 leaders that follow each seat's last known commit, the last 64, and those since its snapshot or the start of its log. One marker stands for each *gap* between them, and no format changes.
+A position in a gap is never taken for one of ours. Its replica gives no floor and no pre-vote, is not followed and takes no entries, and it stops as `diverged` once a majority of the seats cannot check it.
+A sound replica returns within the leaders that were kept for it. While it catches up on one peer's long log, it may pass through the gaps of others. Its own lineage then shows that its commit leads to a leader whom they remember.
+The first version lacked that rule, and stopped a sound replica in one of ten runs.
 
-Each trades a few bytes for a wrong answer or an outage, which is worse. A real fix would have such a replica drop its books and its archive by itself, and copy the shard anew.
-A shard that elected a leader every second for a day, with a seat away throughout, would have a lineage of 1.4 MB.
+**The tests** are in `crates/consensus`. `the_lineage_stays_short_while_a_seat_is_away` was the expected failure, and now also has the seat return.
+`a_stale_replica_whose_last_commit_lies_in_a_gap_is_not_trusted` fails if a gap is believed. `sound_replicas_catch_up_however_many_elections_they_have_missed` has five replicas with different gaps.
+
+**The cost.** Gaps appear only after more than 128 leaders with a seat away. An old copy of a folder whose last commit lies in one must then be emptied, where it used to catch up.
+So must a replica that followed more than 64 leaders without any of them recording that, and then missed 64 more. The bound is about 6.5 KB, and 17 bytes for each leader since the snapshot or in the log.

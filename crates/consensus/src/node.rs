@@ -217,6 +217,11 @@ impl Node {
             || self.log().position(position.index) == Some(position)
     }
 
+    /// Whether a peer's lineage excludes our last commit.
+    pub fn is_doubted_by(&self, theirs: &Lineage) -> bool {
+        self.lineage.is_doubted_by(theirs, self.reached())
+    }
+
     /// Whether the sender's log differs from ours in an entry that we know to be committed.
     pub fn contradicts(&self, previous: Position, entries: &[Entry]) -> bool {
         positions(previous, entries)

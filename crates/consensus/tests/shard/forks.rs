@@ -359,9 +359,7 @@ fn a_stale_replica_is_known_however_many_elections_it_has_missed() {
     assert_that_only_a_stops(&mut shard);
 }
 
-/// A known issue. Any of those leaders might be the first of a history that A does not share.
 #[test]
-#[should_panic(expected = "the lineage grows with every election")]
 fn the_lineage_stays_short_while_a_seat_is_away() {
     let (mut shard, _) = before_the_fork(1);
     shard.start_all();
@@ -372,6 +370,67 @@ fn the_lineage_stays_short_while_a_seat_is_away() {
     let standings = records.filter(|record| matches!(record, Record::Standing(_)));
     let bytes = standings.map(|it| postcard::to_stdvec(it).unwrap().len()).max().unwrap();
     assert!(bytes < 5_000, "the lineage grows with every election, here to {bytes} bytes");
+
+    shard.start(A);
+    let index = shard.commit();
+    shard.until("A has caught up", |it| it.applied(A) >= index && mute(it, A).is_none());
+}
+
+/// A returns and commits with C, whose rollback hides that. So the histories part in a gap.
+#[test]
+fn a_stale_replica_whose_last_commit_lies_in_a_gap_is_not_trusted() {
+    let (mut shard, _) = before_the_fork(1);
+    hold_elections(&mut shard, [B, C], 100);
+    shard.crash(B);
+    let before = shard.machines[C].drive.clone();
+    commit_without_b(&mut shard, 30);
+    shard.until("A has caught up", |shard| mute(shard, A).is_none());
+    roll_back_and_commit_without_a(&mut shard, before, 1);
+    hold_elections(&mut shard, [B, C], 200);
+    bring_back_a_while_c_is_away(&mut shard);
+    assert_that_only_a_stops(&mut shard);
+}
+
+/// Each has a snapshot from another time, and a log of another length, and so other gaps.
+#[test]
+fn sound_replicas_catch_up_however_many_elections_they_have_missed() {
+    for_each_seed("0..10", |seed| {
+        let mut shard = Shard::format(seed, Config::new(0, 5));
+        let mut rng = shard.rng.clone();
+        shard.limits.tail_bytes = rng.random_range(0..2) << 20;
+        shard.allows_skips = rng.random();
+        shard.start_all();
+        commit(&mut shard, 1);
+        for away in [[D, E], [C, E], [A, E], [A, B]] {
+            away.into_iter().for_each(|id| shard.crash(id));
+            for _ in 0..rng.random_range(100..250) {
+                shard.commit();
+                let leader = shard.leader().unwrap();
+                shard.act(leader, |process, now| process.consensus.hand_over(now, None));
+                shard.run(ms(30));
+                let id = rng.random_range(A..=E);
+                match rng.random_range(0..40) {
+                    0..4 => shard.snapshot(id),
+                    4 if !away.contains(&id) => {
+                        shard.restart_with(id, shard.machines[id].drive.clone())
+                    }
+                    _ => {}
+                }
+            }
+            shard.start(away[0]);
+            let index = shard.commit();
+            shard.until("it has caught up", |it| it.applied(away[0]) >= index);
+            if away[0] == A {
+                shard.start(E);
+                shard.until("E has caught up", |it| it.applied(E) >= index);
+            }
+        }
+        shard.start_all();
+        let index = shard.commit();
+        shard.until("all follow", |it| {
+            (A..=E).all(|id| it.applied(id) >= index && mute(it, id).is_none())
+        });
+    });
 }
 
 /// A joiner has a snapshot and no log, and so no lineage by which to tell that its history is lost.
