@@ -13,9 +13,10 @@ The alternative was to have each founded disk sync a random name, and its peers 
 
 **Test.** `a_majority_commits_although_one_of_it_was_cut_off_during_its_first_start` in `crates/consensus` cuts the replica off at each of 60 moments, with and without `strict` and a restart. It fails without the fix.
 It replaces an expected failure of that name, which needed the other two to begin without the third at the one moment at which they now wait for it.
+Two earlier versions waited for ever for a count of starts that was only to ride along with a later write. `a_first_start_ends_whatever_has_interrupted_it` guards against that.
 
 **Cost.** A first start takes one more sync, and needs every replica for that much longer. A replica that fails just then delays the first leader until it is back, where the others used to begin without it.
 Every replica must also hear the other shards itself, where a majority was enough. A shard that began under an earlier build is not helped.
 
 **The random tests** used to excuse any stall in which the code under test said that a replica was founding. The liveness test now heals the others only if its own oracle has never seen a leader.
-The test of random faults now skips its bare majority in that same case. Its seed 58 ends with two replicas that have synced their first start and a third that has not, and that is the cost above.
+The test of random faults now skips its bare majority in that same case. That test had the same wrong premise before the fix, and seed 353 of its variant with twins failed there. With the fix, seed 58 ends with two replicas that still wait for the third, which is the cost above.
