@@ -41,10 +41,11 @@ A marked replica goes by the clock, as before.
 **Tests.** `nor_does_a_split_with_a_long_election_timeout` and `nor_does_a_split_with_a_short_grace`, which were expected to fail, pass with and without `strict`.
 New are `under_strict_a_shard_without_marks_waits_for_the_other_shards_however_long_they_take` and `an_answer_from_before_a_peer_restarted_does_not_count` in `crates/consensus`,
 and the stories in `marks.rs` from `a_shard_whose_volumes_all_go_back_waits_for_one_that_knows_better` on.
+The planted bugs `no-witness-after-reboot`, which brings back the old rule, and `any-majority-is-witness` each fail a story.
 
 **Cost.** After a reboot of most of its replicas, a shard waits while another is away, or while none of its replicas has a path both ways to that one. If one machine does not survive a power cut, shards that are not on it wait too,
 until an operator has vouched for those that are. `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to fail. When every shard answers, a power cut no longer costs the 2 s of the grace.
 The protocol is version 14, and the status has the new code `awaits_shards`.
 
-**What is left.** With `strict = false` or after `vouch`, a witness that is silent for the grace is done without. And a witness tells only what it has logged.
-A frame from before the reboot that its leader reads only after it has answered, or that it has not yet proposed, is missed.
+**What is left.** With `strict = false` or after `vouch`, a witness that is silent for the grace is done without. And a witness tells only of [the frames that it has read](bug-121-witness-omits-queued-credits.md).
+One that the network holds up for the whole reboot, and delivers after the answer, is missed.

@@ -122,6 +122,20 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    a_leader_also_tells_of_a_credit_that_it_has_yet_to_put_in_its_log: "
+        set rounds_in_flight 1
+        fund alice 100
+        fund bob 1
+        slow disks of bob by 900ms
+        send alice bob 1 safe
+        wait 50ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        send alice bob 80 fast
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
     its_leader_and_a_majority_are: "
         fund alice 100
         fund bob 1
