@@ -8,9 +8,12 @@ and each payment since its last snapshot was gone.
 but the folder holds only the snapshot and the archive. So that advice was hollow after an honest move too.
 
 **Fix.** The records stay for as long as the folder does. A shared server looks once a second for the folders of seats that have left it, on another thread, and lets go of the records of those that are gone.
-`up` deletes a folder only on the word of the new holder, whose certificate it checks.
+
+A file could also get the folder itself deleted, by naming a joiner and then moving the seat to it, if that machine then said that it served. The deceived machine would say so, with the removed one posing as its shard.
+A replica now marks its folder for deletion only if it has read that joiner in its own log.
 
 **Tests.** `forged_moves_destroy_no_payment` runs the attack and the repair in both layouts, and fails with shared servers without the fix.
-`a_seat_that_has_moved_away_keeps_its_records_for_as_long_as_its_folder` checks the store.
+`a_seat_that_has_moved_away_keeps_its_records_for_as_long_as_its_folder` checks the store. `a_forged_joiner_gets_no_folder_deleted` fails without the second part.
 
 **Cost.** A folder that `up` does not delete, such as one on a machine that was down during the move, keeps its replica's log since the last snapshot. The cleaner copies that along, and each start reads it, until the folder is deleted.
+The folder also stays if its replica got past the joiner's entry by a snapshot.

@@ -27,3 +27,7 @@ And no shard can refuse a change of address, so two shards whose machines all ge
 
 **A second reading** looked for a refusal that makes a command hang. `move`, `replace` and `shrink` ask again for 5 s, and then fail with the leader's reason. A leader is silent when it will not seat a joiner,
 but the entry that names a joiner also records what allowed it, and any other move ends the joining. Both stories fail without the refusal, and the case that first showed the bug is now refused at its third move.
+
+**A third reading** ran about ninety random `move`, `replace`, `shrink` and `expand` commands under load, in both layouts. In each, one machine or all were killed at a random moment, or one was wiped or put back to an earlier copy, and half of the commands were killed too.
+With five seats every command could be completed, and every payment and balance was right at the end. With three seats both runs stopped, when a wipe struck while a newcomer was still catching up.
+Two of three disks were then empty, and the shard rightly waited for an operator.

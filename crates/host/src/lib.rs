@@ -100,6 +100,8 @@ pub struct SnapshotOrder {
 pub enum Stop {
     /// The cluster file gives its seat to another holder, or to another address.
     Moved,
+    /// The cluster file gives its seat to the joiner that its own log has named.
+    Replaced,
     /// Its books differ from its shard's. Mark its folder as damaged before it is started again.
     Diverged,
     /// Another disk has claimed its seat, and that disk's process may be dead. Start it again, so that

@@ -1,8 +1,8 @@
 //! Removing the folders that moved seats have left behind.
 //!
 //! Such a folder never serves again, but it may be the last place that has some commit. So it goes
-//! only if its replica was running, and saw a joiner take its seat, and if that seat's present holder
-//! says that it has caught up. The folder of a replica that was down or cut off stays.
+//! only if its replica was running, and saw the joiner that its log had named take its seat, and if
+//! that seat's present holder says that it has caught up. The folder of a replica that was down or cut off stays.
 
 use std::{fs, path::PathBuf, time::Duration};
 

@@ -72,8 +72,6 @@ struct Seat {
     state: State,
     /// The view with which it was last loaded.
     cluster: Option<Arc<Cluster>>,
-    /// Whether a joiner on another machine was last known to be copying the shard for this seat.
-    has_joiner: bool,
     failures: u32,
 }
 
@@ -119,12 +117,8 @@ impl Lifecycle {
     pub fn reconfigure(&mut self, now: Instant, cluster: &Cluster) {
         self.view = Arc::new(cluster.seen_from(&self.machine));
         for node in self.server.nodes(&self.view) {
-            let new =
-                Seat { state: State::Down(now), cluster: None, has_joiner: false, failures: 0 };
-            let seat = self.seats.entry(node).or_insert(new);
-            if self.view.is_on(node, &self.machine) {
-                seat.has_joiner = self.view.joiner_of(node).is_some();
-            }
+            let new = Seat { state: State::Down(now), cluster: None, failures: 0 };
+            self.seats.entry(node).or_insert(new);
         }
     }
 
@@ -188,10 +182,10 @@ impl Lifecycle {
             seat.failures = 0;
         }
         let error = match stop {
-            Stop::Moved => {
+            Stop::Moved | Stop::Replaced => {
                 let before = seat.cluster.as_ref().expect("it was loaded");
                 log_departure(before, &view, node);
-                if seat.has_joiner && view.generation(node) > before.generation(node) {
+                if stop == Stop::Replaced {
                     // Without the mark the folder is merely kept.
                     folder.mark_replaced().ok();
                 }

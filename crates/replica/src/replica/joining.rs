@@ -21,6 +21,15 @@ impl<A: Archive> Replica<A> {
         self.joiner.is_some()
     }
 
+    /// Whether its seat has gone to a joiner that its shard has committed. A cluster file alone
+    /// does not show that, since it may be forged.
+    pub fn is_replaced_by_joiner(&self) -> bool {
+        let holder = self.cluster().placement(self.node).expect("it has a seat");
+        self.logged_joiner.as_ref().is_some_and(|joiner| {
+            (holder.generation, &holder.machine) == (joiner.generation, &joiner.machine)
+        })
+    }
+
     /// Ends its time as a joiner if the cluster file has given it the seat.
     pub(super) fn take_seat_if_given(&mut self) {
         let holder = self.gossip.cluster.placement(self.node).expect("it has a seat");

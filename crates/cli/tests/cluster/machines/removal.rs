@@ -4,10 +4,10 @@ use std::{fs, path::Path};
 
 use rustix::process::Signal;
 use tollgate_local::{read_cluster, write_cluster};
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Machine, Node, REPLACED_MARK, Request};
 
 use super::{ALL, NONE, Shared, Site};
-use crate::harness::{Daemon, Told, in_both_layouts, until};
+use crate::harness::{Daemon, PATIENCE, Told, in_both_layouts, until};
 
 impl Site {
     /// Replaces machine c by d. Then c tells b, which has lost its disk and has the first cluster
@@ -74,6 +74,31 @@ async fn forged_moves_destroy_no_payment(shared: Shared) {
     }
     site.healthy().await;
     told.check(&site.client()).await;
+}
+
+#[tokio::test]
+async fn a_forged_joiner_gets_no_folder_deleted() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    let (client, mut forged) = (site.client().with_deadline(PATIENCE), site.cluster());
+    let node = Node { shard: 0, seat: 2 };
+    let holder = forged.machine_of(node).unwrap().clone();
+    forged.add_machine(Machine { name: "d".into(), gateway_port: 12_450, ..holder.clone() });
+
+    // A leader believes an admin's file as it would that of a deceived machine.
+    let server = format!("{}/server", holder.name);
+    forged.begin_joining(node, "d", 12_451);
+    client.ask(0, Request::Reconfigure(forged.clone().into())).await.unwrap();
+    site.until_file_of(&server, |file| file.joiner_of(node).is_some()).await;
+    forged.move_seat(node, "d", 12_451, &[0; 32]);
+    // The answer is lost if the leader is the replica that this stops.
+    let ask = tokio::spawn(async move { client.ask(0, Request::Reconfigure(forged.into())).await });
+    site.until_file_of(&server, |file| file.is_on(node, "d")).await;
+    ask.abort();
+
+    site.stop(&holder.name, Signal::TERM).await;
+    let folder = site.scratch.path().join(server).join(node.to_string());
+    assert!(folder.exists() && !folder.join(REPLACED_MARK).exists());
 }
 
 fn delete_cluster_files(folder: &Path) {
