@@ -53,6 +53,9 @@ fn standing(term: u8) -> Record {
 fn standing_through(term: u8, complete: u64) -> Record {
     let mut blank = postcard::to_stdvec(&Standing::default()).unwrap();
     blank[0] = term % 128;
+    // It ends with its lineage, which has the leader of every position here.
+    blank.pop();
+    blank.extend(postcard::to_stdvec(&vec![position(1)]).unwrap());
     let with_index_at = |place: usize, index: u64| {
         let mut bytes = blank.clone();
         bytes.splice(place..=place, postcard::to_stdvec(&index).unwrap());
