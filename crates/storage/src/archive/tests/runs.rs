@@ -36,7 +36,7 @@ fn merging_keeps_every_key_in_few_files() {
     let runs = open(&server, Some(0)).unwrap();
     for _ in 0..100 {
         add(&runs, 300);
-        while runs.tidy().unwrap() {}
+        while runs.tidy(u64::MAX).unwrap() {}
         assert!(names(&server).len() <= 8, "{:?}", names(&server));
     }
     assert_holds(&runs, 30_000);
@@ -50,11 +50,11 @@ fn a_long_merge_gives_way_to_those_of_newer_runs() {
     let server = Server::new(MIB, 1);
     let runs = open(&server, Some(0)).unwrap();
     (0..3).for_each(|_| add(&runs, 40_000));
-    assert!(runs.tidy().unwrap());
+    assert!(runs.tidy(u64::MAX).unwrap());
     (0..3).for_each(|_| add(&runs, 100));
-    assert!(runs.tidy().unwrap());
+    assert!(runs.tidy(u64::MAX).unwrap());
     assert_eq!(names(&server), ["0-1", "0-3.draft", "1-2", "2-3", "3-6"]);
-    while runs.tidy().unwrap() {}
+    while runs.tidy(u64::MAX).unwrap() {}
     assert_eq!(names(&server), ["0-3", "3-6"]);
     assert_holds(&runs, 120_300);
 }
@@ -75,12 +75,12 @@ fn opening_removes_what_a_crash_leaves_of_a_merge_and_misses_any_file_that_is_lo
     let (runs, path) = (open(&server, Some(0)).unwrap(), |name| server.dir(0).join(name));
     (0..3).for_each(|_| add(&runs, 100));
     let inputs = ["0-1", "2-3"].map(|name| (path(name), fs::read(path(name)).unwrap()));
-    assert!(runs.tidy().unwrap());
-    (0..2).for_each(|_| add(&runs, 100));
+    assert!(runs.tidy(u64::MAX).unwrap());
+    (0..3).for_each(|_| add(&runs, 100));
     inputs.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
     fs::write(path("0-5.draft"), "half of it").unwrap();
     // The last write's events did not reach the disk.
-    assert_holds(&open(&server, Some(4)).unwrap(), 500);
+    assert_holds(&open(&server, Some(5)).unwrap(), 500);
     assert_eq!(names(&server), ["0-3", "3-4", "4-5"]);
 
     for name in ["0-3", "3-4", "4-5"] {
