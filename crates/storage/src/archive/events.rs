@@ -100,6 +100,11 @@ impl Events {
         Head::clone(&self.head.get())
     }
 
+    /// The head, once it is known to be durable.
+    pub fn confirmed_head(&self) -> Option<Head> {
+        self.is_confirmed.load(SeqCst).then(|| self.head())
+    }
+
     /// Makes the head that was found on opening durable. A process that was killed may not have.
     pub fn confirm(&self) -> Result<()> {
         if !self.is_confirmed.load(SeqCst) {

@@ -5,7 +5,11 @@
 //! A merge goes a step at a time, and gives way to merges of newer runs. So no write waits for a long one.
 //!
 //! The folder needs no manifest. A run is named for the writes that it holds, and gets that name only
-//! when it is whole. Opening keeps the widest runs, which must cover all writes without a gap.
+//! when it is whole. Opening keeps the widest runs, which must cover the head's writes exactly.
+//! So a run is merged only once a durable head has its write, and until then a crash discards it.
+//!
+//! The first write after an opening takes a random count of numbers. Two copies of one archive
+//! thus part ways, and the runs of one do not fit between those of the other.
 
 use std::{
     cmp::Reverse,
@@ -22,7 +26,7 @@ use std::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    disk::{make_folder, sync_folder},
+    disk::{MIXED, make_folder, sync_folder},
     gulps::{COMPACTION_LEISURE, Pacing, Rests},
     key::Secret,
     published::Published,
@@ -44,6 +48,8 @@ const RUNS_MAX: usize = 48;
 const VERIFIED_CHUNKS: usize = if cfg!(test) { 2 } else { 64 };
 /// A piece is numbered by its run's first write, and then by its place in the run in so many bits.
 const PIECE_BITS: u32 = 20;
+/// The most numbers that the first write after an opening takes.
+const FIRST_STRIDE_MAX: u64 = 1 << 16;
 
 pub(super) struct Runs {
     dir: PathBuf,
@@ -57,6 +63,21 @@ pub(super) struct Runs {
     merges: Mutex<Vec<Merge>>,
     /// Whether the folder is known to be there for good.
     is_named: AtomicBool,
+    numbering: Numbering,
+}
+
+/// Numbers the writes of one opening.
+#[derive(Default)]
+pub(super) struct Numbering {
+    has_begun: AtomicBool,
+}
+
+impl Numbering {
+    /// The numbers of the write that follows so many. An empty index is told apart by its new ID.
+    pub fn after(&self, start: u64) -> Range<u64> {
+        let is_first = !self.has_begun.swap(true, Relaxed) && start > 0;
+        start..start + if is_first { rand::random_range(1..=FIRST_STRIDE_MAX) } else { 1 }
+    }
 }
 
 struct Merge {
@@ -66,25 +87,22 @@ struct Merge {
 }
 
 impl Runs {
-    /// Opens a folder that has had at least so many `writes`, or empties one that is no longer needed.
+    /// Opens a folder that has had so many `writes`, or empties one that is no longer needed.
     pub fn open(dir: &Path, writes: Option<u64>, pacing: Pacing) -> Result<Self> {
-        let (held, needless) = list(dir, writes.is_some())?;
-        let (mut runs, mut secret, mut end) = (Vec::new(), None, 0);
+        let (held, needless) = list(dir, writes.unwrap_or(0))?;
+        let (mut runs, mut secret) = (Vec::new(), None);
         for held in held {
             let (run, own_secret) = Run::open(dir, held)?;
             if *secret.get_or_insert(own_secret) != own_secret {
                 return damaged("the archive's index has lost some of its keys");
             }
-            end = run.writes.end;
             runs.push(Arc::new(run));
-        }
-        if writes.is_some_and(|writes| end < writes) {
-            return damaged("the archive's index is behind its events");
         }
         delete(dir, needless)?;
         let (dir, secret) = (dir.to_owned(), secret.unwrap_or_else(rand::random));
-        let (changing, merges, is_named) = Default::default();
-        Ok(Self { dir, secret, pacing, runs: Published::new(runs), changing, merges, is_named })
+        let (runs, (changing, merges, is_named, numbering)) =
+            (Published::new(runs), Default::default());
+        Ok(Self { dir, secret, pacing, runs, changing, merges, is_named, numbering })
     }
 
     /// The numbers of the events whose keys have this fingerprint.
@@ -116,7 +134,8 @@ impl Runs {
         entries.sort_unstable();
         let (mut rest, start) =
             (&entries[..], self.runs.get().last().map_or(0, |it| it.writes.end));
-        let place = (&*self.dir, start..start + 1, &self.secret);
+        let writes = self.numbering.after(start);
+        let place = (&*self.dir, writes.clone(), &self.secret);
         let mut draft = Draft::new(place, entries.len() as u64, self.limits(1))?;
         draft.write(entries.len() as u64, |bound, chunk| {
             chunk.extend_from_slice(take_below(&mut rest, bound));
@@ -124,13 +143,13 @@ impl Runs {
         })?;
         let run = Arc::new(draft.finish()?);
         self.change(|runs| runs.push(run));
-        Ok(start + 1)
+        Ok(writes.end)
     }
 
-    /// Takes one step of a merge, and says whether there was one to take.
-    pub fn tidy(&self) -> Result<bool> {
+    /// Takes one step of a merge among the first `durable` writes, and says whether there was one to take.
+    pub fn tidy(&self, durable: u64) -> Result<bool> {
         let mut merges = self.merges();
-        let inputs = self.plan(merges.last().map_or(0, |merge| merge.writes.end));
+        let inputs = self.plan(merges.last().map_or(0, |merge| merge.writes.end)..durable);
         if let [first, .., last] = &inputs[..] {
             let writes = first.writes.start..last.writes.end;
             let entries = inputs.iter().map(|run| run.entries).sum();
@@ -204,12 +223,13 @@ impl Runs {
         (self.pacing.rests(leisure), self.pacing.pool.share().run_filter_bytes() / 3)
     }
 
-    /// The runs of the largest merge that is due, among those from write `free_from` on.
-    fn plan(&self, free_from: u64) -> Vec<Arc<Run>> {
+    /// The runs of the largest merge that is due, among those with these writes.
+    fn plan(&self, free: Range<u64>) -> Vec<Arc<Run>> {
         let runs = self.runs.get();
+        let runs = &runs[..runs.partition_point(|run| run.writes.end <= free.end)];
         let is_due = |tail: &&[Arc<Run>]| {
             let entries: u64 = tail.iter().map(|run| run.entries).sum();
-            tail[0].writes.start >= free_from
+            tail[0].writes.start >= free.start
                 && tail.len() >= MERGED_MIN
                 && entries >= 2 * tail[0].entries
         };
@@ -229,8 +249,8 @@ impl Runs {
     }
 }
 
-/// The writes of the widest runs in a folder, if any `is_needed`, and the paths of all other files.
-pub(super) fn list(dir: &Path, is_needed: bool) -> Result<(Vec<Range<u64>>, Vec<PathBuf>)> {
+/// The widest runs in a folder that hold so many `writes`, and the paths of all other files.
+pub(super) fn list(dir: &Path, writes: u64) -> Result<(Vec<Range<u64>>, Vec<PathBuf>)> {
     let mut files = Vec::new();
     match fs::read_dir(dir) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -244,7 +264,7 @@ pub(super) fn list(dir: &Path, is_needed: bool) -> Result<(Vec<Range<u64>>, Vec<
     files.sort_by_key(|(held, _)| held.as_ref().map(|it| (it.start, Reverse(it.end))));
     let (mut widest, mut needless, mut end) = (Vec::new(), Vec::new(), 0);
     for (held, path) in files {
-        match held.filter(|held| held.end > end && is_needed) {
+        match held.filter(|held| held.end > end && end < writes) {
             None => needless.push(path),
             Some(held) if held.start == end => {
                 end = held.end;
@@ -253,7 +273,12 @@ pub(super) fn list(dir: &Path, is_needed: bool) -> Result<(Vec<Range<u64>>, Vec<
             Some(_) => return damaged("the archive's index has lost some of its keys"),
         }
     }
-    Ok((widest, needless))
+    // An earlier release could merge a write just before the head had it.
+    match end.checked_sub(writes) {
+        None => damaged("the archive's index is behind its events"),
+        Some(0 | 1) => Ok((widest, needless)),
+        Some(_) => damaged(MIXED),
+    }
 }
 
 /// Deletes the files of `dir` that [`list`] found needless.

@@ -1,6 +1,7 @@
 //! A store with a long history: what it costs, and what a crash leaves of it. These tests do the
 //! work of the background jobs on their own thread, so that all of it can be counted and stopped.
 
+mod copies;
 mod two_crashes;
 
 use std::{

@@ -1,0 +1,88 @@
+//! A whole copy of an archive keeps its IDs. Here one is put over the original with `cp -r`, which
+//! leaves the files that the copy does not have.
+
+use std::process::Command;
+
+use super::*;
+
+fn copy(root: &Path, from: &str, to: &str) {
+    let mut command = Command::new("cp");
+    assert!(
+        command
+            .args(["-r", &format!("{from}/."), to])
+            .current_dir(root)
+            .status()
+            .unwrap()
+            .success()
+    );
+}
+
+/// Copies `from` over `to`. The result must be damaged, or else know every key that its head keeps.
+fn assert_forgets_nothing(root: &Path, (from, to): (&str, &str), dates: Dates) {
+    copy(root, from, to);
+    let history = match History::open(&root.join(to), dates) {
+        Err(Error::Damaged(_)) => return,
+        history => history.unwrap(),
+    };
+    let is_forgotten = |&number: &u64| {
+        let event = dated_event(number, dates);
+        let key = IndexKey::of(&event, history.store.secret()).unwrap();
+        match key.date {
+            Some(_) => history.find(number) != Some(number),
+            None => !history.store.undated.find(key.fingerprint).unwrap().contains(&number),
+        }
+    };
+    assert_eq!((1..=history.last()).find(is_forgotten), None, "a key would pay again");
+}
+
+/// The operator goes back to an old copy, and then thinks better of it.
+fn two_lives_are_mixed(dates: Dates) {
+    let root = folder_in_memory();
+    let open = |name| History::open(&root.path().join(name), dates).unwrap();
+    open("newer").write(10);
+    copy(root.path(), "newer", "archive");
+    let (mut newer, mut archive) = (open("newer"), open("archive"));
+    (0..4).for_each(|_| newer.write(100));
+    (0..3).for_each(|_| archive.write(10));
+    while archive.tidy() {}
+    assert_forgets_nothing(root.path(), ("newer", "archive"), dates);
+}
+
+#[test]
+fn dated_keys_of_two_lives_are_not_taken_for_one_index() {
+    two_lives_are_mixed(rising);
+}
+
+#[test]
+fn undated_keys_of_two_lives_are_not_taken_for_one_index() {
+    two_lives_are_mixed(|_| UNDATED);
+}
+
+#[test]
+fn an_old_head_does_not_pass_with_an_index_that_has_followed_a_later_horizon() {
+    let root = folder_in_memory();
+    let mut history = History::open(&root.path().join("archive"), rising).unwrap();
+    history.write(300);
+    copy(root.path(), "archive", "old");
+    history.floor = Floor { dropped: 1, keys_before_ms: rising(100) };
+    (0..3).for_each(|_| history.write(300));
+    while history.tidy() {}
+    assert_forgets_nothing(root.path(), ("old", "archive"), rising);
+}
+
+/// On a full disk each new life may find room for its keys and none for its events.
+#[test]
+fn writes_that_never_reach_the_head_do_not_pile_up() {
+    let root = folder_in_memory();
+    let dir = root.path().join("archive");
+    let dates = |number| if number % 2 == 0 { UNDATED } else { rising(number) };
+    History::open(&dir, dates).unwrap().write(10);
+    let head = fs::read(dir.join("events/current")).unwrap();
+    for _ in 0..200 {
+        let mut history = History::open(&dir, dates).unwrap();
+        while history.tidy() {}
+        assert!(!history.store.is_cluttered());
+        history.write(10);
+        fs::write(dir.join("events/current"), &head).unwrap();
+    }
+}

@@ -1,0 +1,15 @@
+# Bug 108: a copy that was put over its own archive left an index that forgot keys
+
+**How it showed.** By reading, and then in three tests. An operator goes back to an old copy of a folder, runs on it, and then puts the newer copy back with `cp -r`, which leaves the files that it does not replace.
+The archive opened without complaint, and lacked a stretch of its keys. As leader the replica would have paid each of them again. An old copy that was put over an archive with a retention lacked keys too.
+
+**Cause.** A whole copy keeps the IDs of [bug 90](bug-90-mixed-archives.md), and both lives numbered their next writes alike. So a run of one fitted between the runs of the other.
+And an index could be any number of writes ahead of its head, although a later merge may have dropped keys that this head still needs.
+
+**Fix.** The first write after an opening takes a random count of numbers, up to 65,536, so two lives part ways. The runs must end where the head says.
+To make that true after a crash, a run is merged only once a durable head has its write, and an opening deletes any later runs. Runs that do not fit are damage, and the replica is rebuilt from its peers.
+
+**Tests.** `archive/tests/history/copies.rs`. Three of its tests lose a key without the fix. The fourth shows that runs which wait for a head cannot pile up until they stop all writes.
+
+**Cost.** The format is the same, since a run's name has always been a range. An index may still end one write beyond its head, which a crash of the last release can leave.
+A merge that a restart has interrupted waits for the next write or snapshot. A copy that is taken of a running replica is more often found damaged. Two lives draw the same count once in 65,536 times.
