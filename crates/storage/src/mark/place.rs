@@ -39,7 +39,12 @@ pub(crate) struct Name {
 impl Name {
     /// `systemd-logind` deletes a user's files here at a logout, although that user's servers run on.
     pub fn claim_if_deleted(&self) -> Option<MarkFile> {
-        fs::symlink_metadata(&self.path).err().filter(|it| it.kind() == ErrorKind::NotFound)?;
+        match fs::symlink_metadata(&self.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            // An earlier try leaves that if it finds the memory full.
+            Ok(file) if file.len() == 0 => {}
+            _ => return None,
+        }
         claim(&self.path, self.owner, &self.title).ok()
     }
 }
@@ -233,6 +238,16 @@ mod tests {
         fs::create_dir(&path).unwrap();
         assert!(claim(&path, owner, TITLE).is_err() && give_up(&path, owner).is_err());
         assert!(give_up(&path, owner + 1).is_ok(), "a stranger's file must not keep it down");
+    }
+
+    #[test]
+    fn a_deleted_mark_is_made_again_although_a_try_has_found_no_room() {
+        let (_folder, path, owner) = memory();
+        let name = claim(&path, owner, TITLE).unwrap().name.unwrap();
+        assert!(name.claim_if_deleted().is_none());
+        fs::remove_file(&path).unwrap();
+        open(&path, true).unwrap();
+        assert!(name.claim_if_deleted().is_some());
     }
 
     #[test]
