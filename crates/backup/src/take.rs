@@ -3,13 +3,17 @@
 //! A shard keeps the books of a cut only until later checkpoints displace them, and its events far
 //! longer. So all books are fetched first, and the events, which are far larger, at leisure. Each
 //! shard is asked for one piece at a time, which is what keeps a backup from crowding out payments.
+//!
+//! A shard that loses commits meanwhile gives their numbers to other events. So the cut's last event
+//! is fetched before its books, whose digest shows that the shard still had that history, and the
+//! events must end with it.
 
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_client::{Checkpoint, Client};
-use tollgate_ledger::{Cut, PAGES, ShardId};
+use tollgate_ledger::{Cut, Event, PAGES, ShardId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
@@ -53,10 +57,16 @@ async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardMani
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
+        let ends = each_shard(&checkpoint, |shard, cut| {
+            fetch_page(patient, shard, cut, cut.last_event.saturating_sub(1), 1)
+        });
+        let Some(ends) = ends.await? else { continue };
         // Every shard runs to its end, so that no write is under way when its file is made anew.
         let books = each_shard(&checkpoint, |shard, cut| fetch_books(patient, dir, shard, cut));
         let Some(books) = books.await? else { continue };
-        let events = each_shard(&checkpoint, |shard, cut| fetch_events(patient, dir, shard, cut));
+        let events = each_shard(&checkpoint, |shard, cut| {
+            fetch_events(patient, dir, shard, cut, ends[usize::from(shard)].last())
+        });
         let Some(events) = events.await? else { continue };
         let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
             let (digest, events, term) = (cut.digest, cut.last_event - cut.forgotten, cut.term);
@@ -111,34 +121,58 @@ async fn fetch_books(
     file.finish().await.map(Some)
 }
 
-/// Gives the file's hash, or none if the shard has forgotten events since the cut.
+/// Gives the file's hash, or none if the shard has forgotten or lost events since the cut.
 async fn fetch_events(
     client: &Client,
     dir: &Path,
     shard: ShardId,
     cut: &Cut,
+    end: Option<&Event>,
 ) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
-    let (mut fetched, last) = (cut.forgotten, cut.last_event);
-    let mut cursor = Cursor { event: fetched, ..Cursor::default() };
-    while fetched < last {
-        let feed = match client.feed(shard, Some(cursor), None).await {
+    let (mut fetched, mut events) = (cut.forgotten, Vec::new());
+    while fetched < cut.last_event {
+        let Some(page) = fetch_page(client, shard, cut, fetched, u16::MAX).await? else {
+            return file.finish().await.map(|_| None);
+        };
+        events = page;
+        fetched += events.len() as u64;
+        file.append(&events).await?;
+    }
+    file.finish().await.map(|hash| (events.last() == end).then_some(hash))
+}
+
+/// Up to `limit` of the cut's events after number `after`, and at least one if it has any. Gives
+/// none if the shard no longer has them.
+async fn fetch_page(
+    client: &Client,
+    shard: ShardId,
+    cut: &Cut,
+    after: u64,
+    limit: u16,
+) -> Result<Option<Vec<Event>>> {
+    let (mut cursor, mut events) = (Cursor { event: after, ..Cursor::default() }, Vec::new());
+    while events.is_empty() && after < cut.last_event {
+        let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {
             Err(error) if matches!(error.refusal(), Some(Refusal::Forgotten(_))) => {
-                return file.finish().await.map(|_| None);
+                return Ok(None);
             }
             feed => feed?,
         };
-        let mut events = Vec::new();
+        if feed.items.is_empty()
+            && client.feed(shard, None, None).await?.cursor.event < cut.last_event
+        {
+            return Ok(None);
+        }
         for item in feed.items {
             let FeedItem::Event(number, event) = item else { continue };
-            if fetched < last {
-                fetched += 1;
-                ensure!(number == fetched, "its feed gave event {number} in place of {fetched}");
+            let wanted = after + events.len() as u64 + 1;
+            if wanted <= cut.last_event {
+                ensure!(number == wanted, "its feed gave event {number} in place of {wanted}");
                 events.push(event);
             }
         }
-        file.append(&events).await?;
         cursor = feed.cursor;
     }
-    file.finish().await.map(Some)
+    Ok(Some(events))
 }

@@ -1,6 +1,8 @@
 //! Backups taken under load, the clusters restored from them, and their exports.
 
-use std::{collections::BTreeMap, fs, path::Path, time::Duration};
+use std::{
+    collections::BTreeMap, fs, future::poll_fn, path::Path, pin::pin, task::Poll, time::Duration,
+};
 
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -18,7 +20,9 @@ use tollgate_wire::{
     frame::{self, ServerFrame, Welcome},
 };
 
-use crate::harness::{Daemon, Dev, Load, PATIENCE, Ran, SETTINGS, payment, tollgate, until};
+use crate::harness::{
+    Daemon, Dev, Load, PATIENCE, Ran, SETTINGS, copy_folder, patiently, payment, tollgate, until,
+};
 
 type Row = BTreeMap<String, String>;
 
@@ -261,4 +265,55 @@ async fn a_backup_waits_for_a_page_that_takes_longer_than_the_deadline() {
 
     let (_, checkpoint) = Backup::take(&client, &dev.folder().path().join("backup")).await.unwrap();
     assert!(checkpoint.is_balanced());
+}
+
+/// The books are from before the loss, and the events that have their numbers are from after it.
+#[tokio::test]
+async fn a_backup_does_not_join_two_histories() {
+    // More than one page of events.
+    const PAYMENTS: usize = 3_000;
+    let dev = Dev::start(1, 1).await;
+    let (node, kept) = (Node { shard: 0, seat: 0 }, TempDir::new().unwrap());
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let pay = async |count, amount| {
+        let submit = |_| dev.client.submit(payment(alice, bob, amount), Tier::Safe, false);
+        for handle in Vec::from_iter((0..count).map(submit)) {
+            handle.acknowledged().await.unwrap();
+        }
+    };
+    let old = kept.path().join("old");
+    dev.kill(node).await;
+    copy_folder(&dev.dir_of(node), &old);
+    dev.resume(node).await;
+
+    // The second time the shard does not get as far as the cut.
+    for (name, later_payments) in [("longer", PAYMENTS + 10), ("shorter", 1)] {
+        pay(PAYMENTS, 1).await;
+        let dir = kept.path().join(name);
+        let mut take = pin!(Backup::take(&dev.client, &dir));
+        poll_fn(|cx| {
+            if dir.join("shard-0.events").exists() {
+                return Poll::Ready(());
+            }
+            take.as_mut().poll(cx).map(|it| panic!("it ended too soon: {:?}", it.err()))
+        })
+        .await;
+
+        dev.kill(node).await;
+        fs::remove_dir_all(dev.dir_of(node)).unwrap();
+        copy_folder(&old, &dev.dir_of(node));
+        dev.resume(node).await;
+        until(async || dev.status(node).await, Option::is_some).await;
+        dev.run("trust-disk --yes --dir .").await;
+        pay(later_payments, 2).await;
+
+        let (backup, _) = patiently(take).await.unwrap();
+        let csv = dir.with_extension("csv");
+        fs::create_dir(&csv).unwrap();
+        backup.export(&csv).unwrap();
+        let (mut balances, mut changes) = Default::default();
+        add(&mut balances, &rows(&csv.join("balances.csv")), "wallet", "final");
+        add(&mut changes, &rows(&csv.join("history.csv")), "wallet", "change");
+        assert_eq!(balances, changes);
+    }
 }
