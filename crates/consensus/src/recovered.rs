@@ -101,6 +101,21 @@ impl Recovered {
         if is_log_only && !self.gap { base } else { self.snapshot }
     }
 
+    /// Whether the records show that their replica never saved this snapshot, unless they have lost
+    /// writes. A snapshot is saved only once the disk has the lineage that leads to it.
+    pub fn disowns_snapshot(&self) -> bool {
+        let (snapshot, base) = (self.snapshot, self.log.base());
+        let is_unknown = |Standing { lineage, doubt, .. }: &Standing| {
+            // A joiner can be given its seat while it is saving one.
+            let is_too_new = *doubt == Doubt::None && lineage.latest_term() < snapshot.term;
+            is_too_new || lineage.excludes(snapshot)
+        };
+        let has_rival = base.index == snapshot.index
+            && base != snapshot
+            && (1..=self.commit).contains(&base.index);
+        has_rival || self.standing.as_ref().is_some_and(is_unknown)
+    }
+
     /// If the log does not hold `to`, a reset comes next.
     fn skip(&mut self, to: Position) {
         if self.log.position(to.index) == Some(to) {

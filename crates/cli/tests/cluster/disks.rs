@@ -209,3 +209,44 @@ async fn a_shard_that_has_lost_every_disk_is_not_called_new_if_another_has_seen_
     };
     until(trouble, |trouble| *trouble == Some(Trouble::DoubtedMajority)).await;
 }
+
+/// The other cluster has had more elections and more entries, so its books look like later ones.
+#[tokio::test]
+async fn the_books_of_another_cluster_do_not_replace_a_shards_own() {
+    let start = || Dev::start_with(1, 1, |config| config.settings.snapshot_bytes = 1_024);
+    let (dev, other) = (start().await, start().await);
+    let wallet = dev.wallet(0, 100).await;
+    dev.kill(VICTIM).await;
+    for _ in 0..3 {
+        other.wallet(0, 1).await;
+        other.kill(VICTIM).await;
+        other.resume(VICTIM).await;
+    }
+    let snapshot = || fs::read(other.dir_of(VICTIM).join("snapshot")).unwrap();
+    for _ in 0..2 {
+        let before = snapshot();
+        until(async || other.wallet(0, 1).await, |_| snapshot() != before).await;
+    }
+    other.kill(VICTIM).await;
+
+    let (dir, spare) = (dev.dir_of(VICTIM), dev.folder().path().join("spare"));
+    let swap = |with: &Path| {
+        // A replica that has written no event has no archive yet.
+        for name in ["snapshot", "archive"] {
+            _ = fs::rename(dir.join(name), &spare);
+            _ = fs::rename(with.join(name), dir.join(name));
+            _ = fs::rename(&spare, with.join(name));
+        }
+    };
+    swap(&other.dir_of(VICTIM));
+    dev.resume(VICTIM).await;
+    let log = async || fs::read_to_string(dev.process(VICTIM).log()).unwrap();
+    let is_refused = |log: &String| log.contains("the snapshot is from another history");
+    let log = until(log, |log| is_refused(log) || log.matches(" leading").count() > 1).await;
+    assert!(is_refused(&log), "it serves the other cluster's books");
+
+    dev.kill(VICTIM).await;
+    swap(&other.dir_of(VICTIM));
+    dev.resume(VICTIM).await;
+    assert_eq!(dev.finals([wallet]).await, [100]);
+}

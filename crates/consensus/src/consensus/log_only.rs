@@ -97,11 +97,13 @@ impl Consensus {
     /// after each poll.
     ///
     /// After a restart the log begins at the snapshot, and we may have to offer a skip to it. So the
-    /// disk must first show that the complete index has reached it.
+    /// disk must first show that the complete index has reached it. It must have the lineage too, by
+    /// which a restart [knows the snapshot](crate::Recovered::disowns_snapshot).
     pub fn release_snapshot(&mut self, snapshot: Position) -> bool {
         self.unsettle();
         self.node.writer.want_complete(snapshot.index);
-        snapshot.index <= self.node.writer.synced_complete()
+        let has_lineage = self.node.writer.want_lineage(snapshot.term);
+        has_lineage && snapshot.index <= self.node.writer.synced_complete()
     }
 
     /// Whether the caller may now save a peer's snapshot. Ask again after each poll.

@@ -212,6 +212,54 @@ fn a_part_of_the_index_that_was_copied_from_a_peer_is_damage() {
     }
 }
 
+#[test]
+fn a_snapshot_and_archive_of_another_leader_are_damage_beside_an_intact_log() {
+    let with_nonce = |index, nonce| Position { nonce, ..position(index) };
+    // Of a later term, of a rival in the same term, and of one from before the lineage begins.
+    for foreign in [
+        Position { term: 2, ..position(20) },
+        with_nonce(20, 7),
+        Position { term: 0, ..position(5) },
+    ] {
+        let (other, root) = (written_in(&[50]), written_in(&[]));
+        let mut opened = open(other.path());
+        opened.snapshots.save(foreign, &opened.books).unwrap();
+        drop(opened);
+        // A standing ends with its lineage, and this one has been trimmed.
+        let mut begins_later = postcard::to_stdvec(&standing(1)).unwrap();
+        let start = postcard::to_stdvec(&position(8)).unwrap();
+        begins_later.splice(begins_later.len() - start.len().., start);
+        let entries = (1..=10).map(|index| entry(index, 10));
+        let records = [postcard::from_bytes(&begins_later).unwrap()].into_iter().chain(entries);
+        open(root.path()).log.append(&write(records.chain([Record::Commit(10)]))).unwrap();
+        assert_eq!(reopened(root.path()), (None, 0));
+
+        shell(
+            root.path(),
+            &format!("o={}; cp -r $o/snapshot $o/archive .", other.path().display()),
+        );
+        let Single { damage, archive, disk, .. } = open(root.path());
+        assert_eq!(damage.as_deref(), Some("the snapshot is from another history than the log"));
+        assert_eq!((disk, archive.last()), (Disk::Lost, 0));
+    }
+}
+
+#[test]
+fn another_shards_snapshot_takes_the_archive_with_it_only_if_they_came_together() {
+    for (keys, kept) in [(0..50, 0), (9_000..9_050, 50)] {
+        let root = written_in(&[50]);
+        let (mut books, mut events) = (Books::new(1, 2), MemoryArchive::default());
+        issue(&mut books, &mut events, keys);
+        let seam = crate::snapshot::seam(&events.read(50, 1)[0]);
+        let files = open(root.path()).folder.0;
+        crate::snapshot::write(&*files, position(50), &books, Some(seam), <_>::default()).unwrap();
+        drop(files);
+        let Single { damage, archive, .. } = open(root.path());
+        assert_eq!(damage.as_deref(), Some("the snapshot is another shard's"));
+        assert_eq!(archive.last(), kept);
+    }
+}
+
 /// The snapshot's last event is not in that table, so its hash shows nothing.
 #[test]
 fn a_table_of_events_that_was_copied_from_another_history_is_damage() {
