@@ -27,3 +27,5 @@ The simulator's planted bugs `trust-without-mark`, `mark-vouches-for-rollback` a
 All three planted bugs are caught within 150 seeds, and a changed ctime of the `server` file no longer hides a rollback. The systemd unit was only read, and not run.
 It found that a clone made no claim ([bug 60](bug-60-clone-made-no-claim.md)), and that a deleted mark stayed gone ([bug 73](bug-73-deleted-mark-stayed-gone.md)).
 A log that lacks its marked frame but reaches further is not accused. It counts as unmarked, so it waits and claims its seat.
+
+**A third reading** put back single segments, snapshots and archives beside an intact mark, and each was harmless or was found. The mark vouches only for the log, so it also vouched for a foreign snapshot: [bug 109](bug-109-foreign-snapshot.md).

@@ -12,3 +12,5 @@
 
 **A second reading** found no fault in the longer deadline. Two backups were taken under load, between spells of full disks, and restored. Each held every payment acknowledged before it,
 and when every key was sent again, each had paid exactly once.
+
+**A third reading** found that a backup can now outlast an override, and then joined two histories. That is [bug 110](bug-110-backup-of-two-histories.md).

@@ -13,3 +13,6 @@ the shard had lost, was opened without complaint. The replica would then have fo
 
 **Second reading.** The first snapshot of a restore had no hash, so any archive was believed until the second. It has one now, as `the_first_snapshot_of_a_restore_knows_its_archive_too` shows.
 The hash covers one event. That has its time in milliseconds and links to its wallets' earlier events, and no way was found for two histories to share it after they have parted.
+
+**A third reading** put back single files and whole archives under load, from old copies, peers and other shards, with the mark intact. No key paid twice.
+But a snapshot that came with its own archive was believed, which is [bug 109](bug-109-foreign-snapshot.md).

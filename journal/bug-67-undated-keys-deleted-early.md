@@ -16,3 +16,5 @@ Each fails without its part of the fix.
 
 **A second reading** followed a kill and then a power cut through the first write, a merge and a cut, and found no further file that is deleted on the word of an unsynced head.
 Disks of `tmpfs` also ran out of bytes or inodes 50 times under load, with shards of one and of three replicas. No archive was called damaged, and each of 1.7 million keys paid once when all were sent again.
+
+**A third reading** filled the disks briefly during fetches, moves, merges and a retention, in bytes and in inodes. Every replica came back by itself, and every key paid once.

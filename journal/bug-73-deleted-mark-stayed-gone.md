@@ -12,3 +12,5 @@ Each server then wrote its mark to a file without a name, and the status gave no
 **The cost.** One `lstat` a second. A test that wants to stand for a reboot must stop the server before it deletes the mark.
 
 **Second reading.** A kill between making the file and writing its note leaves an empty mark, which says nothing. A clone that takes the name first finds no note, and so claims its seats. Nothing was found.
+
+**A third reading** followed a full `/dev/shm`. A mark that exists needs no more room, and a start that finds none runs without one. But a deleted mark stayed empty, which is [bug 111](bug-111-empty-mark.md).

@@ -86,3 +86,26 @@ fn writes_that_never_reach_the_head_do_not_pile_up() {
         fs::write(dir.join("events/current"), &head).unwrap();
     }
 }
+
+/// The operator repairs one table with a copy from before the override.
+#[test]
+#[should_panic(expected = "a lost event was believed")]
+fn a_table_of_events_from_a_lost_history_of_the_same_archive_is_damage() {
+    let root = folder_in_memory();
+    let dir = root.path().join("archive");
+    let mut history = History::open(&dir, rising).unwrap();
+    (0..3).for_each(|_| history.write(700));
+    let table = dir.join("events/tables/0");
+    let lost = fs::read(&table).unwrap();
+    history.writer.cut_back(&history.store, 0).unwrap();
+    history.dates = |number| rising(number) + 500_000;
+    (0..3).for_each(|_| history.write(700));
+    fs::write(table, lost).unwrap();
+
+    let mut events = Vec::new();
+    let read = History::open(&dir, rising).and_then(|it| it.store.events.read(1..2, &mut events));
+    assert!(
+        read.is_err() || events == [dated_event(1, history.dates)],
+        "a lost event was believed"
+    );
+}
