@@ -31,3 +31,4 @@ The protocol changed, in version 13: `FundsPending` carries a shard, and a call 
 It found no way to a wrong rejection, but two in which declines stopped though a hub could reach every shard: bugs [75](bug-75-hub-timed-out-across-zones.md) and [76](bug-76-later-overdraft-ends-hub-call.md).
 
 **A third reading** staged two silent shards that only different hubs reach, and found that declines stopped. That is [bug 112](bug-112-two-hubs.md).
+The oracle had no rule for a funding that was only called tentative, and was never shown or had timed out. It now counts every such payment that later commits against each rejection. That caught a leader which forgets such offers in 5 of 600 seeds, where no other rule did, and found no fault in the real one.

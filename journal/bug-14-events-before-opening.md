@@ -14,3 +14,5 @@ The first page of the books can have the chains after its old contents. Earlier 
 
 **Second reading.** It tried two unopened wallets in one chain, opening a wallet twice, a retention, and the books' way through snapshots and backups, all by reading, and found nothing.
 The command line, the gateway and the Python client all go by `next`, so an empty page ends no history. Both tests fail without the fix, and the first reproduction passes.
+
+**A third reading** followed a cursor through a guessed start and a change of the retention, and found [bug 116](bug-116-guessed-cursor-skips.md).

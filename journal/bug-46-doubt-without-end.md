@@ -15,3 +15,5 @@ and in Python `test_a_lost_answer_to_a_payment_above_the_cap_ends_in_a_status`.
 
 **Second reading.** It followed a cancel against a payment that waits, is tentative, is lost with its leader or expires, and found no wrong answer: whichever takes the ID first is committed before either is told.
 Both Rust tests fail if a cancel records nothing. A cancel did not interrupt a payment that waits for money, which is [bug 105](bug-105-resends-put-off-a-cancel.md).
+
+**A third reading** gave the simulator the mode `--cancels`, in which cancels race their transfers through every fault and a retention. Thousands of seeds found no wrong answer, and all of 40 fail if a cancel is done before its ID is decided. The Python test fails if `transfer` does not cancel.

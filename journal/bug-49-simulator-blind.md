@@ -11,4 +11,8 @@ and full after a random number of events. That is a fault of every seed's repert
 
 **Second reading.** 5,000 fresh seeds passed. An earlier, rough model had missed a deadline in 24 of 10,600 seeds. It kept an archive full for a number of polls, and woke nobody afterwards.
 On the present code it missed one in 2,000, in a shard of one replica, and that seed passed with the same model counted in time. Counted so, 6 of 3,000 seeds failed. One was real, and is [bug 71](bug-71-hold-back-deadlock.md).
-In the other five a leader stayed on a slow machine. Those were not traced, but a leader does not move to a follower whose archive keeps falling behind.
+In the other five a leader stayed on a slow machine. That model was not kept, so those five were not traced.
+
+A later reading stalled archives at random in 500 busy runs each. Stalling only the slow leader's followers, it missed the deadline twice, both times after one move had been tried, and the next waits four times as long.
+Stalling every other replica, it missed seven times with no move tried. A leader whose archive is behind refuses payments, and a second with too few rounds leaves it without a measure of its jitter for three.
+That is the likely cause, since leaders are compared only while four have one. No other rule was broken, so such a leader stays for longer and gives no wrong answer.

@@ -285,7 +285,9 @@ impl Oracle {
         self.truth.journal.push((shard, at.term, at_ms, op.clone()));
         self.apply(shard, at.index, op, at_ms)?;
         self.note_op(shard, at, op)?;
-        op.moves().map_or(Ok(()), |transfer| self.check_passed_over(transfer))
+        let Some(transfer) = op.moves() else { return Ok(()) };
+        self.check_shortfalls(transfer)?;
+        self.check_passed_over(transfer)
     }
 
     fn apply(&mut self, shard: ShardId, index: u64, op: &Op, at_ms: u64) -> Check {
