@@ -26,6 +26,9 @@ A start keeps at most 256 MiB of a replica's log in memory. A replica tells othe
 A first version also evicted what a healthy leader was about to apply. Seeds 1632 and 2057 of the simulator then missed the 10 s, because on a slow disk each entry waited for a read.
 So a complete replica keeps its unapplied entries, unless it is a follower with more than 1 MiB of them, and a read is at least that large.
 
+A later reading found that a server could load all its long logs before it had evicted any, behind entries that were trimmed 128 at a time or while an archive was full
+(`a_long_log_that_has_been_loaded_leaves_memory_in_one_poll`, which failed for each cause).
+
 The tests are `a_majority_goes_on_committing_however_long_its_log_only_replica_copies`, which was an expected failure, the three that follow it, `random_faults_break_no_promise_when_replicas_evict_entries`,
 `entries_are_read_back_by_position_also_after_they_have_been_copied_forward`, `it_bears_witness_to_what_its_evicted_entries_say`, and the story
 `what_does_not_fit_in_memory_is_read_back_after_a_restart_and_for_a_successor`. The simulator evicts in all layouts, and the tests of a full replica now set the limit on evicted entries to 0.

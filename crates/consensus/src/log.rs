@@ -18,7 +18,7 @@ use crate::{Entry, Limits, Position};
 /// A log that outgrows this is given room at once for [`Limits::kept_entries`] and for all that is
 /// in flight, since doubling would come to copy megabytes.
 const SHORT_ENTRIES: usize = 1 << 11;
-/// The most entries that are freed at once.
+/// The most entries that are usually freed at once.
 const TRIM_STEP_ENTRIES: usize = 128;
 
 #[derive(Clone, Debug, Default)]
@@ -164,7 +164,9 @@ impl Log {
         if needless > self.base.index {
             self.cut(self.position(needless).expect("it is within the log"));
         }
-        for _ in 0..TRIM_STEP_ENTRIES {
+        // Nothing can be evicted from behind these, so a log that is far too long loses them at once.
+        let is_too_long = self.bytes > limits.log_only_bytes.max(limits.tail_bytes);
+        for _ in 0..if is_too_long { usize::MAX } else { TRIM_STEP_ENTRIES } {
             let is_spare = self.base.index < snapshot || self.bytes > limits.log_only_bytes;
             let is_surplus = (is_spare && self.bytes > limits.tail_bytes)
                 || self.entries.len() > limits.kept_entries

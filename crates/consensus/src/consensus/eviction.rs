@@ -55,14 +55,14 @@ impl Consensus {
 
     /// A shard that is well must not come to wait for reads. So a complete replica keeps what it is
     /// about to apply, unless it is a follower with a long backlog. If its caller cannot keep up, it
-    /// keeps that too, and so comes to hold its shard back.
+    /// keeps enough of that to have no room, and so holds its shard back.
     fn last_evictable(&self) -> Option<u64> {
         let log = self.node.log();
         if self.is_log_only() {
             return Some(u64::MAX);
         }
         let has_backlog = self.leadership.is_none()
-            && !self.is_apply_paused
+            && (!self.is_apply_paused || log.bytes() / 2 > self.limits.log_only_bytes)
             && log.bytes() > self.limits.replay_bytes;
         log.is_beyond_tail(&self.limits).then_some(if has_backlog {
             u64::MAX
