@@ -8,6 +8,16 @@
 **Cause.** A replica outside the majority cannot be told from one inside until it has failed, and each term that it wastes costs the majority two or three syncs. [That was known](lost-terms.md#what-remains) to have no bound of 10 s.
 The fix of bug 7 has since added a sync to the first answer after a disk is trusted.
 
-**Why it is open.** Refusing a vote to a slow or recently failed candidate can keep out the only replica that could win, and the extra commit protects against lost data. No fix has been tried.
+**Why it is open.** Refusing a vote to a slow or recently failed candidate can keep out the only replica that could win, and the extra commit protects against lost data.
+The expected failure spends 2.1 s on the grace and 7.6 s on seven syncs in a row: a vote and an entry for each of three leaders, and the extra commit. None of them is idle. Three changes were tried, and none was kept:
 
-**Test.** `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` in `crates/consensus`, which is expected to fail. It takes 10.4 s. The random tests make no exception for it.
+| change | result |
+|---|---|
+| A replica whose sync takes over 1.25 s stands only after 12 election timeouts | No gain. Of 2,539 liveness runs, 29 took over 6 s, against 28 |
+| Slow syncs start without their delay | Worse. The expected failure takes 11.3 s, since proposals then miss a sync |
+| A leader that is stalled for 1.9 s is blamed by every follower whose syncs take under 1.25 s | Two winners whose disks then hang cost 10.9 s in all, against 13.1 s. But the expected failure is unchanged, and of 5,343 runs 37 took over 6 s, against 42 |
+
+A winner cannot be given up before a good one would have committed, which is two syncs after it stood. So with a grace of 2 s and syncs of a second, two failed winners leave under a second for everything else.
+A bound of 10 s would need fewer syncs in a change of leader, or an election during the grace.
+
+**Test.** `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` in `crates/consensus`, which is expected to fail. It takes 10.2 s. The random tests make no exception for it.
