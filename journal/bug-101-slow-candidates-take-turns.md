@@ -11,5 +11,6 @@ With a timeout of 250 ms, that wait is 1.5 s, and such scenarios committed withi
 the pre-vote of any seat that has had its vote since the last commit. So each slow candidate can end another's term only once. A pre-vote that is withheld bears on no promise but time.
 
 **Tests.** `a_majority_commits_although_two_slow_candidates_cannot_hear_each_other` in `crates/consensus` was the expected failure. `so_it_does_whatever_the_timeout_and_their_syncs_are` draws timeouts from 50 to 300 ms, and passed with 3,000 seeds.
+Seed 930052160 passes on `6511a39` with this fix alone.
 
 **Cost.** A quick candidate that has failed once may wait for a slow one's vote to reach its disk. The notices end when that sync has taken 1.25 s.
