@@ -19,6 +19,8 @@ FINDING_LIMIT_S = 2
 RETENTION_S = 8
 # With these, a leader whose followers are paused goes on speculating for long enough to be probed.
 PATIENT = ["election_timeout_ms=4000", "caps.age_ms=60000", "strain_limit_percent=0"]
+# Where nothing may be reverted, a busy machine must not cause an election.
+STEADY = ["election_timeout_ms=1500"]
 PROBES = []
 LONE_PROBES = {}
 

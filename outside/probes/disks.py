@@ -3,14 +3,17 @@
 import copy
 import hashlib
 import json
+import os
 import re
 import shutil
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 from testbed import disks, native
 
-from .caller import SHARDS, alone, expect, until
+from .caller import SHARDS, STEADY, alone, expect, until
 from .traffic import Traffic
 
 MIB = 2**20
@@ -186,7 +189,7 @@ def a_twin_does_not_count(it):
     traffic.check()
 
 
-@alone("D55 D56 D63")
+@alone("D17 D55 D56 D63")
 def shards_that_disagree_halt_their_channel(it):
     servers = it.cluster.shards[1]
     payer, payee = it.wallet(1, 100), it.wallet(0, 100)
@@ -213,7 +216,7 @@ def shards_that_disagree_halt_their_channel(it):
         expect(it.insist("POST", "/v1/transfers", it.payment(*ends, 1)), status="completed")
     assert it.ask("POST", "/v1/transfers", again | {"tier": "safe"}).get("status") != "completed"
     expect(it.ask("GET", f"/v1/wallets/{payee}"), final=107)
-    assert it.run("audit") and it.run("status", "--check")
+    assert it.run("audit") and it.run("status", "--check") and it.run("backup", it.cluster.folder / "backup")
 
 
 @alone("D63", replicas=1)
@@ -247,12 +250,53 @@ def an_idle_replica_does_not_keep_the_log(it):
 @alone("D33", shards=1, replicas=1, retention_s=5, is_slow=True)
 def a_retention_levels_the_disk_off(it):
     words = ["bench", "--keys=uuid7", "--wallets=1000", "--cross-shard=0", "--reads=0", "--declines=0", "--onward=0"]
-    words += ["--rate=100000", "--duration=100s", "--tiers=0,1,0", "--quiet"]
-    options = {"env": it.cluster.environment(), "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, "text": True}
+    words += ["--rate=100000", "--duration=100s", "--tiers=0,1,0", "--quiet", "--json"]
+    options = {"env": it.cluster.environment(), "stdout": subprocess.PIPE, "text": True}
     bench, sizes = subprocess.Popen([it.cluster.binary, *words], **options), []
     while bench.poll() is None:
         sizes.append(size_of(it.cluster.servers[0].folder))
         time.sleep(1)
-    print("SIZES", [size // MIB for size in sizes], bench.stdout.read())
+    assert bench.returncode in (0, 3) and json.loads(bench.stdout.read())["offered"] > 9_000_000
     # Five seconds of history are 25 MB, and all of it would be over 400 MB.
     assert max(sizes) < 230e6, sizes
+
+
+def replace_in_memory(server, old, new):
+    """Returns how often that number was in the writable memory of a running server."""
+    count, (old, new) = 0, (number.to_bytes(8, sys.byteorder) for number in (old, new))
+    with open(f"/proc/{server.child.pid}/mem", "r+b", buffering=0) as memory:
+        for line in Path(f"/proc/{server.child.pid}/maps").read_text().splitlines():
+            start, end = (int(bound, 16) for bound in line.split()[0].split("-"))
+            if line.split()[1] == "rw-p":
+                for found in re.finditer(re.escape(old), os.pread(memory.fileno(), end - start, start)):
+                    count += os.pwrite(memory.fileno(), new, start + found.start()) // len(new)
+    return count
+
+
+def corrupt_a_balance(it, seat):
+    """A bit flips in one replica's memory. The sum is in no log entry, so only the books have it."""
+    wallet, server, parts = it.wallet(0), it.cluster.shards[0][seat], (0x1234_5678_9A00, 0x0101_0101_01BC + seat)
+    for part in parts:
+        expect(it.issue(wallet, part), status="completed")
+    it.wait_for_first_seats()
+    time.sleep(1)
+    server.pause()
+    time.sleep(0.1)
+    assert replace_in_memory(server, sum(parts), sum(parts) ^ 1 << 50)
+    server.start()
+    return wallet, server, sum(parts)
+
+
+@alone("D55", settings=STEADY)
+def a_replica_with_other_books_stops_and_is_rebuilt(it):
+    for seat in (1, 0):
+        wallet, server, balance = corrupt_a_balance(it, seat)
+        until(lambda: it.send("POST", "/v1/checkpoints") and "books differ" in server.log.read_text(), "it stopped")
+        # Its own process ends. A shared server starts it again.
+        until(lambda: it.cluster.shared or server.child.poll(), "its process ended")
+        if not it.cluster.shared:
+            server.kill()
+        it.heal()
+        it.wait_for_first_seats()
+        expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=balance)
+        expect(it.insist("POST", "/v1/checkpoints"), balanced=True)

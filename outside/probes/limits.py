@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from testbed import native
 
-from .caller import PATIENT, REPOSITORY, SHARDS, alone, events, expect, until
+from .caller import PATIENT, REPOSITORY, SHARDS, STEADY, alone, events, expect, until
+from .traffic import Traffic
 
 HEADERS, DATA, RST_STREAM, SETTINGS, GOAWAY = 1, 0, 3, 4, 7
 END_STREAM, END_HEADERS, REFUSED_STREAM = 1, 4, 7
@@ -223,3 +224,46 @@ def leaders_that_cannot_meet_use_relays(it):
         assert time.monotonic() - began < 10
         cluster.network.heal()
         until(lambda: not any(shard["links_relayed"] for shard in it.status()["shards"]), "they went directly again")
+
+
+@alone("B11 P9")
+def a_leader_without_a_majority_stops_speculating(it):
+    payer, near, away = it.wallet(1, 100), it.wallet(1), it.wallet(0)
+    it.stall(1)
+    # With nothing uncommitted, only the silence of its followers can stop it.
+    time.sleep(0.4)
+    rows = [it.payment(payer, payee, 1, tier) for payee in (near, away) for tier in ("instant", "fast", "safe")]
+    for result in it.ask("POST", "/v1/transfers/batch", rows)["results"]:
+        expect(result, code="unavailable")
+
+
+@alone("D7 D11 D52 D53")
+def a_dead_shard_holds_up_only_what_needs_it(it):
+    payer, poor, near, away = it.wallet(0, 100), it.wallet(0, 5), it.wallet(0), it.wallet(1, 100)
+    it.lose_shard()
+    assert it.pay(payer, away, 1, "instant")["status"] in ("tentative", "debited")
+    rows = [it.payment(away, poor, 10), it.payment(poor, near, 15), it.payment(payer, near, 1)]
+    rows[1]["after"] = [f"{away}:{rows[0]['key']}"]
+    _, waiting, unrelated = it.ask("POST", "/v1/transfers/batch", rows)["results"]
+    expect(waiting, code="funds_pending")
+    expect(unrelated, status="completed")
+    with ThreadPoolExecutor() as pool:
+        pay = ["transfer", "--key=key", "--amount=1000"]
+        words = [[*pay, f"--from={poor}", f"--to={near}"], [*pay, f"--from={away}", f"--to={near}"], ["audit"]]
+        assert (codes := list(pool.map(lambda each: it.run(*each), words))) == [5, 4, 1], codes
+    for replica in it.status()["shards"][1]["replicas"]:
+        assert all(replica["trouble"][field] for field in ("code", "reason", "remedy")), replica
+
+
+# A leader may hand over of its own accord when it is strained. That is switched off, so that any new term is a breach.
+@alone("P11", settings=[*STEADY, "strain_limit_percent=0"], is_slow=True)
+def readers_do_not_crowd_out_payments(it):
+    made = it.cluster.operate("token", "create", "reader", "--scopes=read,transfer,issue,admin", "--json")
+    it.wait_for_first_seats()
+    terms = [shard["term"] for shard in it.status()["shards"]]
+    with Traffic(it) as traffic:
+        words = ["bench", "--rate=1000", "--reads=1000", "--wallets=1000", "--duration=15s", "--quiet"]
+        done = it.cluster.operate(*words, token=json.loads(made.stdout)["token"])
+        assert "No violation" in done.stdout, done
+    assert not (mishaps := traffic.check()), mishaps
+    assert terms == [shard["term"] for shard in it.status()["shards"]]

@@ -1,5 +1,6 @@
 """`tollgate up`, the cluster file, and the commands that move seats."""
 
+import json
 import os
 import random
 import re
@@ -11,13 +12,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from .caller import REPOSITORY, SHARDS, alone, expect, until
+from .caller import REPOSITORY, SHARDS, STEADY, alone, expect, until
 from .traffic import Traffic
 
 # The documents say 2 s. The rest is for a busy machine.
 RESTART_LIMIT_S = 3
-# Where nothing may be reverted, a busy machine must not cause an election.
-STEADY = ["election_timeout_ms=1500"]
 
 
 def children(up):
@@ -362,3 +361,21 @@ def power_cuts_do_not_stop_operations(it):
             assert done.returncode == 0 or "m4" not in sum(holders(it), []) and turn == 12, done
             traffic.wait_for_more()
     traffic.check()
+
+
+@alone("D38 D45", machines=5, settings=STEADY, is_slow=True)
+def native_clients_see_no_error(it):
+    cluster, history = it.cluster, it.cluster.folder / "history"
+    words = ["bench", "--rate=2000", "--wallets=2000", "--duration=70s", "--json", f"--history={history}"]
+    with ThreadPoolExecutor() as pool:
+        bench = pool.submit(cluster.operate, *words)
+        time.sleep(5)
+        for up in cluster.processes:
+            stop(up)
+            it.heal()
+        assert it.run("shrink", "m4") == it.run("replace", "m3") == 0
+        assert not bench.done(), "the load ended too soon"
+    report = json.loads(bench.result().stdout)
+    expect(report, violations=0, refusals={}, failed_reads={}, resolved=0)
+    expect(report["reverts"], count=0)
+    assert it.run("check", history) == 0
