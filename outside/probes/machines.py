@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -379,3 +380,35 @@ def native_clients_see_no_error(it):
     expect(report, violations=0, refusals={}, failed_reads={}, resolved=0)
     expect(report["reverts"], count=0)
     assert it.run("check", history) == 0
+
+
+@alone("D46 D47 D50 D51 F14", machines=5, settings=["snapshot_bytes=131072"], is_slow=True)
+def a_move_survives_the_loss_of_its_new_disk(it):
+    """The new machine is wiped at the moment that the seat becomes its own, or just before."""
+    cluster = it.cluster
+    with Traffic(it) as traffic, ThreadPoolExecutor() as pool:
+        for _ in range(12):
+            shard, seat = random.randrange(SHARDS), random.randrange(3)
+            target, source = random.choice(without_seat(it, shard)), cluster.shards[shard][seat]
+            words = ["move", f"{shard}.{seat}", f"--to={target.machine}", "--timeout=60s"]
+            old = max(folders_of(it, source, f"{shard}.{seat}"), key=lambda path: path.stat().st_mtime).parent
+            command, processes = pool.submit(it.run, *words), children(target)
+            is_early = random.random() < 0.3
+            deadline = time.monotonic() + (random.uniform(0, 1) if is_early else 60)
+            while time.monotonic() < deadline:
+                file = tomllib.loads(latest_file(it, source))
+                if file["shards"][shard]["seats"][seat]["machine"] == target.machine:
+                    break
+                time.sleep(0.001)
+            processes |= children(target)
+            target.kill()
+            until(lambda: not any(read(f"/proc/{pid}/cmdline") for pid in processes), "its processes had died")
+            said = "".join(path.read_text() for path in (cluster.folder / target.machine).glob("logs/*.log"))
+            shutil.rmtree(cluster.folder / target.machine)
+            time.sleep(3)
+            has_served = re.search(rf"node={shard}.{seat}\b.*has caught up in its new seat", said)
+            assert has_served or old.exists(), "the old folder was removed before the new replica served"
+            cluster.heal()
+            assert command.result() == 0 or it.run(*words) == 0
+            it.heal()
+    traffic.check()
