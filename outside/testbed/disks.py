@@ -81,9 +81,11 @@ def revert_volume(replica, label=""):
         elif path.is_dir() and not any(path.iterdir()):
             path.rmdir()
     shutil.copytree(links, replica.folder, copy_function=os.link, dirs_exist_ok=True)
-    for name in (path.relative_to(links) for path in _files(links)):
-        shutil.copyfile(copy / name, replica.folder / name)
+    names = [path.relative_to(links) for path in _files(links)]
+    # Removing a link changes a file's change time, which would give the copy away if it came after the last write.
     shutil.rmtree(links)
+    for name in names:
+        shutil.copyfile(copy / name, replica.folder / name)
 
 
 def reboot(server):
