@@ -61,7 +61,9 @@ class Faults:
 
     async def run(self, load, seconds):
         self.load = load
-        end, queue = self.record.now() + seconds, []
+        end = self.record.now() + seconds
+        # Faults that were asked for are made at least once, even if a slow start has used up the time.
+        queue = self.rng.sample(self.kinds, len(self.kinds)) if self.finishes_round else []
         await asyncio.sleep(1)
         while (status := await self.recover()) and (self.record.now() < end or (queue and self.finishes_round)):
             queue = queue or self.rng.sample(self.kinds, len(self.kinds))
