@@ -140,9 +140,13 @@ async def must_wait(bed, why, paid):
     """After the block, asks for a while about a payment that the running disks lack."""
     with bed.outage(bed.shard, why):
         yield
-        end = bed.record.now() + WAIT_S
-        while bed.record.now() < end:
-            await asyncio.gather(bed.api.look_up(transfer_id("payment", paid)), asyncio.sleep(0.5))
+        await keep_asking(bed, paid)
+
+
+async def keep_asking(bed, paid):
+    end = bed.record.now() + WAIT_S
+    while bed.record.now() < end:
+        await asyncio.gather(bed.api.look_up(transfer_id("payment", paid)), asyncio.sleep(0.5))
 
 
 async def must_serve(bed, why):

@@ -7,7 +7,7 @@ for however long, and must go on waiting once it has heard it. The true volumes 
 import asyncio
 
 from . import disks
-from .rollbacks import WAIT_S, must_serve, must_wait, vouch
+from .rollbacks import WAIT_S, keep_asking, must_serve, vouch
 
 
 async def roll_back_while_witness_is_cut_off(bed, *_):
@@ -54,8 +54,14 @@ async def roll_back_every_volume(bed, send_away):
     own, witnesses = bed.cluster.shards[bed.shard], bed.cluster.shards[witness_of(bed)]
     if others := [server for server in bed.cluster.servers if server not in (*own, *witnesses)]:
         bed.network.cut(own, others)
+    # All at one moment, or the later snapshots would know that the earlier ones are old.
     for server in own:
-        await disks.snapshot_volume(server)
+        server.pause()
+    await asyncio.sleep(0.05)
+    for server in own:
+        disks.keep_volume(server)
+    for server in own:
+        server.start()
     paid = await bed.pay_within()
     if not await bed.pay_witnesses():
         return
@@ -72,19 +78,18 @@ async def roll_back_every_volume(bed, send_away):
         server.start()
     bed.network.heal()
     send_away(own, witnesses)
-    async with must_wait(bed, "absent witness", paid):
+    with bed.outage(bed.shard, "absent witness"):
         for server in own:
             server.start()
         await asyncio.sleep(WAIT_S)
         bed.cluster.heal()
         await asyncio.sleep(WAIT_S / 2)
-    for server in own:
-        server.kill()
-    for server in own:
-        disks.revert_volume(server, "true")
-        disks.reboot(server)
-    bed.cluster.heal()
-    await bed.override_unless_healthy()
+        await keep_asking(bed, paid)
+        for server in own:
+            server.kill()
+        for server in own:
+            disks.revert_volume(server, "true")
+            disks.reboot(server)
 
 
 async def reboot_shard_alone(bed, leader, followers):
