@@ -1,6 +1,6 @@
 # Bug 111: a deleted mark stayed empty after `/dev/shm` had been full
 
-**How it showed.** By reading. A server's mark was deleted while `/dev/shm` was full. The server made the file again, and found no room for its note. It never tried again, and its status gave no warning.
+**How it showed.** By reading, and then with a real server. Its mark was deleted while `/dev/shm` was full. The server made the file again, and found no room for its note. It never tried again, and its status gave no warning.
 A later kill counted as a reboot, so a bare majority waited for an operator. Nothing was lost, since an empty mark says nothing.
 
 **Cause.** The fix of [bug 73](bug-73-deleted-mark-stayed-gone.md) made a mark again only if its name was free, and the failed try had taken the name.
