@@ -40,6 +40,8 @@ const REPEATS: u32 = 6;
 const REPEATS_PER_TIMEOUT: u32 = 20;
 /// For how many timeouts the others go ahead of a candidate that has failed us.
 const PENALTY_TIMEOUTS: u32 = 6;
+/// That is never less than this, since the others may first have to sync their votes for it.
+const PENALTY_MIN: Duration = Duration::from_millis(1_500);
 /// For how many timeouts that is so of a leader that lost many messages. It outlasts the term of a
 /// second such leader, or the two could take turns for ever.
 const LOSSY_TIMEOUTS: u32 = 16;
@@ -304,7 +306,7 @@ impl Election {
                 return false;
             }
             // The others may have to sync a copy of its log before they can stand.
-            _ if self.unproven[usize::from(from)] => penalty + disk_time,
+            _ if self.unproven[usize::from(from)] => penalty.max(PENALTY_MIN) + disk_time,
             _ if Some(now) < self.lossy_until[usize::from(from)] => penalty,
             Phase::Counting => self.timeout * 3 / 20,
             Phase::Idle => Duration::ZERO,

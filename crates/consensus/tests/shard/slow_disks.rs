@@ -382,3 +382,36 @@ fn so_it_does_whatever_the_timeout_and_their_syncs_are() {
         shard.commit();
     });
 }
+
+/// Seat 1 needs the slow voter, which is busy with a vote for seat 0 for longer than six timeouts.
+#[test]
+fn a_crashing_candidate_waits_for_a_slow_voter_however_short_the_timeout_is() {
+    for seed in 0..10 {
+        let config = Config { election_timeout: ms(100), heartbeat: ms(20), ..Config::new(0, 3) };
+        let mut shard = Shard::found(seed, config);
+        shard.cut(&[0], &[1, 2]);
+        shard.propose(0);
+        shard.run(ms(10));
+        shard.cuts.clear();
+        slow_down(&mut shard, &[2], ms(1000));
+        slow_down(&mut shard, &[0], ms(100 * seed));
+        for id in [1, 2] {
+            shard.act(id, |process, now| process.consensus.hold_elections(now + ms(1200)));
+        }
+        shard.crash(0);
+        shard.start(0);
+        let (end, mut term) = (shard.now + ms(10_000), 1);
+        while shard.oracle.leaders.len() == 1 {
+            assert!(shard.now < end, "seed {seed}\n{}", shard.describe());
+            shard.run(ms(1));
+            if shard.process(0).consensus.term() > term && shard.role(0) == Some(Role::Candidate) {
+                term = shard.process(0).consensus.term();
+                shard.crash(0);
+                shard.run(ms(10));
+                shard.start(0);
+            }
+        }
+        assert_eq!(term, 2, "seat 0 has wasted a second term, with seed {seed}");
+        shard.commit();
+    }
+}
