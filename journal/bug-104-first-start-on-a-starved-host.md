@@ -15,3 +15,5 @@ The case that showed the bug passes again.
 
 **Cost.** The messages have changed (protocol 14). A question that is lost is repeated after 100 ms and 10 ms more for each shard, where it was 250 ms.
 A replica that hears a majority but not every peer, or any that is in its grace with `strict = false`, still asks every other shard by itself, one seat at a time.
+
+With TLS and 320 processes on four cores of a heavily loaded machine, every shard had a leader 11 s after a first start, and 22 s after a start without marks. Those lone questions may explain the difference, but they were not counted.
