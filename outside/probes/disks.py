@@ -8,10 +8,11 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
-from testbed import disks, native
+from testbed import disks, hardware, native
 
 from .caller import SHARDS, STEADY, alone, expect, until
 from .traffic import Traffic
@@ -300,3 +301,32 @@ def a_replica_with_other_books_stops_and_is_rebuilt(it):
         it.wait_for_first_seats()
         expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=balance)
         expect(it.insist("POST", "/v1/checkpoints"), balanced=True)
+
+
+@alone("D60", is_slow=True)
+def a_shard_with_slow_disks_keeps_a_leader(it):
+    """Each sync waits for a moment that comes once a second, which is over three election timeouts."""
+    cluster, payer, payee = it.cluster, it.wallet(0, 100), it.wallet(0)
+    cluster.stop()
+    hardware.prepare(cluster)
+    it.heal()
+    it.wait_for_first_seats()
+    flags, is_over = [Path(server.environment["HANG_WHILE"]) for server in cluster.shards[0]], threading.Event()
+
+    def slow_down():
+        while not is_over.wait(0.06):
+            for flag in flags:
+                flag.touch()
+            time.sleep(1)
+            for flag in flags:
+                flag.unlink()
+
+    def pay_and_see_term():
+        expect(it.insist("POST", "/v1/transfers", it.payment(payer, payee, 1)), status="completed")
+        return it.status()["shards"][0]["term"]
+
+    threading.Thread(target=slow_down, daemon=True).start()
+    cluster.shards[0][0].kill()
+    terms = [pay_and_see_term() for _ in range(12)]
+    is_over.set()
+    assert len(set(terms)) == 1, terms
