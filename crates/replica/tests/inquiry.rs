@@ -14,10 +14,8 @@ use tollgate_wire::{Cluster, Node, Placement, Role, Settings, Shard};
 const SHARDS: u16 = 32;
 const PAIRS_OF_SHARDS: usize = SHARDS as usize * (SHARDS as usize - 1) / 2;
 
-/// Founds a cluster in which messages between shards take `delay`. Returns how many pairs of replicas
-/// of different shards had to connect before every replica had joined.
-fn connections_of_a_first_start(delay: Duration) -> usize {
-    let cluster = Arc::new(Cluster {
+fn cluster(shards: u16, seats: usize) -> Cluster {
+    Cluster {
         id: "ours".into(),
         revision: 1,
         dev: true,
@@ -26,17 +24,23 @@ fn connections_of_a_first_start(delay: Duration) -> usize {
         machine_versions: Default::default(),
         settings: Settings::default(),
         machines: Vec::new(),
-        shards: vec![Shard::new(vec![Placement::first("m", 1); 5]); SHARDS.into()],
-    });
-    let start = Instant::now();
-    let found = |node: Node| {
-        let (snapshot, books) = (Position::default(), Books::new(node.shard, SHARDS));
-        let recovered = Recovered::new(Disk::Founding, snapshot);
-        let entropy = blake3::hash(node.to_string().as_bytes()).into();
-        let boot = Boot { cluster: cluster.clone(), node, books, snapshot, recovered, entropy };
-        (node, Replica::new(boot, MemoryArchive::default(), start))
-    };
-    let mut replicas = BTreeMap::from_iter(cluster.nodes().map(found));
+        shards: vec![Shard::new(vec![Placement::first("m", 1); seats]); shards.into()],
+    }
+}
+
+fn found(cluster: &Arc<Cluster>, node: Node, now: Instant) -> (Node, Replica<MemoryArchive>) {
+    let (snapshot, books) = (Position::default(), Books::new(node.shard, cluster.shard_count()));
+    let recovered = Recovered::new(Disk::Founding, snapshot);
+    let entropy = blake3::hash(node.to_string().as_bytes()).into();
+    let boot = Boot { cluster: cluster.clone(), node, books, snapshot, recovered, entropy };
+    (node, Replica::new(boot, MemoryArchive::default(), now))
+}
+
+/// Founds a cluster in which messages between shards take `delay`. Returns how many pairs of replicas
+/// of different shards had to connect before every replica had joined.
+fn connections_of_a_first_start(delay: Duration) -> usize {
+    let (cluster, start) = (Arc::new(cluster(SHARDS, 5)), Instant::now());
+    let mut replicas = BTreeMap::from_iter(cluster.nodes().map(|it| found(&cluster, it, start)));
     let (mut near, mut far, mut pairs) = (Vec::new(), VecDeque::new(), BTreeSet::new());
     for now in (0..1_000).map(|step| start + step * Duration::from_millis(10)) {
         let mut is_done = true;
