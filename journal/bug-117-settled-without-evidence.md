@@ -9,3 +9,6 @@ Had the payee's volumes then all gone back across a reboot, before any other fra
 **Test.** `a_report_that_waits_for_a_refund_leaves_evidence_of_its_senders_commit`, which was seen to fail without the fix. It covers the rule. The loss itself was not staged.
 
 **Cost.** One small op for each frame that arrives while a refund is being committed.
+
+**A second reading** followed the evidence from the queue into the log. It found that the evidence could land in a later entry than what rests on it, which is [bug 126](bug-126-credit-ahead-of-its-evidence.md).
+A report that waits is settled behind its evidence, so this fix stands.

@@ -188,6 +188,37 @@ fn a_report_that_waits_for_a_refund_leaves_evidence_of_its_senders_commit() {
     });
 }
 
+/// A long frame is logged as several entries, and a leader may fail when only the first has committed.
+#[test]
+fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        let mut head = Head::default();
+        let receipt = |number| {
+            let (id, payee) = (format!("1:{number}").parse().unwrap(), "2".parse().unwrap());
+            let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+            head = head.then(&transfer, None);
+            Item::Receipt(Receipt { head, transfer, attempt: None, refund: None }, false)
+        };
+        let frame = link::Frame {
+            term: 1,
+            link: 1,
+            to_term: 1,
+            sequence: 0,
+            committed: 7,
+            checkpoint: 0,
+            items: (0..1_000).map(receipt).collect(),
+        };
+        leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Frame(frame));
+        let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+        books.apply(&Op::Begin(1, [0; 32]), 0, &mut archive).unwrap();
+        for op in &leader.speculation.effects.ops {
+            books.apply(op, 0, &mut archive).unwrap();
+            assert_eq!(books.channel(1).peer_index, 7);
+        }
+        assert_eq!(books.channel(1).received, head);
+    });
+}
+
 /// Lets the other shard answer our link, and then halts the channel with it.
 fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
     let from = Node { shard: 1, seat: 0 };
