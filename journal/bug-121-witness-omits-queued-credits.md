@@ -10,3 +10,5 @@ Every volume of the payer's shard then went back across a reboot. The payee's le
 **Test.** The story `a_leader_also_tells_of_a_credit_that_it_has_yet_to_put_in_its_log`. Without the fix, a replica rejoins without a commit.
 
 **Cost.** One pass over the queue for each question.
+
+**Later.** [Bug 127](bug-127-witness-forgets-what-it-heard.md) has replaced that search. A replica now notes what each frame says as it arrives.

@@ -161,9 +161,15 @@ impl Roster {
         self.is_for_us(message) && message.from == self.met[usize::from(from)]
     }
 
-    pub fn address(&self, to: Seat, body: Body) -> Message {
+    /// This process, and the latest holder of each other seat.
+    pub fn holders(&self) -> BySeat<Holder> {
         let mut holders = self.known.map(|seat| seat.holder);
         holders[self.own] = self.holder;
+        holders
+    }
+
+    pub fn address(&self, to: Seat, body: Body) -> Message {
+        let holders = self.holders();
         Message { from: self.met[self.own], to: self.met[usize::from(to)], holders, body }
     }
 

@@ -136,6 +136,17 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    and_of_a_commit_that_it_has_only_heard_of: "
+        fund alice 100
+        fund bob 1
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        redeem alice 70                => completed
+        redeem bob 5                   => rejected, insufficient_funds
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
     its_leader_and_a_majority_are: "
         fund alice 100
         fund bob 1
