@@ -21,8 +21,26 @@ Each row is one run, with shards of one replica.
 
 Only reads were limited. The second reader's machine was crowded, so its runs may have had less load than was asked for. That reader also saw both tests fail without the fix.
 
-**What remains.** That leaves less than a second for the elections of larger shards, which were not measured. The snapshots alone take 10 s at 53 MiB a second, so no schedule helps
-below that. A shard would have to serve before it has read its wallets. Escrow was also seen to take 11 s under load with syncs of a second. A power cut of two idle shards with such syncs
+**With shards of five replicas.** This was measured at a fifth of the size: 13 shards on five servers, with a fifth of the load, and with one limit on the reads of all five.
+So each shard was of the target's size, and each server had a fifth of a disk. The marks were deleted, as by a reboot. Each row is one run.
+
+| | MiB and operations a second | all reads, MiB | escrow is empty after |
+|---|--:|--:|--:|
+| while a start still waited out its grace of 2 s | 100, 500 | 1,008 | 12.3 s |
+| the same again | 100, 500 | 1,050 | 12.7 s |
+| since the fix of [bug 102](bug-102-long-election-timeout-eats-the-grace.md), with which it waits for the other shards instead | 100, 500 | 1,042 | 11.4 s |
+| the same | 125, 3,000 | 1,051 | 9.0 s |
+| the same | 160, 3,000 | 1,025 | 7.2 s |
+| the same, with no read-ahead in the archives | 100, 500 | 1,015 | 23.0 s |
+
+Of 1,050 MiB, about 525 were snapshots, 290 log, 155 events and 80 the index. Five logs have more slack than one, so a real server should read nearer 930.
+
+**What remains.** Escrow takes as long as the reads, and up to a second more. That leaves 9 s for them, so the promise needs 103 MiB a second for 930 MiB, and 117 for 1,050. No small fix was found.
+- Turning off the kernel's read-ahead in the archives was tried. It saved 3% of the bytes, and doubled the time, because the disk then ran out of operations. It was not kept.
+- Snapshots twice as often would at best halve the log and the events, and so lower the need to about 80 MiB a second. But they would write 54 MiB a second to that same disk, all the time. That was not built.
+- Below 58 MiB a second the snapshots alone take those 9 s. **That part has no fix while a shard reads all its wallets before it serves.** It would take books that are paged from the disk, which is another design.
+
+Escrow was also seen to take 11 s under load with syncs of a second. A power cut of two idle shards with such syncs
 took under 6 s in the simulator, so that case was not reproduced, and nothing was changed for it.
 
 **Tests.** `scrubbing_leaves_the_disk_to_a_server_that_is_starting` and `a_server_at_the_targets_load_has_little_to_read_besides_its_snapshots`.

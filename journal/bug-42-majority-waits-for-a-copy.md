@@ -33,6 +33,9 @@ The tests are `a_majority_goes_on_committing_however_long_its_log_only_replica_c
 `entries_are_read_back_by_position_also_after_they_have_been_copied_forward`, `it_bears_witness_to_what_its_evicted_entries_say`, and the story
 `what_does_not_fit_in_memory_is_read_back_after_a_restart_and_for_a_successor`. The simulator evicts in all layouts, and the tests of a full replica now set the limit on evicted entries to 0.
 
+With real processes, three servers with 1 GiB each ran four shards at 60,000 transfers a second, while one server was down and another could save no snapshot. Before the fix the load stopped in its second 15 s, and had not ended two minutes later.
+After it the load ran on, the log grew to 200 MiB on each disk, and memory levelled off. Escrow was empty 4.1 s after both servers were killed and started, and 4.8 s after the leaders' server was exchanged for the one that had been down. The audit balanced.
+
 **What remains.** Both are expected failures.
 - A replica evicts at most 1,048,576 entries, which is 28 minutes at the 625 a second that `round_gap_us` allows a busy shard. Beyond that the shard stalls as before, and may wait behind four others
   (`and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`). Some limit is needed. Storage takes 24 bytes of memory for each write that is live,
