@@ -13,9 +13,12 @@ use std::{
     time::Instant,
 };
 
+use hyper::header::HeaderValue;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio_util::sync::CancellationToken;
+use tollgate_wire::Token;
 
-use crate::{listener::TOKEN_TRUSTED_FOR, routes::RouteClass};
+use crate::{extract::token_in, listener::TOKEN_TRUSTED_FOR, routes::RouteClass};
 
 /// One in this many is evicted at a time, so that the search is shared by many newcomers.
 const EVICTED_ONE_IN: usize = 100;
@@ -40,17 +43,47 @@ enum Usage {
 /// One connection's place in the table.
 pub struct Slot {
     usage: Mutex<Usage>,
+    /// Its place among the newcomers, until its first success.
+    place: Mutex<Option<OwnedSemaphorePermit>>,
+    /// The last token that it has shown.
+    token: Mutex<Option<Token>>,
     /// Cancelled when the connection should finish its request and close.
     pub closing: CancellationToken,
 }
 
 impl Slot {
     pub fn new(now: Instant, closing: CancellationToken) -> Arc<Self> {
-        Arc::new(Self { usage: Mutex::new(Usage::Unauthenticated { accepted: now }), closing })
+        let usage = Mutex::new(Usage::Unauthenticated { accepted: now });
+        Arc::new(Self { usage, place: Mutex::default(), token: Mutex::default(), closing })
+    }
+
+    /// Keeps a newcomer's place until a request that needs a token succeeds.
+    pub fn keep(&self, place: OwnedSemaphorePermit) {
+        *lock(&self.place) = Some(place);
+    }
+
+    /// Whether it still has that place.
+    pub fn is_newcomer(&self) -> bool {
+        lock(&self.place).is_some()
+    }
+
+    /// Notes the `Authorization` header of a request.
+    pub fn note_authorization(&self, authorization: &HeaderValue) {
+        if let Some(token) = token_in(authorization) {
+            *lock(&self.token) = Some(token);
+        }
+    }
+
+    /// The last token that it has shown.
+    pub fn token(&self) -> Option<Token> {
+        lock(&self.token).clone()
     }
 
     /// Notes that a request on this connection has succeeded.
     pub fn note_success(&self, now: Instant, route: RouteClass) {
+        if route != RouteClass::Public {
+            *lock(&self.place) = None;
+        }
         let mut usage = self.usage();
         match (route, &mut *usage) {
             (RouteClass::Public, _) | (RouteClass::Protected, Usage::Streaming { .. }) => {}
@@ -84,8 +117,12 @@ impl Slot {
     }
 
     fn usage(&self) -> MutexGuard<'_, Usage> {
-        self.usage.lock().expect("nothing panics with it")
+        lock(&self.usage)
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics with it")
 }
 
 /// The connections that have not been told to close, each under an `Id` of the owner's choosing.

@@ -20,6 +20,7 @@ mod idempotency;
 mod listener;
 mod long_poll;
 mod metrics;
+mod newcomers;
 mod origin;
 mod read_quota;
 mod routes;

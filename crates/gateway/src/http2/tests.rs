@@ -26,6 +26,7 @@ use tollgate_wire::Token;
 use super::*;
 use crate::{
     listener::{Endpoint, Handler, TOKEN_TRUSTED_FOR},
+    newcomers::{NEWCOMERS_MAX, TURN},
     read_quota::with_quota,
 };
 
@@ -409,4 +410,72 @@ async fn a_stream_that_is_refused_takes_no_task() {
     assert!(futures::poll!(serving.as_mut()).is_pending());
     let tasks = tokio::runtime::Handle::current().metrics().num_alive_tasks();
     assert_eq!(tasks, 1 + CONNECTIONS_MAX / 4);
+}
+
+impl Gateway {
+    /// Opens connections that send `request` and then nothing.
+    async fn stall(&self, count: usize, request: &str) -> Vec<(DuplexStream, JoinHandle<()>)> {
+        let mut stalled = Vec::new();
+        for _ in 0..count {
+            let (mut pipe, _, serving) = self.accept();
+            pipe.write_all(request.as_bytes()).await.unwrap();
+            stalled.push((pipe, serving));
+        }
+        settle().await;
+        stalled
+    }
+}
+
+fn count_open(stalled: &[(DuplexStream, JoinHandle<()>)]) -> usize {
+    stalled.iter().filter(|(_, serving)| !serving.is_finished()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn few_connections_without_a_token_are_read_at_a_time_and_each_gets_its_turn() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let guess = "GET /v1/hang HTTP/1.1\r\nAuthorization: Bearer guess\r\n\r\n";
+    let flood = gateway.stall(5 * NEWCOMERS_MAX, guess).await;
+    assert_eq!(gateway.requests_seen(), NEWCOMERS_MAX);
+
+    let mut payer = gateway.connect().await;
+    timeout(2 * TURN, payer.succeed("/v1/ok")).await.unwrap();
+    assert!(count_open(&flood) <= NEWCOMERS_MAX);
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_number_of_callers_with_tokens_may_arrive_at_once() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    gateway.set_valid_tokens(&["valid"]);
+    let quick = gateway.stall(2 * NEWCOMERS_MAX, "GET /v1/ok HTTP/1.1\r\n\r\n").await;
+    assert_eq!(gateway.requests_seen(), quick.len(), "a success frees its place at once");
+
+    let waits = "GET /v1/hang HTTP/1.1\r\nAuthorization: Bearer valid\r\n\r\n";
+    let slow = gateway.stall(2 * NEWCOMERS_MAX, waits).await;
+    sleep(4 * TURN).await;
+    assert_eq!(gateway.requests_seen(), quick.len() + slow.len());
+    assert_eq!(count_open(&quick) + count_open(&slow), quick.len() + slow.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_without_a_token_keeps_its_place_while_nobody_waits() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let probes = gateway.stall(NEWCOMERS_MAX, "GET /healthz HTTP/1.1\r\n\r\n").await;
+    sleep(4 * TURN).await;
+    assert_eq!(count_open(&probes), NEWCOMERS_MAX);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_token_cannot_keep_its_connection_with_requests_that_need_none() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    gateway.set_valid_tokens(&["valid"]);
+    let mut caller = gateway.connect().await;
+    caller.queue("/v1/ok", &[VALID]).await.unwrap();
+    for _ in 0..4 {
+        assert!(caller.is_open_after(IDLE_TIME_MAX / 2 + SECOND).await);
+        caller.succeed("/healthz").await;
+    }
+    gateway.set_valid_tokens(&[]);
+    sleep(IDLE_TIME_MAX / 2).await;
+    caller.succeed("/healthz").await;
+    assert!(!caller.is_open_after(IDLE_TIME_MAX / 2).await);
 }

@@ -22,7 +22,7 @@ use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
     runtime::{Builder, Runtime},
-    time::sleep,
+    time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tollgate_wire::{
@@ -331,6 +331,18 @@ async fn a_caller_that_breaks_the_rules_of_http2_adds_nothing_to_a_gateways_log(
     skip_past(&mut socket, PING).await;
     let lines = fs::read_to_string(dev.gateway().unwrap().log()).unwrap().lines().count();
     assert!(lines < 10, "the gateway logged {lines} lines");
+}
+
+#[tokio::test]
+async fn a_gateway_does_not_wait_for_the_rest_of_a_long_handshake() {
+    let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
+    let mut socket = TcpStream::connect(("127.0.0.1", dev.port())).await.unwrap();
+    // Two records of 15,000 bytes, which begin a ClientHello of 65,000.
+    let record = [&[22, 3, 1, 0x3a, 0x98, 1, 0, 0xfd, 0xe8][..], &[0; 14_996]].concat();
+    _ = socket.write_all(&record.repeat(2)).await;
+    // Any handshake is given up after 10 s.
+    let closed = timeout(Duration::from_secs(8), socket.read_u8()).await;
+    assert!(closed.is_ok(), "it is still buffered");
 }
 
 #[tokio::test]
