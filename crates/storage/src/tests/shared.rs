@@ -39,10 +39,10 @@ fn segments(disk: &MemoryDisk) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| log::segment_number(name).is_some()).collect()
 }
 
-fn delete_folder(disk: &MemoryDisk, name: &str) {
-    let folder = disk.subfolder(name).unwrap();
-    folder.list().unwrap().iter().for_each(|name| folder.remove(name).unwrap());
-    folder.sync_names().unwrap();
+pub fn delete_folder(disk: &MemoryDisk, name: &str) -> Result<()> {
+    let folder = disk.subfolder(name)?;
+    folder.list()?.iter().try_for_each(|name| folder.remove(name))?;
+    Ok(folder.sync_names()?)
 }
 
 fn indexes<A>(opened: &Opened<A>) -> Vec<u64> {
@@ -348,7 +348,7 @@ fn a_seat_that_has_moved_away_keeps_nothing_in_the_log_and_comes_back_empty() {
             server.append(0, [standing(2)]);
         } else {
             server.cluster.shards[1].seats[0].generation = 1;
-            delete_folder(&server.disk, "1.0");
+            delete_folder(&server.disk, "1.0").unwrap();
         }
         server = server.restart();
         server.churn(30);
@@ -382,7 +382,7 @@ fn a_seat_that_has_moved_away_keeps_its_records_for_as_long_as_its_folder() {
     assert_eq!(indexes(&server.open(1)), held);
 
     server.cluster.shards[1].seats[0].generation = 1;
-    delete_folder(&server.disk, "1.0");
+    delete_folder(&server.disk, "1.0").unwrap();
     server.store.retire_deleted(&server.cluster);
     assert_eq!(indexes(&server.open(1)), [1]);
     server.append(1, [standing(4)]);

@@ -5,10 +5,10 @@ use std::mem;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use super::{
-    shared::{log_bytes, machine, node, shared_cluster, write_of},
+    shared::{delete_folder, log_bytes, machine, node, shared_cluster, write_of},
     *,
 };
-use crate::Error;
+use crate::{Error, store::folder_name};
 
 /// How many appends in a hundred each group has a write in.
 const ACTIVITY: [u32; 4] = [90, 40, 3, 1];
@@ -88,21 +88,31 @@ impl Group {
 struct Model {
     cluster: Cluster,
     groups: Vec<Group>,
+    /// Whether a seat may come back while its old folder is still there.
+    keeps_folders: bool,
+    /// Earlier generations whose folders are still there, each with a file that had its seat here.
+    leftovers: Vec<(Cluster, usize, Group)>,
     /// The append that was under way.
     unacknowledged: Vec<(Node, Write)>,
 }
 
 impl Model {
-    fn found(disk: &MemoryDisk) -> Self {
+    fn found(disk: &MemoryDisk, keeps_folders: bool) -> Self {
         let cluster = shared_cluster(ACTIVITY.len() as u16);
         disk.found(&cluster, &machine()).unwrap();
         let groups = vec![Group::new(Disk::Founding); ACTIVITY.len()];
-        Self { cluster, groups, unacknowledged: Vec::new() }
+        Self { cluster, groups, keeps_folders, leftovers: Vec::new(), unacknowledged: Vec::new() }
     }
 
     /// Starts the server, checks every group, and takes `turns` turns unless the disk fails first.
     fn live(&mut self, disk: &MemoryDisk, rng: &mut SmallRng, turns: usize) -> Result<()> {
         let (store, mut log) = disk.open(&self.cluster, &machine())?;
+        for (cluster, shard, group) in &self.leftovers {
+            let node = node(*shard as u16);
+            let opened = store.open_replica(cluster, node)?;
+            let kept = log.records(GroupId::new(cluster, node)?);
+            assert!(group.matches(&opened, &kept), "the leftover of {node} is {:?}", opened.disk);
+        }
         let mut replicas = Vec::new();
         for shard in 0..self.groups.len() {
             replicas.push(self.open(&store, &log, shard)?);
@@ -120,13 +130,20 @@ impl Model {
                     self.stop(&store, shard, replicas.remove(shard), fate)?;
                     replicas.insert(shard, self.open(&store, &log, shard)?);
                 }
+                90..92 if !self.leftovers.is_empty() => {
+                    let (cluster, shard, _) = self.leftovers.remove(0);
+                    let id = GroupId::new(&cluster, node(shard as u16))?;
+                    delete_folder(disk, &folder_name(&machine(), id))?;
+                    store.retire_deleted(&self.cluster);
+                }
                 _ => self.append(&mut log, rng)?,
             }
         }
         Ok(())
     }
 
-    /// Stops one replica. It may be found damaged, or its seat may leave and come back.
+    /// Stops one replica. It may be found damaged, or its seat may leave and come back, with or without
+    /// its old folder.
     fn stop(
         &mut self,
         store: &Store<MemoryArchive>,
@@ -142,6 +159,11 @@ impl Model {
             store.retire(&self.cluster, node(shard as u16));
             self.cluster.shards[shard].seats[0].generation += 2;
             self.groups[shard] = Group::new(Disk::Lost);
+        } else if fate == 82 && self.keeps_folders {
+            let group = mem::replace(&mut self.groups[shard], Group::new(Disk::Lost));
+            self.leftovers.push((self.cluster.clone(), shard, group));
+            self.cluster.shards[shard].seats[0].generation += 2;
+            store.retire_deleted(&self.cluster);
         }
         Ok(())
     }
@@ -193,15 +215,24 @@ impl Model {
             let live = group.records.iter().filter(|it| it.index() >= Some(group.snapshot));
             live.map(|it| postcard::to_stdvec(it).unwrap().len()).sum::<usize>()
         };
-        self.groups.iter().map(live).sum()
+        self.groups.iter().chain(self.leftovers.iter().map(|it| &it.2)).map(live).sum()
     }
 }
 
 #[test]
 fn a_crash_after_any_step_loses_no_write_of_any_group_and_looks_like_no_damage() {
+    crash_after_each_step(false);
+}
+
+#[test]
+fn a_crash_after_any_step_keeps_the_generations_of_one_seat_apart() {
+    crash_after_each_step(true);
+}
+
+fn crash_after_each_step(keeps_folders: bool) {
     for seed in 0..3 {
         let (original, mut rng) = (MemoryDisk::default(), SmallRng::seed_from_u64(seed));
-        let mut before = Model::found(&original);
+        let mut before = Model::found(&original, keeps_folders);
         before.live(&original, &mut rng, 150).unwrap();
         for steps in 0.. {
             let (disk, mut model) = (original.image(), before.clone());
@@ -219,9 +250,18 @@ fn a_crash_after_any_step_loses_no_write_of_any_group_and_looks_like_no_damage()
 
 #[test]
 fn many_lives_with_kills_power_cuts_and_full_disks_lose_nothing_and_keep_the_log_short() {
+    live_many_lives(false);
+}
+
+#[test]
+fn the_folders_of_earlier_generations_keep_their_records_and_do_not_pin_the_log() {
+    live_many_lives(true);
+}
+
+fn live_many_lives(keeps_folders: bool) {
     for seed in 0..100 {
         let (disk, mut rng) = (MemoryDisk::default(), SmallRng::seed_from_u64(seed));
-        let (mut model, mut most_live) = (Model::found(&disk), 0);
+        let (mut model, mut most_live) = (Model::found(&disk, keeps_folders), 0);
         for _ in 0..40 {
             let most = if rng.random_ratio(1, 3) { 15 } else { 400 };
             disk.fail_after(rng.random_range(0..most));
