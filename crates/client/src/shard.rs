@@ -59,6 +59,7 @@ pub(crate) struct Shard {
     seats: Seat,
     router: Router,
     follow_until: Tier,
+    follows_moves: bool,
     standing: watch::Sender<Standing>,
     /// By tag.
     waiters: Slab<Waiter>,
@@ -83,6 +84,7 @@ impl Shard {
             seats,
             router,
             follow_until: options.follow_until,
+            follows_moves: options.follows_moves,
             standing: watch::Sender::new(Standing { leader: None, is_reachable: true }),
             waiters: Slab::new(),
             hurries: Vec::new(),
@@ -169,7 +171,7 @@ impl Shard {
 
     /// The follower's address is used for one stream only, so it cannot outlast its truth.
     fn redirect(&mut self, now: Instant, pool: &mut Pool, seat: Seat, theirs: Cluster) {
-        if !self.dialer.learn(&theirs) {
+        if !self.follows_moves || !self.dialer.learn(&theirs) {
             return;
         }
         let (node, ours) = (self.node(seat), self.dialer.cluster());
@@ -200,6 +202,9 @@ impl Shard {
     /// Asks one seat for the cluster file.
     pub fn describe(&mut self, now: Instant, seat: Seat) {
         (self.next_describe, self.described_by) = (now + DESCRIBE_GAP, seat);
+        if !self.follows_moves {
+            return;
+        }
         let (request, route) = (Request::Describe, Route::Seat(seat));
         let order = Order { request, route, token: None, deadline: DESCRIBE_GAP };
         self.handle_order(now, order, Waiter::Describe);

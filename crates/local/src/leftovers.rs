@@ -19,7 +19,6 @@ pub(crate) async fn sweep(data: PathBuf, client: Client) {
         // The server closes a folder just after it has marked it.
         sleep(SWEEP_INTERVAL).await;
         for (path, node, generation) in marked {
-            client.refresh_cluster(node).await;
             let Some(present) = client.cluster().generation(node).filter(|&it| it > generation)
             else {
                 continue;

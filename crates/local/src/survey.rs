@@ -1,11 +1,15 @@
 //! What some replicas say of themselves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use futures::future::join_all;
+use rand::seq::IndexedRandom;
 use tollgate_client::Client;
 use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role};
+
+/// With a process for each replica, some of a machine's may be down while others run.
+const SAMPLE_PER_MACHINE: usize = 3;
 
 /// The statuses of those of `nodes` that answer.
 pub(crate) async fn statuses(
@@ -19,9 +23,26 @@ pub(crate) async fn statuses(
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
-/// The copies of the cluster file that replicas have, from those that answer. An old file may lead
+/// A few replicas of each machine.
+pub(crate) fn sample(cluster: &Cluster) -> Vec<Node> {
+    let mut by_machine = BTreeMap::<_, Vec<_>>::new();
+    for node in cluster.nodes() {
+        by_machine.entry(cluster.placement(node).map(|it| &it.machine)).or_default().push(node);
+    }
+    let few =
+        by_machine.values().map(|it| it.choose_multiple(&mut rand::rng(), SAMPLE_PER_MACHINE));
+    few.flatten().copied().collect()
+}
+
+/// The copies of the cluster file that `nodes` have, from those that answer. An old file may lead
 /// to a machine that has been removed, and its copy is left out if any other knows of that.
-pub(crate) async fn cluster_files(client: &Client) -> Result<Vec<Cluster>> {
+///
+/// A client with such a file must not [follow moves](tollgate_client::Options::follows_moves), or
+/// that machine could answer for the others.
+pub(crate) async fn cluster_files(
+    client: &Client,
+    nodes: impl IntoIterator<Item = Node>,
+) -> Result<Vec<Cluster>> {
     let ours = client.cluster();
     let ask = async |node| match client.ask_node(node, Request::Describe).await {
         Ok(Reply::Cluster(it)) if it.check().is_ok() && ours.is_same_cluster(&it) => {
@@ -29,7 +50,7 @@ pub(crate) async fn cluster_files(client: &Client) -> Result<Vec<Cluster>> {
         }
         _ => None,
     };
-    without_removed(join_all(ours.nodes().map(ask)).await.into_iter().flatten().collect())
+    without_removed(join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect())
 }
 
 /// Takes copies with the names of the machines that they came from.

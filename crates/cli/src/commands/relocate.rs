@@ -80,12 +80,14 @@ pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<E
         .reshape(async |reshaper| {
             machines.sort_unstable();
             machines.dedup();
+            let named = machines.clone();
             machines.retain(|name| !is_gone(reshaper.cluster(), name));
             machines.iter().try_for_each(|name| reshaper.machine(name).map(drop))?;
             reshaper.rebalance(&machines).await?;
             for name in &machines {
                 reshaper.remove_machine(name).await?;
             }
+            reshaper.announce_removal(&named).await;
             reshaper.check_filled().await
         })
         .await
@@ -104,6 +106,7 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
     common
         .reshape(async |reshaper| {
             if is_gone(reshaper.cluster(), &machine) {
+                reshaper.announce_removal(&[machine]).await;
                 return reshaper.check_filled().await;
             }
             reshaper.machine(&machine)?;
@@ -120,6 +123,7 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
             reshaper.move_seats(nodes_on(reshaper.cluster(), &machine), to.as_deref()).await?;
             reshaper.finish_moves().await?;
             reshaper.remove_machine(&machine).await?;
+            reshaper.announce_removal(&[machine]).await;
             reshaper.check_filled().await
         })
         .await

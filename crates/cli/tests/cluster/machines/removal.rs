@@ -2,12 +2,13 @@
 
 use std::{fs, path::Path};
 
-use rustix::process::Signal;
-use tollgate_local::{read_cluster, write_cluster};
-use tollgate_wire::{Cluster, Machine, Node, REPLACED_MARK, Request};
+use rustix::process::{Pid, Signal, kill_process};
+use tollgate_client::Client;
+use tollgate_local::{placement::nodes_on, read_cluster, write_cluster};
+use tollgate_wire::{Cluster, Machine, Node, REPLACED_MARK, Reply, Request};
 
 use super::{ALL, NONE, Shared, Site};
-use crate::harness::{Daemon, PATIENCE, Told, in_both_layouts, until};
+use crate::harness::{Daemon, PATIENCE, Told, in_both_layouts, processes_in, until};
 
 impl Site {
     /// Replaces machine c by d. Then c tells b, which has lost its disk and has the first cluster
@@ -50,6 +51,37 @@ impl Site {
         (site, told)
     }
 
+    /// Replaces machine c by d. Then c runs a server whose file says that all of shard 0 has moved
+    /// to it, and whose epoch is so high that nobody tells it better.
+    async fn replace_c_and_let_it_lie(&mut self) -> Daemon {
+        let mut replacing =
+            Daemon::start(self.command(&format!("replace c --with {}", self.spec("d"))));
+        replacing.prints("tollgate up --machine d").await;
+        self.up("d", "");
+        assert_eq!(replacing.ended().await, Some(0));
+        self.machines.remove("c").unwrap().ended().await;
+
+        let mut forged = read_cluster(&self.scratch.path().join("first.toml")).unwrap();
+        for seat in [0, 1, 2].repeat(10) {
+            forged.move_seat(Node { shard: 0, seat }, "c", 12_450 + u16::from(seat), &[0; 32]);
+        }
+        write_cluster(&self.scratch.path().join("forged.toml"), &forged).unwrap();
+        let server = "server --machine c --dir liar --cluster forged.toml --secrets secrets";
+        let liar = Daemon::start(self.command(server));
+        let client = Client::new(forged.clone(), self.options()).unwrap();
+        for node in nodes_on(&forged, "c") {
+            until(async || client.ask_node(node, Request::Describe).await.is_ok(), |&ok| ok).await;
+        }
+        liar
+    }
+
+    /// Waits until this machine knows that c is out, and checks that it has not believed c.
+    async fn assert_undeceived(&self, name: &str) {
+        self.until_file_of(name, |file| file.has_removed("c")).await;
+        let file = read_cluster(&self.scratch.path().join(name).join("cluster.toml")).unwrap();
+        assert_eq!(nodes_on(&file, "c"), [], "{name} has believed forged moves");
+    }
+
     async fn until_file_of(&self, name: &str, is_wanted: impl Fn(&Cluster) -> bool) {
         let saved = async || read_cluster(&self.scratch.path().join(name).join("cluster.toml"));
         until(saved, |file| file.as_ref().is_ok_and(&is_wanted)).await.unwrap();
@@ -74,6 +106,86 @@ async fn forged_moves_destroy_no_payment(shared: Shared) {
     }
     site.healthy().await;
     told.check(&site.client()).await;
+}
+
+in_both_layouts!(a_machine_hears_of_a_removal_before_it_starts_a_server, NONE, ALL);
+async fn a_machine_hears_of_a_removal_before_it_starts_a_server(shared: Shared) {
+    let (mut site, load) = Site::init_with(shared, 2).await.start().await;
+    let _liar = site.replace_c_and_let_it_lie().await;
+    let told = load.finish().await;
+    let folder = site.scratch.path().join("b");
+    for is_wiped in [false, true] {
+        site.stop("b", Signal::TERM).await;
+        if is_wiped {
+            fs::remove_dir_all(&folder).unwrap();
+        } else {
+            delete_cluster_files(&folder);
+            fs::copy(folder.with_file_name("first.toml"), folder.join("cluster.toml")).unwrap();
+        }
+        site.up("b", "--cluster first.toml");
+        site.machines.get_mut("b").unwrap().prints("and a gateway").await;
+        let file = read_cluster(&folder.join("cluster.toml")).unwrap();
+        assert!(file.has_removed("c"), "its servers were started with a file that has c");
+        site.healthy().await;
+        site.assert_undeceived("b").await;
+    }
+    told.check(&site.client()).await;
+}
+
+#[tokio::test]
+async fn a_command_with_an_old_file_does_not_believe_a_removed_machine() {
+    let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
+    let _liar = site.replace_c_and_let_it_lie().await;
+    site.run("replace c --cluster first.toml --timeout 20s").await.says(0, "Done");
+    let rewritten = read_cluster(&site.scratch.path().join("first.toml")).unwrap();
+    assert_eq!(rewritten.shards, site.cluster().shards);
+    site.assert_undeceived("a").await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_supervisor_that_missed_a_removal_hears_all_machines_before_it_believes_one() {
+    let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
+    // Each asks one machine, which it chooses at random. They have no replica that could know better.
+    let spares = ["e", "f", "g", "h", "i", "j"];
+    let specs = spares.map(|name| site.spec(name)).join(" ");
+    let mut adding = Daemon::start(site.command(&format!("expand {specs}")));
+    adding.prints("tollgate up --machine j").await;
+    adding.stop(Signal::KILL).await;
+    for name in spares {
+        site.up(name, "");
+        site.machines.get_mut(name).unwrap().prints("and a gateway").await;
+        site.machines[name].signal(Signal::STOP);
+    }
+    let _liar = site.replace_c_and_let_it_lie().await;
+    for name in spares {
+        site.machines[name].signal(Signal::CONT);
+    }
+    for name in spares {
+        site.assert_undeceived(name).await;
+    }
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_removal_is_not_done_until_every_running_machine_has_heard_of_it() {
+    let (site, load) = Site::init_with(ALL, 1).await.start().await;
+    load.finish().await;
+    let mut adding = Daemon::start(site.command(&format!("move 0.0 --to {}", site.spec("d"))));
+    adding.prints("tollgate up --machine d").await;
+    adding.stop(Signal::KILL).await;
+
+    let name = site.cluster().shards[0].seats[2].machine.clone();
+    let is_it = |line: &str| line.contains(&format!("tollgate server --machine {name} "));
+    let (pid, _) = processes_in(site.scratch.path()).into_iter().find(|it| is_it(&it.1)).unwrap();
+    let pid = Pid::from_raw(pid.cast_signed()).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    let mut removing = Daemon::start(site.command("replace d"));
+    removing.prints(&format!("Waiting for {name} to hear of the removal")).await;
+    kill_process(pid, Signal::CONT).unwrap();
+    assert_eq!(removing.ended().await, Some(0));
+    let reply = site.client().ask_node(Node { shard: 0, seat: 2 }, Request::Describe).await;
+    assert!(matches!(reply, Ok(Reply::Cluster(file)) if file.has_removed("d")));
 }
 
 #[tokio::test]
