@@ -12,3 +12,6 @@ That tells a stuck archive from a moment of heavy load without a change to the p
 It replaces an expected failure that asked for `archive_behind` to count as down at once, which would have moved sound replicas without a copy.
 
 **Cost.** The command loses about 10 s, and the copy that it had begun. The stuck seat moves without a copy beforehand, as a dead one does. So does one that was only slow for that long.
+
+**A second reading** looked for two stuck seats that give way to each other for ever, and for a move without a copy that leaves a shard short of a majority. The first ends once the new machine is up, since a stuck seat then moves within the ten looks.
+The leader refuses the second, whatever the command asks. This was by reading alone.

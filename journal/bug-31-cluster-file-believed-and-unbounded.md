@@ -47,3 +47,17 @@ We found those two by reading. These designs were weighed against all three, and
 | Record who vouched for each fact, and drop what a removed machine vouched for | It would have to follow votes, holders and entries through every machine that passed them on. Dropping an entry that the machine sent while it was still a member could lose a commit |
 
 So a fix must survive a replica that lies, which Tollgate does not attempt anywhere else. We have not shown that none exists.
+
+**A fifth reading split the open part.** That a machine believes the removed one while none that knows has answered it [cannot be fixed](no-fix.md#finding-the-cluster).
+But there were four ways to be deceived although such machines could be reached, and each is now closed. Each test was seen to fail without its fix.
+
+| how it showed | the fix | the test |
+|---|---|---|
+| `up` with an old folder started its servers without asking anybody | It first asks three replicas of each other machine, and takes the copies that know of a removal | `a_machine_hears_of_a_removal_before_it_starts_a_server` |
+| A running `up` took the file of one replica elsewhere, even before that of its own, and handed it to its servers | It prefers its own replica, and asks all machines before it believes any other | `a_supervisor_that_missed_a_removal_hears_all_machines_before_it_believes_one` |
+| A client follows any later file, so the removed machine could divert a survey to itself. A command with an old file also showed it the token | Surveys use a client without a token that follows no moves | `a_command_with_an_old_file_does_not_believe_a_removed_machine` |
+| `replace` and `shrink` said "Done" once one leader knew | They wait for every running machine that has a seat, and name those that are down | `a_removal_is_not_done_until_every_running_machine_has_heard_of_it` |
+
+It costs time. While a machine is silent, and does not even refuse connections, each start of `up` takes a second longer and each of those commands two seconds.
+A machine whose gateway answers while its replicas do not holds up the end of a removal until it is mended or stopped.
+A server that was cut off or paused throughout a removal is not asked to wait for others when it returns, and believes whichever machine it hears first.

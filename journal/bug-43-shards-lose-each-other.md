@@ -31,3 +31,6 @@ but the entry that names a joiner also records what allowed it, and any other mo
 **A third reading** ran about ninety random `move`, `replace`, `shrink` and `expand` commands under load, in both layouts. In each, one machine or all were killed at a random moment, or one was wiped or put back to an earlier copy, and half of the commands were killed too.
 With five seats every command could be completed, and every payment and balance was right at the end. With three seats both runs stopped, when a wipe struck while a newcomer was still catching up.
 Two of three disks were then empty, and the shard rightly waited for an operator.
+
+**A fourth reading** looked for a move that the majority rule refuses for good. A replica that answers but is of no use, such as one whose disk hangs, counts as running, and may have to be stopped before it can move while a shard is away.
+A leader that was elected a moment ago takes a replica that it has not yet heard for dead, and applies the weaker rule to it. Neither was changed, since the first has a way out and the second is no worse than before.

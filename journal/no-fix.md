@@ -58,5 +58,13 @@ is what it would be on that date, when the horizon has to move. The shard then t
 
 ## Finding the cluster
 
+**A machine that has missed a removal believes the removed machine until one that knows has answered it.** Let B have a file that lists it with C, and let no message pass between B and any third machine.
+In the first history C is a member and the others are down. B must take C's word. If the two are a majority of a shard they must serve, so B must store the entries that C sends as its leader.
+And if the others have been replaced, B must find their successors through C, even with an empty disk that holds no key to check a move with.
+In the second history C was removed while B was down, or B has since lost the disk that knew of it. C has kept its certificate, its keys and its disk, so it can send exactly the messages of the first history.
+B has the same disk and gets the same messages in both, and so does the same. Waiting longer does not help, since the others may stay away in both. Certificates that expire would only bound the time, and a member's would have to outlast every outage.
+A removal cannot be made to wait for B either: seats must be taken from a dead machine while another is down, and B can lose its disk afterwards.
+This covers only what B believes meanwhile. It does not show that B must pass the lies on to machines that know better, so [that part of bug 31](bug-31-cluster-file-believed-and-unbounded.md) is open.
+
 **An empty replica whose peers have all moved needs the latest cluster file.** It knows only addresses at which nobody listens. A present member may dial it, but it has lost the key with which it could tell
 a true move from a forged one. Believing any caller would let one machine's certificate take over an empty replica's view of the cluster.
