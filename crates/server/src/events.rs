@@ -20,7 +20,7 @@ pub enum Event {
     Synced(io::Result<()>),
     Loaded(Node, anyhow::Result<Box<Loaded>>),
     /// Some of a replica's entries have been read back from the log.
-    Read(Node, Vec<Entry>),
+    Read(Node, Result<Vec<Entry>, tollgate_storage::Error>),
     /// A snapshot has been saved, or given up because its replica has stopped.
     SnapshotEnded(Node, Option<Position>),
     /// A replica's books at a checkpoint have been added up.

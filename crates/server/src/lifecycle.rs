@@ -39,7 +39,6 @@ const RESTART_PAUSE_MAX: Duration = Duration::from_secs(5);
 const STEADY: Duration = Duration::from_secs(30);
 /// A snapshot that fails loses nothing, and a full disk may get room, so it is tried again.
 const SNAPSHOT_RETRY_AFTER: Duration = Duration::from_secs(1);
-const READ_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A snapshot that has queued for this long takes no rests, since others are queuing behind it.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -251,15 +250,7 @@ impl Lifecycle {
     /// Reads back entries that a replica has evicted, on another thread.
     pub fn read(&self, node: Node, read: Read) {
         let store = self.store.clone();
-        self.readers.run(move || {
-            let entries = store.read_log(node, read).unwrap_or_else(|error| {
-                error!(%node, %error, "cannot read the log");
-                // The replica asks again at once.
-                thread::sleep(READ_RETRY_AFTER);
-                Vec::new()
-            });
-            Event::Read(node, entries)
-        });
+        self.readers.run(move || Event::Read(node, store.read_log(node, read)));
     }
 
     /// Adds up a replica's books at a checkpoint, on another thread.

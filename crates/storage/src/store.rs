@@ -110,8 +110,8 @@ impl<A: Archive> Store<A> {
         Ok(opened)
     }
 
-    /// Reads back entries that an open replica has evicted. It waits for the disk. If that has
-    /// damaged them, the next append fails too.
+    /// Reads back entries that an open replica has evicted. It waits for the disk. After an error
+    /// the server must stop.
     pub fn read_log(&self, node: Node, read: Read) -> Result<Vec<Entry>> {
         let log = &self.0.log;
         log.open_group(node).map_or(Ok(Vec::new()), |id| log.read_entries(id, read))

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use super::receive::APPENDS_PER_CHUNK;
 use super::{Consensus, Output};
+use crate::leadership::COMMIT_STALL;
 use crate::{Entry, Read};
 
 /// A read is kept for each seat, so it takes at most this fraction of the memory for the log. It is
@@ -14,7 +15,7 @@ impl Consensus {
     /// Takes the answer to [`Output::read`]. If it is empty, the read is asked for again while needed.
     pub fn handle_read(&mut self, now: Instant, entries: Vec<Entry>) {
         self.unsettle();
-        self.now = now;
+        (self.now, self.read_since) = (now, None);
         let base = self.node.log().base().index;
         self.node.evicted().end_read(base, entries);
         for seat in self.config.peers().filter(|_| !self.rejoin.is_halted()).collect::<Vec<_>>() {
@@ -73,7 +74,16 @@ impl Consensus {
 
     pub(super) fn begin_read(&mut self, out: &mut Output) {
         let bytes = self.read_bytes();
-        out.read = self.node.evicted().begin_read(bytes).or(out.read);
+        if let Some(read) = self.node.evicted().begin_read(bytes) {
+            (out.read, self.read_since) = (Some(read), Some(self.now));
+        }
+    }
+
+    /// Whether it can apply nothing, because its disk has long owed it a read. If it led, it would
+    /// commit and never answer, so no follower could tell that it was stalled.
+    pub(super) fn is_read_stuck(&self) -> bool {
+        self.read_since.is_some_and(|since| self.now >= since + COMMIT_STALL)
+            && self.node.log().missing_after(self.applied).is_some()
     }
 
     fn read_bytes(&self) -> usize {

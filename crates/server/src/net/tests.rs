@@ -169,7 +169,7 @@ fn session(id: Id) -> Session {
     streams::session(id, 0)
 }
 
-fn cluster() -> Cluster {
+pub(crate) fn cluster() -> Cluster {
     let machine = |n: usize| Machine {
         name: format!("m{n}"),
         host: ["127.0.0.1", "127.0.0.1", "localhost"][n].into(),
