@@ -54,11 +54,16 @@ impl Lineage {
     /// Whether `theirs` excludes our commit at `position`. A gap does not, if this lineage leads from
     /// that commit to a later leader of theirs.
     pub fn is_doubted_by(&self, theirs: &Self, position: Position) -> bool {
-        let mut later = self.0[self.begun_by(position.index)..].iter();
+        let mut later = self.starts_after(position.index).iter();
         let is_bridged = theirs.has_forgotten(position)
             && !self.excludes(position)
             && later.any(|start| start.nonce != GAP && theirs.leads_to(*start));
         theirs.excludes(position) && !is_bridged
+    }
+
+    /// The first entries of its leaders and gaps after `index`.
+    pub fn starts_after(&self, index: u64) -> &[Position] {
+        &self.0[self.begun_by(index)..]
     }
 
     fn begun_by(&self, index: u64) -> usize {

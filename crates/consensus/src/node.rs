@@ -222,6 +222,18 @@ impl Node {
         self.lineage.is_doubted_by(theirs, self.reached())
     }
 
+    /// Takes a peer's word for a later commit, if our last one lies in a gap of its lineage. It keeps
+    /// the leaders from the last commit that we have synced, which we need not know to be one.
+    pub fn leave_gap(&mut self, theirs: &Lineage) {
+        let is_ours = |start: &&Position| self.log().position(start.index) == Some(**start);
+        if theirs.has_forgotten(self.reached())
+            && let Some(&start) = theirs.starts_after(self.reached().index).iter().find(is_ours)
+        {
+            self.learn_commit(start);
+            self.extend_lineage();
+        }
+    }
+
     /// Whether the sender's log differs from ours in an entry that we know to be committed.
     pub fn contradicts(&self, previous: Position, entries: &[Entry]) -> bool {
         positions(previous, entries)

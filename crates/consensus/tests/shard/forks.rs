@@ -433,6 +433,45 @@ fn sound_replicas_catch_up_however_many_elections_they_have_missed() {
     });
 }
 
+/// C stops at each moment of a change of leader. Its disk may then know of fewer commits than its
+/// peers have seen it sync, and the leaders before those are in the gap that E's absence leaves.
+#[test]
+fn a_sound_replica_is_believed_although_its_disk_does_not_know_its_last_commit() {
+    let hand_over = |shard: &mut Shard| {
+        let leader = shard.leader().unwrap();
+        let heir = if leader == A { 1 } else { 0 };
+        shard.act(leader, |process, now| process.consensus.hand_over(now, Some(heir)));
+    };
+    let change_leaders = |shard: &mut Shard| {
+        for _ in 0..140 {
+            shard.commit();
+            hand_over(shard);
+            shard.run(ms(30));
+            [A, B, D].into_iter().for_each(|id| shard.snapshot(id));
+        }
+    };
+    for moment in 0..20 {
+        let mut shard = Shard::format(1, Config::new(0, 5));
+        shard.limits.tail_bytes = 0;
+        shard.start_all();
+        commit(&mut shard, 1);
+        shard.crash(E);
+        change_leaders(&mut shard);
+        hand_over(&mut shard);
+        shard.run(ms(moment));
+        shard.crash(C);
+        change_leaders(&mut shard);
+
+        // The good majority needs C, and has no leader to tell it what is committed.
+        [A, B, D].into_iter().for_each(|id| shard.crash(id));
+        [A, B, C].into_iter().for_each(|id| shard.start(id));
+        let index = shard.try_commit(ms(10_000));
+        assert!(index.is_some(), "C is not believed, stopped at {moment}\n{}", shard.describe());
+        shard.start_all();
+        shard.until("C has caught up", |it| Some(it.applied(C)) >= index && mute(it, C).is_none());
+    }
+}
+
 /// A joiner has a snapshot and no log, and so no lineage by which to tell that its history is lost.
 #[test]
 fn nor_can_a_replacement_that_has_only_a_copy_of_the_lost_history() {
