@@ -49,3 +49,6 @@ The index of that log takes up to 24 MiB for each such replica, outside the memo
 
 **A third reading** attacked the two corrections, and found no fault. A complete index that is not yet synced can release only records that a durable snapshot stands in for.
 A start lowers that index no further than to the snapshot, so the point from which the log is kept never falls.
+
+**A reading of eviction** tried truncation, stale and late answers, and records that storage releases before consensus has cut them, and found no way to apply or send a wrong entry.
+A read that failed or hung stopped the shard, which is [bug 130](bug-130-log-cannot-be-read-back.md). Nothing limits the evicted log by the room on the disk.

@@ -16,3 +16,5 @@ The first version lacked that rule, and stopped a sound replica in one of ten ru
 
 **The cost.** Gaps appear only after more than 128 leaders with a seat away. An old copy of a folder whose last commit lies in one must then be emptied, where it used to catch up.
 So must a replica that followed more than 64 leaders without any of them recording that, and then missed 64 more. The bound is about 6.5 KB, and 17 bytes for each leader since the snapshot or in the log.
+
+**A second reading** tried to have a gap believed in a report, a pre-vote, an append and an adopted lineage, and failed. It found that a sound replica could fall into one, which is [bug 129](bug-129-sound-replica-in-a-gap.md).

@@ -19,4 +19,7 @@ Two earlier versions waited for ever for a count of starts that was only to ride
 Every replica must also hear the other shards itself, where a majority was enough. A shard that began under an earlier build is not helped.
 
 **The random tests** used to excuse any stall in which the code under test said that a replica was founding. The liveness test now heals the others only if its own oracle has never seen a leader.
-The test of random faults now skips its bare majority in that same case. That test had the same wrong premise before the fix, and seed 353 of its variant with twins failed there. With the fix, seed 58 ends with two replicas that still wait for the third, which is the cost above.
+The test of random faults excuses its bare majority only in that same case, and only if each member waits for the first start of an absent seat. That test had the same wrong premise before the fix, and seed 353 of its variant with twins failed there. With the fix, seed 58 ends with two replicas that still wait for the third, which is the cost above.
+
+**A second reading** found no way in which the fix trusts a disk or loses a commit. Its cost makes a good majority wait where it used to serve, and so is now [bug 131](bug-131-first-start-waits-for-all.md).
+The test of random faults had at first skipped every shard without a leader. It tries them all again, and of its long runs only seed 58 is excused.

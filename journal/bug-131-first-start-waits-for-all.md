@@ -1,0 +1,19 @@
+# Bug 131: a faulty replica holds up its shard's first start (open)
+
+**How it showed.** Seed 6001 of the liveness tests in `crates/consensus` misses the 10 s. Seats 0 and 1 are a good majority with syncs of a second. Seat 2 flaps, and its syncs take 2.5 s.
+
+| time | what happens |
+|---|---|
+| 0 to 5.2 s | Seat 0 is founded, and so needs a report from every peer. That of seat 2 comes at 5.2 s |
+| 6.2 s | Seat 0 has synced its first start |
+| 8.75 s | Seat 2 has synced its own, for which the first election waits |
+| 9.9 s | Seat 0 leads. Its first commit needs one more sync |
+
+**Cause.** A first start needs every replica twice. Each must report, because founded disks may stand in for lost ones ([bug 63](bug-63-founded-witnesses.md)).
+Each must then sync its start, or it could not count toward a later majority ([bug 94](bug-94-never-took-part.md)). That fix added the second wait, which is 2.6 s of this seed.
+
+**Why it is open.** The first wait cannot go. If two disks are lost and founded again while the third is away, the two see exactly what they see at a first start, and beginning would lose every commit.
+The second could go if founding gave each disk a random name that its peers remembered, which changes the folder's format and the protocol. That has not been built.
+Giving up the second wait after some time would bring bug 94 back. That was worse, since it stopped a shard that held money, at a moment that nobody chose. This wait comes before the first payment, while an operator is starting the cluster.
+
+**Test.** `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` in `crates/consensus`, which is expected to fail. Before the fix of bug 94, the majority committed in that staging.
