@@ -29,8 +29,10 @@ impl Core {
         let is_fit = |&id: &HolderId| world.is_trusted(id) || (strict && world.is_well(id));
         let mut members: Vec<_> = seated.iter().copied().filter(is_fit).collect();
         if members.len() < majority {
-            // Then the shard may wait until every replica is up.
-            return Self { shard, members: seated, may_reboot: true };
+            // Then the shard may wait until every replica is up. A joiner is none until it is seated.
+            let awaited = seated.iter().filter_map(|&id| world.holder_before_unknown_move(id));
+            let members = seated.iter().copied().chain(awaited).collect();
+            return Self { shard, members, may_reboot: true };
         }
         dice.shuffle(&mut members);
         if dice.chance(0.7) {

@@ -220,6 +220,14 @@ impl World {
         (0..self.shape.seats).map(|seat| self.holder(Node { shard, seat })).collect()
     }
 
+    /// The holder that this one has replaced, if no replica of its shard knows that the move has
+    /// committed. They all take that holder for their peer, and this one for a joiner.
+    pub fn holder_before_unknown_move(&self, id: HolderId) -> Option<HolderId> {
+        let node = self.holders[id].node;
+        let is_known = self.seated(node.shard).into_iter().any(|peer| self.knows(peer, id));
+        self.holders_of(node).iter().rev().nth(1).copied().filter(|_| !is_known)
+    }
+
     /// The present holders of all seats.
     pub fn all_seated(&self) -> impl Iterator<Item = &Holder> {
         self.cluster.nodes().map(|node| &self.holders[self.holder(node)])
