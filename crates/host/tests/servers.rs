@@ -77,12 +77,7 @@ impl Servers {
             entropy[..8].copy_from_slice(&number.to_le_bytes());
             let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
             // With small pieces, a copy takes many round trips.
-            let limits = Limits {
-                append_bytes: 256,
-                replay_bytes: 1_024,
-                evicted_entries,
-                ..Limits::default()
-            };
+            let limits = Limits { append_bytes: 256, evicted_entries, ..Limits::default() };
             let replica = Replica::new(boot, MemoryArchive::default(), now).with_limits(limits);
             hosts[usize::from(node.seat)].start(replica);
         }
