@@ -10,3 +10,5 @@
 **Test.** `a_token_that_is_refused_is_no_verdict_on_a_transfer`, which was seen to fail without the fix.
 
 **Cost.** A script that took 3 from these commands for a bad token now sees 1.
+
+**A second reading** followed each refusal to its exit code, and found no fault. It ran no new case.

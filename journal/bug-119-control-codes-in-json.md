@@ -7,3 +7,5 @@
 **Fix.** The commands escape the others too. A program reads the same name as before.
 
 **Test.** `nor_can_one_in_json`, which was seen to fail without the fix. The fix costs nothing.
+
+**A second reading** looked for other JSON that a command prints, and found that all of it passes this one place. It ran no new case.

@@ -19,3 +19,5 @@ The kernel would also queue megabytes for each caller that reads nothing. That i
 **Second reading.** The reproduction passes, and the first three tests fail without their fixes. The test of all attacks does not notice if only the limits on headers
 and reads are taken out. Unfinished heads, tiny and empty DATA frames, and trailers are bounded, the last at 1.2 GB for 8,000 connections. Many tiny requests
 were worse: [bug 66](bug-66-task-for-each-refusal.md). At a server, 2,000 callers that asked for the cluster file and read nothing added 66 MB.
+
+**A later reading** found that the sum over all connections was still not small, which is [bug 122](bug-122-gateway-memory-without-a-token.md).

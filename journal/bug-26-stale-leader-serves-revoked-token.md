@@ -19,3 +19,6 @@ is rejoining or is empty. It fails to compile, or fails, if a new kind is not cl
 one more round trip to a majority, as a balance always did. Payments and tickets take none while the leader's lease lasts.
 
 **A second reading.** It followed each request that skips the barrier to all of its answers, refusals included. Payments showed balances ([bug 53](bug-53-stale-leader-shows-balances.md)), and a gateway showed sums that it had kept ([bug 57](bug-57-gateway-shows-cached-sums.md)). `Cancel` waits for the barrier and takes its transfer's scope, and `vouch` and `trust-disk` take no token at all.
+
+**A later reading** sent `Cancel` with a revoked token to a paused leader, in real processes. It was refused, and the key stayed free. That leader still answers `Status` until it hears of its successor.
+By reading, that holds counts and the shard's sums of escrow, exposure and pending value, but no wallet, balance or secret.

@@ -18,3 +18,5 @@ connection, since the HTTP library cannot reset a stream whose body it has taken
 
 **Second reading.** The reproduction passes, and each test fails without its fix. It looked for a large answer that is not watched, and for a way to stay
 authenticated without a success, and found neither.
+
+**A later reading** found that the connection itself could be kept, which is [bug 123](bug-123-revoked-token-keeps-connections.md).

@@ -12,3 +12,5 @@ and without paying for them, which nobody without a token may.
 **Cost.** None.
 
 **A second reading.** It read the change for a client that keeps another token, and for one that loses its last, and found no fault. It ran no new case.
+
+A later run with real processes opened a spare, and revoked its token while the server was paused. The spare was closed when the server woke, and a new one was refused.

@@ -25,3 +25,6 @@ If the disk fills between the order and its answer, the server obeys but the com
 **Cost.** Each server's folder has two more files, of 8 KiB. On a file system that copies on write, an order needs room all the same, as every write to the log does.
 
 **By hand,** a server was started without its mark on a RAM disk with no free block or inode. `vouch` reached it, and its shards committed again. Three orders that were given at once all arrived.
+
+**A reading for security** looked for a way to give or repeat an order without access to the folder, and found none. The files have mode 0600, a start clears them, and a torn or withdrawn order does not parse.
+Root follows no symbolic link. Against a hard link that the folder's owner has made, it relies on the kernel's `fs.protected_hardlinks`.
