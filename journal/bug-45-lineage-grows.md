@@ -18,3 +18,4 @@ The first version lacked that rule, and stopped a sound replica in one of ten ru
 So must a replica that followed more than 64 leaders without any of them recording that, and then missed 64 more. The bound is about 6.5 KB, and 17 bytes for each leader since the snapshot or in the log.
 
 **A second reading** tried to have a gap believed in a report, a pre-vote, an append and an adopted lineage, and failed. It found that a sound replica could fall into one, which is [bug 129](bug-129-sound-replica-in-a-gap.md).
+With 3 leaders kept in place of 64, 1,500 runs of random faults and constant handovers broke no rule of safety. Sound replicas stopped in many, as the cost above says, and that is now [bug 141](bug-141-unheard-commit-in-a-gap.md).

@@ -472,6 +472,23 @@ fn a_sound_replica_is_believed_although_its_disk_does_not_know_its_last_commit()
     }
 }
 
+/// Bug 141, which is open. A stops before any peer has heard that it has saved a snapshot.
+#[test]
+#[should_panic(expected = "nobody can check A's last commit")]
+fn a_sound_replica_is_believed_although_its_peers_never_heard_that_it_had_caught_up() {
+    let (mut shard, _) = before_the_fork(1);
+    hold_elections(&mut shard, [B, C], 140);
+    shard.start(A);
+    shard.until("A has a snapshot", |shard| shard.installs == 1);
+    shard.cut(&[A], &[B, C]);
+    shard.crash(A);
+    hold_elections(&mut shard, [B, C], 140);
+    shard.cuts.clear();
+    shard.start(A);
+    shard.run(ms(5000));
+    assert_eq!(mute(&shard, A), None, "nobody can check A's last commit");
+}
+
 /// A joiner has a snapshot and no log, and so no lineage by which to tell that its history is lost.
 #[test]
 fn nor_can_a_replacement_that_has_only_a_copy_of_the_lost_history() {
