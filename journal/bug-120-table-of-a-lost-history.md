@@ -1,12 +1,19 @@
-# Bug 120 (open): one table from a lost history of the same archive is believed
+# Bug 120: one table from a lost history of the same archive was believed
 
-**How it shows.** By reading, and then in a test. A shard loses commits by the override. Later somebody puts one old file of `archive/events/tables` back from a copy that was made before the loss, and leaves the rest.
-The replica then has lost events in the place of new ones. As leader it would pay the keys of those new events again. One file of `archive/index/settled` from another life of the same archive can hide keys in the same way.
+**How it showed.** By reading, and then in a test. A shard loses commits by the override. Later somebody puts one old file of `archive/events/tables` back from a copy that was made before the loss, and leaves the rest.
+The replica then had lost events in the place of new ones. As leader it would have paid the keys of those new events again. One file of `archive/index/settled` from another life of the same archive hid keys in the same way.
 
 **Cause.** The IDs of [bug 90](bug-90-mixed-archives.md) tell archives apart, and not two lives of one. The snapshot's hash covers only the last event. [Bug 108](bug-108-two-lives-of-one-archive.md) ties the runs to the head,
-but nothing lists the old tables, so that an archive's cost does not grow with its history.
+but nothing tied the old tables to it.
 
-**What was considered.** A new ID at each cut would void the tables that stay, and a folder that is put back whole is never cut. Each table could name the checksum of the one before it, but two tables that are put back together would still pass.
-A fix needs a list of the checksums of all full tables, in a file that is only appended to and whose own checksum is in the head. That changes the folder's format, and has not been built.
+**Fix.** Each opening of an archive, and each cut, draws an ID and puts it in the tables that it finishes. The head lists the first table of each such life, and so knows the ID of every table without listing them.
+For the table of events that is not yet full, the head has the checksum of its last block. A merge settles keys only once a durable head lists its life, so no crash leaves a table that the head does not know.
+Every read that misses the cache checks its file, so a table that is replaced under a running server is found too.
 
-**The test.** `a_table_of_events_from_a_lost_history_of_the_same_archive_is_damage` in `storage` is expected to fail.
+A list of all tables' checksums would have needed a file, and a sync, of its own. Chaining each table to the one before would have let two pass that were put back together.
+
+**Tests.** Four in `archive/tests/history/copies.rs` put such tables in, and all believe a lost event or forget a key without the fix. A fifth goes on from the head of an earlier release.
+
+**Cost.** The format is still 10. The additions lie where the last release does not look: after the end of the head, before a table's offsets, and in the padding of a footer. So either release can run a folder after the other.
+Tables that the last release has written have no ID, and are believed as before. Going back to that release drops the lists, so the same then holds for all tables until then.
+The head grows by about 12 bytes for each restart after which a table was finished, and a retention trims that. A read of an old event or key takes one more small read. A merge that begins before the first write after a start settles nothing.

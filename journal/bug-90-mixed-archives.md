@@ -16,4 +16,4 @@ A copy of a whole archive keeps its IDs, so they do not tell the files of such a
 
 **A second reading.** It read the change for a crash between the first table and the head, and for a table that is opened without its ID being checked, and found no fault. It ran no new case.
 
-**A third reading** attacked the copies that keep their IDs. It found [bug 108](bug-108-two-lives-of-one-archive.md), which is fixed, and [bug 120](bug-120-table-of-a-lost-history.md), which is open.
+**A third reading** attacked the copies that keep their IDs. It found [bug 108](bug-108-two-lives-of-one-archive.md) and [bug 120](bug-120-table-of-a-lost-history.md), which are both fixed.

@@ -26,6 +26,7 @@ pub(super) const RUN_TABLES: &str = "index/tables";
 pub(super) const SETTLED_TABLES: &str = "index/settled";
 pub(super) const MIXED: &str = "the archive's index has files of another";
 pub(super) const CHECKSUM_BYTES: usize = 8;
+pub(super) type Checksum = [u8; CHECKSUM_BYTES];
 /// A file is written this much at a time.
 const BUFFER_BYTES: usize = 32 << 10;
 /// What the cache spends on each entry besides its bytes.
@@ -138,7 +139,7 @@ impl Disk {
 }
 
 /// It depends on the piece's place, so a write that went astray is noticed too.
-pub(super) fn checksum(name: Name, piece: u64, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
+pub(super) fn checksum(name: Name, piece: u64, bytes: &[u8]) -> Checksum {
     let place = match name {
         Name::Head => [0, 0, 0, piece],
         Name::Events(number) => [1, number, 0, piece],
@@ -171,13 +172,17 @@ impl Appender {
         self.offset + self.buffer.len() as u64
     }
 
-    pub fn push(&mut self, piece: u64, bytes: &[u8], rests: &mut Rests) -> Result<()> {
+    pub fn push(&mut self, piece: u64, bytes: &[u8], rests: &mut Rests) -> Result<Checksum> {
+        let checksum = checksum(self.name, piece, bytes);
         self.buffer.extend_from_slice(bytes);
-        self.buffer.extend(checksum(self.name, piece, bytes));
+        self.buffer.extend(checksum);
         if self.buffer.len() >= BUFFER_BYTES {
             self.flush()?;
         }
-        if rests.take(bytes.len())? { self.sync() } else { Ok(()) }
+        if rests.take(bytes.len())? {
+            self.sync()?;
+        }
+        Ok(checksum)
     }
 
     pub fn sync(&mut self) -> Result<()> {

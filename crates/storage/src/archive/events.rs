@@ -1,7 +1,8 @@
 //! The events on disk, in tables that are only ever appended to.
 //!
 //! A table holds a fixed range of blocks, so an event's number says which file has it, and nothing
-//! lists the tables. A full table ends with the offsets of its blocks.
+//! lists the tables. A full table ends with the ID of the [life](super::lives) that finished it, and
+//! the offsets of its blocks.
 //!
 //! One small file, the [`Head`], says where the archive ends. It has the offsets of the last table
 //! and the events of the last block, neither of which is full yet. A write syncs its blocks and then
@@ -24,8 +25,9 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::Event;
 
 use super::{
-    disk::{self, Appender, CHECKSUM_BYTES, Disk, EVENT_TABLES, Name, unreadable},
+    disk::{self, Appender, CHECKSUM_BYTES, Checksum, Disk, EVENT_TABLES, Name, unreadable},
     gulps::{Pacing, Rests},
+    lives::{Lives, OTHER_LIFE},
     published::Published,
     store::{BLOCK_EVENTS, Floor},
 };
@@ -58,7 +60,21 @@ pub(super) struct Head {
     offsets: Vec<u32>,
     /// Each event after the last full block, behind its length (2 bytes).
     partial: Vec<u8>,
+    pub origins: Origins,
 }
+
+/// Tells the archive's tables from those of its other lives. An earlier release ignores it, and
+/// writes a head that ends before it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Origins {
+    /// The checksum of the last block in the table that is not full.
+    last_block: Option<Checksum>,
+    events: Lives,
+    pub settled: Lives,
+}
+
+/// How [`Origins`] that say nothing are encoded.
+const NO_ORIGINS: [u8; 3] = [0; 3];
 
 pub(super) struct Events {
     disk: Disk,
@@ -67,6 +83,8 @@ pub(super) struct Events {
     /// Whether the folders are known to be there for good, and the same for the head's name.
     is_named: AtomicBool,
     is_confirmed: AtomicBool,
+    /// Whether the head lists this life.
+    has_life: AtomicBool,
     /// The tables below this number have been deleted since the opening.
     deleted_below: Mutex<Option<u64>>,
 }
@@ -75,7 +93,8 @@ impl Events {
     pub fn open(disk: Disk, pacing: Pacing) -> Result<Self> {
         let head: Head = match fs::read(disk.path(Name::Head)) {
             Ok(file) => {
-                postcard::from_bytes(disk.unseal(Name::Head, 0, &file)?).map_err(unreadable)?
+                let bytes = [disk.unseal(Name::Head, 0, &file)?, &NO_ORIGINS].concat();
+                postcard::from_bytes(&bytes).map_err(unreadable)?
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 // There is a head before there is any table.
@@ -87,13 +106,11 @@ impl Events {
             }
             Err(error) => return Err(error.into()),
         };
-        // The next write goes on from there, and must not fill a hole with zeros.
-        if let Some(&end @ 1..) = head.offsets.last() {
-            disk.read(Name::Events(head.table()), u64::from(end) - 1..end.into())?;
-        }
+        head.check_table(&disk, head.table(), &head.offsets)?;
         let is_confirmed = (!disk.path(Name::Head).try_exists()?).into();
-        let (head, (is_named, deleted_below)) = (Published::new(head), Default::default());
-        Ok(Self { disk, pacing, head, is_named, is_confirmed, deleted_below })
+        let (head, (is_named, has_life, deleted_below)) =
+            (Published::new(head), Default::default());
+        Ok(Self { disk, pacing, head, is_named, is_confirmed, has_life, deleted_below })
     }
 
     pub fn head(&self) -> Head {
@@ -138,6 +155,8 @@ impl Events {
                 self.save(&self.head(), &mut rests)?;
             }
         }
+        // The write goes on from there, and must neither fill a hole with zeros nor adopt a table.
+        head.check_table(&self.disk, head.table(), &head.offsets)?;
         let (mut open, mut has_new_table) = (None, false);
         for (number, event) in events {
             if number != head.last + 1 {
@@ -145,7 +164,8 @@ impl Events {
                 open.take().map_or(Ok(()), |mut file: Appender| file.sync())?;
                 head.skip_to(number);
             }
-            let name = Name::Events(head.table());
+            let table = head.table();
+            let name = Name::Events(table);
             let length = u16::try_from(event.len()).expect("an event is small");
             head.partial.extend_from_slice(&length.to_le_bytes());
             head.partial.extend_from_slice(event);
@@ -161,10 +181,16 @@ impl Events {
                     open.insert(Appender::new(&self.disk.path(name), name, offset.into())?)
                 }
             };
-            file.push(head.piece(head.offsets.len() as u64), &head.partial, &mut rests)?;
+            let piece = head.piece(head.offsets.len() as u64);
+            head.origins.last_block = Some(file.push(piece, &head.partial, &mut rests)?);
             head.partial.clear();
             head.offsets.push(file.len().try_into().expect("a table is small"));
             if head.last.is_multiple_of(TABLE_EVENTS) {
+                let lives = &mut head.origins.events;
+                if !self.has_life.swap(true, SeqCst) {
+                    lives.begin(table, head.floor.dropped / TABLE_EVENTS);
+                }
+                file.push(lives.of(table).expect("this life is listed"), &[], &mut rests)?;
                 let offsets: Vec<_> = head.offsets.drain(..).flat_map(u32::to_le_bytes).collect();
                 file.push(head.piece(OFFSETS), &offsets, &mut rests)?;
                 file.sync()?;
@@ -181,11 +207,13 @@ impl Events {
     /// Makes event number `last` the last of `head`, and that the durable head. Nobody may be reading.
     /// The later blocks stay in their files until they are overwritten.
     pub fn cut_back(&self, head: &mut Head, last: u64) -> Result<()> {
-        let (mut offsets, mut partial) = (Vec::new(), Vec::new());
+        let (table, mut offsets, mut partial) = (last / TABLE_EVENTS, Vec::new(), Vec::new());
         if !last.is_multiple_of(TABLE_EVENTS) {
-            offsets = self.offsets(head, last / TABLE_EVENTS)?;
+            offsets = self.offsets(head, table)?;
+            head.check_table(&self.disk, table, &offsets)?;
             offsets.truncate((last % TABLE_EVENTS / BLOCK_EVENTS) as usize);
         }
+        let last_block = last_checksum(&self.disk, table, &offsets)?;
         if let Some(earlier) = (last % BLOCK_EVENTS).checked_sub(1) {
             let block = self.block(head, last / BLOCK_EVENTS)?;
             let mut rest = Encoded(&block);
@@ -193,7 +221,9 @@ impl Events {
             partial = block[..block.len() - rest.0.len()].to_vec();
         }
         let anchor = if head.anchor <= last { head.anchor } else { 0 };
-        *head = Head { last, anchor, offsets, partial, ..*head };
+        let origins = Origins { last_block, ..head.origins.clone() };
+        *head = Head { last, anchor, offsets, partial, origins, ..*head };
+        self.has_life.store(false, SeqCst);
         self.disk.cache.retain(|&(archive, ..), _| archive != self.disk.archive);
         self.save(head, &mut self.pacing.rests(1))
     }
@@ -231,6 +261,7 @@ impl Events {
                 &bytes[start as usize..end as usize],
             )?;
         }
+        head.check_table(&self.disk, table, &offsets)?;
         Ok(Some((table, bytes.len() as u64)))
     }
 
@@ -240,8 +271,10 @@ impl Events {
         }
         let (table, place) = (number / TABLE_BLOCKS, number % TABLE_BLOCKS);
         self.disk.cached(Name::Events(table), head.piece(place), || {
-            let range = extent(&self.offsets(head, table)?, place as usize);
-            self.disk.read(Name::Events(table), range.ok_or_else(|| unreadable(()))?)
+            let offsets = self.offsets(head, table)?;
+            let range = extent(&offsets, place as usize).ok_or_else(|| unreadable(()))?;
+            let block = self.disk.read(Name::Events(table), range)?;
+            head.check_table(&self.disk, table, &offsets).map(|()| block)
         })
     }
 
@@ -278,6 +311,20 @@ impl Head {
         self.last / TABLE_EVENTS
     }
 
+    /// Fails unless the file of a table with these `offsets` is the one that this head was written for.
+    fn check_table(&self, disk: &Disk, table: u64, offsets: &[u32]) -> Result<()> {
+        let is_own = if table == self.table() {
+            let found = last_checksum(disk, table, offsets)?;
+            found.zip(self.origins.last_block).is_none_or(|(found, own)| found == own)
+        } else if let Some(life) = self.origins.events.of(table) {
+            let (name, end) = (Name::Events(table), offsets.last().copied().unwrap_or(0).into());
+            disk.read(name, end..end + CHECKSUM_BYTES as u64)? == disk::checksum(name, life, &[])
+        } else {
+            true
+        };
+        if is_own { Ok(()) } else { damaged(OTHER_LIFE) }
+    }
+
     /// Leaves a gap. The missing events of the block of `first` are left empty, and so are the
     /// missing blocks of its table.
     fn skip_to(&mut self, first: u64) {
@@ -293,6 +340,13 @@ impl Head {
         self.offsets.resize((self.last % TABLE_EVENTS / BLOCK_EVENTS) as usize, end);
         self.partial = vec![0; 2 * (self.last % BLOCK_EVENTS) as usize];
     }
+}
+
+/// The checksum of the last of the blocks that end at these `offsets`, if there is any.
+fn last_checksum(disk: &Disk, table: u64, offsets: &[u32]) -> Result<Option<Checksum>> {
+    let Some(&end @ 1..) = offsets.last() else { return Ok(None) };
+    let end = u64::from(end);
+    Ok(disk.read(Name::Events(table), end - CHECKSUM_BYTES as u64..end)?.try_into().ok())
 }
 
 /// Where a block is in its table, unless it was skipped or has not been written.

@@ -18,8 +18,9 @@ use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Disk, Name, unreadable},
     gulps::Rests,
     key::DatedKey,
+    lives::OTHER_LIFE,
 };
-use crate::error::Result;
+use crate::error::{Result, damaged};
 
 const PAGE_BYTES: usize = if cfg!(test) { 256 } else { 2 << 10 };
 const BODY_BYTES: usize = PAGE_BYTES - CHECKSUM_BYTES;
@@ -32,7 +33,7 @@ const VERIFIED_PAGES: u64 = if cfg!(test) { 64 } else { 2 << 10 };
 /// A piece is numbered by its table, and then by its place in the table in so many bits.
 pub(super) const PIECE_BITS: u32 = 24;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Summary {
     /// The ID of the index that it was written for.
     pub index: u64,
@@ -42,15 +43,18 @@ pub(super) struct Summary {
     /// The lowest and the highest key. Both are empty if the table is.
     pub low: Vec<u8>,
     pub high: Vec<u8>,
-    /// Only the oldest run has any.
+    /// Of the runs, only the oldest has any.
     pub settled: Settled,
 }
 
 /// The numbers of the [settled tables](super::dated), and the highest key that was ever settled.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Settled {
     pub tables: Range<u64>,
     pub high: Vec<u8>,
+    /// The [life](super::lives) that wrote the last of them. A settled table has only this, for itself.
+    /// An earlier release leaves 0.
+    pub life: u64,
 }
 
 #[derive(Clone)]
@@ -63,6 +67,13 @@ impl Table {
     pub fn open(disk: &Disk, name: Name) -> Result<Self> {
         let footer = disk.cached(name, FOOTER, || disk.read_end(name, PAGE_BYTES))?;
         Ok(Self { name, summary: postcard::from_bytes(&footer).map_err(unreadable)? })
+    }
+
+    /// Fails if its file has been replaced since its footer was cached.
+    pub fn check_footer(&self, disk: &Disk) -> Result<()> {
+        let footer = disk.read_end(self.name, PAGE_BYTES)?;
+        let found = postcard::from_bytes(disk.unseal(self.name, FOOTER, &footer)?);
+        if found.as_ref() == Ok(&self.summary) { Ok(()) } else { damaged(OTHER_LIFE) }
     }
 
     pub fn get(&self, disk: &Disk, key: &[u8]) -> Result<Option<u64>> {

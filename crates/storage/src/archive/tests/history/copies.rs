@@ -89,7 +89,6 @@ fn writes_that_never_reach_the_head_do_not_pile_up() {
 
 /// The operator repairs one table with a copy from before the override.
 #[test]
-#[should_panic(expected = "a lost event was believed")]
 fn a_table_of_events_from_a_lost_history_of_the_same_archive_is_damage() {
     let root = folder_in_memory();
     let dir = root.path().join("archive");
