@@ -108,3 +108,86 @@ fn a_table_of_events_from_a_lost_history_of_the_same_archive_is_damage() {
         "a lost event was believed"
     );
 }
+
+/// Two copies go on with other events of the same sizes. Then one gets each table of the other in
+/// turn, while it is closed or else while it has all footers in its cache.
+fn a_table_of_another_life_is_put_in(folder: &str, is_running: bool) {
+    const FORK: u64 = 4 * 701;
+    let root = folder_in_memory();
+    let ours: Dates = |number| 1_000 + 2 * number;
+    let theirs: Dates = |number| 1_000 + 2 * number + u64::from(number > FORK);
+    let grow = |name, dates, rounds| {
+        let mut history = History::open(&root.path().join(name), dates).unwrap();
+        for _ in 0..rounds {
+            history.write(701);
+            while history.tidy() {}
+        }
+    };
+    grow("archive", ours, 4);
+    copy(root.path(), "archive", "other");
+    (0..3).for_each(|_| grow("archive", ours, 7));
+    grow("other", theirs, 21);
+
+    let (dir, mut refused) = (root.path().join("archive"), 0);
+    for file in files_under(&dir.join(folder)) {
+        let other = root.path().join("other").join(file.strip_prefix(&dir).unwrap());
+        let (own, other) = (fs::read(&file).unwrap(), fs::read(other).unwrap());
+        let running = is_running.then(|| History::open(&dir, ours).unwrap());
+        running.iter().for_each(|history| history.assert_has_one_in(499));
+        fs::write(&file, &other).unwrap();
+        let checked = running.map_or_else(|| History::open(&dir, ours), Ok).and_then(|history| {
+            for number in 1..=history.last() {
+                let (event, mut events) = (dated_event(number, ours), Vec::new());
+                if history.store.events.read(number..number + 1, &mut events).is_ok() {
+                    assert_eq!(events[0], event, "a lost event was believed");
+                }
+                let key = IndexKey::of(&event, history.store.secret()).unwrap().dated().unwrap();
+                if let Ok(found) = history.store.dated.find(&key) {
+                    assert_eq!(found, Some(number), "a key would pay again");
+                }
+            }
+            history.scrub()
+        });
+        assert_eq!(matches!(checked, Err(Error::Damaged(_))), own != other, "{file:?}");
+        refused += usize::from(own != other);
+        fs::write(file, own).unwrap();
+    }
+    assert!(refused > 1);
+}
+
+#[test]
+fn no_table_of_events_from_another_life_is_believed() {
+    a_table_of_another_life_is_put_in("events/tables", false);
+}
+
+#[test]
+fn no_settled_table_from_another_life_is_believed() {
+    a_table_of_another_life_is_put_in("index/settled", false);
+}
+
+#[test]
+fn nor_is_either_kind_if_it_is_put_in_while_the_archive_is_open() {
+    a_table_of_another_life_is_put_in("events/tables", true);
+    a_table_of_another_life_is_put_in("index/settled", true);
+}
+
+/// An earlier release writes a head that lists no lives.
+#[test]
+fn an_archive_goes_on_from_the_head_of_an_earlier_release() {
+    let root = folder_in_memory();
+    let path = root.path().join("events/current");
+    for _ in 0..4 {
+        let mut history = History::open(root.path(), rising).unwrap();
+        for _ in 0..7 {
+            history.write(701);
+            while history.tidy() {}
+        }
+        history.assert_has_one_in(7);
+        history.scrub().unwrap();
+        let head = history.store.events.head();
+        let mut bytes = postcard::to_stdvec(&head).unwrap();
+        bytes.truncate(bytes.len() - postcard::to_stdvec(&head.origins).unwrap().len());
+        bytes.extend(disk::checksum(disk::Name::Head, 0, &bytes));
+        fs::write(&path, bytes).unwrap();
+    }
+}
