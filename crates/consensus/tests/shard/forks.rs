@@ -529,3 +529,39 @@ fn once_that_replacement_is_emptied_its_word_keeps_no_restart_waiting() {
     (A..=C).for_each(|id| shard.restart_with(id, shard.machines[id].drive.clone()));
     assert!(shard.try_commit(ms(10_000)).is_some(), "\n{}", shard.describe());
 }
+
+/// B has forgotten its early leaders, and is told of them again by A, whose gap covers B's snapshot.
+#[test]
+fn a_gap_in_an_adopted_lineage_does_not_disown_a_replicas_own_snapshot() {
+    let mut shard = Shard::found(1, Config::new(0, 5));
+    shard.limits.tail_bytes = 0;
+    shard.restart_with(A, shard.machines[A].drive.clone());
+    commit(&mut shard, 1);
+    shard.crash(E);
+    let hand_over = |shard: &mut Shard, to| {
+        shard.commit();
+        shard.act(shard.leader().unwrap(), |process, now| process.consensus.hand_over(now, to));
+        shard.run(ms(30));
+    };
+    for round in 0..300 {
+        hand_over(&mut shard, None);
+        shard.snapshot(A);
+        if round == 120 {
+            shard.snapshot(B);
+        }
+    }
+    shard.crash(A);
+    shard.start(E);
+    let index = shard.commit();
+    shard.until("E has caught up", |it| it.applied(E) >= index);
+    commit(&mut shard, 100);
+    let heir = shard.replace(4);
+    [E, heir].into_iter().for_each(|id| shard.crash(id));
+    shard.start(A);
+    (A..=D).for_each(|id| shard.inform(id));
+    commit(&mut shard, 10);
+    hand_over(&mut shard, Some(0));
+    commit(&mut shard, 10);
+    assert_eq!(shard.leader(), Some(A));
+    assert!(!shard.machines[B].drive.recover(&shard.limits).disowns_snapshot());
+}
