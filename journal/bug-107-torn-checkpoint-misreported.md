@@ -14,3 +14,5 @@
 **Tests.** `a_checkpoint_is_torn_if_a_lost_number_has_gone_to_another_payment_of_the_same_amount` and `the_audit_a_backup_and_an_export_say_what_a_loss_has_left`. Both were seen to fail without the fix.
 
 **Cost.** A cut takes about 9 more bytes for each channel and each unsettled receipt, in protocol 14. No folder or backup changes. `export --from` reads its backup twice.
+
+**A second reading** found that `restore` still took such a backup in silence, which is [bug 134](bug-134-restore-of-an-unbalanced-backup.md).

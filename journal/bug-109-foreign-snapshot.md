@@ -13,3 +13,6 @@ A fetched snapshot was already saved only after its lineage, and now a replica's
 **Tests.** `disks::the_books_of_another_cluster_do_not_replace_a_shards_own` with real processes, and the two in `tests/lost_history.rs` of `storage` that name another leader and another shard. All fail without the fix.
 
 **Cost.** No format changes. A log that alone goes back past an election, across a reboot, now costs the replica its snapshot and its archive too. They are moved to `aside/`.
+
+**A second reading** looked for sound disks that this refuses, and found one: [bug 132](bug-132-gap-disowned-a-snapshot.md). It also found that two restored clusters still passed for each other ([bug 133](bug-133-restored-clusters-began-alike.md)).
+The last release saved its own snapshot without waiting for the lineage. But a trial assertion in the tests and the simulator never saw a standing whose lineage was behind its complete index, which that release did wait for.

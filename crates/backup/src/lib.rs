@@ -25,7 +25,7 @@ pub use export::Exported;
 pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
 use tollgate_client::Checkpoint;
-use tollgate_ledger::{Binder, Books, Event, ShardId};
+use tollgate_ledger::{Binder, Books, Cut, Event, ShardId, Totals};
 
 use crate::file::{Part, Reader};
 
@@ -81,5 +81,14 @@ impl Backup {
     fn events(&self, shard: ShardId) -> Result<Reader<Event>> {
         let hash = &self.manifest.shards[usize::from(shard)].events_hash;
         Reader::open(Part::Events.path(&self.dir, shard), hash)
+    }
+}
+
+/// Why the cuts of a checkpoint do not add up, if they do not.
+pub fn flaw(cuts: &[Cut]) -> Option<String> {
+    match Totals::of(cuts) {
+        Ok(totals) if totals.is_balanced() => None,
+        Ok(_) => Some("final + escrow is not what was issued".into()),
+        Err(torn) => Some(torn.to_string()),
     }
 }

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tollgate_consensus::Position;
 use tollgate_wire::{Cluster, Node, ServerId};
 
-use crate::Backup;
+use crate::{Backup, flaw};
 
 const EPOCH_SHIFT: u32 = 32;
 /// Follows the backup's ID in the cluster file if its tokens stay valid. That choice is in the
@@ -41,6 +41,15 @@ impl Backup {
         Ok(())
     }
 
+    /// Why its books do not add up, if they do not. The manifest of an earlier release does not say,
+    /// so the books are read too, provided that all are there.
+    pub fn flaw(&self) -> Option<String> {
+        self.manifest.flaw.clone().or_else(|| {
+            let cuts = (0..self.shard_count()).map(|shard| Some(self.books(shard).ok()?.cut()));
+            flaw(&cuts.collect::<Option<Vec<_>>>()?)
+        })
+    }
+
     /// Formats `dir` as the data folder of one server of `cluster`.
     pub fn restore(&self, cluster: &Cluster, server: &ServerId, dir: &Path) -> Result<()> {
         self.check_heir(cluster)?;
@@ -51,7 +60,8 @@ impl Backup {
             }
             anyhow::Ok((books, self.events(node.shard)?))
         };
-        tollgate_storage::found_from(dir, cluster, server, self.start(), source)
+        let start = Position { nonce: tollgate_storage::restored_nonce(cluster), ..self.start() };
+        tollgate_storage::found_from(dir, cluster, server, start, source)
             .with_context(|| format!("cannot restore {server} to {}", dir.display()))
     }
 

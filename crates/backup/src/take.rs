@@ -19,6 +19,7 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 use crate::{
     Backup, Manifest, ShardManifest,
     file::{Part, Writer, create_empty},
+    flaw,
 };
 
 const SHARDS_AT_ONCE_MAX: usize = 64;
@@ -41,6 +42,7 @@ impl Backup {
             checkpoint: checkpoint.number,
             at_ms: checkpoint.at_ms(),
             shards,
+            flaw: flaw(&checkpoint.cuts),
         };
         let backup = Self { dir: dir.into(), manifest };
         let finish = move || {

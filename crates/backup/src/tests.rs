@@ -42,7 +42,8 @@ async fn backup() -> TempDir {
     }
 
     let dir = TempDir::new().unwrap();
-    let mut manifest = Manifest { cluster: "old".into(), checkpoint: 0, at_ms: 9, shards: vec![] };
+    let mut manifest =
+        Manifest { cluster: "old".into(), checkpoint: 0, at_ms: 9, shards: vec![], flaw: None };
     for (books, archive) in shards {
         let create = |part: Part| Writer::create(part.path(dir.path(), books.shard()));
         let mut pages = create(Part::Books).await.unwrap();

@@ -37,11 +37,7 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
         }
         None => Backup::take(&remote.connect().await?, scratch.path()).await?,
     };
-    let flaw = match checkpoint.totals() {
-        Ok(totals) if totals.is_balanced() => None,
-        Ok(_) => Some("final + escrow is not what was issued".into()),
-        Err(torn) => Some(torn.to_string()),
-    };
+    let flaw = tollgate_backup::flaw(&checkpoint.cuts);
     let Exported { balances, history, escrow } = backup.export(&dir)?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
     let line = |name, rows| format!("{}  {}", dir.join(name).display(), counted(rows, "row"));

@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{
     exit::Exit,
-    output::{counted, println},
+    output::{counted, note, println, warn},
 };
 
 #[derive(clap::Args)]
@@ -38,6 +38,9 @@ pub struct Args {
     /// Give each of this machine's replicas a process of its own, as for `tollgate up`
     #[arg(long, conflicts_with = "dev")]
     process_per_replica: bool,
+    /// Restore it although its books do not add up, because a shard had lost commits
+    #[arg(long)]
+    unbalanced: bool,
     /// Where to keep data and logs
     #[arg(long, default_value = "tollgate-data")]
     dir: PathBuf,
@@ -45,6 +48,17 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Exit> {
     let backup = Backup::open(&args.backup)?;
+    match backup.flaw() {
+        Some(flaw) if args.unbalanced => warn(format!("in the restored cluster {flaw}")),
+        Some(flaw) => {
+            note(format_args!(
+                "Nothing was restored. In this backup {flaw}, so money has been created or lost. \
+                 Use a backup from before the loss, or pass --unbalanced to go on with these books."
+            ));
+            return Ok(Exit::No);
+        }
+        None => {}
+    }
     let (dir, file) = (args.dir.display(), args.cluster.display());
     let folder = Folder::new(&args.dir);
     let (cluster, machine, layout, next) = match args.machine {

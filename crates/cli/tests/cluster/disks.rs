@@ -250,3 +250,31 @@ async fn the_books_of_another_cluster_do_not_replace_a_shards_own() {
     dev.resume(VICTIM).await;
     assert_eq!(dev.finals([wallet]).await, [100]);
 }
+
+/// Both begin at the same term and index, and neither log has an entry there.
+#[tokio::test]
+async fn nor_do_those_of_another_cluster_that_was_restored_too() {
+    let kept = tempfile::TempDir::new().unwrap();
+    let (source, root) = (Dev::start(1, 1).await, kept.path().display());
+    for name in ["other", "own"] {
+        source.wallet(0, 100).await;
+        source.run(&format!("backup {root}/{name}.kept")).await.says(0, "balanced");
+        let line = format!("restore {root}/{name}.kept --dev --replicas 1 --dir {root}/{name}");
+        source.run(&line).await.says(0, "Restored");
+    }
+    drop(source);
+    let dev = Dev::start_with(1, 1, |config| config.dir = kept.path().join("own")).await;
+    dev.assert_balanced().await;
+    dev.kill(VICTIM).await;
+    let dir = dev.dir_of(VICTIM);
+    let other = kept.path().join("other").join(dir.strip_prefix(kept.path().join("own")).unwrap());
+    fs::remove_dir_all(dir.join("archive")).unwrap();
+    for name in ["snapshot", "archive"] {
+        fs::rename(other.join(name), dir.join(name)).unwrap();
+    }
+    dev.resume(VICTIM).await;
+    let log = async || fs::read_to_string(dev.process(VICTIM).log()).unwrap();
+    let is_refused = |log: &String| log.contains("the snapshot is from another cluster");
+    let log = until(log, |log| is_refused(log) || log.matches(" leading").count() > 1).await;
+    assert!(is_refused(&log), "it serves the other cluster's books");
+}

@@ -156,3 +156,27 @@ async fn a_restore_and_a_replay_end_a_halt_and_reject_what_was_spent_twice() {
     assert_eq!(dev.finals([alice, bob]).await, [39, 1]);
     dev.assert_balanced().await;
 }
+
+/// Its books have made 60 units, or lost them. The second restore has only the files that one
+/// machine may have, and so relies on the manifest.
+#[tokio::test]
+async fn a_backup_of_a_halted_cluster_is_restored_only_on_an_operators_word() {
+    for (loser, left) in [(PAYER, 160), (PAYEE, 40)] {
+        let (loss, kept) = (Loss::prepare(loser).await, TempDir::new().unwrap());
+        let (dev, root, torn) = (&loss.dev, kept.path().display(), "shards 0 and 1 disagree");
+        loss.roll_back().await;
+        dev.run(&format!("backup {root}/whole")).await.says(3, torn);
+        copy_folder(&kept.path().join("whole"), &kept.path().join("part"));
+        fs::remove_file(kept.path().join("part/shard-1.books")).unwrap();
+        let restore = |name| format!("restore {root}/{name} --dev --replicas 1 --dir {root}/new");
+        dev.run(&restore("whole")).await.says(3, torn);
+        dev.run(&restore("part")).await.says(3, torn);
+        assert!(!kept.path().join("new").exists());
+
+        dev.run(&(restore("whole") + " --unbalanced")).await.says(0, torn);
+        drop(loss);
+        let dev = Dev::start_with(2, 1, |config| config.dir = kept.path().join("new")).await;
+        until(async || dev.client.audit().await, |audit| !audit.halted.is_empty()).await;
+        assert_eq!(dev.run("audit --json").await.says(3, torn).json()["final"], left);
+    }
+}
