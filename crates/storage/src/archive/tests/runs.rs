@@ -6,6 +6,7 @@ use super::*;
 use crate::archive::{gulps::Pacing, run::Entry, runs::Runs};
 
 fn open(server: &Server, writes: Option<u64>) -> Result<Runs> {
+    let writes = writes.map(|writes| writes..=writes);
     Runs::open(&server.dir(0), writes, Pacing::new(&server.pool.shared, &Arc::default()))
 }
 
