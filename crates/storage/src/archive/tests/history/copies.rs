@@ -171,7 +171,15 @@ fn nor_is_either_kind_if_it_is_put_in_while_the_archive_is_open() {
     a_table_of_another_life_is_put_in("index/settled", true);
 }
 
-/// An earlier release writes a head that lists no lives.
+/// The file of the head, as an earlier release writes it. That lists no lives.
+fn earlier_head(history: &History) -> Vec<u8> {
+    let head = history.store.events.head();
+    let mut bytes = postcard::to_stdvec(&head).unwrap();
+    bytes.truncate(bytes.len() - postcard::to_stdvec(&head.origins).unwrap().len());
+    bytes.extend(disk::checksum(disk::Name::Head, 0, &bytes));
+    bytes
+}
+
 #[test]
 fn an_archive_goes_on_from_the_head_of_an_earlier_release() {
     let root = folder_in_memory();
@@ -184,10 +192,39 @@ fn an_archive_goes_on_from_the_head_of_an_earlier_release() {
         }
         history.assert_has_one_in(7);
         history.scrub().unwrap();
-        let head = history.store.events.head();
-        let mut bytes = postcard::to_stdvec(&head).unwrap();
-        bytes.truncate(bytes.len() - postcard::to_stdvec(&head.origins).unwrap().len());
-        bytes.extend(disk::checksum(disk::Name::Head, 0, &bytes));
-        fs::write(&path, bytes).unwrap();
+        fs::write(&path, earlier_head(&history)).unwrap();
     }
+}
+
+/// On a full disk that release kept and merged the keys of each try, although no head had them.
+#[test]
+fn an_index_that_an_earlier_release_has_merged_far_beyond_its_head_is_sound() {
+    let root = folder_in_memory();
+    let dates = |number| if number % 2 == 0 { UNDATED } else { rising(number) };
+    let mut history = History::open(root.path(), dates).unwrap();
+    history.write(10);
+    let head = earlier_head(&history);
+    (0..5).for_each(|_| history.write(10));
+    while history.tidy() {}
+    fs::write(root.path().join("events/current"), head).unwrap();
+
+    // The first head of this release need not come with a key.
+    let mut history = History::open(root.path(), dates).expect("a sound archive was refused");
+    history.writer.cut_back(&history.store, 9).unwrap();
+    let mut history = History::open(root.path(), dates).unwrap();
+    history.write(100);
+    (1..=history.last()).step_by(2).for_each(|number| history.assert_has(number));
+}
+
+#[test]
+fn but_its_head_does_not_pass_with_an_index_that_this_release_has_gone_on_with() {
+    let root = folder_in_memory();
+    let mut history = History::open(root.path(), rising).unwrap();
+    history.write(300);
+    let head = earlier_head(&history);
+    let mut history = History::open(root.path(), rising).unwrap();
+    (0..3).for_each(|_| history.write(300));
+    while history.tidy() {}
+    fs::write(root.path().join("events/current"), head).unwrap();
+    assert!(matches!(History::open(root.path(), rising), Err(Error::Damaged(_))));
 }
