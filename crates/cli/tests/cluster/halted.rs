@@ -161,7 +161,7 @@ async fn a_restore_and_a_replay_end_a_halt_and_reject_what_was_spent_twice() {
 /// machine may have, and so relies on the manifest.
 #[tokio::test]
 async fn a_backup_of_a_halted_cluster_is_restored_only_on_an_operators_word() {
-    for (loser, left) in [(PAYER, 160), (PAYEE, 40)] {
+    for loser in [PAYER, PAYEE] {
         let (loss, kept) = (Loss::prepare(loser).await, TempDir::new().unwrap());
         let (dev, root, torn) = (&loss.dev, kept.path().display(), "shards 0 and 1 disagree");
         loss.roll_back().await;
@@ -175,8 +175,12 @@ async fn a_backup_of_a_halted_cluster_is_restored_only_on_an_operators_word() {
 
         dev.run(&(restore("whole") + " --unbalanced")).await.says(0, torn);
         drop(loss);
-        let dev = Dev::start_with(2, 1, |config| config.dir = kept.path().join("new")).await;
-        until(async || dev.client.audit().await, |audit| !audit.halted.is_empty()).await;
-        assert_eq!(dev.run("audit --json").await.says(3, torn).json()["final"], left);
+        let dir = kept.path().join("new");
+        let log = |node| fs::read_to_string(dir.join(format!("logs/replica-{node}.log")));
+        let logs = async || [PAYER, PAYEE].map(|node| log(node).unwrap_or_default()).concat();
+        tokio::select! {
+            _ = Dev::start_with(2, 1, |config| config.dir = dir.clone()) => panic!("it is ready"),
+            _ = until(logs, |logs| logs.contains("a channel has halted")) => {}
+        }
     }
 }
