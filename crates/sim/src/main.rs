@@ -30,6 +30,9 @@ struct Args {
     /// Have the clients cancel some of their transfers.
     #[arg(long)]
     cancels: bool,
+    /// Have the clients follow the feeds of some wallets.
+    #[arg(long)]
+    streams: bool,
     /// Put the replicas on machines in this way, whatever the seed draws.
     #[arg(long, conflicts_with = "paths")]
     layout: Option<Layout>,
@@ -43,8 +46,8 @@ struct Args {
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, trace, fuzz, cancels, layout, paths, hunt } = Args::parse();
-    let mut batch = Batch::new(Mode { trace, fuzz, cancels, layout });
+    let Args { seed, count, trace, fuzz, cancels, streams, layout, paths, hunt } = Args::parse();
+    let mut batch = Batch::new(Mode { trace, fuzz, cancels, streams, layout });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {

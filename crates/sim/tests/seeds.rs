@@ -18,6 +18,11 @@ fn every_promise_holds_while_clients_cancel() {
     passes(Mode { cancels: true, ..Mode::default() }, 0..40);
 }
 
+#[test]
+fn every_promise_holds_while_clients_follow_wallets() {
+    passes(Mode { streams: true, ..Mode::default() }, 0..40);
+}
+
 /// One replica makes a piece for its shard's joiner. In the same poll, another on its server learns
 /// of the next joiner, which is to replace the first replica.
 #[test]

@@ -5,7 +5,7 @@ use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, WalletId
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
 use tollgate_wire::{Cursor, Feed, FeedItem, PendingCut, Refusal, Reply, Request, Ticket};
 
-use super::{Chore, ProbeState, Workload};
+use super::{Chore, ProbeState, Stream, Workload};
 use crate::{
     agenda::{MS, Micros, SECOND},
     world::{News, World, trace},
@@ -34,12 +34,20 @@ pub enum Purpose {
     Read(WalletId),
     /// Follows a shard's whole feed from this place.
     Feed(Option<Cursor>),
+    /// Follows one wallet's feed.
+    Stream(Box<Stream>),
     /// A shard's side of the audit with this index.
     Audit(usize),
     /// Shows that its shard commits.
     Probe,
     /// Only the oracle looks at the answer.
     Errand,
+}
+
+impl Purpose {
+    fn is_feed(&self) -> bool {
+        matches!(self, Self::Feed(_) | Self::Stream(_))
+    }
 }
 
 pub struct Audit {
@@ -50,7 +58,7 @@ pub struct Audit {
 impl Workload {
     /// Something that a client is still waiting for, other than news from a feed.
     pub fn awaited(&self) -> Option<&Purpose> {
-        let calls = self.calls.iter().filter(|(_, it)| !matches!(it.purpose, Purpose::Feed(_)));
+        let calls = self.calls.iter().filter(|(_, it)| !it.purpose.is_feed());
         calls.min_by_key(|(tag, _)| **tag).map(|(_, call)| &call.purpose)
     }
 
@@ -78,6 +86,7 @@ impl Workload {
                     self.agenda.add(world.now + self.dice.scale(MS..SECOND), Chore::FollowUp(tag));
                 }
                 Purpose::Feed(cursor) => self.read_feed(world, call.shard, cursor),
+                Purpose::Stream(stream) => self.read_stream(world, stream),
                 _ => {}
             }
         }
@@ -101,7 +110,7 @@ impl Workload {
     ) {
         self.tags += 1;
         let client = self.dice.below(world.shape.clients);
-        let hurried = self.busy && !matches!(purpose, Purpose::Feed(_) | Purpose::Probe);
+        let hurried = self.busy && !purpose.is_feed() && !matches!(purpose, Purpose::Probe);
         self.calls
             .insert(self.tags, Call { client: Some(client), shard, asked_at: world.now, purpose });
         let deadline = if hurried { self.mix.deadline } else { PATIENCE };
@@ -259,6 +268,7 @@ impl Workload {
             (Purpose::Feed(after), Ok(Reply::Feed(feed))) => {
                 self.hear_feed(world, (call.shard, asked_us), after, feed);
             }
+            (Purpose::Stream(stream), Ok(Reply::Feed(feed))) => self.hear_stream(world, stream, feed),
             (Purpose::Probe, Ok(_)) => _ = self.probes.insert(call.shard, ProbeState::Committed),
             (Purpose::Probe, Err(_)) => _ = self.probes.remove(&call.shard),
             (Purpose::Audit(index), Ok(Reply::Cut(cut, pending))) => {

@@ -3,6 +3,7 @@
 mod calls;
 mod keys;
 mod probes;
+mod streams;
 
 use foldhash::HashMap;
 use strum::EnumIter;
@@ -14,6 +15,7 @@ use tollgate_wire::{Request, Ticket};
 use self::{
     calls::{Audit, Call, Purpose},
     probes::ProbeState,
+    streams::Stream,
 };
 use crate::{
     agenda::{Agenda, MS, Micros},
@@ -90,6 +92,7 @@ enum Chore {
     Cancel(Transfer),
     /// Asks again about an acknowledged transfer, for a client that has restarted.
     FollowUp(Tag),
+    WakeStreams,
 }
 
 pub struct Workload {
@@ -99,6 +102,8 @@ pub struct Workload {
     pub dated: bool,
     /// Whether some transfers are cancelled.
     pub cancels: bool,
+    /// Whether some wallets' feeds are followed.
+    pub streams: bool,
     mix: Mix,
     dice: Dice,
     agenda: Agenda<Chore>,
@@ -113,6 +118,9 @@ pub struct Workload {
     following: bool,
     /// What the reader of each shard's feed has been shown.
     pending: HashMap<ShardId, PendingTracker>,
+    /// Whether the wallets' feeds are read on, and those whose readers have paused.
+    is_streaming: bool,
+    paused_streams: Vec<Stream>,
     tags: Tag,
     calls: HashMap<Tag, Call>,
     audits: Vec<Audit>,
@@ -126,6 +134,7 @@ impl Workload {
             history: Vec::new(),
             dated: false,
             cancels: false,
+            streams: false,
             wallets: (1..=shards * mix.wallets_per_shard).map(wallet).collect(),
             mix,
             dice,
@@ -136,6 +145,8 @@ impl Workload {
             tickets: Vec::new(),
             following: false,
             pending: HashMap::default(),
+            is_streaming: false,
+            paused_streams: Vec::new(),
             tags: 0,
             calls: HashMap::default(),
             audits: Vec::new(),
@@ -155,6 +166,9 @@ impl Workload {
         (self.busy, self.following) = (true, self.mix.follows_feeds);
         if self.following {
             (0..world.shape.shards).for_each(|shard| self.read_feed(world, shard, None));
+        }
+        if self.streams {
+            self.open_streams(world);
         }
         for id in self.wallets.clone() {
             let amount = self.dice.scale(1..FUNDING_MAX);
@@ -179,7 +193,8 @@ impl Workload {
     /// Reads every wallet, reads each feed to its end, and audits the cluster. On a quiet one, the
     /// checker knows all the answers.
     pub fn take_stock(&mut self, world: &mut World) {
-        self.following = false;
+        (self.following, self.is_streaming) = (false, false);
+        self.wake_streams(world);
         self.wallets.clone().into_iter().for_each(|id| self.read(world, id));
         self.audit(world);
     }
@@ -204,6 +219,7 @@ impl Workload {
     fn attend_to(&mut self, world: &mut World, chore: Chore) {
         match chore {
             Chore::FollowUp(tag) => self.follow_up(world, tag),
+            Chore::WakeStreams => self.wake_streams(world),
             _ if !self.busy || self.sent.len() >= self.mix.transfers_max => {}
             Chore::Act => {
                 self.agenda.add(world.now + self.dice.within(0..2 * self.mix.gap), Chore::Act);
