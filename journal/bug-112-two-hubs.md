@@ -10,3 +10,6 @@ Once both counted as absent, every overdraft got `funds_pending`. No answer was 
 **Test.** `nor_do_two_that_only_different_hubs_can_bridge`, which failed without the fix. It also demands quick refusals once one of the hubs has gone.
 
 **Cost.** Such a decline takes a poll for each hub. Nothing changes while no shard is silent.
+
+**Second reading.** A rejection still needs every shard's word on a call that was made after the payment came, and the detours do not change what counts as that word.
+Under floods of overdrafts, with and without a hub that had gone, the backlog stayed bounded, but many were refused for no reason. That is [bug 138](bug-138-detour-ends-a-later-call.md).

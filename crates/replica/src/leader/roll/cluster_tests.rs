@@ -147,6 +147,15 @@ impl TestCluster {
         answers.into_iter().map(|answer| answer.map(status)).collect()
     }
 
+    /// Has an empty wallet redeem something, and does not wait for the answer.
+    fn send_overdraft(&mut self, wallet: WalletId, number: u64) {
+        let id = TransferId { wallet, key: format!("lone-{number}").parse().unwrap() };
+        let transfer = Transfer { id, kind: Kind::Redemption, amount: Amount(1) };
+        let (tier, after, now) = (Tier::Safe, Vec::new(), self.now);
+        let request = Request::Submit { transfer, tier, downgrade: false, after };
+        self.leader(wallet.shard(self.shards)).handle_call(now, 0, Call::Request(number, request));
+    }
+
     /// Demands that overdrafts on both ends of a halted channel are declined, at first and later.
     fn assert_declines_despite_halt(mut self, shard: ShardId, peer: ShardId) {
         let wallets = [self.open(shard, 1)[0], self.open(peer, 1)[0]];
@@ -197,6 +206,49 @@ fn nor_do_two_that_only_different_hubs_can_bridge() {
     cluster.away = None;
     cluster.wait(500 * STEP);
     assert_eq!(cluster.overdraw(&wallets[..1]), [DECLINED]);
+}
+
+/// An overdraft that comes between a call and its detour needs the word of both hubs too.
+#[test]
+fn overdrafts_that_overlap_are_declined_behind_those_two() {
+    let mut cluster = TestCluster::start(5, 1, STEP);
+    let wallets = cluster.open(0, 2);
+    for (shard, peer) in [(0, 3), (0, 4), (1, 4), (2, 3)] {
+        cluster.halt(shard, peer);
+    }
+    for _ in 0..6 {
+        assert_eq!(cluster.overdraw(&wallets[..1]), [DECLINED]);
+        cluster.wait(Duration::from_millis(600));
+    }
+    for gap in 1..20 {
+        for (number, &wallet) in (2 * u64::from(gap)..).zip(&wallets) {
+            cluster.send_overdraft(wallet, number);
+            cluster.wait(gap * STEP);
+        }
+        cluster.wait(Duration::from_millis(600));
+        let declined = DECLINED.map(|status| Reply::Answer(status.into()));
+        assert_eq!(std::mem::take(&mut cluster.answers), vec![declined; 2], "{gap} ms apart");
+    }
+}
+
+/// The results of calls and of detours then come in any order.
+#[test]
+fn and_so_is_a_steady_stream_of_them() {
+    let mut cluster = TestCluster::start(6, 3, STEP);
+    let wallets = cluster.open(0, 1);
+    for (shard, peer) in [(0, 3), (0, 4), (1, 4), (2, 3), (5, 3), (5, 4)] {
+        cluster.halt(shard, peer);
+    }
+    for _ in 0..8 {
+        cluster.overdraw(&wallets);
+        cluster.wait(Duration::from_millis(600));
+    }
+    for number in 0..1_000 {
+        cluster.send_overdraft(wallets[0], number);
+        cluster.step();
+    }
+    cluster.run_until(|it| it.answers.len() == 1_000);
+    assert_eq!(cluster.answers.iter().filter(|it| it.is_err()).count(), 0);
 }
 
 #[test]
