@@ -10,3 +10,6 @@ So the doubt that [bug 46](bug-46-doubt-without-end.md) was meant to end went on
 **Test.** `a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money`, which failed without the fix.
 
 **Cost.** None.
+
+**Second reading.** It found no way for a payment to pay after `cancelled`, since all are told only once the rejection has committed.
+A cancel that names another payee or amount under the same ID interrupts the waiting payment too, whose sender gets `conflict`. That is what it would have heard had the cancel come first, and nothing had been accepted.

@@ -10,3 +10,6 @@ It halted only once Alice's shard had taken another payment, which then stayed i
 **Test.** `a_lost_credit_halts_its_channel_although_no_other_payment_follows`, which was seen to fail without the fix.
 
 **Cost.** A few bytes when a link opens, in protocol 14.
+
+**Second reading.** It looked for a halt of an honest channel after a failover, a restore or a move, and from a stale or repeated report, and found none. A report is made from committed books, a leader exists only once it has applied all that its predecessors committed, and a deposed one passes no barrier.
+But both ends went on taking payments into the escrow of a halted channel, which is [bug 137](bug-137-escrow-of-a-halted-channel.md).

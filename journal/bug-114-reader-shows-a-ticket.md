@@ -9,3 +9,5 @@
 **Test.** `test_a_token_that_can_only_read_waits_for_a_tentative_payment`, which failed without the fix.
 
 **Cost.** Such a lookup makes one more request.
+
+**Second reading.** By reading, the client drops only a ticket that it had added itself, and only once, so a token that may not read at all still gets its 403.

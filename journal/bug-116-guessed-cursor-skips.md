@@ -10,4 +10,7 @@ With the setting removed, a guess of any age could skip.
 
 **Test.** `such_a_stream_skips_nothing_in_silence_when_it_resumes_under_a_longer_retention`, which failed without the fix.
 
-**Cost.** One lookup when such a stream first reaches its shard. The new check compares two machines' clocks, so after a change of the retention it can be wrong by as much as the guessing gateway's clock was ahead.
+**Cost.** One lookup when such a stream first reaches its shard.
+
+**Second reading.** Both checks believed the clock of the gateway that had guessed, and that did leave a silent skip, even under a constant retention. That is [bug 139](bug-139-guess-dated-by-one-clock.md).
+The simulator has gained the mode `--streams`, whose readers follow one wallet each in small pages, pause and reconnect. It found no event skipped or repeated, and no pending payment that never ended.

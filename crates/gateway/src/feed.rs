@@ -63,6 +63,19 @@ pub async fn before_end(client: &Client, shard: ShardId) -> u64 {
     join_all((0..client.cluster().seat_count()).map(ask)).await.into_iter().max().unwrap_or(0)
 }
 
+/// The date for a guess, given the shards that have answered. One that is too late would let the
+/// reader skip events in silence, so it takes the earliest of their times and this machine's.
+pub async fn date_of_guess(client: &Client, shards: &[ShardId]) -> Option<u64> {
+    let client = client.with_deadline(REPLICA_WAIT);
+    let ask = async |shard| match client.ask(shard, Request::Status).await {
+        Ok(Reply::Status(status)) => status.leader.map(|leader| leader.wall_ms),
+        _ => None,
+    };
+    let earliest_ms =
+        join_all(shards.iter().copied().map(ask)).await.into_iter().flatten().min()?;
+    Some(earliest_ms.min(unix_ms()))
+}
+
 /// The place before the oldest event that a shard keeps. If it cannot say, following will tell.
 pub async fn beginning(client: &Client, shard: ShardId) -> u64 {
     let client = client.with_deadline(LEADER_WAIT);

@@ -60,6 +60,8 @@ pub struct ReplicaStatus {
 /// A shard's speculation and escrow, now.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LeaderStatus {
+    /// The shard's Unix time, which a minority of its clocks cannot move.
+    pub wall_ms: u64,
     /// The value acknowledged as instant and not committed.
     pub exposure: Amount,
     /// The number of such transfers.

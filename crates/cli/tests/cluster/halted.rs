@@ -5,7 +5,7 @@ use std::{fs, time::Duration};
 
 use tempfile::TempDir;
 use tollgate_ledger::{Kind, Reason, Status, Tier, Torn, Transfer, WalletId};
-use tollgate_wire::Node;
+use tollgate_wire::{Node, Refusal};
 
 use crate::{
     backup::{replace, rows},
@@ -77,6 +77,27 @@ async fn a_lost_credit_halts_its_channel_although_no_other_payment_follows() {
     loss.halts().await;
     assert_eq!(send(&loss.dev, &loss.paid).await, Status::Completed);
     assert_eq!(loss.dev.finals([loss.alice, loss.bob]).await, [40, 0]);
+}
+
+/// After a lost credit only Bob's shard can see the fault, and after a lost debit only Alice's.
+#[tokio::test]
+async fn neither_end_of_a_halted_channel_takes_a_payment_into_its_escrow() {
+    for loser in [PAYER, PAYEE] {
+        let loss = Loss::prepare(loser).await;
+        loss.roll_back().await;
+        let (dev, carol) = (&loss.dev, loss.dev.wallet(1, 100).await);
+        until(async || dev.client.audit().await, |audit| audit.halted.len() == 2).await;
+        for (payer, payee, shard) in [(loss.alice, carol, 0), (carol, loss.alice, 1)] {
+            let transfer = payment(payer, payee, 1);
+            for tier in Tier::ALL {
+                let outcome = dev.client.submit(transfer.clone(), tier, true).acknowledged().await;
+                assert_eq!(outcome.unwrap_err().refusal(), Some(&Refusal::WindowFull));
+            }
+            // The key is unused.
+            let kind = Kind::Payment(dev.wallet(shard, 0).await);
+            assert_eq!(send(dev, &Transfer { kind, ..transfer }).await, Status::Completed);
+        }
+    }
 }
 
 #[tokio::test]

@@ -32,7 +32,7 @@ use crate::{
     cursor::{START, StreamCursor},
     extract::{Caller, Query},
     feed::{self, News, Start},
-    tokens, unix_ms,
+    tokens,
 };
 
 /// How often the cursor is repeated, which also shows that the stream is alive.
@@ -153,6 +153,10 @@ async fn starts(
     if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {
         return Err(problem.clone());
     }
+    let answered = shards.clone().zip(&ends).filter(|(_, end)| end.is_ok()).map(|(shard, _)| shard);
+    let answered: Vec<_> = answered.collect();
+    let must_guess = answered.len() < shards.len() && (from_start || resumed.is_none());
+    let date_ms = if must_guess { feed::date_of_guess(client, &answered).await } else { None };
     let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
         let event = match (resumed, &end) {
             _ if from_start => feed::beginning(client, shard).await,
@@ -162,7 +166,7 @@ async fn starts(
         };
         let guessed_at_ms = match resumed {
             Some(resumed) if !from_start => resumed.guessed_at_ms(shard),
-            Some(_) | None => end.is_err().then(unix_ms),
+            Some(_) | None => date_ms.filter(|_| end.is_err()),
         };
         Start { cursor: Cursor { event, ..end.unwrap_or_default() }, guessed_at_ms }
     };

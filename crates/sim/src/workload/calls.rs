@@ -268,7 +268,9 @@ impl Workload {
             (Purpose::Feed(after), Ok(Reply::Feed(feed))) => {
                 self.hear_feed(world, (call.shard, asked_us), after, feed);
             }
-            (Purpose::Stream(stream), Ok(Reply::Feed(feed))) => self.hear_stream(world, stream, feed),
+            (Purpose::Stream(stream), Ok(Reply::Feed(feed))) => {
+                self.hear_stream(world, stream, feed)
+            }
             (Purpose::Probe, Ok(_)) => _ = self.probes.insert(call.shard, ProbeState::Committed),
             (Purpose::Probe, Err(_)) => _ = self.probes.remove(&call.shard),
             (Purpose::Audit(index), Ok(Reply::Cut(cut, pending))) => {

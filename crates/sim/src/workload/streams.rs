@@ -79,7 +79,9 @@ impl Workload {
                 FeedItem::Notice(Notice::Pending, transfer) => {
                     let wallet = stream.wallet;
                     if transfer.payee() != Some(wallet) || stream.credited.contains(&transfer) {
-                        world.oracle.fail("P6", format!("{transfer:?} is not pending for {wallet}"));
+                        world
+                            .oracle
+                            .fail("P6", format!("{transfer:?} is not pending for {wallet}"));
                     }
                 }
                 FeedItem::Event(_, event) => {

@@ -1,6 +1,6 @@
 //! A retention of a few seconds, from outside.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs, process::Command};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -12,7 +12,7 @@ use uuid::Builder;
 use super::{Http, has};
 use crate::{
     backup::{add, replace, rows},
-    harness::{Dev, payment, until},
+    harness::{Daemon, Dev, payment, until},
 };
 
 /// It takes the lead back once it can, so the last answers come from its repaired disk.
@@ -173,6 +173,55 @@ async fn such_a_stream_skips_nothing_in_silence_when_it_resumes_under_a_longer_r
 
     let dev = start(Some(1.0)).await;
     let mut events = Http::new(&dev).events(&format!("wallet={bob}&cursor={cursor}")).await;
+    let mut first = json!({"type": "cursor"});
+    while matches!(first["type"].as_str(), Some("cursor" | "stalled")) {
+        first = events.message().await.unwrap();
+    }
+    has(&first, json!({"code": "cursor_expired"}));
+}
+
+/// A library that sets a process's clock a year ahead while the file `ahead` exists.
+const CLOCK_SHIFT: &str = r#"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME && !access("ahead", F_OK))
+        time->tv_sec += 365 * 86400;
+    return failed;
+}
+"#;
+
+#[tokio::test]
+async fn nor_if_the_clock_of_its_first_gateway_was_ahead() {
+    let dev = Dev::start_with(2, 1, |config| config.settings.retention_hours = Some(0.001)).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
+    let mut gateway = dev.command("gateway --machine local");
+    let dir = gateway.as_std().get_current_dir().unwrap().to_owned();
+    fs::write(dir.join("ahead"), CLOCK_SHIFT).unwrap();
+    let build = "-shared -fPIC -o shift.so -x c ahead".split(' ');
+    assert!(Command::new("cc").args(build).current_dir(&dir).status().unwrap().success());
+    gateway.env("LD_PRELOAD", dir.join("shift.so"));
+    dev.gateway().unwrap().kill().await;
+    let (_gateway, http) = (Daemon::start(gateway), Http::new(&dev));
+    until(async || http.request("GET /healthz").send().await, Result::is_ok).await.unwrap();
+
+    let node = Node { shard: 1, seat: 0 };
+    dev.kill(node).await;
+    let cursor = http.events("").await.last_id;
+    fs::remove_file(dir.join("ahead")).unwrap();
+    dev.resume(node).await;
+    dev.pay(alice, bob, 10, Tier::Safe).await;
+    let (credit, _) = dev.client.history(bob, None, 1).await.unwrap().events[0];
+    let read_credit = async || {
+        dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
+        dev.client.history(bob, Some(credit), 1).await
+    };
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    until(read_credit, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+
+    let mut events = http.events(&format!("wallet={bob}&cursor={cursor}")).await;
     let mut first = json!({"type": "cursor"});
     while matches!(first["type"].as_str(), Some("cursor" | "stalled")) {
         first = events.message().await.unwrap();
