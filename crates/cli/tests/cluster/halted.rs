@@ -54,12 +54,14 @@ impl Loss {
         until(async || self.dev.client.audit().await, |audit| !audit.halted.is_empty()).await;
     }
 
-    /// Rolls Alice's shard back, and has it write a receipt under the lost number while Bob's is down.
-    async fn reuse_the_number(&self, transfer: &Transfer) {
+    /// Rolls Alice's shard back, and has it write receipts from the lost number on while Bob's is down.
+    async fn reuse_the_number(&self, transfers: &[&Transfer]) {
         self.dev.kill(PAYEE).await;
         self.roll_back().await;
-        let debit = self.dev.client.submit(transfer.clone(), Tier::Fast, false);
-        assert_eq!(debit.acknowledged().await.unwrap().status, Status::Debited);
+        for &transfer in transfers {
+            let debit = self.dev.client.submit(transfer.clone(), Tier::Fast, false);
+            assert_eq!(debit.acknowledged().await.unwrap().status, Status::Debited);
+        }
         self.dev.resume(PAYEE).await;
     }
 }
@@ -121,7 +123,7 @@ async fn the_audit_a_backup_and_an_export_say_what_a_loss_has_left() {
 async fn a_checkpoint_is_torn_if_a_lost_number_has_gone_to_another_payment_of_the_same_amount() {
     let loss = Loss::prepare(PAYER).await;
     let carol = loss.dev.wallet(1, 0).await;
-    loss.reuse_the_number(&payment(loss.alice, carol, 60)).await;
+    loss.reuse_the_number(&[&payment(loss.alice, carol, 60)]).await;
     loss.halts().await;
     let checkpoint = loss.dev.client.take_checkpoint().await.unwrap();
     assert_eq!(checkpoint.totals(), Err(Torn { from: 0, to: 1 }));
@@ -131,7 +133,7 @@ async fn a_checkpoint_is_torn_if_a_lost_number_has_gone_to_another_payment_of_th
 #[tokio::test]
 async fn a_lost_debit_that_is_sent_again_behind_another_is_not_credited_twice() {
     let loss = Loss::prepare(PAYER).await;
-    loss.reuse_the_number(&payment(loss.alice, loss.bob, 1)).await;
+    loss.reuse_the_number(&[&payment(loss.alice, loss.bob, 1), &loss.paid]).await;
     let client = loss.dev.client.with_deadline(Duration::from_secs(1));
     for node in [PAYER, PAYEE] {
         loss.halts().await;
@@ -145,7 +147,7 @@ async fn a_lost_debit_that_is_sent_again_behind_another_is_not_credited_twice() 
 #[tokio::test]
 async fn lost_debits_that_are_sent_again_before_any_other_mend_the_channel() {
     let loss = Loss::prepare(PAYER).await;
-    loss.reuse_the_number(&loss.paid).await;
+    loss.reuse_the_number(&[&loss.paid]).await;
     assert_eq!(send(&loss.dev, &loss.paid).await, Status::Completed);
     assert_eq!(send(&loss.dev, &payment(loss.alice, loss.bob, 1)).await, Status::Completed);
     assert_eq!(loss.dev.finals([loss.alice, loss.bob]).await, [39, 61]);
