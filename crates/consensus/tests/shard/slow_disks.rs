@@ -415,3 +415,14 @@ fn a_crashing_candidate_waits_for_a_slow_voter_however_short_the_timeout_is() {
         shard.commit();
     }
 }
+
+/// Under `strict` all five must claim their seats, and the other four need not wait for its claim.
+#[test]
+fn a_copied_disk_adds_no_sync_to_the_return_from_a_power_cut() {
+    let mut shard = Shard::found(1, Config { strict: true, ..Config::new(0, 5) });
+    ALL.into_iter().for_each(|id| shard.crash(id));
+    shard.machines[4].drive = shard.machines[4].drive.copied();
+    slow_down(&mut shard, &ALL, ms(1000));
+    shard.start_all();
+    elects_and_keeps_a_leader(&mut shard, ms(6000));
+}
