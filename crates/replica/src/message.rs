@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Node, Seat};
 
 use crate::{
     fetch::CatchUp,
@@ -33,8 +33,8 @@ pub(crate) enum Body {
     /// Among the replicas of two shards whose leaders cannot reach each other.
     Routing(RoutingMessage),
     /// From a replica that is rejoining, to another shard: how far had mine got? If that is part of an
-    /// inquiry, the receiver passes it on to its peers.
-    Summons { asker: Node, inquiry: Option<u64> },
+    /// inquiry, the receiver passes it on to its peers. They pass it on to their leader, and name it in `via`.
+    Summons { asker: Node, inquiry: Option<u64>, via: Option<Seat> },
     /// The answer, which goes back the same way.
     Testimony(Testimony),
     /// Within a shard: which other shards have answered.

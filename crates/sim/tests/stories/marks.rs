@@ -169,6 +169,17 @@ stories! {
         restart shard of alice; restart shard of bob
         balances                       => alice 20, bob 80
     "
+    a_leader_is_a_witness_although_only_its_follower_can_be_reached_through_a_third_replica: "
+        fund alice 100
+        fund bob 1
+        leader of bob is seat 0        => yes
+        cut 0,1,2 of alice from 0,1 of bob
+        cut 0 of bob from 2 of bob
+        start seat 0 of alice; start seat 1 of alice; start seat 2 of alice
+        wait 3000ms
+        trouble of seat 0 of alice     => none
+        pay alice bob 10 safe          => completed
+    "
     an_operator_who_vouches_for_a_majority_ends_the_wait_for_another_shard: "
         fund alice 100
         fund bob 1
