@@ -14,3 +14,5 @@ the pre-vote of any seat that has had its vote since the last commit. So each sl
 Seed 930052160 passes on `6511a39` with this fix alone.
 
 **Cost.** A quick candidate that has failed once may wait for a slow one's vote to reach its disk. The notices end when that sync has taken 1.25 s.
+
+**A second reading** asked whether a faulty candidate could bar the good ones for long with its notices. They end with its sync or after 1.25 s, and a new term needs pre-votes again. 12,000 liveness seeds showed no such stall.

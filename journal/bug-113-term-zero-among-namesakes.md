@@ -8,3 +8,5 @@ Dropping those shortened the log after the check, and the crate then appended be
 **Fix.** An append that follows term 0 at an index above 0 is refused, unless the replica holds that very position. It costs nothing.
 
 **Test.** `an_append_after_an_entry_of_term_zero_is_refused_although_it_has_namesakes` in `crates/consensus`.
+
+**A second reading** saw that test fail without the fix. A copied chunk cannot do the same, since it is taken only after a position that the log holds. 3,000 more seeds of garbled messages crashed nobody.

@@ -11,3 +11,5 @@ The quick one needed that voter in order to win, and never found it free. [Bug 1
 **Test.** `a_crashing_candidate_waits_for_a_slow_voter_however_short_the_timeout_is` in `crates/consensus` counts the terms that the candidate wastes, and fails without the fix. The seed passes with it, though on another schedule.
 
 **Cost.** With a timeout below 250 ms, a failed candidate that alone can win waits 1.5 s. Nothing changes at the default.
+
+**A second reading** found that the longer wait only withholds a pre-vote, and so bears on no lease and no commit. It was not tried with other short timeouts.

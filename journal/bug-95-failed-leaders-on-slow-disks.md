@@ -20,4 +20,9 @@ The expected failure spends 2.1 s on the grace and 7.6 s on seven syncs in a row
 A winner cannot be given up before a good one would have committed, which is two syncs after it stood. So with a grace of 2 s and syncs of a second, two failed winners leave under a second for everything else.
 A bound of 10 s would need fewer syncs in a change of leader, or an election during the grace.
 
+**A fourth attempt** sent votes without waiting for their sync. The expected failure then took 7.0 s. It was not kept, because it can lose a commit: a voter that restarts and trusts its disk may help the leader that it has voted out.
+A disk could promise a range of terms in advance, and skip that range when it is trusted. That changes the folder's format and the argument for safety, and has not been built.
+
+Of the liveness seeds 1,000 to 12,999, only 12716 now shows this bug. A leader whose disk hangs lasts 3.5 s, a faulty replica wins the next term, and the third term is wasted too.
+
 **Test.** `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` in `crates/consensus`, which is expected to fail. It takes 10.2 s. The random tests make no exception for it.
