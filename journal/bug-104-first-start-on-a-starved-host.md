@@ -17,3 +17,5 @@ The case that showed the bug passes again.
 A replica that hears a majority but not every peer, or any that is in its grace with `strict = false`, still asks every other shard by itself, one seat at a time.
 
 With TLS and 320 processes on four cores of a heavily loaded machine, every shard had a leader 11 s after a first start, and 22 s after a start without marks. Those lone questions may explain the difference, but they were not counted.
+
+**A second reading** cut some replicas of each shard off from the other shards. One other path for each repeat was then far too slow, which is [bug 135](bug-135-slow-inquiry-round-cuts.md).

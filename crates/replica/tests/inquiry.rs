@@ -111,3 +111,34 @@ fn replicas_that_have_been_replaced_do_not_answer_for_their_seats() {
     assert!(believes_the_first_holders(&[]));
     assert!(!believes_the_first_holders(&[0, 1]));
 }
+
+/// Founds 64 shards, between which only what `passes` arrives. Returns how long it takes every replica to join.
+fn time_of_a_first_start(passes: impl Fn(Node, Node) -> bool) -> Duration {
+    let (cluster, start) = (Arc::new(cluster(64, 5)), Instant::now());
+    let mut replicas = BTreeMap::from_iter(cluster.nodes().map(|it| found(&cluster, it, start)));
+    let mut messages = Vec::new();
+    let has_joined = |&time: &Duration| {
+        let now = start + time;
+        for (&from, replica) in &mut replicas {
+            let mut out = Output::default();
+            replica.poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+            messages.extend(out.peers.into_iter().map(|(to, message)| (from, to, message)));
+        }
+        for (from, to, message) in messages.drain(..) {
+            if from.shard == to.shard || passes(from, to) {
+                replicas.get_mut(&to).unwrap().handle_peer(now, from, message);
+            }
+        }
+        replicas.values().all(|replica| replica.status(now).role != Role::Rejoining)
+    };
+    let mut times = (0..3_000).map(|step| step * Duration::from_millis(10));
+    times.find(has_joined).expect("every replica joins in the end")
+}
+
+#[test]
+fn every_shard_is_heard_soon_although_two_replicas_of_each_reach_no_other() {
+    let has_paths = |node: Node| (node.shard + u16::from(node.seat)) % 5 >= 2;
+    let time = time_of_a_first_start(|from, to| has_paths(from) && has_paths(to));
+    assert!(time < Duration::from_secs(6), "{time:?}");
+}
