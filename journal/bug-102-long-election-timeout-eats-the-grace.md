@@ -49,3 +49,7 @@ The protocol is version 14, and the status has the new code `awaits_shards`.
 
 **What is left.** With `strict = false` or after `vouch`, a witness that is silent for the grace is done without. And a witness tells only of [the frames that it has read](bug-121-witness-omits-queued-credits.md).
 One that the network holds up for the whole reboot, and delivers after the answer, is missed.
+
+**A second reading of the second fix** tried witnesses that were wiped, log-only or in the middle of a move, power cuts after missed moves, shared servers with a dead machine, a second reboot, and broken paths.
+It found four ways to lose a commit, which are fixed: bugs [125](bug-125-floor-lowered-without-witnesses.md), [126](bug-126-credit-ahead-of-its-evidence.md), [127](bug-127-witness-forgets-what-it-heard.md) and [128](bug-128-replaced-witnesses.md).
+A wait that need not be is open as [bug 136](bug-136-one-way-paths-to-a-witness.md). Several older tests of the grace had come to pass merely because no other shard ever answered in them, and now run with answers and without `strict` too.

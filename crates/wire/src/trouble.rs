@@ -133,9 +133,10 @@ impl Trouble {
                  machine."
             }
             Self::AwaitsShards { .. } => {
-                "Bring those shards back, each with a leader or with all its replicas. Or, if this \
-                 shard's machines have only rebooted and no volume was restored, cloned or rolled \
-                 back, run `tollgate vouch --dir DIR` on a majority of them."
+                "Bring those shards back within reach, each with a leader or with all its replicas. \
+                 Their own status says how. Or, if this shard's machines have only rebooted and no \
+                 volume was restored, cloned or rolled back, run `tollgate vouch --dir DIR` on a \
+                 majority of them."
             }
             Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \

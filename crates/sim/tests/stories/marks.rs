@@ -180,6 +180,61 @@ stories! {
         trouble of seat 0 of alice     => none
         pay alice bob 10 safe          => completed
     "
+    a_log_only_replica_is_a_witness_too: "
+        keep a short log
+        fund alice 100
+        fund bob 100
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 2000ms
+        stop seat 1 of bob
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        pay alice bob 80 safe          => completed
+        stop shard of alice
+        stop shard of bob
+        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
+    if_a_machine_does_not_return_it_is_enough_to_vouch_for_the_others_of_its_shards: "
+        five seats
+        machines in groups
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        stop shard of alice; stop shard of dave
+        restart shard of alice; start seat 0 of dave; start seat 1 of dave; start seat 2 of dave
+        wait 5000ms
+        trouble of seat 0 of alice     => awaits_shards
+        trouble of seat 0 of dave      => strict
+        vouch for seat 0 of dave; vouch for seat 1 of dave; vouch for seat 2 of dave
+        wait 3000ms
+        pay alice dave 10 safe         => completed
+    "
+    shards_that_missed_each_others_moves_return_from_a_power_cut_by_themselves: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        separate the operators
+        stop shard of alice
+        move seat 0 of bob
+        wait 2000ms
+        stop shard of bob; stop shard of carol; stop shard of dave; restart shard of alice
+        vouch for seat 0 of alice; vouch for seat 1 of alice
+        wait 4000ms
+        move seat 1 of alice
+        wait 2000ms
+        restart shard of alice; restart shard of bob; restart shard of carol; restart shard of dave
+        wait 3000ms
+        pay alice bob 10 safe          => completed
+        outdated replicas              => none
+    "
     an_operator_who_vouches_for_a_majority_ends_the_wait_for_another_shard: "
         fund alice 100
         fund bob 1
@@ -198,6 +253,25 @@ stories! {
         launch seat 0 of alice; launch seat 1 of alice; launch seat 2 of alice
         balance alice                  => final 100
     "
+}
+
+/// A known issue. Payments are relayed over these paths, but an answer goes back the way that its question came.
+#[test]
+#[should_panic(expected = "left: \"awaits_shards\"")]
+fn a_shard_serves_after_a_reboot_although_its_paths_to_another_are_all_one_way() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        cut 0,1 of alice towards 0,1,2 of bob
+        cut 0,1,2 of bob towards 2 of alice
+        wait 3000ms
+        pay alice bob 10 safe          => completed
+        start seat 0 of alice; start seat 1 of alice; start seat 2 of alice
+        wait 10000ms
+        trouble of seat 0 of alice     => none
+        ",
+    );
 }
 
 /// The promise of service within 10 s is missed here, since the absent shard may be the only one to know of a lost commit.
