@@ -10,4 +10,4 @@ Every shard had a majority with good paths, yet it took 22 s until all had heard
 **Test.** `every_shard_is_heard_soon_although_two_replicas_of_each_reach_no_other` takes 4.8 s of simulated time, and took 21.8 s without the fix. With three such replicas it is 7.8 s in place of 68 s.
 The tests that count connections pass unchanged.
 
-**Cost.** More connections while paths are broken.
+**Cost.** More connections while paths are broken. The case of bug 104 had every leader within 24 s, both with and without this fix.
