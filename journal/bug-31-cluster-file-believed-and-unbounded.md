@@ -35,7 +35,7 @@ That repair fails if a replica stayed up long enough to log a forged generation 
 
 The open part is also wider than we had written. A machine that starts with an old folder dials the removed machine together with the others, and believes whichever answers first.
 And the file is only one of three things that it passes on. The others are the holders that every message of consensus names, and its log, which the removed machine can write by posing as its leader.
-We found those two by reading. These designs were weighed against all three, and none was built.
+We found those two by reading. These designs were weighed against all three, and none was built then.
 
 | design | why it fails |
 |---|---|
@@ -61,3 +61,18 @@ But there were four ways to be deceived although such machines could be reached,
 It costs time. While a machine is silent, and does not even refuse connections, each start of `up` takes a second longer and each of those commands two seconds.
 A machine whose gateway answers while its replicas do not holds up the end of a removal until it is mended or stopped.
 A server that was cut off or paused throughout a removal is not asked to wait for others when it returns, and believes whichever machine it hears first.
+
+**An attempt to contain the lies** was built, run with real processes, and taken out again. A copy that lacked a known removal was ignored, and a machine that heard of a removal gave up its own copy for its informant's.
+
+| the case | what happened |
+|---|---|
+| All seats of a shard are forged, as in the tests | The lies were contained, and the cluster was healthy. The expected failure passed |
+| The seats of the deceived replica's peers are forged | Every file was true again, but consensus had logged the forged holders and passed them on. The shard stayed without a leader |
+| The forged file also removes a machine that never existed | Each side then lacks a removal of the other's, as after two honest commands at once, and the lies spread as before |
+| An honest move crosses a removal | The move was dropped, so `a_seat_that_reaches_a_removed_machine_does_not_bring_it_back` and `copies_agree_once_they_have_met` failed |
+
+So a rule for merging files is not enough, and a fix must be tested against the second case too.
+
+**What is left to try** is to quarantine the deceived machine whole. A removal would carry its time. Each server would keep on disk when it last heard each machine, directly or through others.
+One that finds it has heard a machine after its removal would stop, and rejoin as a lost disk. Until it has made that check, those who know of the removal would take nothing from it.
+That covers files, holders and entries alike. It needs a new field in the cluster file, the folder and the greeting, it rests on clocks, and it also discards the disk of an honest machine that was cut off together with the removed one. It was not built.
