@@ -20,4 +20,4 @@ The folder also stays if its replica got past the joiner's entry by a snapshot.
 
 **A second reading** looked for an old generation's vote, entry or place in the mark that passes for the new one's, and found none: each is kept by seat and generation, and a joiner writes nothing to the log.
 The crash tests still dropped a seat's records when it left, so none had two generations in one log. `a_crash_after_any_step_keeps_the_generations_of_one_seat_apart` and
-`the_folders_of_earlier_generations_keep_their_records_and_do_not_pin_the_log` now do, with folders that are deleted at any moment. Both passed at once. The simulator still drops the records of a seat that leaves a running server.
+`the_folders_of_earlier_generations_keep_their_records_and_do_not_pin_the_log` now do, with folders that are deleted at any moment. Both passed at once. The simulator still drops the records of a seat that leaves a running server. With that taken out, 1,600 seeds with shared servers passed.
