@@ -12,3 +12,5 @@ If they do not, or if the shard's feed ends before the cut, the backup begins ag
 **Test.** `a_backup_does_not_join_two_histories`, which fails without the fix.
 
 **Cost.** One more request for each shard. No format changes, so an earlier backup with this flaw is not found by `--verify`. In its export the changes do not add up to the balances.
+
+**A second reading** looked for a sound backup that is now refused, with a cut that has no events, and with a retention, which never forgets the last event. It found none, by reading alone.

@@ -12,3 +12,5 @@ Without the bound this cannot happen, but the lineage then grows for as long as 
 **The way out** is to empty the replica's folder, which its peers then fill. If the third replica is away too, the shard waits for that one.
 
 **Test.** `a_sound_replica_is_believed_although_its_peers_never_heard_that_it_had_caught_up` in `crates/consensus`, which is expected to fail.
+
+**Another way in.** A replica whose log is damaged starts again from its snapshot. If that is old enough to lie in a gap, it stops as `diverged` too, and must be emptied. That was staged with 300 leaders and one seat away. Nothing is lost.
