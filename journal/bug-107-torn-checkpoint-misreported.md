@@ -17,4 +17,4 @@
 
 **A second reading** found that `restore` still took such a backup in silence, which is [bug 134](bug-134-restore-of-an-unbalanced-backup.md).
 
-**Second reading.** It looked for an honest checkpoint that counts as torn, and found none. Each frame carries its sender's last cut, so at a checkpoint a destination is always between its source's last settled receipt and its last written one, and both ends chain the same bytes.
+**Another reading** looked for an honest checkpoint that counts as torn, and found none. Each frame carries its sender's last cut, so at a checkpoint a destination is always between its source's last settled receipt and its last written one, and both ends chain the same bytes.

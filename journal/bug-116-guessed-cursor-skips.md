@@ -13,4 +13,5 @@ With the setting removed, a guess of any age could skip.
 **Cost.** One lookup when such a stream first reaches its shard.
 
 **Second reading.** Both checks believed the clock of the gateway that had guessed, and that did leave a silent skip, even under a constant retention. That is [bug 139](bug-139-guess-dated-by-one-clock.md).
-The simulator has gained the mode `--streams`, whose readers follow one wallet each in small pages, pause and reconnect. It found no event skipped or repeated, and no pending payment that never ended.
+The simulator has gained the mode `--streams`, whose readers follow one wallet each in small pages, pause and reconnect. It found no event skipped or repeated, and no pending payment that never ended. A leader that keeps withdrawals from such readers fails 13 of 300 seeds.
+With real processes, nine such streams equalled their wallets' histories after 32 faults of leaders and of the gateway, and 229 reconnections.
