@@ -156,7 +156,11 @@ async fn old_copies_of_most_folders_wait_for_the_operator(machines: Option<u16>)
     assert_waits(&dev, A, "doubted_majority").await;
 
     dev.run("trust-disk --dir .").await.says(1, "LOSE COMMITTED TRANSFERS");
-    dev.run("trust-disk --dir . --yes").await.says(0, "Replica 0.0 will go by its disk");
+    // The first server to read the order may end the others' wait before they read it.
+    dev.run("trust-disk --dir . --yes").await.says(0, "will go by its disk");
+    for node in [A, B, C] {
+        dev.caught_up(node).await;
+    }
     assert_eq!(dev.finals(wallets).await, [100, 0]);
 }
 
