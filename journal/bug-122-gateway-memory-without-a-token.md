@@ -15,3 +15,6 @@ The first version failed a client whose data followed its handshake at once, whi
 
 **Cost.** During a flood a new connection waits up to about a second for its place. If more than 1,024 connections stay without a success, some are closed without an answer:
 idle ones that a pool has opened ahead of need, or those whose token no leader can check. Each request with a token copies it once more, which we have not measured.
+
+**A second reading** tried every path and method with no token, an empty one and a false one, and none counted as a success. Nor does `/healthz`.
+Behind a flood, payments, slow bodies and streams with a token went on. It found [bug 146](bug-146-crowded-gateway-cuts-honest-requests.md) in outages and on clusters without tokens.

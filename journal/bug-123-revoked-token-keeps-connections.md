@@ -9,4 +9,6 @@ Such connections would also have escaped the limit of [bug 122](bug-122-gateway-
 
 **Test.** `a_revoked_token_cannot_keep_its_connection_with_requests_that_need_none`, which was seen to fail without the fix.
 
-**Cost.** One question to a leader each minute for each connection that is open and nearly idle. A revoked token still keeps its connections for up to about 70 s, and for as long as no leader can be asked.
+**Cost.** One question to a leader each minute for each connection that is open and nearly idle. A revoked token still keeps its connections for up to about 75 s, and for as long as no leader can be asked.
+
+**A second reading** found no way for a revoked token to stay, by reading. A false token could cut another caller's payment on a proxy's connection, which is part of [bug 146](bug-146-crowded-gateway-cuts-honest-requests.md).

@@ -65,6 +65,10 @@ impl Handler for Door {
     }
 
     async fn check_token(&self, token: Token) -> Option<bool> {
+        if token.expose().is_empty() {
+            // Every new connection asks this, and it takes no leader's word.
+            return Some(self.gateway.is_open);
+        }
         let caller = self.gateway.client.with_token(Some(token));
         match tokens::authorize(&caller, Scope::Read).await.map_err(|problem| problem.code) {
             Ok(()) | Err(Code::Forbidden) => Some(true),

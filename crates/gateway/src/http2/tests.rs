@@ -42,6 +42,7 @@ impl Handler for Routes {
         self.0.fetch_add(1, Relaxed);
         match request.uri().path() {
             "/v1/ok" | "/healthz" => "ok".into_response(),
+            "/v1/slow" => sleep(2 * SECOND).map(|()| "ok".into_response()).await,
             "/v1/large" => vec![0; 100_000].into_response(),
             "/v1/events" => {
                 let silence = futures::stream::pending::<std::io::Result<Bytes>>();
@@ -52,7 +53,7 @@ impl Handler for Routes {
     }
 
     async fn check_token(&self, token: Token) -> Option<bool> {
-        Some(self.1.lock().unwrap().contains(&token))
+        (token.expose() != "uncheckable").then(|| self.1.lock().unwrap().contains(&token))
     }
 }
 
@@ -478,4 +479,56 @@ async fn a_revoked_token_cannot_keep_its_connection_with_requests_that_need_none
     sleep(IDLE_TIME_MAX / 2).await;
     caller.succeed("/healthz").await;
     assert!(!caller.is_open_after(IDLE_TIME_MAX / 2).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_token_no_leader_can_check_is_answered_although_others_wait() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let status = "GET /v1/slow HTTP/1.1\r\nAuthorization: Bearer uncheckable\r\n\r\n";
+    let mut operator = gateway.stall(1, status).await;
+    let _crowd = gateway.stall(3 * NEWCOMERS_MAX, "").await;
+    let mut answer = Vec::with_capacity(1_000);
+    operator[0].0.read_buf(&mut answer).await.unwrap();
+    assert!(answer.starts_with(b"HTTP/1.1 200"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_that_no_leader_can_check_does_not_keep_a_place_for_long() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let waits = "GET /v1/hang HTTP/1.1\r\nAuthorization: Bearer uncheckable\r\n\r\n";
+    let _flood = gateway.stall(NEWCOMERS_MAX, waits).await;
+    timeout(4 * SECOND, gateway.connect().await.succeed("/healthz")).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_that_is_evicted_gives_its_place_to_one_that_waits_at_once() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let mut flood = Vec::new();
+    for (mut pipe, slot, _) in (0..NEWCOMERS_MAX).map(|_| gateway.accept()) {
+        pipe.write_all(b"GET /v1/hang HTTP/1.1\r\n\r\n").await.unwrap();
+        flood.push((pipe, slot.closing.clone()));
+    }
+    let mut payer = gateway.connect().await;
+    flood.iter().for_each(|(_, closing)| closing.cancel());
+    timeout(TURN / 2, payer.succeed("/v1/ok")).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_token_does_not_cut_another_callers_request_on_the_same_connection() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    gateway.set_valid_tokens(&["valid"]);
+    let mut proxy = gateway.connect().await;
+    proxy.queue("/v1/ok", &[VALID]).await.unwrap();
+    sleep(IDLE_TIME_MAX - SECOND / 2).await;
+    let payment = proxy.queue("/v1/slow", &[VALID]);
+    proxy.queue("/healthz", &[("authorization", "Bearer guess")]).await.unwrap();
+    assert_eq!(payment.await.unwrap().status(), StatusCode::OK);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nobody_waits_for_a_place_on_a_cluster_without_tokens() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    gateway.set_valid_tokens(&[""]);
+    let waiting = gateway.stall(2 * NEWCOMERS_MAX, "GET /v1/hang HTTP/1.1\r\n\r\n").await;
+    assert_eq!(gateway.requests_seen(), waiting.len());
 }
