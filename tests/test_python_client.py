@@ -5,6 +5,7 @@ import re
 import ssl
 import sys
 import uuid
+from dataclasses import replace
 from itertools import islice
 
 import httpx
@@ -188,6 +189,20 @@ def test_doubt_outlasts_later_tries_that_surely_failed(dev):
             client().transfer(**payment)
         assert failure.value.may_have_happened == doubt
         assert client().batch([Payment(**payment)])[0].may_have_happened == doubt
+
+
+@pytest.mark.parametrize("tier", ["instant", "fast"])
+def test_a_failure_to_follow_a_payment_does_not_say_that_it_was_not_made(dev, tier):
+    payer, payee = dev.wallet(0, 100), dev.wallet(1)
+    paid = dev.client().transfer(key="k", payer=payer, payee=payee, amount=10, tier=tier)
+    # As it is told whenever the answer does not already find the payment further along.
+    paid = replace(paid, status="tentative" if paid.ticket else "debited")
+    cut_off = Client(DEAD_GATEWAY, deadline_s=0)
+    for follow in [lambda: cut_off.settle(paid), lambda: cut_off.lookup(paid.id)]:
+        with pytest.raises(TollgateError) as failure:
+            follow()
+        assert failure.value.may_have_happened
+    assert dev.client().settle(paid).status == "completed"
 
 
 def test_a_batch_goes_on_through_a_failover(dev):

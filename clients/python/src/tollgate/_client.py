@@ -12,6 +12,7 @@ import random
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any
 from urllib.parse import quote
 
@@ -28,6 +29,16 @@ _TIMEOUT = httpx.Timeout(15.0, connect=2.0)
 # For a gateway that was chosen only to save time. The next try is patient.
 _HINTED_TIMEOUT = httpx.Timeout(0.5)
 _LIMITS = httpx.Limits(max_connections=100, max_keepalive_connections=20, keepalive_expiry=30.0)
+
+
+@contextmanager
+def _about_an_earlier_call() -> Iterator[None]:
+    """Whatever a failed request did itself, it has not ruled out the payment that it is about."""
+    try:
+        yield
+    except TollgateError as error:
+        error.may_have_happened = True
+        raise
 
 
 class Client:
@@ -147,6 +158,7 @@ class Client:
                 raise
         return self.cancel(key=key, payer=payer, payee=payee, amount=amount)
 
+    @_about_an_earlier_call()
     def cancel(self, *, key: str, payer: int, payee: int, amount: int) -> Outcome:
         """Ends the doubt about a payment whose error said that it `may_have_happened`.
 
@@ -155,12 +167,7 @@ class Client:
         and is then refused by a cap.
         """
         body = {"key": key, "from": payer, "to": payee, "amount": amount}
-        try:
-            return Outcome.from_json(self._call("POST", "transfers/cancel", payer, json=body))
-        except TollgateError as error:
-            # Whatever this request did, it has not ruled out the earlier one.
-            error.may_have_happened = True
-            raise
+        return Outcome.from_json(self._call("POST", "transfers/cancel", payer, json=body))
 
     def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
         """Makes any number of payments, and gives each one's outcome or error, in order.
@@ -177,6 +184,7 @@ class Client:
                 break
         return [batch.results[row] for row in range(len(payments))]
 
+    @_about_an_earlier_call()
     def lookup(self, id: str, *, ticket: str | None = None, wait: Tier = "instant") -> Outcome:
         """A transfer's status once it satisfies `wait`, or as it is when the deadline passes."""
         params = {"wait": wait} | ({"ticket": ticket} if ticket else {})
@@ -197,6 +205,7 @@ class Client:
             if outcome.ticket and adopts_ticket:
                 params.setdefault("ticket", outcome.ticket)
 
+    @_about_an_earlier_call()
     def settle(self, outcome: Outcome) -> Outcome:
         """Follows a payment until it is terminal. If that raises, call it again."""
         if outcome.ticket:
