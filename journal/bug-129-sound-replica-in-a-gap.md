@@ -9,3 +9,5 @@ Its peers then ignored the second replica's reports, so a good majority that nee
 A replica with another history holds no such entry, and is doubted as before. It costs nothing, and no format changes.
 
 **Test.** `a_sound_replica_is_believed_although_its_disk_does_not_know_its_last_commit` in `crates/consensus` stops the replica at 20 moments, and fails without the fix.
+
+**Since then** the bound has been undone because of [bug 141](bug-141-unheard-commit-in-a-gap.md), and this fix with it, for a lineage has no gaps any more. The test stays, and passes.

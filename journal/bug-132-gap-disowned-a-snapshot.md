@@ -12,3 +12,5 @@ That is right for a peer's commit, which must not be trusted unchecked. It is no
 **Test.** `forks::a_gap_in_an_adopted_lineage_does_not_disown_a_replicas_own_snapshot` in `consensus`, which fails without the fix.
 
 **Cost.** A foreign snapshot that falls in a gap is known only if the log has an entry in its place, or does not continue it.
+
+**Since then** the bound has been undone because of [bug 141](bug-141-unheard-commit-in-a-gap.md), and this fix with it, for a lineage has no gaps any more. The test stays, and passes.

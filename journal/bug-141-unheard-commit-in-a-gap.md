@@ -1,16 +1,16 @@
-# Bug 141: a sound replica whose last commit no peer has heard of can fall into a gap (open)
+# Bug 141: a sound replica whose last commit no peer had heard of fell into a gap
 
-**How it showed.** A replica returns after 140 elections, saves a peer's snapshot, and loses power before it has told anybody. It misses 140 more. It then stops as `diverged`, although no disk has gone back,
-and a majority that needs it would wait. It takes at least 64 leaders on each side of the snapshot. A snapshot whose fetch outlasts 64 leaders can end in a gap too.
+**How it showed.** A replica returned after 140 elections, saved a peer's snapshot, and lost power before it had told anybody. It missed 140 more. It then stopped as `diverged`, although no disk had gone back,
+and a majority that needed it would have waited. A snapshot whose fetch outlasted 64 leaders could end in a gap too. So could a replica that lost its log, and started again from an old snapshot. No release had this bug.
 
-**Cause.** This is the cost of [bounding the lineage](bug-45-lineage-grows.md). Peers keep the leaders that follow the last commit which they know a seat to have, and this seat has got further than they know.
+**Cause.** It came from [the bound on the lineage](bug-45-lineage-grows.md). Peers kept the leaders that follow the last commit which they knew a seat to have, and this seat was somewhere else.
 
-**Why it is open.** Its peers see the same as with a replica of a lost history, and believing that one loses commits. `a_stale_replica_whose_last_commit_lies_in_a_gap_is_not_trusted` shows that case.
-A fix would have a majority record each position that it offers a seat, before the seat may take it. That changes the folder's format and the protocol, and has not been built.
-Without the bound this cannot happen, but the lineage then grows for as long as a seat is away.
+**What would not do.** Its peers see the same as with a replica of a lost history, and believing that one loses commits. `a_stale_replica_whose_last_commit_lies_in_a_gap_is_not_trusted` shows that case.
+A majority could record each position that it offers a seat, before the seat may take it. That changes the folder's format and the protocol, and does not help the replica that has lost its log.
 
-**The way out** is to empty the replica's folder, which its peers then fill. If the third replica is away too, the shard waits for that one.
+**Fix.** The bound is undone, so a lineage has no gaps. The code that keeps and compares lineages is that of the last release again, and no format changes.
 
-**Test.** `a_sound_replica_is_believed_although_its_peers_never_heard_that_it_had_caught_up` in `crates/consensus`, which is expected to fail.
+**Tests.** `a_sound_replica_is_believed_although_its_peers_never_heard_that_it_had_caught_up` and `a_replica_that_has_lost_its_log_goes_on_from_a_snapshot_of_many_elections_ago` in `crates/consensus`. Both fail with the bound.
 
-**Another way in.** A replica whose log is damaged starts again from its snapshot. If that is old enough to lie in a gap, it stops as `diverged` too, and must be emptied. That was staged with 300 leaders and one seat away. Nothing is lost.
+**Cost.** The lineage again grows by 17 bytes for each election while a seat is away, so that part of bug 45 is open again.
+A folder that an unreleased build wrote with a gap in it must be emptied, since the marker would now be read as a leader.

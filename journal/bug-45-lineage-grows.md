@@ -1,21 +1,24 @@
-# Bug 45, in part: the lineage grew while a seat was away
+# Bug 45, in part: the lineage grows while a seat is away (open)
 
-**How it showed.** One seat of three stayed down through 600 elections, and the others' lineage grew to 9,950 bytes (P11). It was cut back only once the seat had returned or been replaced.
+**How it showed.** One seat of three stayed down through 600 elections, and the others' lineage grew to 9,950 bytes (P11). The expected failure `the_lineage_stays_short_while_a_seat_is_away` shows that.
+It is cut back once the seat has returned or been replaced.
 
 **The cause.** The [lineage](forgotten-terms.md#telling-histories-apart-without-a-clock) must reach back to the last commit that every seat is known to have. It is how a returning replica learns whether its commits are in the shard's history.
 
-**What failed.** Keeping only the last 128 leaders took a replica with another history for a sound one. Keeping the first few too has the same defect, since a rollback can hide that the seat had returned.
+**What was tried.**
 
-**The fix.** A replica keeps the 64 leaders that follow each seat's last known commit, the last 64, and those since its snapshot or the start of its log. One marker stands for each *gap* between them, and no format changes.
-A position in a gap is never taken for one of ours. Its replica gives no floor and no pre-vote, is not followed and takes no entries, and it stops as `diverged` once a majority of the seats cannot check it.
-A sound replica returns within the leaders that were kept for it. While it catches up on one peer's long log, it may pass through the gaps of others. Its own lineage then shows that its commit leads to a leader whom they remember.
-The first version lacked that rule, and stopped a sound replica in one of ten runs.
+| bound | result |
+|---|---|
+| Keep the last 128 leaders | Built, and taken out. The lineage stayed short, but consensus then took a replica with another history for a sound one. `a_stale_replica_is_known_however_many_elections_it_has_missed` now guards against that |
+| Keep the first and the last few | By argument, it has the same defect. A rollback can hide that the seat had returned, so its history may part from ours at any leader in between |
+| Leave gaps, and stop a replica whose last commit is in one | Built in `3f05c78`, and undone before any release. It was safe, but it stopped sound replicas, as is told below |
 
-**The tests** are in `crates/consensus`. `the_lineage_stays_short_while_a_seat_is_away` was the expected failure, and now also has the seat return.
-`a_stale_replica_whose_last_commit_lies_in_a_gap_is_not_trusted` fails if a gap is believed. `sound_replicas_catch_up_however_many_elections_they_have_missed` has five replicas with different gaps.
+Each trades a few bytes for a wrong answer or an outage, which is worse. A real fix would have such a replica drop its books and its archive by itself, and copy the shard anew.
+A shard that elected a leader every second for a day, with a seat away throughout, would have a lineage of 1.4 MB.
 
-**The cost.** Gaps appear only after more than 128 leaders with a seat away. An old copy of a folder whose last commit lies in one must then be emptied, where it used to catch up.
-So must a replica that followed more than 64 leaders without any of them recording that, and then missed 64 more. The bound is about 6.5 KB, and 17 bytes for each leader since the snapshot or in the log.
+**The bound that was undone.** A replica kept the 64 leaders after each seat's last known commit, the last 64, and those since its snapshot or the start of its log. One marker stood for each *gap* between them, which held the lineage to about 6.5 KB.
+A commit in a gap was never believed. A second reading failed to have one believed, and 1,500 runs of random faults with only 3 leaders kept broke no rule of safety. But sound replicas fell into gaps in several ways.
+[Bug 129](bug-129-sound-replica-in-a-gap.md) and [bug 132](bug-132-gap-disowned-a-snapshot.md) were mended one by one. [Bug 141](bug-141-unheard-commit-in-a-gap.md) could not be, since there the peers see just what they see with a lost history.
+To ignore a sound disk can stop a good majority, which is worse than 17 bytes for each election. So the bound went, with all the code that only it needed. Its tests stay, and the next attempt must pass them.
 
-**A second reading** tried to have a gap believed in a report, a pre-vote, an append and an adopted lineage, and failed. It found that a sound replica could fall into one, which is [bug 129](bug-129-sound-replica-in-a-gap.md).
-With 3 leaders kept in place of 64, 1,500 runs of random faults and constant handovers broke no rule of safety. Sound replicas stopped in many, as the cost above says, and that is now [bug 141](bug-141-unheard-commit-in-a-gap.md).
+**What is left to try.** A replica whose last commit cannot be checked could set its books and its archive aside by itself, and copy the shard anew. It would have to keep its votes and its floor while it did so.

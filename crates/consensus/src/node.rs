@@ -217,23 +217,6 @@ impl Node {
             || self.log().position(position.index) == Some(position)
     }
 
-    /// Whether a peer's lineage excludes our last commit.
-    pub fn is_doubted_by(&self, theirs: &Lineage) -> bool {
-        self.lineage.is_doubted_by(theirs, self.reached())
-    }
-
-    /// Takes a peer's word for a later commit, if our last one lies in a gap of its lineage. It keeps
-    /// the leaders from the last commit that we have synced, which we need not know to be one.
-    pub fn leave_gap(&mut self, theirs: &Lineage) {
-        let is_ours = |start: &&Position| self.log().position(start.index) == Some(**start);
-        if theirs.has_forgotten(self.reached())
-            && let Some(&start) = theirs.starts_after(self.reached().index).iter().find(is_ours)
-        {
-            self.learn_commit(start);
-            self.extend_lineage();
-        }
-    }
-
     /// Whether the sender's log differs from ours in an entry that we know to be committed.
     pub fn contradicts(&self, previous: Position, entries: &[Entry]) -> bool {
         positions(previous, entries)

@@ -108,8 +108,7 @@ impl Recovered {
         let is_unknown = |Standing { lineage, doubt, .. }: &Standing| {
             // A joiner can be given its seat while it is saving one.
             let is_too_new = *doubt == Doubt::None && lineage.latest_term() < snapshot.term;
-            // A gap that was adopted from a leader can cover our own snapshot.
-            is_too_new || (lineage.excludes(snapshot) && !lineage.has_forgotten(snapshot))
+            is_too_new || lineage.excludes(snapshot)
         };
         let has_rival = base.index == snapshot.index
             && base != snapshot
