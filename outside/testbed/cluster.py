@@ -2,10 +2,12 @@
 
 import asyncio
 import ctypes
+import errno
 import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import tomllib
@@ -59,7 +61,7 @@ class Cluster:
     def __init__(self, binary, folder, shards, replicas, settings, may_cut, shared=False, machine_count=None):
         self.binary, self.folder, self.shared = binary, folder, shared
         # Addresses of its own keep it from other runs, where there is no namespace to do so.
-        net = f"127.{random.SystemRandom().randint(1, 254)}.{os.getpid() % 256}"
+        net, self.claim = _claim_net()
         # Shared servers make two groups, so that some shards go on while others have no majority.
         machines = [f"m{n}={net}.{n + 1}:17400" for n in range(machine_count or replicas * (2 if shared else 1))]
         options = [f"--replicas={replicas}", "--base-port=17401", f"--out={folder}"]
@@ -204,6 +206,19 @@ class Cluster:
         name, folder = f"replica-{shard}.{seat}", self.folder / machine["name"] / "replicas" / f"{shard}.{seat}"
         command = self._command("replica", f"--shard={shard}", f"--seat={seat}", f"--dir={folder}")
         return Process(name, command, machine, [place["port"]], self.folder / f"{name}.log", folder)
+
+
+def _claim_net():
+    """Returns a net on the loopback, and a socket that keeps other clusters from it for as long as it is open."""
+    claim, rng = socket.socket(socket.AF_UNIX), random.SystemRandom()
+    while True:
+        net = f"127.{rng.randint(1, 254)}.{rng.randrange(256)}"
+        try:
+            claim.bind(f"\0tollgate-outside-{net}")
+            return net, claim
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
 
 
 def _die_with_parent():
