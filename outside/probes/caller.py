@@ -16,6 +16,7 @@ SHARDS = 4
 RECOVERY_LIMIT_S = 60
 # A gateway looks for a lost leader ten times a second.
 FINDING_LIMIT_S = 2
+LEADER_CHANGES_MAX = 3
 RETENTION_S = 8
 # With these, a leader whose followers are paused goes on speculating for long enough to be probed.
 PATIENT = ["election_timeout_ms=4000", "caps.age_ms=60000", "strain_limit_percent=0"]
@@ -142,6 +143,17 @@ class Caller:
             return self.send("GET", "/healthz").status == 200
         except ConnectionError:
             return False
+
+    def under_one_leader(self, shard, attempt):
+        """Returns the answer that `attempt` gets. It is made again only for a 503 across a change of the shard's term.
+
+        A later leader cannot tell if a payment to a dead shard was credited, and a lookup then rightly gets a 503.
+        """
+        for _ in range(LEADER_CHANGES_MAX):
+            term, answer = self.status()["shards"][shard]["term"], attempt()
+            if answer.get("code") != "unavailable" or self.status()["shards"][shard]["term"] == term:
+                return answer
+        raise AssertionError(f"shard {shard} did not keep a leader")
 
     def lose_shard(self):
         """Kills shard 1 until gateways have given up on it. Shard 0 shares no server with it."""
