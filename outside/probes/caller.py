@@ -130,17 +130,20 @@ class Caller:
         while self.run("status", "--check"):
             assert time.monotonic() < deadline, "the cluster did not recover"
             time.sleep(0.2)
-        until(self.is_listening, "the gateway had started")
-        # That command asked the replicas. The gateway rightly answers 503 until it too has found each leader.
+        self.wait_for_gateway(0)
+
+    def wait_for_gateway(self, via):
+        until(lambda: self.is_listening(via), "the gateway had started")
+        # A status asks the replicas. The gateway rightly answers 503 until it too has found each leader.
         deadline = time.monotonic() + FINDING_LIMIT_S
         for shard in range(SHARDS):
-            while self.send("GET", f"/v1/wallets/{SHARDS + shard}").status == 503:
+            while self.send("GET", f"/v1/wallets/{SHARDS + shard}", via=via).status == 503:
                 assert time.monotonic() < deadline, f"the gateway did not find the leader of shard {shard}"
                 time.sleep(0.02)
 
-    def is_listening(self):
+    def is_listening(self, via):
         try:
-            return self.send("GET", "/healthz").status == 200
+            return self.send("GET", "/healthz", via=via).status == 200
         except ConnectionError:
             return False
 

@@ -85,9 +85,19 @@ def fill_disks(it):
         # What any of them kept only in memory is now gone.
         for server in servers:
             server.kill()
+    starved = {server: server.child for server in cluster.servers if server.child}
     for ballast in ballasts:
         ballast.unlink()
-    restart_what_has_stopped()
+
+    def is_healthy():
+        # One that has just found the disk full may take a moment to end. None that starts from now on may stop.
+        for server, child in starved.items():
+            if server.child is child and child.poll() is not None:
+                server.kill()
+        cluster.heal()
+        return not it.run("status", "--check")
+
+    until(is_healthy, "the cluster recovered")
     it.heal()
     traffic.check()
     paid = {event["key"] for event in it.history(payer) if event["type"] == "completed"}
@@ -177,7 +187,7 @@ def a_twin_does_not_count(it):
         twin.start()
         time.sleep(4)
         traffic.wait_for_more()
-        assert "clone" in twin.log.read_text()
+        until(lambda: "clone" in twin.log.read_text(), "the twin was told what it is")
         first.kill()
         second.kill()
         expect_no_commit(it, payer, payee)

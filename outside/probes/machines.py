@@ -165,6 +165,7 @@ def a_replaced_machine_stays_out(it):
             away.kill()
             start_with(it, away, text)
             time.sleep(2)
+            until(lambda: not it.run("status", "--check") or away.child.poll() is not None, "it served or refused")
             if away.child.poll() is not None:
                 away.kill()
             it.heal()

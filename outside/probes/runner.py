@@ -46,6 +46,9 @@ def run_alone(options, name):
             cluster.found()
         caller = Caller(cluster)
         caller.heal()
+        # A retention makes it a dev cluster, whose gateways all show the first machine's certificate.
+        for via in range(1, 1 if setup.retention_s else len(cluster.gateways)):
+            caller.wait_for_gateway(via)
         test(caller)
     except Exception:
         print(f"BREACH  {name}: {rows}\n{traceback.format_exc()}The logs are in {folder}", flush=True)
