@@ -96,6 +96,26 @@ fn opening_removes_what_a_crash_leaves_of_a_merge_and_misses_any_file_that_is_lo
     assert!(names(&server).is_empty());
 }
 
+/// An earlier release could be killed between such a merge and its head.
+#[test]
+fn an_index_that_is_ahead_of_its_head_keeps_a_write_only_if_that_has_been_merged() {
+    for (is_merged, held) in [(false, 200), (true, 300)] {
+        let server = Server::new(MIB, 1);
+        let runs = open(&server, Some(0)).unwrap();
+        (0..3).for_each(|_| add(&runs, 100));
+        assert!(!is_merged || runs.tidy(u64::MAX).unwrap());
+        let pacing = Pacing::new(&server.pool.shared, &Arc::default());
+        let runs = Runs::open(&server.dir(0), Some(2..=3), pacing).unwrap();
+        assert_holds(&runs, held);
+        assert_eq!(names(&server), if is_merged { &["0-3"][..] } else { &["0-1", "1-2"] });
+        if is_merged {
+            assert!(matches!(open(&server, Some(2)), Err(Error::Damaged(_))));
+        }
+        add(&runs, 100);
+        assert_holds(&open(&server, Some(runs.writes())).unwrap(), held + 100);
+    }
+}
+
 #[test]
 fn a_flipped_bit_never_hides_a_key_and_is_found_by_verifying() {
     let (server, count) = (Server::new(MIB, 1), 12_000);
