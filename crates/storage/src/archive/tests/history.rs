@@ -2,6 +2,7 @@
 //! work of the background jobs on their own thread, so that all of it can be counted and stopped.
 
 mod copies;
+mod crash_loop;
 mod two_crashes;
 
 use std::{
