@@ -11,4 +11,5 @@ Since it may be the only backup left, `--unbalanced` restores it all the same. (
 **Test.** `halted::a_backup_of_a_halted_cluster_is_restored_only_on_an_operators_word`, which fails without the fix.
 
 **Cost.** A restore reads the books once more. The format is still 6, and a sound backup is unchanged. The last release calls the manifest of an unbalanced one damaged.
-An unbalanced backup by that release passes on a machine that lacks some shard's books, and is found by the audit that follows every restore.
+
+**A second reading** found that an unbalanced backup by that release still passed if each machine lacked some shard's books: [bug 154](bug-154-old-unbalanced-backup.md).

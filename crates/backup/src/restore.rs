@@ -42,12 +42,13 @@ impl Backup {
     }
 
     /// Why its books do not add up, if they do not. The manifest of an earlier release does not say,
-    /// so the books are read too, provided that all are there.
-    pub fn flaw(&self) -> Option<String> {
-        self.manifest.flaw.clone().or_else(|| {
-            let cuts = (0..self.shard_count()).map(|shard| Some(self.books(shard).ok()?.cut()));
-            flaw(&cuts.collect::<Option<Vec<_>>>()?)
-        })
+    /// so the books are read too, and all must then be there.
+    pub fn flaw(&self) -> Result<Option<String>> {
+        if self.manifest.flaw.is_some() {
+            return Ok(self.manifest.flaw.clone());
+        }
+        let cuts = (0..self.shard_count()).map(|shard| Ok(self.books(shard)?.cut()));
+        Ok(flaw(&cuts.collect::<Result<Vec<_>>>()?))
     }
 
     /// Formats `dir` as the data folder of one server of `cluster`.

@@ -7,6 +7,7 @@ use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement, write_cluster};
 use tollgate_wire::{Cluster, Machine, Settings};
 
+use super::restore::refuse;
 use crate::{
     exit::Exit,
     output::{counted, println, warn},
@@ -30,12 +31,15 @@ pub struct Args {
     /// The folder to write cluster.toml and secrets/ to
     #[arg(long, default_value = ".")]
     out: PathBuf,
-    /// Begin with this backup's books, and its number of shards. Only its manifest is read
+    /// Begin with this backup's books, and its number of shards. Its events are not read
     #[arg(long, value_name = "BACKUP", conflicts_with = "shards")]
     restore: Option<PathBuf>,
     /// Keep the backup's tokens valid, even those that were revoked after it was taken
     #[arg(long, requires = "restore")]
     keep_tokens: bool,
+    /// Do not check that the backup's books add up
+    #[arg(long, requires = "restore")]
+    unbalanced: bool,
     /// No TLS and no tokens: whoever can reach a port can make money
     #[arg(long)]
     insecure: bool,
@@ -80,6 +84,11 @@ pub fn run(args: Args) -> Result<Exit> {
     ensure!([1, 3, 5].contains(&args.replicas), "--replicas must be 1, 3 or 5");
     let machines: Vec<_> = args.machines.into_iter().map(|spec| spec.0).collect();
     let backup = args.restore.as_deref().map(Backup::open).transpose()?;
+    if let Some(backup) = backup.as_ref().filter(|_| !args.unbalanced)
+        && let Some(flaw) = backup.flaw().context("cannot add up the books of all shards")?
+    {
+        return Ok(refuse(&flaw));
+    }
     let shards = backup.as_ref().map_or(args.shards, Backup::shard_count);
     let shards = placement::place(&machines, shards, args.replicas, args.base_port)?;
     let mut cluster = birth::cluster(machines, shards, args.overrides.apply(Settings::default())?);

@@ -48,15 +48,10 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<Exit> {
     let backup = Backup::open(&args.backup)?;
-    match backup.flaw() {
+    // A machine need not have all books, since `init` has added them up.
+    match backup.flaw().unwrap_or_default() {
         Some(flaw) if args.unbalanced => warn(format!("in the restored cluster {flaw}")),
-        Some(flaw) => {
-            note(format_args!(
-                "Nothing was restored. In this backup {flaw}, so money has been created or lost. \
-                 Use a backup from before the loss, or pass --unbalanced to go on with these books."
-            ));
-            return Ok(Exit::No);
-        }
+        Some(flaw) => return Ok(refuse(&flaw)),
         None => {}
     }
     let (dir, file) = (args.dir.display(), args.cluster.display());
@@ -78,6 +73,15 @@ pub fn run(args: Args) -> Result<Exit> {
     let (replicas, checkpoint) = (counted(replicas, "replica"), backup.manifest().checkpoint);
     println!("Restored {replicas} at checkpoint {checkpoint}. Next:\n\n  tollgate {next}");
     Ok(Exit::Done)
+}
+
+/// Says why nothing was done with a backup whose books do not add up.
+pub fn refuse(flaw: &str) -> Exit {
+    note(format_args!(
+        "Nothing was written. In this backup {flaw}, so money has been created or lost. \
+         Use a backup from before the loss, or pass --unbalanced to go on with these books."
+    ));
+    Exit::No
 }
 
 /// Gives how many replicas the machine has.

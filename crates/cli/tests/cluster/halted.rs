@@ -4,6 +4,7 @@
 use std::{fs, time::Duration};
 
 use tempfile::TempDir;
+use tollgate_backup::{Backup, Manifest};
 use tollgate_ledger::{Kind, Reason, Status, Tier, Torn, Transfer, WalletId};
 use tollgate_wire::{Node, Refusal};
 
@@ -206,4 +207,25 @@ async fn a_backup_of_a_halted_cluster_is_restored_only_on_an_operators_word() {
             _ = until(logs, |logs| logs.contains("a channel has halted")) => {}
         }
     }
+}
+
+/// Its manifest names no flaw, and no machine need have all its books. So `init` must find it.
+#[tokio::test]
+async fn nor_is_one_that_an_earlier_release_has_taken() {
+    let (loss, kept) = (Loss::prepare(PAYER).await, TempDir::new().unwrap());
+    let (root, torn) = (kept.path(), "shards 0 and 1 disagree");
+    loss.roll_back().await;
+    loss.dev.run(&format!("backup {}/old", root.display())).await.says(3, torn);
+    let taken = Backup::open(&root.join("old")).unwrap();
+    let manifest = Manifest { flaw: None, ..taken.manifest().clone() };
+    let file = serde_json::json!({ "format": 6, "id": manifest.id(), "backup": manifest });
+    fs::write(root.join("old/manifest.json"), file.to_string()).unwrap();
+
+    let init =
+        format!("init a b --replicas 1 --insecure --restore {0}/old --out {0}", root.display());
+    loss.dev.run(&init).await.says(3, torn);
+    fs::remove_file(root.join("old/shard-1.books")).unwrap();
+    loss.dev.run(&init).await.says(1, "cannot add up the books");
+    assert!(!root.join("cluster.toml").exists());
+    loss.dev.run(&(init + " --unbalanced")).await.says(0, "tollgate restore");
 }
