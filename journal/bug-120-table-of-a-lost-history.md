@@ -15,5 +15,5 @@ A list of all tables' checksums would have needed a file, and a sync, of its own
 **Tests.** Four in `archive/tests/history/copies.rs` put such tables in, and all believe a lost event or forget a key without the fix. A fifth goes on from the head of an earlier release.
 
 **Cost.** The format is still 10. The additions lie where the last release does not look: after the end of the head, before a table's offsets, and in the padding of a footer. So either release can run a folder after the other.
-Tables that the last release has written have no ID, and are believed as before. Going back to that release drops the lists, so the same then holds for all tables until then.
+Tables that the last release has written have no ID, and are believed as before ([bug 155](bug-155-tables-of-the-last-release.md)). Going back to that release drops the lists, so the same then holds for all tables until then.
 The head grows by about 12 bytes for each restart after which a table was finished, and a retention trims that. A read of an old event or key takes one more small read. A merge that begins before the first write after a start settles nothing.

@@ -11,4 +11,6 @@ So such a head still does not pass with an index that this release has gone on w
 **Tests.** `an_index_that_an_earlier_release_has_merged_far_beyond_its_head_is_sound` in `storage` fails without the fix. The test after it holds the other side.
 
 **Cost.** Two copies that were both written by the last release can be mixed unnoticed, as they could under that release.
-One case is still refused: going back to the last release, which then fails twice without writing a single head, and then upgrading again.
+One case is still refused: going back to the last release, which then fails twice without writing a single head, and then upgrading again. That is [bug 156](bug-156-back-and-forth-on-a-full-disk.md).
+
+**A second reading** found that an index which may be ahead can also have dropped keys that its head keeps: [bug 153](bug-153-old-head-and-thinned-index.md).

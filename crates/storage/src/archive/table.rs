@@ -55,6 +55,8 @@ pub(super) struct Settled {
     /// The [life](super::lives) that wrote the last of them. A settled table has only this, for itself.
     /// An earlier release leaves 0.
     pub life: u64,
+    /// Merges have dropped the keys dated before this. An earlier release leaves 0 here too.
+    pub keys_before_ms: u64,
 }
 
 #[derive(Clone)]

@@ -70,6 +70,21 @@ fn an_old_head_does_not_pass_with_an_index_that_has_followed_a_later_horizon() {
     assert_forgets_nothing(root.path(), ("old", "archive"), rising);
 }
 
+/// The horizon can move with the one write that an index may be ahead, or with a write that has no key.
+#[test]
+fn nor_does_a_head_that_is_only_one_write_older() {
+    for dates in [rising, |_| UNDATED] {
+        let root = folder_in_memory();
+        let mut history = History::open(&root.path().join("archive"), rising).unwrap();
+        (0..2).for_each(|_| history.write(300));
+        copy(root.path(), "archive", "old");
+        (history.dates, history.floor) = (dates, Floor { dropped: 1, keys_before_ms: rising(500) });
+        history.write(1);
+        while history.tidy() {}
+        assert_forgets_nothing(root.path(), ("old", "archive"), rising);
+    }
+}
+
 /// On a full disk each new life may find room for its keys and none for its events.
 #[test]
 fn writes_that_never_reach_the_head_do_not_pile_up() {
@@ -227,4 +242,41 @@ fn but_its_head_does_not_pass_with_an_index_that_this_release_has_gone_on_with()
     while history.tidy() {}
     fs::write(root.path().join("events/current"), head).unwrap();
     assert!(matches!(History::open(root.path(), rising), Err(Error::Damaged(_))));
+}
+
+/// Puts in the head of an earlier release, which leaves every full table without an ID.
+#[test]
+#[should_panic(expected = "a lost event was believed")]
+fn a_table_from_a_lost_history_is_damage_although_an_earlier_release_wrote_the_true_one() {
+    let root = folder_in_memory();
+    let mut history = History::open(root.path(), rising).unwrap();
+    (0..3).for_each(|_| history.write(700));
+    let table = root.path().join("events/tables/0");
+    let lost = fs::read(&table).unwrap();
+    history.writer.cut_back(&history.store, 0).unwrap();
+    let dates = |number| rising(number) + 500_000;
+    history.dates = dates;
+    (0..3).for_each(|_| history.write(700));
+    fs::write(root.path().join("events/current"), earlier_head(&history)).unwrap();
+    History::open(root.path(), dates).unwrap().write(700);
+    fs::write(table, lost).unwrap();
+
+    let mut events = Vec::new();
+    let read =
+        History::open(root.path(), dates).and_then(|it| it.store.events.read(1..2, &mut events));
+    assert!(read.is_err() || events == [dated_event(1, dates)], "a lost event was believed");
+}
+
+/// Such a release ran after this one, found no room for any head, and merged its tries.
+#[test]
+#[should_panic(expected = "a sound archive was refused")]
+fn an_index_that_an_earlier_release_has_merged_far_beyond_a_head_of_this_one_is_sound() {
+    let root = folder_in_memory();
+    let mut history = History::open(root.path(), rising).unwrap();
+    history.write(10);
+    let head = fs::read(root.path().join("events/current")).unwrap();
+    (0..5).for_each(|_| history.write(10));
+    while history.tidy() {}
+    fs::write(root.path().join("events/current"), head).unwrap();
+    History::open(root.path(), rising).expect("a sound archive was refused");
 }
