@@ -6,7 +6,6 @@ use super::*;
 use crate::archive::{gulps::Pacing, run::Entry, runs::Runs};
 
 fn open(server: &Server, writes: Option<u64>) -> Result<Runs> {
-    let writes = writes.map(|writes| writes..=writes);
     Runs::open(&server.dir(0), writes, Pacing::new(&server.pool.shared, &Arc::default()))
 }
 
@@ -96,23 +95,23 @@ fn opening_removes_what_a_crash_leaves_of_a_merge_and_misses_any_file_that_is_lo
     assert!(names(&server).is_empty());
 }
 
-/// An earlier release could be killed between such a merge and its head.
+/// No crash leaves a merge of such a write, since a merge waits for the head.
 #[test]
-fn an_index_that_is_ahead_of_its_head_keeps_a_write_only_if_that_has_been_merged() {
-    for (is_merged, held) in [(false, 200), (true, 300)] {
+fn a_write_that_the_head_lacks_is_discarded_or_else_is_damage() {
+    for is_merged in [false, true] {
         let server = Server::new(MIB, 1);
         let runs = open(&server, Some(0)).unwrap();
         (0..3).for_each(|_| add(&runs, 100));
-        assert!(!is_merged || runs.tidy(u64::MAX).unwrap());
-        let pacing = Pacing::new(&server.pool.shared, &Arc::default());
-        let runs = Runs::open(&server.dir(0), Some(2..=3), pacing).unwrap();
-        assert_holds(&runs, held);
-        assert_eq!(names(&server), if is_merged { &["0-3"][..] } else { &["0-1", "1-2"] });
         if is_merged {
+            assert!(runs.tidy(u64::MAX).unwrap());
             assert!(matches!(open(&server, Some(2)), Err(Error::Damaged(_))));
+        } else {
+            let runs = open(&server, Some(2)).unwrap();
+            assert_holds(&runs, 200);
+            assert_eq!(names(&server), ["0-1", "1-2"]);
+            add(&runs, 100);
+            assert_holds(&runs, 300);
         }
-        add(&runs, 100);
-        assert_holds(&open(&server, Some(runs.writes())).unwrap(), held + 100);
     }
 }
 

@@ -70,7 +70,7 @@ fn an_old_head_does_not_pass_with_an_index_that_has_followed_a_later_horizon() {
     assert_forgets_nothing(root.path(), ("old", "archive"), rising);
 }
 
-/// The horizon can move with the one write that an index may be ahead, or with a write that has no key.
+/// The horizon can also move with a write that has no dated key, and so is not counted.
 #[test]
 fn nor_does_a_head_that_is_only_one_write_older() {
     for dates in [rising, |_| UNDATED] {
@@ -186,97 +186,30 @@ fn nor_is_either_kind_if_it_is_put_in_while_the_archive_is_open() {
     a_table_of_another_life_is_put_in("index/settled", true);
 }
 
-/// The file of the head, as an earlier release writes it. That lists no lives.
-fn earlier_head(history: &History) -> Vec<u8> {
+/// The head of format 10 lists no lives, so any table of the right number would pass with it.
+#[test]
+fn a_head_that_lists_no_lives_is_damage() {
+    let root = folder_in_memory();
+    let mut history = History::open(root.path(), rising).unwrap();
+    (0..3).for_each(|_| history.write(700));
     let head = history.store.events.head();
     let mut bytes = postcard::to_stdvec(&head).unwrap();
     bytes.truncate(bytes.len() - postcard::to_stdvec(&head.origins).unwrap().len());
     bytes.extend(disk::checksum(disk::Name::Head, 0, &bytes));
-    bytes
-}
-
-#[test]
-fn an_archive_goes_on_from_the_head_of_an_earlier_release() {
-    let root = folder_in_memory();
-    let path = root.path().join("events/current");
-    for _ in 0..4 {
-        let mut history = History::open(root.path(), rising).unwrap();
-        for _ in 0..7 {
-            history.write(701);
-            while history.tidy() {}
-        }
-        history.assert_has_one_in(7);
-        history.scrub().unwrap();
-        fs::write(&path, earlier_head(&history)).unwrap();
-    }
-}
-
-/// On a full disk that release kept and merged the keys of each try, although no head had them.
-#[test]
-fn an_index_that_an_earlier_release_has_merged_far_beyond_its_head_is_sound() {
-    let root = folder_in_memory();
-    let dates = |number| if number % 2 == 0 { UNDATED } else { rising(number) };
-    let mut history = History::open(root.path(), dates).unwrap();
-    history.write(10);
-    let head = earlier_head(&history);
-    (0..5).for_each(|_| history.write(10));
-    while history.tidy() {}
-    fs::write(root.path().join("events/current"), head).unwrap();
-
-    // The first head of this release need not come with a key.
-    let mut history = History::open(root.path(), dates).expect("a sound archive was refused");
-    history.writer.cut_back(&history.store, 9).unwrap();
-    let mut history = History::open(root.path(), dates).unwrap();
-    history.write(100);
-    (1..=history.last()).step_by(2).for_each(|number| history.assert_has(number));
-}
-
-#[test]
-fn but_its_head_does_not_pass_with_an_index_that_this_release_has_gone_on_with() {
-    let root = folder_in_memory();
-    let mut history = History::open(root.path(), rising).unwrap();
-    history.write(300);
-    let head = earlier_head(&history);
-    let mut history = History::open(root.path(), rising).unwrap();
-    (0..3).for_each(|_| history.write(300));
-    while history.tidy() {}
-    fs::write(root.path().join("events/current"), head).unwrap();
+    fs::write(root.path().join("events/current"), bytes).unwrap();
     assert!(matches!(History::open(root.path(), rising), Err(Error::Damaged(_))));
 }
 
-/// Puts in the head of an earlier release, which leaves every full table without an ID.
 #[test]
-#[should_panic(expected = "a lost event was believed")]
-fn a_table_from_a_lost_history_is_damage_although_an_earlier_release_wrote_the_true_one() {
-    let root = folder_in_memory();
-    let mut history = History::open(root.path(), rising).unwrap();
-    (0..3).for_each(|_| history.write(700));
-    let table = root.path().join("events/tables/0");
-    let lost = fs::read(&table).unwrap();
-    history.writer.cut_back(&history.store, 0).unwrap();
-    let dates = |number| rising(number) + 500_000;
-    history.dates = dates;
-    (0..3).for_each(|_| history.write(700));
-    fs::write(root.path().join("events/current"), earlier_head(&history)).unwrap();
-    History::open(root.path(), dates).unwrap().write(700);
-    fs::write(table, lost).unwrap();
-
-    let mut events = Vec::new();
-    let read =
-        History::open(root.path(), dates).and_then(|it| it.store.events.read(1..2, &mut events));
-    assert!(read.is_err() || events == [dated_event(1, dates)], "a lost event was believed");
-}
-
-/// Such a release ran after this one, found no room for any head, and merged its tries.
-#[test]
-#[should_panic(expected = "a sound archive was refused")]
-fn an_index_that_an_earlier_release_has_merged_far_beyond_a_head_of_this_one_is_sound() {
-    let root = folder_in_memory();
-    let mut history = History::open(root.path(), rising).unwrap();
-    history.write(10);
-    let head = fs::read(root.path().join("events/current")).unwrap();
-    (0..5).for_each(|_| history.write(10));
-    while history.tidy() {}
-    fs::write(root.path().join("events/current"), head).unwrap();
-    History::open(root.path(), rising).expect("a sound archive was refused");
+fn a_head_does_not_pass_with_an_index_that_has_merged_any_later_write() {
+    for (later, dates) in (1..=3).flat_map(|it| [(it, rising as Dates), (it, |_| UNDATED)]) {
+        let root = folder_in_memory();
+        let mut history = History::open(root.path(), dates).unwrap();
+        (later..4).for_each(|_| history.write(10));
+        let head = fs::read(root.path().join("events/current")).unwrap();
+        (0..later).for_each(|_| history.write(10));
+        while history.tidy() {}
+        fs::write(root.path().join("events/current"), head).unwrap();
+        assert!(matches!(History::open(root.path(), dates), Err(Error::Damaged(_))), "{later}");
+    }
 }
