@@ -63,8 +63,7 @@ pub(super) struct Head {
     pub origins: Origins,
 }
 
-/// Tells the archive's tables from those of its other lives. An earlier release ignores it, and
-/// writes a head that ends before it.
+/// Tells the archive's tables from those of its other lives.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Origins {
     /// The checksum of the last block in the table that is not full.
@@ -72,9 +71,6 @@ pub(super) struct Origins {
     events: Lives,
     pub settled: Lives,
 }
-
-/// How [`Origins`] that say nothing are encoded.
-const NO_ORIGINS: [u8; 3] = [0; 3];
 
 pub(super) struct Events {
     disk: Disk,
@@ -93,8 +89,7 @@ impl Events {
     pub fn open(disk: Disk, pacing: Pacing) -> Result<Self> {
         let head: Head = match fs::read(disk.path(Name::Head)) {
             Ok(file) => {
-                let bytes = [disk.unseal(Name::Head, 0, &file)?, &NO_ORIGINS].concat();
-                postcard::from_bytes(&bytes).map_err(unreadable)?
+                postcard::from_bytes(disk.unseal(Name::Head, 0, &file)?).map_err(unreadable)?
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 // There is a head before there is any table.
@@ -315,12 +310,12 @@ impl Head {
     fn check_table(&self, disk: &Disk, table: u64, offsets: &[u32]) -> Result<()> {
         let is_own = if table == self.table() {
             let found = last_checksum(disk, table, offsets)?;
-            found.zip(self.origins.last_block).is_none_or(|(found, own)| found == own)
+            found.is_none() || found == self.origins.last_block
         } else if let Some(life) = self.origins.events.of(table) {
             let (name, end) = (Name::Events(table), offsets.last().copied().unwrap_or(0).into());
             disk.read(name, end..end + CHECKSUM_BYTES as u64)? == disk::checksum(name, life, &[])
         } else {
-            true
+            false
         };
         if is_own { Ok(()) } else { damaged(OTHER_LIFE) }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) const OTHER_LIFE: &str = "the archive has a table from another of its lives";
 
-/// The first table and the ID of each life, oldest first. No ID is 0.
+/// The first table and the ID of each life, oldest first.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Lives(Vec<(u64, u64)>);
 
@@ -16,11 +16,11 @@ impl Lives {
     /// Begins a life that writes the tables from `first` on, and forgets those before `oldest`.
     pub fn begin(&mut self, first: u64, oldest: u64) {
         self.0.truncate(self.0.partition_point(|&(start, _)| start < first));
-        self.0.push((first, rand::random_range(1..=u64::MAX)));
+        self.0.push((first, rand::random()));
         self.0.drain(..self.begun_by(oldest).saturating_sub(1));
     }
 
-    /// The ID in a table, unless that is from a release that wrote none.
+    /// The ID in a table, unless that is older than all that are kept.
     pub fn of(&self, table: u64) -> Option<u64> {
         self.0[..self.begun_by(table)].last().map(|&(_, id)| id)
     }

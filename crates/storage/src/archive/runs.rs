@@ -15,7 +15,7 @@ use std::{
     cmp::Reverse,
     fs,
     io::ErrorKind,
-    ops::{Range, RangeInclusive},
+    ops::Range,
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard,
@@ -48,10 +48,8 @@ const RUNS_MAX: usize = 48;
 const VERIFIED_CHUNKS: usize = if cfg!(test) { 2 } else { 64 };
 /// A piece is numbered by its run's first write, and then by its place in the run in so many bits.
 const PIECE_BITS: u32 = 20;
-/// An earlier release kept the writes that its head lacked, one for each failed try, and merged them.
-pub(super) const KEPT_TRIES_MAX: u64 = 1 << 16;
-/// How many numbers the first write after an opening takes. It cannot pass for such tries.
-const FIRST_STRIDE: RangeInclusive<u64> = KEPT_TRIES_MAX + 1..=2 * KEPT_TRIES_MAX;
+/// The most numbers that the first write after an opening takes.
+const FIRST_STRIDE_MAX: u64 = 1 << 16;
 
 pub(super) struct Runs {
     dir: PathBuf,
@@ -78,7 +76,7 @@ impl Numbering {
     /// The numbers of the write that follows so many. An empty index is told apart by its new ID.
     pub fn after(&self, start: u64) -> Range<u64> {
         let is_first = !self.has_begun.swap(true, Relaxed) && start > 0;
-        start..start + if is_first { rand::random_range(FIRST_STRIDE) } else { 1 }
+        start..start + if is_first { rand::random_range(1..=FIRST_STRIDE_MAX) } else { 1 }
     }
 }
 
@@ -90,8 +88,8 @@ struct Merge {
 
 impl Runs {
     /// Opens a folder that has had so many `writes`, or empties one that is no longer needed.
-    pub fn open(dir: &Path, writes: Option<RangeInclusive<u64>>, pacing: Pacing) -> Result<Self> {
-        let (held, needless) = list(dir, writes.unwrap_or(0..=0))?;
+    pub fn open(dir: &Path, writes: Option<u64>, pacing: Pacing) -> Result<Self> {
+        let (held, needless) = list(dir, writes.unwrap_or(0))?;
         let (mut runs, mut secret) = (Vec::new(), None);
         for held in held {
             let (run, own_secret) = Run::open(dir, held)?;
@@ -124,7 +122,7 @@ impl Runs {
         xxh3_64(&self.secret)
     }
 
-    pub fn writes(&self) -> u64 {
+    fn writes(&self) -> u64 {
         self.runs.get().last().map_or(0, |run| run.writes.end)
     }
 
@@ -253,12 +251,8 @@ impl Runs {
     }
 }
 
-/// The widest runs in a folder that hold so many `writes`, and as few more as can be, and the paths
-/// of all other files.
-pub(super) fn list(
-    dir: &Path,
-    writes: RangeInclusive<u64>,
-) -> Result<(Vec<Range<u64>>, Vec<PathBuf>)> {
+/// The widest runs in a folder that hold so many `writes`, and the paths of all other files.
+pub(super) fn list(dir: &Path, writes: u64) -> Result<(Vec<Range<u64>>, Vec<PathBuf>)> {
     let mut files = Vec::new();
     match fs::read_dir(dir) {
         Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -272,7 +266,7 @@ pub(super) fn list(
     files.sort_by_key(|(held, _)| held.as_ref().map(|it| (it.start, Reverse(it.end))));
     let (mut widest, mut needless, mut end) = (Vec::new(), Vec::new(), 0);
     for (held, path) in files {
-        match held.filter(|held| held.end > end && end < *writes.start()) {
+        match held.filter(|held| held.end > end && end < writes) {
             None => needless.push(path),
             Some(held) if held.start == end => {
                 end = held.end;
@@ -281,10 +275,10 @@ pub(super) fn list(
             Some(_) => return damaged("the archive's index has lost some of its keys"),
         }
     }
-    if end < *writes.start() {
+    if end < writes {
         return damaged("the archive's index is behind its events");
     }
-    if writes.contains(&end) { Ok((widest, needless)) } else { damaged(MIXED) }
+    if end == writes { Ok((widest, needless)) } else { damaged(MIXED) }
 }
 
 /// Deletes the files of `dir` that [`list`] found needless.

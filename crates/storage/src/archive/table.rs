@@ -52,10 +52,9 @@ pub(super) struct Summary {
 pub(super) struct Settled {
     pub tables: Range<u64>,
     pub high: Vec<u8>,
-    /// The [life](super::lives) that wrote the last of them. A settled table has only this, for itself.
-    /// An earlier release leaves 0.
+    /// A settled table has only this: the [life](super::lives) that wrote it.
     pub life: u64,
-    /// Merges have dropped the keys dated before this. An earlier release leaves 0 here too.
+    /// Merges have dropped the keys dated before this.
     pub keys_before_ms: u64,
 }
 
