@@ -241,7 +241,7 @@ async fn the_books_of_another_cluster_do_not_replace_a_shards_own() {
     swap(&other.dir_of(VICTIM));
     dev.resume(VICTIM).await;
     let log = async || fs::read_to_string(dev.process(VICTIM).log()).unwrap();
-    let is_refused = |log: &String| log.contains("the snapshot is from another history");
+    let is_refused = |log: &String| log.contains("the snapshot is from another cluster");
     let log = until(log, |log| is_refused(log) || log.matches(" leading").count() > 1).await;
     assert!(is_refused(&log), "it serves the other cluster's books");
 
