@@ -61,8 +61,7 @@ impl Backup {
             }
             anyhow::Ok((books, self.events(node.shard)?))
         };
-        let start = Position { nonce: tollgate_storage::restored_nonce(cluster), ..self.start() };
-        tollgate_storage::found_from(dir, cluster, server, start, source)
+        tollgate_storage::found_from(dir, cluster, server, self.start(), source)
             .with_context(|| format!("cannot restore {server} to {}", dir.display()))
     }
 

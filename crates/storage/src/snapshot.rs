@@ -1,11 +1,13 @@
-//! The books at one position of the log: the position, each page behind its length, a checksum.
+//! The books at one position of the log: a [`Header`], each page behind its length, a checksum.
 //!
 //! Before the checksum there may be the [`seam`] of the archive that the books were saved beside.
 
 use std::{io, mem, sync::Arc, time::Instant};
 
+use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
 use tollgate_ledger::{Binder, Books, Event, PAGES};
+use tollgate_wire::Cluster;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -18,18 +20,38 @@ use crate::{
 
 pub(crate) const SNAPSHOT: &str = "snapshot";
 
+/// Whose books a snapshot holds, and when.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Header {
+    /// A hash of the cluster's ID. A log cannot always tell another cluster's position from its own.
+    cluster: u64,
+    pub position: Position,
+}
+
+impl Header {
+    pub fn new(cluster: &Cluster, position: Position) -> Self {
+        Self { cluster: xxh3_64(cluster.id.as_bytes()), position }
+    }
+}
+
 /// Saves snapshots. It takes its time, so give it a thread of its own.
 pub struct Snapshots {
     files: Arc<dyn Files>,
     log: Arc<SharedLog>,
     group: GroupId,
+    cluster: u64,
     begun_at: Instant,
     pub(crate) archive: Option<ArchiveHandle>,
 }
 
 impl Snapshots {
-    pub(crate) fn new(files: Arc<dyn Files>, log: Arc<SharedLog>, group: GroupId) -> Self {
-        Self { files, log, group, begun_at: Instant::now(), archive: None }
+    pub(crate) fn new(
+        files: Arc<dyn Files>,
+        log: Arc<SharedLog>,
+        group: GroupId,
+        opened: Header,
+    ) -> Self {
+        Self { files, log, group, cluster: opened.cluster, begun_at: Instant::now(), archive: None }
     }
 
     /// Makes the next save take no rests, for a snapshot that the replica is waiting for.
@@ -47,7 +69,8 @@ impl Snapshots {
             archive.make_durable(books.last_event())?;
             last_event = archive.event(books.last_event())?;
         }
-        write(&*self.files, position, books, last_event.as_ref().map(seam), pace)?;
+        let header = Header { cluster: self.cluster, position };
+        write(&*self.files, header, books, last_event.as_ref().map(seam), pace)?;
         self.archive.iter().for_each(|archive| archive.forget(books.horizon()));
         self.log.note_snapshot(self.group, position.index);
         self.log.remove_dead_segments()
@@ -63,13 +86,13 @@ pub(crate) type Seam = [u8; 8];
 
 pub(crate) fn write(
     files: &dyn Files,
-    position: Position,
+    header: Header,
     books: &Books,
     seam: Option<Seam>,
     pace: Pace,
 ) -> io::Result<()> {
     let mut draft = Draft::new(files, SNAPSHOT)?.at(pace);
-    draft.push(&postcard::to_stdvec(&position).expect("numbers can be encoded"))?;
+    draft.push(&postcard::to_stdvec(&header).expect("numbers can be encoded"))?;
     for page in (0..PAGES).map(|number| books.page(number)) {
         draft.push(&postcard::to_stdvec(&page.len()).expect("numbers can be encoded"))?;
         draft.push(&page)?;
@@ -79,12 +102,12 @@ pub(crate) fn write(
     draft.publish()
 }
 
-pub(crate) fn decode(file: &[u8]) -> Option<(Position, Books, Option<Seam>)> {
+pub(crate) fn decode(file: &[u8]) -> Option<(Header, Books, Option<Seam>)> {
     decode_body(verified(file)?)
 }
 
-fn decode_body(body: &[u8]) -> Option<(Position, Books, Option<Seam>)> {
-    let (position, mut rest) = postcard::take_from_bytes(body).ok()?;
+fn decode_body(body: &[u8]) -> Option<(Header, Books, Option<Seam>)> {
+    let (header, mut rest) = postcard::take_from_bytes(body).ok()?;
     let mut binder = Binder::default();
     for _ in 0..PAGES {
         let page: &[u8];
@@ -92,5 +115,5 @@ fn decode_body(body: &[u8]) -> Option<(Position, Books, Option<Seam>)> {
         binder.add(page).ok()?;
     }
     let seam = if rest.is_empty() { None } else { Some(rest.try_into().ok()?) };
-    Some((position, binder.finish().ok()?, seam))
+    Some((header, binder.finish().ok()?, seam))
 }

@@ -22,6 +22,7 @@ use crate::{
     log::{self, Contents, GroupId, SharedLog},
     mark::MarkFile,
     recovery::{self, Recovery},
+    snapshot::Header,
 };
 
 const DAMAGED_LOG: &str = "damaged-log";
@@ -321,7 +322,8 @@ impl<'a> Founding<'a> {
         let folder = Folder(self.files.subfolder(&name).map_err(Error::from)?);
         let identity = Identity::new(self.cluster, node)?;
         let fill_archive = || fill_archive(&name, &folder);
-        let stamp = recovery::found(&*folder.0, &identity, self.position, books, fill_archive)?;
+        let header = Header::new(self.cluster, self.position);
+        let stamp = recovery::found(&*folder.0, &identity, header, books, fill_archive)?;
         self.groups.lock().expect("no holder panics").push((id, stamp));
         Ok(())
     }

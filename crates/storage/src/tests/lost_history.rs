@@ -244,6 +244,29 @@ fn a_snapshot_and_archive_of_another_leader_are_damage_beside_an_intact_log() {
     }
 }
 
+/// The log has nothing to hold against them, as after a restore or if the positions happen to fit.
+#[test]
+fn a_snapshot_and_archive_of_another_cluster_are_damage_whatever_the_log_knows() {
+    let (other, theirs) = (TempDir::new().unwrap(), Cluster { id: "other".into(), ..cluster(3) });
+    found(other.path(), &theirs, &SERVER).unwrap();
+    let mut opened = open_folder(other.path(), &theirs, NODE).unwrap();
+    issue(&mut opened.books, &mut opened.archive, 9_000..9_050);
+    opened.snapshots.save(position(50), &opened.books).unwrap();
+    drop(opened);
+
+    let unstarted = TempDir::new().unwrap();
+    found(unstarted.path(), &cluster(3), &SERVER).unwrap();
+    let used = written_in(&[50]);
+    open(used.path()).log.append(&write([standing(1), entry(51, 10), Record::Commit(51)])).unwrap();
+    for root in [unstarted, used] {
+        let from = other.path().display();
+        shell(root.path(), &format!("rm -rf archive; cp -r {from}/snapshot {from}/archive ."));
+        let Single { damage, archive, disk, .. } = open(root.path());
+        assert_eq!(damage.as_deref(), Some("the snapshot is from another cluster"));
+        assert_eq!((disk, archive.last()), (Disk::Lost, 0));
+    }
+}
+
 #[test]
 fn another_shards_snapshot_takes_the_archive_with_it_only_if_they_came_together() {
     for (keys, kept) in [(0..50, 0), (9_000..9_050, 50)] {
@@ -252,7 +275,8 @@ fn another_shards_snapshot_takes_the_archive_with_it_only_if_they_came_together(
         issue(&mut books, &mut events, keys);
         let seam = crate::snapshot::seam(&events.read(50, 1)[0]);
         let files = open(root.path()).folder.0;
-        crate::snapshot::write(&*files, position(50), &books, Some(seam), <_>::default()).unwrap();
+        let header = crate::snapshot::Header::new(&cluster(3), position(50));
+        crate::snapshot::write(&*files, header, &books, Some(seam), <_>::default()).unwrap();
         drop(files);
         let Single { damage, archive, .. } = open(root.path());
         assert_eq!(damage.as_deref(), Some("the snapshot is another shard's"));
