@@ -106,7 +106,11 @@ fn write_event(table: &mut Table, books: &Books, number: u64, event: &Event) -> 
 }
 
 /// What a step did to the final balances of the wallets that it concerns.
-fn changes(books: &Books, transfer: &Transfer, step: &Step) -> [Option<(WalletId, i128)>; 2] {
+pub(crate) fn changes(
+    books: &Books,
+    transfer: &Transfer,
+    step: &Step,
+) -> [Option<(WalletId, i128)>; 2] {
     let amount = i128::from(transfer.amount.0);
     let debit = transfer.payer().map(|payer| (payer, -amount));
     let credit = transfer.payee().map(|payee| (payee, amount));

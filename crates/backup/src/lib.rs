@@ -12,6 +12,7 @@
 
 mod export;
 mod file;
+mod history;
 mod manifest;
 mod restore;
 mod take;
@@ -56,14 +57,10 @@ impl Backup {
     pub fn verify(&self) -> Result<Checkpoint> {
         let mut cuts = Vec::new();
         for (shard, listed) in (0..).zip(&self.manifest.shards) {
-            let cut = self.books(shard)?.cut();
+            let books = self.books(shard)?;
+            let cut = books.cut();
             ensure!(cut.digest == listed.digest, "shard {shard}'s books are not those it cut");
-            let events =
-                self.events(shard)?.try_fold(0, |count, event| event.map(|_| count + 1))?;
-            ensure!(
-                cut.last_event == cut.forgotten + events,
-                "shard {shard}'s events do not end at its cut"
-            );
+            self.check_events(&books)?;
             cuts.push(cut);
         }
         Ok(Checkpoint { number: self.manifest.checkpoint, cuts, backing: None })

@@ -4,7 +4,7 @@ use std::fs;
 
 use tempfile::TempDir;
 use tollgate_ledger::{
-    Acceptance, Amount, Archive, Kind, MemoryArchive, Op, PAGES, Reason, Transfer,
+    Acceptance, Amount, Archive, Fact, Kind, MemoryArchive, Op, PAGES, Reason, Transfer,
 };
 
 use super::*;
@@ -118,4 +118,29 @@ async fn another_format_is_not_mistaken_for_damage() {
 #[tokio::test]
 async fn a_restore_starts_in_the_next_epoch() {
     assert_eq!(Backup::open(backup().await.path()).unwrap().start().term, 3 << 32);
+}
+
+/// An earlier release went on with a backup although a shard had lost commits meanwhile.
+#[tokio::test]
+async fn events_of_another_history_are_found_although_the_hashes_are_right() {
+    let later_term = |fact: &mut Fact| *fact = Fact::Term(TERM + 1);
+    let other_payee = |fact: &mut Fact| {
+        let Fact::Transfer { transfer, .. } = fact else { unreachable!() };
+        transfer.kind = Kind::Payment("6".parse().unwrap());
+    };
+    // The last event is a rejection, so only its term gives the new one away.
+    for (place, change) in [(5, later_term as fn(&mut Fact)), (1, other_payee)] {
+        let dir = backup().await;
+        let mut backup = Backup::open(dir.path()).unwrap();
+        let mut events: Vec<_> = backup.events(0).unwrap().map(Result::unwrap).collect();
+        change(&mut events[place].fact);
+        let mut file = Writer::create(Part::Events.path(dir.path(), 0)).await.unwrap();
+        file.append(&events).await.unwrap();
+        backup.manifest.shards[0].events_hash = file.finish().await.unwrap();
+
+        for error in [backup.verify().unwrap_err(), backup.check_history(0).unwrap_err()] {
+            assert!(error.to_string().contains("from another history"), "{error}");
+        }
+        backup.check_history(1).unwrap();
+    }
 }

@@ -38,7 +38,7 @@ pub struct Args {
     /// Give each of this machine's replicas a process of its own, as for `tollgate up`
     #[arg(long, conflicts_with = "dev")]
     process_per_replica: bool,
-    /// Restore it although its books do not add up, because a shard had lost commits
+    /// Restore it although its books do not add up or do not fit its events, because a shard had lost commits
     #[arg(long)]
     unbalanced: bool,
     /// Where to keep data and logs
@@ -69,7 +69,7 @@ pub fn run(args: Args) -> Result<Exit> {
             (cluster, machine, layout, format!("dev --dir {dir}"))
         }
     };
-    let replicas = restore(&backup, &cluster, &machine, layout, &folder)?;
+    let replicas = restore(&backup, &cluster, &machine, layout, &folder, args.unbalanced)?;
     let (replicas, checkpoint) = (counted(replicas, "replica"), backup.manifest().checkpoint);
     println!("Restored {replicas} at checkpoint {checkpoint}. Next:\n\n  tollgate {next}");
     Ok(Exit::Done)
@@ -91,6 +91,7 @@ fn restore(
     machine: &str,
     layout: Layout,
     folder: &Folder,
+    may_be_unbalanced: bool,
 ) -> Result<u64> {
     backup.check_heir(cluster)?;
     cluster.machine(machine).with_context(|| format!("the cluster has no machine {machine}"))?;
@@ -106,6 +107,9 @@ fn restore(
     }
     let servers = layout.servers(cluster, machine);
     in_parallel(&servers, |server| {
+        if !may_be_unbalanced {
+            server.nodes(cluster).iter().try_for_each(|node| backup.check_history(node.shard))?;
+        }
         backup.restore(cluster, server, &folder.server(cluster, server))
     })
     // So that it can be tried again. It was not there before, so all that is in it is ours.

@@ -317,3 +317,26 @@ async fn a_backup_does_not_join_two_histories() {
         assert_eq!(balances, changes);
     }
 }
+
+/// An earlier release could write such a backup, with all its hashes right.
+#[tokio::test]
+async fn a_backup_of_two_histories_is_restored_only_on_an_operators_word() {
+    let kept = TempDir::new().unwrap();
+    let (dir, mut manifests) = (kept.path(), Vec::new());
+    for (name, amount) in [("joined", 100), ("other", 60)] {
+        let dev = Dev::start(1, 1).await;
+        dev.wallet(0, amount).await;
+        let (backup, _) = Backup::take(&dev.client, &dir.join(name)).await.unwrap();
+        manifests.push(backup.manifest().clone());
+    }
+    fs::copy(dir.join("other/shard-0.events"), dir.join("joined/shard-0.events")).unwrap();
+    manifests[0].shards[0].events_hash = manifests[1].shards[0].events_hash.clone();
+    let file = serde_json::json!({ "format": 6, "id": manifests[0].id(), "backup": manifests[0] });
+    fs::write(dir.join("joined/manifest.json"), file.to_string()).unwrap();
+
+    let restore = "restore joined --dev --replicas 1 --dir copy";
+    for line in ["backup joined --verify", restore] {
+        run(dir, line).await.says(1, "shard 0's events");
+    }
+    run(dir, &format!("{restore} --unbalanced")).await.says(0, "Restored");
+}

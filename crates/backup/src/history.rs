@@ -1,0 +1,45 @@
+//! Whether a shard's events are the history of its books.
+//!
+//! The files' hashes cannot say that. A shard that loses commits during a backup gives their numbers
+//! to other events, and an earlier release did not notice.
+
+use std::hash::{BuildHasher, RandomState};
+
+use anyhow::{Result, ensure};
+use tollgate_ledger::{Books, Fact, ShardId, WalletId};
+
+use crate::{Backup, export::changes};
+
+impl Backup {
+    /// Fails unless one shard's events lead to its books.
+    pub fn check_history(&self, shard: ShardId) -> Result<()> {
+        self.check_events(&self.books(shard)?)
+    }
+
+    pub(crate) fn check_events(&self, books: &Books) -> Result<()> {
+        let (shard, cut, weights) = (books.shard(), books.cut(), RandomState::new());
+        // A sum with a random weight for each wallet stands for all balances, and takes no memory.
+        let weigh = |id: WalletId, amount: i128| amount.wrapping_mul(weights.hash_one(id).into());
+        let (mut last_event, mut term, mut sum) = (cut.forgotten, cut.term, 0);
+        for event in self.events(shard)? {
+            last_event += 1;
+            match event?.fact {
+                Fact::Term(begun) => term = begun,
+                Fact::Transfer { transfer, step, .. } => {
+                    let changes = changes(books, &transfer, &step).into_iter().flatten();
+                    sum =
+                        changes.map(|(id, change)| weigh(id, change)).fold(sum, i128::wrapping_add);
+                }
+            }
+        }
+        ensure!(last_event == cut.last_event, "shard {shard}'s events do not end at its cut");
+        let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
+        let adds_up = cut.forgotten > 0 || sum == balances.fold(0, i128::wrapping_add);
+        ensure!(
+            term == cut.term && adds_up,
+            "shard {shard}'s events are from another history than its books, so keys could pay \
+             twice; use another backup"
+        );
+        Ok(())
+    }
+}
