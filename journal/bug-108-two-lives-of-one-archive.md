@@ -11,10 +11,10 @@ To make that true after a crash, a run is merged only once a durable head has it
 
 **Tests.** `archive/tests/history/copies.rs`. Three of its tests lose a key without the fix. The fourth shows that runs which wait for a head cannot pile up until they stop all writes.
 
-**Cost.** The format is the same, since a run's name has always been a range. An index may still end one write beyond its head, which a crash of the last release can leave.
+**Cost.** The last release does not keep these rules, so they are part of [format 11](bug-155-tables-of-the-last-release.md).
 A merge that a restart has interrupted waits for the next write or snapshot. A copy that is taken of a running replica is more often found damaged. Two lives draw the same count once in 65,536 times.
 
-One folder was also run by this release and the last in turns, through 24 kills on a full disk. Neither found any damage, and each of 412,000 keys paid once.
+Before the format changed, one folder was also run by this release and the last in turns, through 24 kills on a full disk. Neither found any damage, and each of 412,000 keys paid once.
 
 **A second reading** found that the last release can leave an index many writes beyond its head, which was then refused: [bug 140](bug-140-upgrade-after-a-full-disk.md).
 It also ran a folder of 25 million events by both releases in turns, through 24 kills under load, and neither found any damage.

@@ -11,6 +11,8 @@ If they do not, or if the shard's feed ends before the cut, the backup begins ag
 
 **Test.** `a_backup_does_not_join_two_histories`, which fails without the fix.
 
-**Cost.** One more request for each shard. No format changes, so an earlier backup with this flaw is not found by `--verify`. In its export the changes do not add up to the balances.
+**Cost.** One more request for each shard. No format changes.
 
 **A second reading** looked for a sound backup that is now refused, with a cut that has no events, and with a retention, which never forgets the last event. It found none, by reading alone.
+It did find that a backup which the last release had joined was still restored: [bug 164](bug-164-joined-backup-was-restored.md).
+A checkpoint of the same number that is cut again after the loss fails the digest, so that backup ends with an error and has no manifest.

@@ -10,3 +10,6 @@ A later kill counted as a reboot, so a bare majority waited for an operator. Not
 **Test.** `a_deleted_mark_is_made_again_although_a_try_has_found_no_room` in `storage`, which fails without the fix.
 
 **Cost.** None.
+
+**A second reading** tried a stranger's empty file or pipe under the mark's name, a mark that is cut to nothing under its running server, and a twin that has just made the file and not yet written it.
+A file that is not the owner's is never taken over, and a new mark is given the current note at once, so none of them makes a stale mark vouch. It found nothing, by reading alone.

@@ -12,8 +12,11 @@ Every read that misses the cache checks its file, so a table that is replaced un
 
 A list of all tables' checksums would have needed a file, and a sync, of its own. Chaining each table to the one before would have let two pass that were put back together.
 
-**Tests.** Four in `archive/tests/history/copies.rs` put such tables in, and all believe a lost event or forget a key without the fix. A fifth goes on from the head of an earlier release.
+**Tests.** Four in `archive/tests/history/copies.rs` put such tables in, and all believe a lost event or forget a key without the fix.
 
-**Cost.** The format is still 10. The additions lie where the last release does not look: after the end of the head, before a table's offsets, and in the padding of a footer. So either release can run a folder after the other.
-Tables that the last release has written have no ID, and are believed as before ([bug 155](bug-155-tables-of-the-last-release.md)). Going back to that release drops the lists, so the same then holds for all tables until then.
+**Cost.** The IDs are part of format 11.
 The head grows by about 12 bytes for each restart after which a table was finished, and a retention trims that. A read of an old event or key takes one more small read. A merge that begins before the first write after a start settles nothing.
+
+**A second reading** found that the fix at first kept format 10, and so believed every table that the last release had written: [bug 155](bug-155-tables-of-the-last-release.md).
+It then looked for a sound archive that is refused. `no_series_of_kills_and_power_cuts_looks_like_damage_or_swells_the_head` kills one archive at random syncs for 150 lives, with cuts, skips and a retention, and found none.
+By reading alone it also tried a copy of a running replica, a head that is put back by itself, and a cut at the end of a table, and found nothing.

@@ -5,9 +5,12 @@ It was trusted, replayed its own log over the other's books, and served the resu
 
 **Cause.** [Bug 109](bug-109-foreign-snapshot.md) knows a snapshot by its position. But every cluster of one epoch was restored at the same term, at index 1 and with the nonce 0, and no log has an entry at that index.
 
-**Fix.** That nonce is now a hash of the new cluster's ID. A start compares the two directly, since the lineage forgets its first leader as soon as all seats have passed it. A snapshot with another cluster's nonce is damage.
+**The first fix** made that nonce a hash of the new cluster's ID. A start compared the two directly, since the lineage forgets its first leader as soon as all seats have passed it.
+
+**A second reading** found that this covered only a snapshot at that very position, and only if this release had restored it. Any later snapshot of another cluster still passed in a folder that had not yet run.
+
+**Fix.** That of [bug 162](bug-162-snapshot-of-another-cluster.md): every snapshot names its cluster. The nonce is 0 again.
 
 **Test.** `disks::nor_do_those_of_another_cluster_that_was_restored_too`, which fails without the fix.
 
-**Cost.** No format changes. All machines of one cluster must be restored by the same release, or their replicas take each other for two histories.
-The first snapshot of a cluster that an earlier release has restored has the nonce 0, and is believed as before.
+**Cost.** See bug 162.

@@ -13,3 +13,4 @@ Since it may be the only backup left, `--unbalanced` restores it all the same. (
 **Cost.** A restore reads the books once more. The format is still 6, and a sound backup is unchanged. The last release calls the manifest of an unbalanced one damaged.
 
 **A second reading** found that an unbalanced backup by that release still passed if each machine lacked some shard's books: [bug 154](bug-154-old-unbalanced-backup.md).
+It also tried, by reading alone, `restore --dev`, which has no `init`, and a manifest whose flaw has been deleted. The first needs every `.books` file and so adds them up, and the second no longer matches its ID.

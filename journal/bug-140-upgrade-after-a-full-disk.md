@@ -5,12 +5,13 @@ A shard of one replica did not start. Larger ones would have set their data asid
 
 **Cause.** The fix of [bug 108](bug-108-two-lives-of-one-archive.md) let an index end at most one write beyond its head. But the last release kept the run of every failed try, and merged those with older runs, so that they cannot be discarded.
 
-**Fix.** An index may be up to 65,536 writes beyond a head that the last release has written, and the next head takes those writes over. The first write after an opening now takes more numbers than that.
-So such a head still does not pass with an index that this release has gone on with.
+**The first fix** let an index be up to 65,536 writes beyond a head that the last release had written.
 
-**Tests.** `an_index_that_an_earlier_release_has_merged_far_beyond_its_head_is_sound` in `storage` fails without the fix. The test after it holds the other side.
+**A second reading** broke that in three ways. Two copies that the last release had written could be mixed unnoticed. An index that is ahead can have dropped keys that its head keeps ([bug 153](bug-153-old-head-and-thinned-index.md)).
+And going back to the last release and upgrading again still looked like damage ([bug 156](bug-156-back-and-forth-on-a-full-disk.md)).
 
-**Cost.** Two copies that were both written by the last release can be mixed unnoticed, as they could under that release.
-One case is still refused: going back to the last release, which then fails twice without writing a single head, and then upgrading again. That is [bug 156](bug-156-back-and-forth-on-a-full-disk.md).
+**Fix.** The first fix has been removed. A folder of the last release is [refused by its format](bug-155-tables-of-the-last-release.md), and so is neither called damaged nor set aside.
 
-**A second reading** found that an index which may be ahead can also have dropped keys that its head keeps: [bug 153](bug-153-old-head-and-thinned-index.md).
+**Test.** `format_10_is_refused` in `storage`, which fails without the fix.
+
+**Cost.** An upgrade takes a backup and a restore.

@@ -3,10 +3,10 @@
 **How it showed.** By reading, and then in a test. A replica with a retention is copied. It makes one more write, and a merge drops the keys behind the new horizon.
 Then the copy is put back with `cp -r`, which leaves the merged run. The archive opened without complaint, and lacked keys that its books still rely on. As leader the replica would have paid those again, until its horizon had passed them.
 
-**Cause.** [Bug 108](bug-108-two-lives-of-one-archive.md) finds this by counting writes. But an index may be one write ahead of its head, and the horizon also moves with writes that have no dated key, which are not counted.
+**Cause.** [Bug 108](bug-108-two-lives-of-one-archive.md) finds this by counting writes. But an index could be one write ahead of its head, and the horizon also moves with writes that have no dated key, which are not counted.
 
 **Fix.** A merged run says below which date it has dropped keys. If that is beyond the head's floor, the archive is damaged. No crash can cause this, since a merge takes its floor from a durable head.
 
 **Test.** `nor_does_a_head_that_is_only_one_write_older` in `storage`, which loses a key without the fix.
 
-**Cost.** The format is still 10, since the date lies in the padding of a footer. A run that the last release has merged has no date, and [is believed](bug-155-tables-of-the-last-release.md).
+**Cost.** One more number in the footer of a run. The last release wrote none, which is one reason for [format 11](bug-155-tables-of-the-last-release.md).

@@ -1,13 +1,16 @@
-# Bug 155: a table that the last release wrote can be replaced unnoticed (open)
+# Bug 155: a table that the last release wrote could be replaced unnoticed
 
-**How it shows.** A folder of the last release is run by this one. Somebody then replaces one of its full tables by the table of that number from a copy whose history the shard has lost.
-The replica believes the lost events, or misses keys, and as leader it can pay a key again. A run that the last release has merged is believed in the same way, [although it may have dropped keys](bug-153-old-head-and-thinned-index.md).
+**How it showed.** By reading, and then in a test. A folder of the last release was run by this one. Somebody then replaced one of its full tables by the table of that number from a copy whose history the shard had lost.
+The replica believed the lost events, or missed keys, and as leader it could have paid a key again. A run that the last release had merged was believed in the same way, [although it may have dropped keys](bug-153-old-head-and-thinned-index.md).
 
-**Cause.** [Bug 120](bug-120-table-of-a-lost-history.md) knows a table by the ID of the life that wrote it, and the last release wrote none.
+**Cause.** [Bug 120](bug-120-table-of-a-lost-history.md) knows a table by the ID of the life that wrote it. The last release wrote none, so a table without one had to pass.
 
-**What is left to try.** No fix has been written. A table that was replaced before the upgrade cannot be told from the true one. For later ones, each old table would have to be read once, and then be rewritten with an ID or listed in a file of checksums.
-That cannot be part of a start, since a year of a busy shard has over a million tables. So it needs a background job with its own recovery.
+**Fix.** The data folder has format 11, and a folder of format 10 is refused untouched. Every exception for the last release's files is gone: a table must have the ID that the head lists, and an index must end exactly where the head says.
+A restore writes every table anew.
 
-**The way around.** Upgrade by [a backup and a restore](../docs/operations.md#restart-or-upgrade), or empty one replica at a time. Both write every table anew. Never put single files of a copy into a folder.
+Giving the old tables IDs in place would have needed a background job with its own recovery, since a year of a busy shard has over a million. It could also not have found a table that was replaced before the upgrade.
 
-**Test.** `a_table_from_a_lost_history_is_damage_although_an_earlier_release_wrote_the_true_one` in `storage` is expected to fail.
+**Tests.** `format_10_is_refused`, `a_head_that_lists_no_lives_is_damage` and `a_head_does_not_pass_with_an_index_that_has_merged_any_later_write` in `storage`. All fail without the fix.
+The test that first showed the bug ran on from a head of format 10, which can no longer be opened.
+
+**Cost.** An upgrade from the last release takes [a backup and a restore](../docs/operations.md#restart-or-upgrade), and so an outage that grows with the history. The format of backups is still 6.

@@ -1,13 +1,13 @@
-# Bug 156: going back to the last release on a full disk, and upgrading again, looks like damage (open)
+# Bug 156: going back to the last release on a full disk, and upgrading again, looked like damage
 
-**How it shows.** This release writes a folder. The last release then runs it, fails at least twice to write the archive's head, merges those tries with older runs, and never writes a head. This release then calls the archive damaged.
-A shard of one replica does not start. A replica of a larger one sets its files aside and is rebuilt from its peers, so it must not happen to a majority at once.
+**How it showed.** By reading, and then in a test. This release wrote a folder. The last release then ran it, failed at least twice to write the archive's head, and merged those tries with older runs. This release then called the archive damaged.
+A shard of one replica did not start, and a replica of a larger one set its files aside.
 
-**Cause.** The fix of [bug 140](bug-140-upgrade-after-a-full-disk.md) lets an index be far ahead only of a head that the last release has written.
+**Cause.** Both releases took the same folders, but had different rules for them. The fix of [bug 140](bug-140-upgrade-after-a-full-disk.md) let an index be far ahead only of a head that the last release had written.
+To accept more would have brought [bug 108](bug-108-two-lives-of-one-archive.md) back, since an old copy that is put over the folder leaves the same head and the same names of runs.
 
-**Why it stays.** The same head and the same names of runs are left if the last release has gone on successfully and an old copy is then put over the folder. That index may have dropped keys, and the last release does not note which.
-Accepting both would bring [bug 108](bug-108-two-lives-of-one-archive.md) back, and a key that pays twice is worse.
+**Fix.** That of [bug 155](bug-155-tables-of-the-last-release.md). The folder has format 11, so each release refuses the other's folders without touching them.
 
-**The way around.** Make room, and let the last release take a snapshot before the upgrade.
+**Test.** `format_10_is_refused` in `storage`, and `versions::another_version_of_the_protocol_or_of_the_folder_is_named` for what a server does with another format.
 
-**Test.** `an_index_that_an_earlier_release_has_merged_far_beyond_a_head_of_this_one_is_sound` in `storage` is expected to fail.
+**Cost.** There is no way back to the last release with the same folders. Keep its folders, or restore a backup with it.
