@@ -5,12 +5,12 @@
 
 **Cause.** The events were hashed and counted, and never compared with the books.
 
-**Fix.** The last term that begins among the events must be the books' term. If a shard has forgotten no event, each wallet's changes must also add up to its balance.
-`backup`, `--verify`, `export` and `restore` check both. Since it may be the only backup left, `restore --unbalanced` skips the check.
+**Fix.** The last term that begins among the events must be the books' term, and no wallet's balance may change after the last event that the books know of it. If a shard has forgotten no event, each wallet's changes must also add up to its balance.
+`backup`, `--verify`, `export` and `restore` check all three. Since it may be the only backup left, `restore --unbalanced` skips the check.
 
 **Tests.** `events_of_another_history_are_found_although_the_hashes_are_right` in `backup`, and `backup::a_backup_of_two_histories_is_restored_only_on_an_operators_word`. Both fail without the fix.
 
 **Cost.** A restore reads each shard's books and events once more.
 
-**What it cannot find.** The books hold no hash of their events. So a backup of the last release can still pass if it had already fetched events that were then lost, which hides the start of the new term,
-and if the shard also has a retention or the new events move exactly the same amounts. Do not use a backup of that release during which an override was given.
+**What it cannot find.** A backup of the last release can still pass if it had already fetched events that were then lost, which hides the start of the new term. The new events must also fit the books as above.
+[No check can find them all](no-fix.md#backups), and `even_if_they_differ_only_in_their_keys` is expected to fail.

@@ -56,6 +56,11 @@ The answer promises no more than any `tentative`: its ticket ends `reverted`, an
 **A retention that begins while the clocks are far ahead refuses right keys.** The first horizon is set when a client's key and most of the shard's clocks agree. If they agree on a wrong date, every message and every disk
 is what it would be on that date, when the horizon has to move. The shard then tells clients that earlier keys will never be paid, and later forgets which were. So the horizon cannot go back once the clocks are put right.
 
+## Backups
+
+**A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,
+and a retention forgets the balances from which the kept events would have to be added up. So the joined backup can equal a sound backup of a third history. [Bug 164](bug-164-joined-backup-was-restored.md) refuses those that contradict their books.
+
 ## Finding the cluster
 
 **A machine that has missed a removal believes the removed machine until one that knows has answered it.** Let B have a file that lists it with C, and let no message pass between B and any third machine.

@@ -20,26 +20,28 @@ impl Backup {
         let (shard, cut, weights) = (books.shard(), books.cut(), RandomState::new());
         // A sum with a random weight for each wallet stands for all balances, and takes no memory.
         let weigh = |id: WalletId, amount: i128| amount.wrapping_mul(weights.hash_one(id).into());
-        let (mut last_event, mut term, mut sum) = (cut.forgotten, cut.term, 0);
-        for event in self.events(shard)? {
-            last_event += 1;
-            match event?.fact {
-                Fact::Term(begun) => term = begun,
-                Fact::Transfer { transfer, step, .. } => {
-                    let changes = changes(books, &transfer, &step).into_iter().flatten();
-                    sum =
-                        changes.map(|(id, change)| weigh(id, change)).fold(sum, i128::wrapping_add);
-                }
-            }
-        }
-        ensure!(last_event == cut.last_event, "shard {shard}'s events do not end at its cut");
-        let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
-        let adds_up = cut.forgotten > 0 || sum == balances.fold(0, i128::wrapping_add);
-        ensure!(
-            term == cut.term && adds_up,
+        let foreign = format!(
             "shard {shard}'s events are from another history than its books, so keys could pay \
              twice; use another backup"
         );
+        let (mut number, mut term, mut sum) = (cut.forgotten, cut.term, 0_i128);
+        for event in self.events(shard)? {
+            number += 1;
+            match event?.fact {
+                Fact::Term(begun) => term = begun,
+                Fact::Transfer { transfer, step, .. } => {
+                    for (id, change) in changes(books, &transfer, &step).into_iter().flatten() {
+                        let is_known = books.wallet(id).is_some_and(|it| it.last_event >= number);
+                        ensure!(is_known || change == 0, foreign);
+                        sum = sum.wrapping_add(weigh(id, change));
+                    }
+                }
+            }
+        }
+        ensure!(number == cut.last_event, "shard {shard}'s events do not end at its cut");
+        let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
+        let adds_up = cut.forgotten > 0 || sum == balances.fold(0, i128::wrapping_add);
+        ensure!(term == cut.term && adds_up, foreign);
         Ok(())
     }
 }

@@ -120,27 +120,40 @@ async fn a_restore_starts_in_the_next_epoch() {
     assert_eq!(Backup::open(backup().await.path()).unwrap().start().term, 3 << 32);
 }
 
-/// An earlier release went on with a backup although a shard had lost commits meanwhile.
+/// Changes the events of shard 0 and makes the hashes right, as an earlier release did if that
+/// shard lost commits during the backup.
+async fn assert_is_refused(change: impl FnOnce(&mut [Event])) {
+    let dir = backup().await;
+    let mut backup = Backup::open(dir.path()).unwrap();
+    let mut events: Vec<_> = backup.events(0).unwrap().map(Result::unwrap).collect();
+    change(&mut events);
+    let mut file = Writer::create(Part::Events.path(dir.path(), 0)).await.unwrap();
+    file.append(&events).await.unwrap();
+    backup.manifest.shards[0].events_hash = file.finish().await.unwrap();
+
+    backup.check_history(1).unwrap();
+    for checked in [backup.verify().map(drop), backup.check_history(0)] {
+        let error = checked.expect_err("two histories passed for one");
+        assert!(error.to_string().contains("from another history"), "{error}");
+    }
+}
+
+fn transfer_of(event: &mut Event) -> &mut Transfer {
+    let Fact::Transfer { transfer, .. } = &mut event.fact else { unreachable!() };
+    transfer
+}
+
+/// Each of these is found by one check alone. The last event is a rejection, and moves nothing.
 #[tokio::test]
 async fn events_of_another_history_are_found_although_the_hashes_are_right() {
-    let later_term = |fact: &mut Fact| *fact = Fact::Term(TERM + 1);
-    let other_payee = |fact: &mut Fact| {
-        let Fact::Transfer { transfer, .. } = fact else { unreachable!() };
-        transfer.kind = Kind::Payment("6".parse().unwrap());
-    };
-    // The last event is a rejection, so only its term gives the new one away.
-    for (place, change) in [(5, later_term as fn(&mut Fact)), (1, other_payee)] {
-        let dir = backup().await;
-        let mut backup = Backup::open(dir.path()).unwrap();
-        let mut events: Vec<_> = backup.events(0).unwrap().map(Result::unwrap).collect();
-        change(&mut events[place].fact);
-        let mut file = Writer::create(Part::Events.path(dir.path(), 0)).await.unwrap();
-        file.append(&events).await.unwrap();
-        backup.manifest.shards[0].events_hash = file.finish().await.unwrap();
+    assert_is_refused(|events| events[5].fact = Fact::Term(TERM + 1)).await;
+    assert_is_refused(|events| events.swap(4, 5)).await;
+    assert_is_refused(|events| transfer_of(&mut events[1]).amount = Amount(3)).await;
+}
 
-        for error in [backup.verify().unwrap_err(), backup.check_history(0).unwrap_err()] {
-            assert!(error.to_string().contains("from another history"), "{error}");
-        }
-        backup.check_history(1).unwrap();
-    }
+/// Both histories lead to the very same books.
+#[tokio::test]
+#[should_panic(expected = "two histories passed for one")]
+async fn even_if_they_differ_only_in_their_keys() {
+    assert_is_refused(|events| transfer_of(&mut events[1]).id = "2:z".parse().unwrap()).await;
 }
