@@ -3,8 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
-use rand::seq::IndexedRandom;
+use futures::{
+    StreamExt,
+    future::{join_all, ready},
+    stream,
+};
+use rand::seq::SliceRandom;
+use tokio::time::sleep;
 use tollgate_client::Client;
 use tollgate_wire::{Cluster, Node, ReplicaStatus, Reply, Request, Role};
 
@@ -23,17 +28,6 @@ pub(crate) async fn statuses(
     join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect()
 }
 
-/// A few replicas of each machine.
-pub(crate) fn sample(cluster: &Cluster) -> Vec<Node> {
-    let mut by_machine = BTreeMap::<_, Vec<_>>::new();
-    for node in cluster.nodes() {
-        by_machine.entry(cluster.placement(node).map(|it| &it.machine)).or_default().push(node);
-    }
-    let few =
-        by_machine.values().map(|it| it.choose_multiple(&mut rand::rng(), SAMPLE_PER_MACHINE));
-    few.flatten().copied().collect()
-}
-
 /// The copies of the cluster file that `nodes` have, from those that answer. An old file may lead
 /// to a machine that has been removed, and its copy is left out if any other knows of that.
 ///
@@ -44,13 +38,39 @@ pub(crate) async fn cluster_files(
     nodes: impl IntoIterator<Item = Node>,
 ) -> Result<Vec<Cluster>> {
     let ours = client.cluster();
-    let ask = async |node| match client.ask_node(node, Request::Describe).await {
+    let copies = join_all(nodes.into_iter().map(|node| copy_of(client, &ours, node))).await;
+    without_removed(copies.into_iter().flatten().collect())
+}
+
+/// The same from only a few of `nodes` on each machine, and within the client's deadline. In an old
+/// file most of a machine's seats may have left it, so each that fails gives its turn to another.
+pub(crate) async fn sample_cluster_files(
+    client: &Client,
+    nodes: impl IntoIterator<Item = Node>,
+) -> Result<Vec<Cluster>> {
+    let ours = client.cluster();
+    let mut by_machine = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        by_machine.entry(ours.placement(node).map(|it| &it.machine)).or_default().push(node);
+    }
+    let sample = async |mut nodes: Vec<Node>| {
+        nodes.shuffle(&mut rand::rng());
+        let asks = stream::iter(nodes).map(|node| copy_of(client, &ours, node));
+        let copies = asks.buffer_unordered(SAMPLE_PER_MACHINE).filter_map(ready);
+        let copies = copies.take(SAMPLE_PER_MACHINE).take_until(sleep(client.deadline()));
+        copies.collect::<Vec<_>>().await
+    };
+    without_removed(join_all(by_machine.into_values().map(sample)).await.concat())
+}
+
+/// The copy that `node` has, with the name of its machine.
+async fn copy_of<'a>(client: &Client, ours: &'a Cluster, node: Node) -> Option<(&'a str, Cluster)> {
+    match client.ask_node(node, Request::Describe).await {
         Ok(Reply::Cluster(it)) if it.check().is_ok() && ours.is_same_cluster(&it) => {
             Some((ours.placement(node)?.machine.as_str(), *it))
         }
         _ => None,
-    };
-    without_removed(join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().collect())
+    }
 }
 
 /// Takes copies with the names of the machines that they came from.

@@ -133,6 +133,25 @@ async fn a_machine_hears_of_a_removal_before_it_starts_a_server(shared: Shared) 
 }
 
 #[tokio::test]
+async fn a_machine_hears_of_a_removal_from_one_that_has_kept_a_single_seat() {
+    let (mut site, load) = Site::init_with(ALL, 8).await.start().await;
+    load.finish().await;
+    let _liar = site.replace_c_and_let_it_lie().await;
+    let seats = Vec::from_iter(nodes_on(&site.cluster(), "a")[1..].iter().map(Node::to_string));
+    site.run(&format!("move {} --to d", seats.join(" "))).await.says(0, "Done");
+    let folder = site.scratch.path().join("b");
+    // The seats are asked in a random order.
+    for _ in 0..4 {
+        site.stop("b", Signal::KILL).await;
+        fs::copy(folder.with_file_name("first.toml"), folder.join("cluster.toml")).unwrap();
+        site.up("b", "--cluster first.toml");
+        site.machines.get_mut("b").unwrap().prints("and a gateway").await;
+        let file = read_cluster(&folder.join("cluster.toml")).unwrap();
+        assert!(file.has_removed("c"), "its servers were started with a file that has c");
+    }
+}
+
+#[tokio::test]
 async fn a_command_with_an_old_file_does_not_believe_a_removed_machine() {
     let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
     let _liar = site.replace_c_and_let_it_lie().await;
