@@ -28,6 +28,7 @@ mod survey;
 mod tokens;
 
 use std::{
+    fs,
     net::SocketAddr,
     num::NonZeroU32,
     path::PathBuf,
@@ -37,7 +38,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, task::spawn_blocking, time::sleep};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::Client;
@@ -51,12 +52,17 @@ use crate::{
 
 /// How long a request may take. It outlasts a failover several times over.
 const DEADLINE: Duration = Duration::from_secs(5);
+/// How often it looks whether its cluster file has changed.
+const WATCH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How to run a gateway.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The cluster to serve.
     pub cluster: Cluster,
+    /// Where its file is, if later revisions are to be taken up. A gateway that is idle asks no
+    /// replica, and would go on showing tokens to a machine that has been removed.
+    pub watch: Option<PathBuf>,
     /// Where to listen.
     pub listen: SocketAddr,
     /// The most connections that it keeps. Beyond that, a new one displaces the least useful.
@@ -95,7 +101,7 @@ struct Gateway {
 pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> {
     options.check()?;
     let (tls, ca_pem) = options.tls()?.unzip();
-    let Options { cluster, listen, machine, dev_control, .. } = options;
+    let Options { cluster, watch, listen, machine, dev_control, .. } = options;
     let is_dev = cluster.dev;
     let connections_max = listener::connections_allowed(options.connections_max);
     let client_options = tollgate_client::Options {
@@ -126,12 +132,33 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         .with_context(|| format!("the gateway cannot listen on {listen}; choose another port"))?;
     tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");
 
+    if let Some(path) = watch {
+        let following = follow_file(path, gateway.client.clone());
+        tokio::spawn(gateway.stopping.clone().run_until_cancelled_owned(following));
+    }
     let stop = async {
         shutdown.await;
         gateway.stopping.cancel();
     };
     tokio::join!(stop, listener::serve(listener, connections_max, tls, door, &gateway.stopping));
     Ok(())
+}
+
+/// Gives `client` each revision of the cluster file at `path`.
+async fn follow_file(path: PathBuf, client: Client) {
+    let mut seen = None;
+    loop {
+        let (path, client) = (path.clone(), client.clone());
+        let look = move || {
+            let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
+            if modified != seen {
+                client.learn_cluster(&fs::read_to_string(path).ok()?.parse().ok()?);
+            }
+            modified
+        };
+        seen = spawn_blocking(look).await.ok().flatten();
+        sleep(WATCH_INTERVAL).await;
+    }
 }
 
 /// What `GET /v1/status` would answer, asked of the replicas with no gateway between.

@@ -64,6 +64,7 @@ pub async fn run(args: Args) -> Result<Exit> {
     let machine = (!cluster.dev).then_some(name);
     let options = tollgate_gateway::Options {
         cluster,
+        watch: Some(args.cluster),
         machine,
         listen,
         connections_max,

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use rustix::process::{Pid, Signal, kill_process};
-use tollgate_client::Client;
+use tollgate_client::{Client, ask_gateway};
 use tollgate_local::{placement::nodes_on, read_cluster, write_cluster};
 use tollgate_wire::{Cluster, Machine, Node, REPLACED_MARK, Reply, Request};
 
@@ -149,6 +149,26 @@ async fn a_machine_hears_of_a_removal_from_one_that_has_kept_a_single_seat() {
         let file = read_cluster(&folder.join("cluster.toml")).unwrap();
         assert!(file.has_removed("c"), "its servers were started with a file that has c");
     }
+}
+
+#[tokio::test]
+async fn a_gateway_that_was_idle_during_a_removal_does_not_believe_the_removed_machine() {
+    let (mut site, load) = Site::init_with(ALL, 3).await.start().await;
+    assert!(site.cluster().is_on(Node { shard: 2, seat: 0 }, "c"));
+    load.finish().await;
+    // So the moves close no connection, which would make the gateway ask for the file.
+    site.machines["c"].signal(Signal::KILL);
+    until(async || site.running_on("c"), |&count| count == 0).await;
+    let _liar = site.replace_c_and_let_it_lie().await;
+    let url = format!("https://{}", site.cluster().machine("a").unwrap().gateway());
+    let options = site.options();
+    let get = async |path| ask_gateway(&url, path, None, &options).await.ok();
+    let file = async || serde_json::from_slice::<Cluster>(&get("/v1/cluster").await?.body).ok();
+    let has_heard = async || file().await.is_some_and(|file| file.has_removed("c"));
+    until(has_heard, |&has_heard| has_heard).await;
+    // This wallet is on shard 2, so a gateway with the first file would take the token to c.
+    until(async || get("/v1/wallets/1000001").await.is_some(), |&is_answered| is_answered).await;
+    assert_eq!(until(file, Option::is_some).await.unwrap().shards, site.cluster().shards);
 }
 
 #[tokio::test]

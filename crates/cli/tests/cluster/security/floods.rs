@@ -355,6 +355,7 @@ async fn answers_that_are_left_unread_do_not_keep_a_large_cluster_file_from_othe
     cluster.shards = (62_000..).step_by(3).take(Cluster::SHARDS_MAX).map(shard).collect();
     let options = tollgate_gateway::Options {
         cluster: cluster.clone(),
+        watch: None,
         listen: ([127, 0, 0, 1], dev.port()).into(),
         connections_max: 10_000.try_into().unwrap(),
         machine: None,
