@@ -10,4 +10,6 @@ The follower waited for the other shards. But the former leader lowered its floo
 
 **Test.** `a_floor_is_not_lowered_after_a_second_reboot_until_the_other_shards_have_answered`. Without the fix, a leader lacks a commit. It also shows that the floor is still lowered if nobody knows better.
 
-**Cost.** None beyond the wait that the second reboot causes anyway. With `strict = false`, a replica that has a floor still asks nobody before it lowers that.
+**Cost.** None beyond the wait that the second reboot causes anyway.
+
+**Second reading.** The same steps with `strict = false` still lost the commit, which is [bug 150](bug-150-floor-lowered-unasked-without-strict.md).
