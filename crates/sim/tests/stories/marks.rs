@@ -147,6 +147,22 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    a_witness_that_has_answered_takes_no_late_frame_from_the_lost_history: "
+        fund alice 100
+        fund bob 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        stall 0 of alice towards 0 of bob for 700ms
+        send alice bob 80 safe
+        restart the client
+        stop shard of alice
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice => breaks P12
+        wait 3000ms
+        balances                       => alice 99, bob 2
+        pay alice bob 10 safe          => completed
+        pay bob alice 5 safe           => completed
+    "
     its_leader_and_a_majority_are: "
         fund alice 100
         fund bob 1
