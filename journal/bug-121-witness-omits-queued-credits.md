@@ -12,3 +12,5 @@ Every volume of the payer's shard then went back across a reboot. The payee's le
 **Cost.** One pass over the queue for each question.
 
 **Later.** [Bug 127](bug-127-witness-forgets-what-it-heard.md) has replaced that search. A replica now notes what each frame says as it arrives.
+
+**Second reading.** A credit could also be on its way to the witness's leader, or from there to its followers, when they answered. Both created money: see [bug 149](bug-149-late-frame-from-a-lost-history.md) and [bug 160](bug-160-dead-leaders-entry-outruns-the-answers.md).

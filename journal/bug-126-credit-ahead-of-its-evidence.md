@@ -9,3 +9,5 @@ Had the payer's volumes then gone back across a reboot, the payer's shard would 
 **Test.** `no_credit_commits_ahead_of_the_evidence_of_its_debit`, which was seen to fail without the fix. It checks the books after each op of a frame of 1,000 receipts. The loss itself was not staged.
 
 **Cost.** None.
+
+**Second reading.** It was read for a frame whose ops are split among entries, and for a leader that fails between them. The evidence is always in the first, and nothing was found.

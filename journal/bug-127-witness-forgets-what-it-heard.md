@@ -10,3 +10,5 @@ Every volume of her shard went back across a reboot. The other shard, which had 
 **Test.** The story `and_of_a_commit_that_it_has_only_heard_of`. Without the fix, a replica rejoins without a commit. The story of bug 121 passes unchanged.
 
 **Cost.** One look-up in a small map for each frame. What is not logged ends with the witness's process, so it does not help after a power cut of the whole cluster.
+
+**Second reading.** A frame that is read only after the answer was still acted on, which is [bug 149](bug-149-late-frame-from-a-lost-history.md). What a frame names is always a true commit, so remembering it refutes no honest shard.

@@ -10,3 +10,5 @@ Two of those, which had not heard that they were replaced, and a third replica t
 **Test.** `replicas_that_have_been_replaced_do_not_answer_for_their_seats`, which was seen to fail without the fix. It shows that the answers were taken. The loss itself was not staged.
 
 **Cost.** Five more bytes in an answer, within protocol 14. A shard whose replicas cannot hear each other, and disagree on a move, is not heard until they do agree.
+
+**Second reading.** Answers that agreed on the generations could still disagree on the processes, which is [bug 160](bug-160-dead-leaders-entry-outruns-the-answers.md). Each repeat replaces the earlier answers, so a move in mid-inquiry only delays it.

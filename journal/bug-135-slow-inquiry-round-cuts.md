@@ -11,3 +11,5 @@ Every shard had a majority with good paths, yet it took 22 s until all had heard
 The tests that count connections pass unchanged.
 
 **Cost.** More connections while paths are broken. The case of bug 104 had every leader within 24 s, both with and without this fix.
+
+**Second reading.** It was read for a path that the wider repeats might skip for ever. Every seat of every unheard shard still has its turn, and nothing was found.

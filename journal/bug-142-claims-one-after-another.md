@@ -12,3 +12,5 @@ With this fix alone, the seed keeps its course until the power cut. The first tw
 **Test.** `a_copied_disk_adds_no_sync_to_the_return_from_a_power_cut` in `crates/consensus`. The first commit takes 5.3 s, and took 6.4 s without the fix.
 
 **Cost.** None is known.
+
+**Second reading.** It was read for a use of the first floor other than the claim. That floor is never taken, and the second is worked out afresh from reports that show the claim. Nothing was found.

@@ -11,3 +11,5 @@ The replica that is asked passed the question on to its peers, and no further. A
 **Test.** The story `a_leader_is_a_witness_although_only_its_follower_can_be_reached_through_a_third_replica` shows `awaits_shards` without the fix. The seed takes another course with it.
 
 **Cost.** The question and the answer have one more field, in protocol 14. In a shard of five that has a leader, a question costs up to 15 more small messages. They need no new connection.
+
+**Second reading.** It was read for a question that circles between two replicas which take each other for the leader. One that names a `via` is passed no further, and nothing was found.
