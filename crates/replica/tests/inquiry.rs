@@ -82,23 +82,30 @@ fn and_few_more_if_the_answers_are_slow() {
     assert!(connections <= 3 * PAIRS_OF_SHARDS, "{connections}");
 }
 
-/// Whether shard 0 takes the word of the three first holders of shard 1, which cannot hear each other.
-/// The last of them knows that the `moved` seats have other holders, which are away.
+/// Whether shard 0 takes the word of the three first holders of shard 1, which have met and then lose touch.
+/// Only the last of them hears that the `moved` seats have other holders, which are away.
 fn believes_the_first_holders(moved: &[u8]) -> bool {
     let (old, start) = (Arc::new(cluster(2, 3)), Instant::now());
     let mut new = cluster(2, 3);
     moved.iter().for_each(|&seat| new.move_seat(Node { shard: 1, seat }, "m", 2, &[0; 32]));
     let mut replicas = BTreeMap::from_iter(old.nodes().map(|node| found(&old, node, start)));
-    replicas.extend([found(&Arc::new(new), Node { shard: 1, seat: 2 }, start)]);
-    let mut messages = Vec::new();
-    (0..1_000).map(|step| start + step * Duration::from_millis(10)).any(|now| {
+    let (mut messages, parting) = (Vec::new(), start + Duration::from_secs(1));
+    (0..1_100).map(|step| start + step * Duration::from_millis(10)).any(|now| {
+        if now == parting {
+            let last = replicas.get_mut(&Node { shard: 1, seat: 2 }).unwrap();
+            last.adopt_cluster(now, &Arc::new(new.clone()), new.digest());
+        }
         for (&from, replica) in &mut replicas {
             let mut out = Output::default();
             replica.poll(now, 0, &mut out);
             out.writes.iter().for_each(|write| replica.handle_synced(write.number));
             messages.extend(out.peers.into_iter().map(|(to, message)| (from, to, message)));
         }
-        for (from, to, message) in messages.drain(..).filter(|it| it.0.shard + it.1.shard < 2) {
+        let passes = |from: Node, to: Node| match now < parting {
+            true => from.shard == to.shard,
+            false => from.shard + to.shard < 2,
+        };
+        for (from, to, message) in messages.drain(..).filter(|it| passes(it.0, it.1)) {
             replicas.get_mut(&to).unwrap().handle_peer(now, from, message);
         }
         replicas[&Node { shard: 0, seat: 0 }].status(now).role != Role::Rejoining
