@@ -186,6 +186,7 @@ stories! {
         send bob carol 50 safe
         pay bob carol 50 fast as 1 after alice:1 => refused, FundsPending
         heal
+        wait 500ms                               # until the two leaders have found each other
         pay bob carol 50 safe as 1 after alice:1 => completed
     "
     a_resend_at_another_tier_has_its_turn_after_the_first: "
