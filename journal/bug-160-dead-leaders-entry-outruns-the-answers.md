@@ -10,3 +10,5 @@ Every volume of Alice's shard went back across a reboot. All three of Bob's repl
 **Test.** The story `nor_do_its_followers_answer_while_a_dead_leaders_entry_may_be_on_its_way_to_them`. Without the fix, 80 are created. With it, Alice's shard shows `missing_commit`.
 
 **Cost.** About 50 bytes in an answer, within protocol 14. A shard without a leader is not heard while one of its replicas has missed a peer's restart.
+
+**Second reading.** A replica that had met no process of a peer was still believed, which is [bug 165](bug-165-witness-had-not-met-its-leader.md). The answers must now name exactly the same processes.

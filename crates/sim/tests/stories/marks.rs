@@ -202,6 +202,32 @@ stories! {
         restart shard of alice; restart shard of bob
         balances                       => alice 20, bob 80
     "
+    a_witness_that_has_not_met_a_peer_may_yet_copy_a_credit_from_it: "
+        fund alice 100
+        fund bob 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; slow disks 0 of bob by 60000ms
+        isolate leader of bob
+        launch seat 1 of bob           # it meets only seat 2
+        cut 1 of bob from 2 of bob
+        send alice bob 80 safe
+        restart the client
+        cut 0,1,2 of alice from 0 of bob; stop shard of alice
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 1000ms                    # the followers answer, and seat 1 then copies the credit
+        reconnect; separate alice from bob; cut 2 of bob from 0,1 of bob
+        wait 4000ms
+        stop seat 0 of bob; slow disks 0 of bob by 0ms
+        reconnect; cut off seat 1 of bob; roll back seat 0 of bob   # it loses only what was not synced
+        wait 2000ms
+        trouble of seat 0 of alice     => awaits_shards
+        heal
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
     a_leader_is_a_witness_although_only_its_follower_can_be_reached_through_a_third_replica: "
         fund alice 100
         fund bob 1
