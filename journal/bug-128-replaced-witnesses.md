@@ -11,4 +11,4 @@ Two of those, which had not heard that they were replaced, and a third replica t
 
 **Cost.** Five more bytes in an answer, within protocol 14. A shard whose replicas cannot hear each other, and disagree on a move, is not heard until they do agree.
 
-**Second reading.** Answers that agreed on the generations could still disagree on the processes, which is [bug 160](bug-160-dead-leaders-entry-outruns-the-answers.md). Each repeat replaces the earlier answers, so a move in mid-inquiry only delays it.
+**Second reading.** Answers that agreed on the generations could still disagree on the processes, which is [bug 160](bug-160-dead-leaders-entry-outruns-the-answers.md). They could also differ in their claims, which is [bug 166](bug-166-superseded-twin-as-a-witness.md), and its fix has replaced the comparison of generations. Each repeat replaces the earlier answers, so a move in mid-inquiry only delays it.

@@ -49,7 +49,7 @@ mod writer;
 pub use config::{Config, Limits};
 pub use consensus::{Consensus, Output, Role, WaitingFor};
 pub use message::Message;
-pub use record::{Answer, Entry, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
+pub use record::{Answer, Entry, Holder, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};
 pub use rejoin::{Evidence, Mute, PeerSummary};
 pub use sync_delay::sync_delay;

@@ -133,7 +133,7 @@ pub(crate) enum Doubt {
 
 /// Names a disk that holds a seat, or once did. Of two, the greater fences the other out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Holder {
+pub struct Holder {
     /// Rises when the seat is moved.
     pub generation: u32,
     /// Rises when a disk that is empty, copied or old takes the seat within that generation.

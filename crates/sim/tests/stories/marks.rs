@@ -228,6 +228,27 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    a_superseded_twin_makes_no_majority_for_a_deposed_leader: "
+        fund alice 100
+        fund bob 1
+        cut 1 of bob from 0,2 of bob
+        start a twin of seat 1 of bob unknown to alice
+        wait 1000ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        cut 0,1,2 of alice from 0 of bob
+        elect another leader of bob
+        pay alice bob 80 safe          => completed
+        stop shard of alice
+        reconnect; cut 0 of bob from 1,2 of bob; cut 0,1,2 of alice from 1,2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 3000ms
+        trouble of seat 0 of alice     => awaits_shards
+        reconnect
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
     a_leader_is_a_witness_although_only_its_follower_can_be_reached_through_a_third_replica: "
         fund alice 100
         fund bob 1
