@@ -47,9 +47,10 @@ The planted bugs `no-witness-after-reboot`, which brings back the old rule, and 
 until an operator has vouched for those that are. `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to fail. When every shard answers, a power cut no longer costs the 2 s of the grace.
 The protocol is version 14, and the status has the new code `awaits_shards`.
 
-**What is left.** With `strict = false` or after `vouch`, a witness that is silent for the grace is done without. And a witness tells only of [the frames that it has read](bug-121-witness-omits-queued-credits.md).
-One that the network holds up for the whole reboot, and delivers after the answer, is missed.
+**What is left.** With `strict = false` or after `vouch`, a witness that is silent for the grace is done without. A witness tells only of [the frames that it has read](bug-121-witness-omits-queued-credits.md).
+Once it has answered an inquiry, it [takes none that was sent before](bug-149-late-frame-from-a-lost-history.md). A question during a grace does not have that effect.
 
 **A second reading of the second fix** tried witnesses that were wiped, log-only or in the middle of a move, power cuts after missed moves, shared servers with a dead machine, a second reboot, and broken paths.
 It found four ways to lose a commit, which are fixed: bugs [125](bug-125-floor-lowered-without-witnesses.md), [126](bug-126-credit-ahead-of-its-evidence.md), [127](bug-127-witness-forgets-what-it-heard.md) and [128](bug-128-replaced-witnesses.md).
 A wait that need not be is open as [bug 136](bug-136-one-way-paths-to-a-witness.md). Several older tests of the grace had come to pass merely because no other shard ever answered in them, and now run with answers and without `strict` too.
+Those changes have been checked. With a grace that runs on while nobody is heard, the tests of the claim, the hung syncs, the pause, the cut and the splits all fail. They all fail, too, if testimony is ignored.

@@ -11,3 +11,5 @@ A leader that hears of a higher fence opens a new link, so nothing that it had s
 **Test.** The story `a_witness_that_has_answered_takes_no_late_frame_from_the_lost_history`. Without the fix, 80 are created. With it, the debit is lost as any commit is that nobody else has recorded, and the channel goes on working.
 
 **Cost.** Two bytes in a frame, within protocol 14. After an inquiry, a link may have to be opened twice. A question during a grace raises no fence, since nobody waits for its answer.
+
+**Second reading.** It was read for a witness that begins to lead after it has answered, for a question that reaches the leader through a follower, for two inquiries whose questions interleave, and for both shards raising fences at once. None lets an old frame in or leaves a link shut.

@@ -10,3 +10,5 @@ Before it had copied the last commit, the only holder went away or back too. The
 **Test.** `without_strict_the_other_shards_are_asked_for_the_grace_before_a_floor_is_lowered`. Without the fix, a leader lacks a commit.
 
 **Cost.** Such a replica asks each other shard eight times in a grace, until it has caught up or a leader has given it a floor.
+
+**Second reading.** The test fails without either half of the fix. It was read for a second rollback after the grace is over. The questions have then been going on all along, and nothing was found.
