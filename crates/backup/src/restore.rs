@@ -66,7 +66,8 @@ impl Backup {
     }
 
     /// Where every restored log starts. It is past index 0, so that a replica that was left out is
-    /// sent the books, and not the log alone.
+    /// sent the books, and not the log alone. By its nonce of 0 the replicas know that their shard has
+    /// had no leader, and hold its first election until all have started.
     pub(crate) fn start(&self) -> Position {
         let epochs = self.manifest.shards.iter().map(|shard| shard.term >> EPOCH_SHIFT);
         Position { term: (epochs.max().unwrap_or(0) + 1) << EPOCH_SHIFT, index: 1, nonce: 0 }

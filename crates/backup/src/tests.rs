@@ -6,6 +6,7 @@ use tempfile::TempDir;
 use tollgate_ledger::{
     Acceptance, Amount, Archive, Fact, Kind, MemoryArchive, Op, PAGES, Reason, Transfer,
 };
+use tollgate_wire::{Cluster, Machine, Node, Placement, ServerId, Shard};
 
 use super::*;
 use crate::file::Writer;
@@ -118,6 +119,33 @@ async fn another_format_is_not_mistaken_for_damage() {
 #[tokio::test]
 async fn a_restore_starts_in_the_next_epoch() {
     assert_eq!(Backup::open(backup().await.path()).unwrap().start().term, 3 << 32);
+}
+
+/// With any other, its shard would not wait for every replica's first start (bug 161).
+#[tokio::test]
+async fn a_restored_log_begins_with_the_nonce_zero() {
+    let (dir, data) = (backup().await, TempDir::new().unwrap());
+    let backup = Backup::open(dir.path()).unwrap();
+    let machine =
+        Machine { name: "m".into(), host: "localhost".into(), zone: "a".into(), gateway_port: 1 };
+    let cluster = Cluster {
+        id: format!("restored-{}", std::process::id()),
+        revision: 1,
+        dev: true,
+        root_token_hash: None,
+        restored_from: Some(backup.origin(false)),
+        machine_versions: Default::default(),
+        settings: Default::default(),
+        machines: vec![machine],
+        shards: [2, 3].map(|port| Shard::new(vec![Placement::first("m", port)])).into(),
+    };
+    let node = Node { shard: 0, seat: 0 };
+    let server = ServerId::Replica(node);
+    backup.restore(&cluster, &server, data.path()).unwrap();
+    let (store, _log) = tollgate_storage::open(data.path(), &cluster, &server, u64::MAX).unwrap();
+    let start = store.open_replica(&cluster, node).unwrap().snapshot;
+    tollgate_storage::mark_path(&cluster, &server).map(fs::remove_file).ok();
+    assert_eq!((start.index, start.nonce), (1, 0));
 }
 
 /// Changes the events of shard 0 and makes the hashes right, as an earlier release did if that
