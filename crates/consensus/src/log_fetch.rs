@@ -168,11 +168,17 @@ impl LogFetch {
         transfer.out_of_reach = chunk.entries.is_empty().then_some(chunk.last);
         let Some(end) = chunk.entries.last() else { return false };
         (transfer.delivered_at, transfer.retry) = (now, self.patience / 2);
-        if awaits_better {
+        if awaits_better && node.would_replace(&chunk.entries) {
             return false;
         }
-        let fits = node.log().position(chunk.previous.index) == Some(chunk.previous);
-        let next = if fits { Some(end.position) } else { node.log().last_match(chunk.previous) };
+        let has = |position: Position| node.log().position(position.index) == Some(position);
+        let fits = has(chunk.previous);
+        let next = match fits {
+            // A quicker peer has sent us these, and this one need not go over all that it has sent.
+            true if has(end.position) => Some(node.log().last()),
+            true => Some(end.position),
+            false => node.log().last_match(chunk.previous),
+        };
         (transfer.after, transfer.ask_at) = (next.unwrap_or(transfer.after), now);
         fits
     }
