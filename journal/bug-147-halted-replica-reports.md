@@ -10,3 +10,5 @@ A report leaves out a start that is not yet synced, by subtracting one. The move
 **Test.** `a_replica_that_is_replaced_as_it_rejoins_stays_silent`. Without the fix, one of its cases panics and the other finds a report on its way.
 
 **Cost.** None.
+
+**A second reading** found no other way to the overflow: only a move of its own seat lowers that count, and the same call halts the replica. It found one more message, which is [bug 169](bug-169-halted-voter-asks-for-time.md).
