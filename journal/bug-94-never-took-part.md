@@ -18,8 +18,8 @@ Two earlier versions waited for ever for a count of starts that was only to ride
 **Cost.** A first start takes one more sync, and needs every replica for that much longer. A replica that fails just then delays the first leader until it is back, where the others used to begin without it.
 Every replica must also hear the other shards itself, where a majority was enough. A shard that began under an earlier build is not helped.
 
-**The random tests** used to excuse any stall in which the code under test said that a replica was founding. The liveness test now heals the others only if its own oracle has never seen a leader.
-The test of random faults excuses its bare majority only in that same case, and only if each member waits for the first start of an absent seat. That test had the same wrong premise before the fix, and seed 353 of its variant with twins failed there. With the fix, seed 58 ends with two replicas that still wait for the third, which is the cost above.
+**The random tests** used to excuse any stall in which the code under test said that a replica was founding. Now both excuse a majority only if their own oracle has never seen a leader, and each member waits for the first start of an absent seat.
+The liveness test then heals the others, as it did in 26 of the 6,502 runs of seeds 0 to 3,599. The test of random faults had the same wrong premise before the fix, and seed 353 of its variant with twins failed there. With the fix, seed 58 ends with two replicas that still wait for the third, which is the cost above.
 
 **A second reading** found no way in which the fix trusts a disk or loses a commit. Its cost makes a good majority wait where it used to serve, and so is now [bug 131](bug-131-first-start-waits-for-all.md).
 The test of random faults had at first skipped every shard without a leader. It tries them all again, and of its long runs only seed 58 is excused.

@@ -6,8 +6,8 @@
 //! may take up to a second for each sync. Every other machine is given troubles that never end.
 //! The checks of [`crate::oracle`] hold throughout, and no leader may be replaced within its lease.
 //!
-//! A shard's first start needs every replica. If the faults have kept it from ever having a leader, and
-//! it gets none in 10 s, the others are healed too, and the shard then has its 10 s.
+//! A shard's first start needs every replica. If it has never had a leader, and after 10 s each of the
+//! majority still waits for one of the others, those are healed too, and the shard then has its 10 s.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use tollgate_consensus::{Disk, Role};
 
 use crate::disk::Drive;
 use crate::ms;
-use crate::random::{after_faults, for_each_seed};
+use crate::random::{after_faults, awaits_first_start, for_each_seed};
 use crate::shard::{Id, Shard, Weather};
 
 const PROMISE: Duration = Duration::from_secs(10);
@@ -229,10 +229,10 @@ impl Siege {
         longest
     }
 
-    /// Whether the oracle has never seen a leader, and the others are not yet healed.
+    /// Whether the majority waits for the first start of one of the others, and those are not yet healed.
     fn awaits_first_start(&self) -> bool {
-        let Shard { spared, holders, oracle, .. } = &self.shard;
-        spared.len() < holders.len() && oracle.leaders.is_empty()
+        let Shard { spared, holders, .. } = &self.shard;
+        spared.len() < holders.len() && awaits_first_start(&self.shard, spared)
     }
 
     fn heal_the_others(&mut self) {
