@@ -8,3 +8,5 @@ and that 0.0 was leading 66 ms before it read its own. So it no longer waited, a
 **Fix.** The test accepts whichever replica is named, and now also demands that all three catch up. The product is unchanged.
 
 **Test.** The same one.
+
+**A second reading** agreed. Two other tests still demand that the command names the right replica. This one now also demands that all three still wait after the command has refused to run without `--yes`.

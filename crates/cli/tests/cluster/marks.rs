@@ -156,6 +156,9 @@ async fn old_copies_of_most_folders_wait_for_the_operator(machines: Option<u16>)
     assert_waits(&dev, A, "doubted_majority").await;
 
     dev.run("trust-disk --dir .").await.says(1, "LOSE COMMITTED TRANSFERS");
+    for node in [A, B, C] {
+        assert_waits(&dev, node, "doubted_majority").await;
+    }
     // The first server to read the order may end the others' wait before they read it.
     dev.run("trust-disk --dir . --yes").await.says(0, "will go by its disk");
     for node in [A, B, C] {
