@@ -52,3 +52,4 @@ A start lowers that index no further than to the snapshot, so the point from whi
 
 **A reading of eviction** tried truncation, stale and late answers, and records that storage releases before consensus has cut them, and found no way to apply or send a wrong entry.
 A read that failed or hung stopped the shard, which is [bug 130](bug-130-log-cannot-be-read-back.md). Nothing limits the evicted log by the room on the disk.
+A later reading followed a disk that fills meanwhile, without staging one. Only synced entries are evicted, so the failed write stops the server as it always did, and loses nothing. But the disk fills up to twice as fast as by the history alone.
