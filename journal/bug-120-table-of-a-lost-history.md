@@ -19,4 +19,5 @@ The head grows by about 12 bytes for each restart after which a table was finish
 
 **A second reading** found that the fix at first kept format 10, and so believed every table that the last release had written: [bug 155](bug-155-tables-of-the-last-release.md).
 It then looked for a sound archive that is refused. `no_series_of_kills_and_power_cuts_looks_like_damage_or_swells_the_head` kills one archive at random syncs for 150 lives, with cuts, skips and a retention, and found none.
+No test had held the rule that a merge waits for its life to be listed, so `a_merge_before_the_first_write_of_a_life_leaves_a_sound_archive` now does.
 By reading alone it also tried a copy of a running replica, a head that is put back by itself, and a cut at the end of a table, and found nothing.

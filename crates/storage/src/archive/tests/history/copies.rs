@@ -213,3 +213,16 @@ fn a_head_does_not_pass_with_an_index_that_has_merged_any_later_write() {
         assert!(matches!(History::open(root.path(), dates), Err(Error::Damaged(_))), "{later}");
     }
 }
+
+/// A table that it settled then would be unknown to the head that the next opening finds.
+#[test]
+fn a_merge_before_the_first_write_of_a_life_leaves_a_sound_archive() {
+    let root = folder_in_memory();
+    let mut history = History::open(root.path(), rising).unwrap();
+    (0..4).for_each(|_| history.write(700));
+    let history = History::open(root.path(), rising).unwrap();
+    history.store.events.confirm().unwrap();
+    assert!(history.tidy());
+    while history.tidy() {}
+    History::open(root.path(), rising).expect("a sound archive was refused").assert_has_one_in(7);
+}
