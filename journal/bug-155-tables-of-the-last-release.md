@@ -14,3 +14,6 @@ Giving the old tables IDs in place would have needed a background job with its o
 The test that first showed the bug ran on from a head of format 10, which can no longer be opened.
 
 **Cost.** An upgrade from the last release takes [a backup and a restore](../docs/operations.md#restart-or-upgrade), and so an outage that grows with the history. The format of backups is still 6.
+
+The upgrade was tried with both programs, on three shards with 150,000 events. This release refused the old folders and changed no byte of them. It restored their backup, knew an old key, and balanced after more load and a restart.
+The last release refused the new folders in turn, and restored a backup of them.
