@@ -18,3 +18,9 @@ idle ones that a pool has opened ahead of need, or those whose token no leader c
 
 **A second reading** tried every path and method with no token, an empty one and a false one, and none counted as a success. Nor does `/healthz`.
 Behind a flood, payments, slow bodies and streams with a token went on. It found [bug 146](bug-146-crowded-gateway-cuts-honest-requests.md) in outages and on clusters without tokens.
+
+**A third reading** went through what the HTTP/2 library keeps, and found [bug 163](bug-163-header-table-keeps-buffers.md). It also measured trailers again, with 9,000 connections:
+261 MB with no token, 496 MB with false ones, and 578 MB if the only leader is paused meanwhile. That remains, and it has a bound. The library decodes trailers before we can refuse them, and 32 KiB of them are at most 992 headers, or about 80 KiB.
+Only a stream that has a place keeps them, and only until its body has been read. There are 1,024 places of the connections' own, 2,500 for callers without a token, and 2,500 for tokens that are being checked, so that is under 500 MB.
+Fewer places would refuse honest callers who begin with many streams, and a smaller head would refuse the cursor of a large cluster.
+Decoding them also takes time. While 2,000 connections sent 500 MB of trailers to a gateway on four busy cores, a payment on a new connection took 6.5 s.

@@ -12,3 +12,5 @@ Such connections would also have escaped the limit of [bug 122](bug-122-gateway-
 **Cost.** One question to a leader each minute for each connection that is open and nearly idle. A revoked token still keeps its connections for up to about 75 s, and for as long as no leader can be asked.
 
 **A second reading** found no way for a revoked token to stay, by reading. A false token could cut another caller's payment on a proxy's connection, which is part of [bug 146](bug-146-crowded-gateway-cuts-honest-requests.md).
+
+**A third reading** looked for a token that no leader can ever judge, for a success without a noted token, and for a connection that counts as streaming after its stream has ended. It found none.

@@ -11,3 +11,6 @@ The gateway, `cancel` and the command line already avoided this.
 **Test.** `test_a_failure_to_follow_a_payment_does_not_say_that_it_was_not_made`, which was seen to fail without the fix.
 
 **Cost.** None.
+
+**A second reading** followed every error of `transfer`, `batch`, `cancel`, `lookup` and `settle` in Python, and of a handle and the command line in Rust, and found no other that denies a payment which may have been made.
+A refused `cancel` has the effect `none` at the gateway and in Rust. That speaks only of the cancel, as [the API](../docs/api.md#errors) says, and Python and the command line report it as unknown.

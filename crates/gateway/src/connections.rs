@@ -62,7 +62,14 @@ impl Slot {
         *lock(&self.place) = Some(place);
     }
 
-    /// Whether it still has that place.
+    /// Keeps a further place for as long as the first.
+    pub fn keep_another(&self, place: OwnedSemaphorePermit) {
+        if let Some(places) = &mut *lock(&self.place) {
+            places.merge(place);
+        }
+    }
+
+    /// Whether it still has its place.
     pub fn is_newcomer(&self) -> bool {
         lock(&self.place).is_some()
     }

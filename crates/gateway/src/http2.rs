@@ -171,6 +171,11 @@ impl Streams {
         self.state().is_http1 = true;
     }
 
+    /// Whether that has been noted.
+    pub fn is_http1(&self) -> bool {
+        self.state().is_http1
+    }
+
     /// Admits a new stream, or gives the error with which to reset it. That error tells any client
     /// that the request had no effect, and unlike an answer it cannot be left unread.
     pub fn open(

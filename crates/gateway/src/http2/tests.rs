@@ -14,6 +14,7 @@ use h2::{
     Reason,
     client::{Builder, ResponseFuture, SendRequest},
 };
+use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex},
@@ -43,6 +44,10 @@ impl Handler for Routes {
         match request.uri().path() {
             "/v1/ok" | "/healthz" => "ok".into_response(),
             "/v1/slow" => sleep(2 * SECOND).map(|()| "ok".into_response()).await,
+            "/v1/upload" => {
+                _ = request.into_body().collect().await;
+                StatusCode::BAD_REQUEST.into_response()
+            }
             "/v1/large" => vec![0; 100_000].into_response(),
             "/v1/events" => {
                 let silence = futures::stream::pending::<std::io::Result<Bytes>>();
@@ -531,4 +536,67 @@ async fn nobody_waits_for_a_place_on_a_cluster_without_tokens() {
     gateway.set_valid_tokens(&[""]);
     let waiting = gateway.stall(2 * NEWCOMERS_MAX, "GET /v1/hang HTTP/1.1\r\n\r\n").await;
     assert_eq!(gateway.requests_seen(), waiting.len());
+}
+
+/// A request without a token that leaves a `:scheme` in the table of headers. The library then keeps
+/// the whole buffer in which that arrived, with a further header of 16,000 bytes.
+fn request_that_pins_its_buffer(stream: u32) -> Vec<u8> {
+    let head =
+        [&b"\x82\x46\x01h\x04\x08/healthz\x00\x01a\x7f\x81\x7c"[..], &[b'a'; 16_000]].concat();
+    [&(head.len() as u32).to_be_bytes()[1..], &[1, 5], &stream.to_be_bytes(), &head].concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_all_open_connections_without_a_token_have_sent_is_bounded() {
+    let gateway = Gateway::new(100_000);
+    let mut flood = Vec::new();
+    for _ in 0..100 {
+        let (mut pipe, _, serving) = gateway.accept();
+        pipe.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+        for stream in (1..120).step_by(2) {
+            pipe.write_all(&request_that_pins_its_buffer(stream)).await.unwrap();
+        }
+        flood.push((pipe, serving));
+    }
+    sleep(TURN / 2).await;
+    assert_eq!(count_open(&flood), flood.len());
+    let pinned_bytes = gateway.requests_seen() * 16_000;
+    assert!((60 << 20..70 << 20).contains(&pinned_bytes), "{pinned_bytes}");
+
+    let mut payer = gateway.connect().await;
+    timeout(2 * TURN, payer.succeed("/v1/ok")).await.unwrap();
+}
+
+impl Caller {
+    /// Sends a body of 1 MiB, which is read whole and refused.
+    async fn upload(&mut self, authorization: &str) {
+        let request =
+            Request::post("http://localhost/v1/upload").header("authorization", authorization);
+        let (answer, mut body) =
+            self.requests.send_request(request.body(()).unwrap(), false).unwrap();
+        body.send_data(vec![0; 1 << 20].into(), true).unwrap();
+        assert_eq!(answer.await.unwrap().status(), StatusCode::BAD_REQUEST);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_request_that_is_large_waits_for_no_place_if_its_token_is_valid() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    gateway.set_valid_tokens(&["valid"]);
+    let _crowd = gateway.stall(NEWCOMERS_MAX - 2, "").await;
+    // With the quota of a real connection, the head is seen long before the body has been read.
+    let (ours, pipe) = duplex(1 << 20);
+    let slot = Slot::new(std::time::Instant::now(), CancellationToken::new());
+    let (endpoint, its_slot) = (gateway.0.clone(), slot.clone());
+    let serving = tokio::spawn(with_quota(ours, |socket| endpoint.converse(socket, its_slot)));
+    let (requests, connection) = Builder::new().handshake(pipe).await.unwrap();
+    tokio::spawn(connection);
+    let mut payer = Caller { requests, slot, serving };
+    timeout(TURN / 2, payer.upload("Bearer valid")).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_request_with_a_false_token_is_answered_while_places_are_free() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    gateway.connect().await.upload("Bearer guess").await;
 }
