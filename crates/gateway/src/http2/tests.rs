@@ -32,6 +32,7 @@ use crate::{
 };
 
 const CONNECTIONS_MAX: usize = 8;
+const LARGEST_CLUSTER_FILE_BYTES: usize = 345_000;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Counts the requests that reach it, and has a list of valid tokens.
@@ -48,6 +49,7 @@ impl Handler for Routes {
                 _ = request.into_body().collect().await;
                 StatusCode::BAD_REQUEST.into_response()
             }
+            "/v1/cluster" => vec![0; LARGEST_CLUSTER_FILE_BYTES].into_response(),
             "/v1/large" => vec![0; 100_000].into_response(),
             "/v1/events" => {
                 let silence = futures::stream::pending::<std::io::Result<Bytes>>();
@@ -599,4 +601,25 @@ async fn a_first_request_that_is_large_waits_for_no_place_if_its_token_is_valid(
 async fn a_large_request_with_a_false_token_is_answered_while_places_are_free() {
     let gateway = Gateway::new(CONNECTIONS_MAX);
     gateway.connect().await.upload("Bearer guess").await;
+}
+
+/// Bug 170, which is open.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cluster file was cut short")]
+async fn a_large_cluster_file_reaches_a_slow_caller_without_a_token_although_others_wait() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let (ours, mut pipe) = duplex(64 << 10);
+    let slot = Slot::new(std::time::Instant::now(), CancellationToken::new());
+    tokio::spawn(gateway.0.clone().converse(ours, slot));
+    pipe.write_all(b"GET /v1/cluster HTTP/1.1\r\nConnection: close\r\n\r\n").await.unwrap();
+    settle().await;
+    let _crowd = gateway.stall(3 * NEWCOMERS_MAX, "").await;
+
+    let mut received = 0;
+    while let count @ 1.. = pipe.read(&mut [0; 16 << 10]).await.unwrap() {
+        received += count;
+        sleep(SECOND / 20).await;
+    }
+    assert!(received > 0);
+    assert!(received > LARGEST_CLUSTER_FILE_BYTES, "the cluster file was cut short");
 }
