@@ -299,3 +299,29 @@ fn more_overdrafts_than_a_call_can_name_are_declined_in_turn_behind_a_halted_cha
     }
     assert_eq!(left, 0);
 }
+
+/// A shard that has halted a channel on an old disk may come back on its true one, and then lead
+/// in an earlier term.
+#[test]
+fn a_notice_of_a_halt_does_not_outlast_an_answer_over_that_channel() {
+    let mut cluster = TestCluster::start(2, 1, STEP);
+    let is_halted = |it: &mut TestCluster| it.leader(0).leader.as_ref().unwrap().is_halted(1);
+    let term = cluster.leader(1).leader.as_ref().unwrap().term + 5;
+    let notice = crate::message::Body::Link(crate::leader::LinkMessage::Halted(term));
+    let now = cluster.now;
+    cluster.leader(0).handle_peer(now, Node { shard: 1, seat: 0 }, notice.into());
+    assert!(is_halted(&mut cluster));
+    cluster.wait(Duration::from_secs(10));
+    assert!(!is_halted(&mut cluster));
+}
+
+#[test]
+fn but_it_stands_for_as_long_as_the_halt() {
+    let mut cluster = TestCluster::start(2, 3, STEP);
+    cluster.halt(1, 0);
+    cluster.wait(Duration::from_secs(7));
+    for _ in 0..10_000 {
+        cluster.step();
+        assert!(cluster.leader(0).leader.as_ref().unwrap().is_halted(1));
+    }
+}
