@@ -65,15 +65,16 @@ pub async fn before_end(client: &Client, shard: ShardId) -> u64 {
 
 /// The date for a guess, given the shards that have answered. One that is too late would let the
 /// reader skip events in silence, so it takes the earliest of their times and this machine's.
-pub async fn date_of_guess(client: &Client, shards: &[ShardId]) -> Option<u64> {
-    let client = client.with_deadline(REPLICA_WAIT);
+/// Without a date the stream might expire although it has missed nothing, so it must not open.
+pub async fn date_of_guess(client: &Client, shards: &[ShardId]) -> Result<u64, Problem> {
+    let client = client.with_deadline(LEADER_WAIT);
     let ask = async |shard| match client.ask(shard, Request::Status).await {
         Ok(Reply::Status(status)) => status.leader.map(|leader| leader.wall_ms),
         _ => None,
     };
-    let earliest_ms =
-        join_all(shards.iter().copied().map(ask)).await.into_iter().flatten().min()?;
-    Some(earliest_ms.min(unix_ms()))
+    let times_ms = join_all(shards.iter().copied().map(ask)).await.into_iter().flatten();
+    let date_ms = times_ms.min().map(|earliest_ms| earliest_ms.min(unix_ms()));
+    date_ms.ok_or_else(|| Problem::new(Code::Unavailable, "no shard's leader answers"))
 }
 
 /// The place before the oldest event that a shard keeps. If it cannot say, following will tell.

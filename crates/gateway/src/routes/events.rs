@@ -156,7 +156,8 @@ async fn starts(
     let answered = shards.clone().zip(&ends).filter(|(_, end)| end.is_ok()).map(|(shard, _)| shard);
     let answered: Vec<_> = answered.collect();
     let must_guess = answered.len() < shards.len() && (from_start || resumed.is_none());
-    let date_ms = if must_guess { feed::date_of_guess(client, &answered).await } else { None };
+    let date_ms =
+        if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
     let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
         let event = match (resumed, &end) {
             _ if from_start => feed::beginning(client, shard).await,

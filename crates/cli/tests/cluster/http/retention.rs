@@ -1,6 +1,6 @@
 //! A retention of a few seconds, from outside.
 
-use std::{collections::BTreeMap, fs, process::Command};
+use std::{collections::BTreeMap, fs, process::Command, time::Duration};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -139,6 +139,42 @@ async fn a_stream_that_is_opened_while_a_shard_is_gone_does_not_expire_when_it_r
     for mut events in streams {
         while events.next("credited").await["id"] != paid.transfer.id.to_string() {}
     }
+}
+
+/// The other shard answers at first, and dies while the gateway waits for the one that is gone.
+#[tokio::test]
+async fn nor_does_it_if_the_other_shard_fails_just_as_it_is_opened() {
+    let kept = TempDir::new().unwrap();
+    let start = async |hours| {
+        Dev::start_with(2, 1, |config| {
+            config.dir = kept.path().into();
+            config.settings.retention_hours = Some(hours);
+        })
+        .await
+    };
+    let dev = start(0.001).await;
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(1, 100_000).await);
+    let read_from_zero = async || {
+        dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
+        dev.client.history(bob, Some(2), 1).await
+    };
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.stop().await;
+
+    let dev = start(1.0).await;
+    let (http, [other, gone]) = (Http::new(&dev), [0, 1].map(|shard| Node { shard, seat: 0 }));
+    drop(http.events("").await);
+    dev.kill(gone).await;
+    let (mut events, ()) = tokio::join!(http.events(""), async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        dev.kill(other).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        dev.resume(other).await;
+    });
+    let (paid, _) = dev.pay(alice, bob, 10, Tier::Fast).await;
+    dev.resume(gone).await;
+    while events.next("credited").await["id"] != paid.transfer.id.to_string() {}
 }
 
 /// The present setting says that nothing so recent can have been forgotten, but an earlier one has.
