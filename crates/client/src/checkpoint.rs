@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use futures::future::join_all;
 use tollgate_ledger::{Cut, ShardId, Torn, Totals};
 use tollgate_wire::{PendingCut, Refusal, ReplicaStatus, Reply, Request};
 
@@ -101,18 +102,44 @@ impl Client {
         loop {
             let next = self.leaders().await?.iter().map(|each| each.checkpoint + 1).max();
             let number = next.expect("a cluster has shards");
-            let cuts = self.gather(Request::Checkpoint(number), move |reply| match reply {
-                Reply::Cut(cut, pending) if cut.number == number => {
-                    Ok((*cut, pending.map(|it| *it)))
-                }
-                _ => Err(Error::wrong_reply()),
-            });
+            let cut = async |shard| {
+                let first = self.insist(shard, Request::Checkpoint(number)).await?;
+                self.whole_cut(shard, number, first).await
+            };
             tries += 1;
-            match cuts.await {
+            match all_or_none(join_all((0..self.shard_count()).map(cut)).await) {
                 Err(missing) if missing.was_overtaken() && tries < TRIES_MAX => {}
                 cuts => return cuts.map(|cuts| (number, cuts)),
             }
         }
+    }
+
+    /// Takes a shard's reply to [`Request::Checkpoint`], and fetches the channels that it lacks.
+    pub async fn whole_cut(
+        &self,
+        shard: ShardId,
+        checkpoint: u64,
+        first: Reply,
+    ) -> Result<(Cut, Option<PendingCut>), Error> {
+        let unpack = |reply| match reply {
+            Reply::Cut(cut, pending) if cut.number == checkpoint && !cut.channels.is_empty() => {
+                Ok((*cut, pending.map(|it| *it)))
+            }
+            _ => Err(Error::wrong_reply()),
+        };
+        let (mut cut, mut pending) = unpack(first)?;
+        while cut.channels.len() < self.shard_count().into() {
+            let request = Request::CutFrom { checkpoint, from: cut.channels.len() as ShardId };
+            let (part, more) = unpack(self.insist(shard, request).await?)?;
+            cut.channels.extend(part.channels);
+            // A new leader has the same cut, but not the rest of the lots and debits.
+            pending = pending.zip(more).map(|(mut pending, more)| {
+                pending.lots.extend(more.lots);
+                pending.debits.extend(more.debits);
+                pending
+            });
+        }
+        Ok((cut, pending))
     }
 
     /// What each shard's leader says about itself, in the order of shards.
@@ -126,13 +153,18 @@ impl Client {
         request: Request,
         unpack: impl Fn(Reply) -> Result<T, Error>,
     ) -> Result<Vec<T>, Missing> {
-        let (mut answers, mut missing) = (Vec::new(), Vec::new());
-        for (shard, reply) in (0..).zip(self.ask_all(request).await) {
-            match reply.and_then(&unpack) {
-                Ok(answer) => answers.push(answer),
-                Err(error) => missing.push((shard, error)),
-            }
-        }
-        if missing.is_empty() { Ok(answers) } else { Err(Missing(missing)) }
+        all_or_none(self.ask_all(request).await.into_iter().map(|reply| reply.and_then(&unpack)))
     }
+}
+
+/// Takes a result for each shard, in their order.
+fn all_or_none<T>(results: impl IntoIterator<Item = Result<T, Error>>) -> Result<Vec<T>, Missing> {
+    let (mut answers, mut missing) = (Vec::new(), Vec::new());
+    for (shard, result) in (0..).zip(results) {
+        match result {
+            Ok(answer) => answers.push(answer),
+            Err(error) => missing.push((shard, error)),
+        }
+    }
+    if missing.is_empty() { Ok(answers) } else { Err(Missing(missing)) }
 }

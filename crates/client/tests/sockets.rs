@@ -286,6 +286,62 @@ impl Books {
     }
 }
 
+/// Each of two shards has the other's lot, and its debit in the part for that shard. Unless
+/// `keeps_leader`, the later part comes from a successor, which knows of no debits.
+#[tokio::test]
+async fn a_cut_that_comes_in_parts_is_put_together() {
+    for keeps_leader in [true, false] {
+        let serve = |shard: u16| {
+            let (attempt, amount) = (Attempt { term: 1, number: 1 }, Amount(5));
+            let wallet = |shard: u16| WalletId::new(u64::from(shard) + 2).unwrap();
+            let (ours, theirs) = (wallet(shard), wallet(1 - shard));
+            let id = format!("{theirs}:k").parse().unwrap();
+            let transfer = Transfer { id, kind: Kind::Payment(ours), amount };
+            let pending = PendingCut {
+                lots: vec![Lot { transfer, attempt, unspent: amount, age_ms: 0 }],
+                timeout_ms: 5_000,
+                debits: vec![InstantDebit { attempt, payee: theirs, amount, receipt: None }],
+            };
+            let mut cut = Cut { number: 7, ..tollgate_ledger::Books::new(shard, 2).cut() };
+            cut.channels[1 - usize::from(shard)].outbox = vec![Amount(1); 150_000];
+            replica(Ok(1), 0, move |request| {
+                let from = match request {
+                    Request::Checkpoint(_) => 0,
+                    Request::CutFrom { from, .. } => from,
+                    other => return Books::sound().reply(other),
+                };
+                let mut part = cut.part(from);
+                assert_eq!(part.channels.len(), 1);
+                let pending = (keeps_leader || from == 0).then(|| pending.part(&mut part, from, 2));
+                Ok(Reply::Cut(part.into(), pending.map(Box::new)))
+            })
+        };
+        let client = client(&[&[serve(0).await], &[serve(1).await]]);
+        let checkpoint = client.take_checkpoint().await.unwrap();
+        assert_eq!(checkpoint.totals().unwrap().escrow, 300_000);
+        let backing = checkpoint.backing.map(|it| (it.lots, it.total, it.unbacked.len()));
+        assert_eq!(backing, keeps_leader.then_some((2, 300_010, 0)));
+    }
+}
+
+#[test]
+fn many_lots_are_shared_out_among_the_parts() {
+    let (attempt, amount) = (Attempt { term: 1, number: 1 }, Amount(1));
+    let lot = |source: u64| {
+        let id = format!("{}:k", source + 4).parse().unwrap();
+        let transfer = Transfer { id, kind: Kind::Payment(WalletId::new(8).unwrap()), amount };
+        Lot { transfer, attempt, unspent: amount, age_ms: 0 }
+    };
+    let lots = [vec![lot(1); 60_000], vec![lot(2); 120_000], vec![lot(3); 1]].concat();
+    let (whole, pending) =
+        (tollgate_ledger::Books::new(0, 4).cut(), PendingCut { lots, ..PendingCut::default() });
+    let sizes = [0, 2, 3, 4, u16::MAX].map(|from| {
+        let mut cut = whole.part(from);
+        (pending.part(&mut cut, from, 4).lots.len(), cut.channels.len())
+    });
+    assert_eq!(sizes, [(60_000, 2), (120_000, 1), (1, 1), (0, 0), (0, 0)]);
+}
+
 #[tokio::test]
 async fn the_audit_passes_sound_books_and_no_others() {
     let audit = Books::sound().audit().await;

@@ -181,9 +181,9 @@ impl Surveyor {
 
 /// The equation at a checkpoint, if every shard has cut it and can be reached.
 async fn sum(caller: &Client, number: u64) -> Option<Checkpoint> {
-    let ask = async |shard| match caller.ask(shard, Request::Checkpoint(number)).await {
-        Ok(Reply::Cut(cut, pending)) => Ok((*cut, pending.map(|it| *it))),
-        _ => Err(()),
+    let ask = async |shard| {
+        let first = caller.ask(shard, Request::Checkpoint(number)).await?;
+        caller.whole_cut(shard, number, first).await
     };
     let cuts = try_join_all((0..caller.cluster().shard_count()).map(ask)).await.ok()?;
     Some(tollgate_client::Checkpoint::new(number, cuts).into())

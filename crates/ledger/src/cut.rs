@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Amount, Books, ShardId, Term, wallets::BUCKETS};
 
+/// The most receipts in a [part](Cut::part) of several channels.
+const PART_RECEIPTS_MAX: usize = 100_000;
+
 /// One shard's side of a checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
@@ -44,6 +47,19 @@ pub struct ChannelCut {
     pub received: u64,
     /// The running hash at that one.
     pub received_hash: u64,
+}
+
+impl Cut {
+    /// The same with only some of the channels: the one with `from`, and more while there is room.
+    /// A whole cut can be too large for a frame.
+    pub fn part(&self, from: ShardId) -> Self {
+        let (rest, mut receipts) = (self.channels.iter().skip(from.into()), 0);
+        let fitting = rest.enumerate().take_while(|(place, channel)| {
+            receipts += channel.outbox.len();
+            *place == 0 || receipts <= PART_RECEIPTS_MAX
+        });
+        Self { channels: fitting.map(|(_, channel)| channel.clone()).collect(), ..*self }
+    }
 }
 
 impl ChannelCut {

@@ -12,7 +12,7 @@ use std::{
 };
 
 use tollgate_consensus::MAX_SEATS;
-use tollgate_ledger::{Books, Cut};
+use tollgate_ledger::{Books, Cut, ShardId};
 use tollgate_wire::{Node, Refusal, Reply, Seat};
 
 use crate::{
@@ -82,11 +82,11 @@ impl Checkpoints {
         self.asked = self.asked.max(number);
     }
 
-    /// The answer for a checkpoint that `books` have passed, unless it is still being summed.
-    pub fn cut(&self, books: &Books, number: u64) -> Option<Result<Cut, Refusal>> {
+    /// A [part](Cut::part) of a checkpoint that `books` have passed, unless it is still being summed.
+    pub fn cut(&self, books: &Books, number: u64, from: ShardId) -> Option<Result<Cut, Refusal>> {
         let covers = |after, through| after < number && number <= through;
         if let Some(cut) = self.cuts.iter().find(|cut| covers(cut.after, cut.of.number)) {
-            return Some(Ok(Cut { number, ..cut.of.clone() }));
+            return Some(Ok(Cut { number, ..cut.of.part(from) }));
         }
         (!self.is_summing(number)).then_some(Err(Refusal::CheckpointGone(books.checkpoint())))
     }

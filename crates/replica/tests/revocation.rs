@@ -193,6 +193,7 @@ fn is_harmless(request: &Request) -> bool {
         | Request::History { .. }
         | Request::Feed { .. }
         | Request::Checkpoint(_)
+        | Request::CutFrom { .. }
         | Request::Pages { .. }
         | Request::Lots
         | Request::Grant(_)
@@ -223,6 +224,7 @@ fn requests() -> Vec<Request> {
         Request::Feed { after: Some(Cursor::default()), wallet: None, limit: 10 },
         Request::Checkpoint(1),
         Request::Checkpoint(2),
+        Request::CutFrom { checkpoint: 1, from: 0 },
         Request::Pages { checkpoint: 1, from: 0 },
         Request::Lots,
         grant("planted", &Scope::ALL),

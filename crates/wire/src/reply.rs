@@ -107,6 +107,33 @@ pub struct PendingCut {
     pub debits: Vec<InstantDebit>,
 }
 
+impl PendingCut {
+    /// The most lots in a part of several channels.
+    const PART_LOTS_MAX: usize = 100_000;
+
+    /// The lots and debits that go with `cut`, which is the [part](Cut::part) that begins at `from`,
+    /// out of so many `shards`. That part is shortened if its channels have too many lots.
+    pub fn part(&self, cut: &mut Cut, from: ShardId, shards: u16) -> Self {
+        let source = |lot: &Lot| lot.transfer.id.wallet.shard(shards);
+        let (mut counts, mut total) = (vec![0; shards.into()], 0);
+        self.lots.iter().for_each(|lot| counts[usize::from(source(lot))] += 1);
+        let fitting = counts.iter().skip(from.into()).take_while(|&count| {
+            total += count;
+            total <= Self::PART_LOTS_MAX
+        });
+        cut.channels.truncate(fitting.count().max(1));
+
+        let peers = from..from + cut.channels.len() as ShardId;
+        let lots = self.lots.iter().filter(|lot| peers.contains(&source(lot)));
+        let debits = self.debits.iter().filter(|debit| peers.contains(&debit.payee.shard(shards)));
+        Self {
+            lots: lots.cloned().collect(),
+            timeout_ms: self.timeout_ms,
+            debits: debits.copied().collect(),
+        }
+    }
+}
+
 /// A debit that was acknowledged as instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InstantDebit {

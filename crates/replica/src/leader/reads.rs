@@ -120,8 +120,8 @@ impl Leader {
     /// for what it looked at, and for the size of its answers.
     pub(super) fn serve_reads(&mut self, cx: &mut Context, checkpoints: &Checkpoints) {
         let is_summed = |number| number <= cx.books.checkpoint() && !checkpoints.is_summing(number);
-        for (permit, number) in self.auditors.extract_if(.., |(_, number)| is_summed(*number)) {
-            self.scheduler.add(permit, Task::Request(Request::Checkpoint(number)));
+        for (permit, checkpoint) in self.auditors.extract_if(.., |(_, number)| is_summed(*number)) {
+            self.scheduler.add(permit, Task::Request(Request::CutFrom { checkpoint, from: 0 }));
         }
         let notices = &mut self.speculation.effects.notices;
         for (permit, reader) in self.feeds.poll(cx, self.first_event, notices) {
@@ -207,9 +207,13 @@ impl Leader {
                 *cost += LOOKUP_COST;
                 return self.lookup(cx, permit, id, ticket, wait).map(|()| None);
             }
-            Task::Request(Request::Checkpoint(number)) => {
-                let cut = checkpoints.cut(cx.books, number).expect("it has been summed")?;
-                let pending = self.pending_cuts.get(number).cloned().map(Box::new);
+            Task::Request(Request::CutFrom { checkpoint, from }) => {
+                // A new leader may still be summing what its predecessor has begun to give.
+                let mut cut =
+                    checkpoints.cut(cx.books, checkpoint, from).ok_or(Refusal::Undecided)??;
+                let pending = self.pending_cuts.get(checkpoint);
+                let pending =
+                    pending.map(|it| Box::new(it.part(&mut cut, from, cx.books.shards())));
                 return Ok(Some(Reply::Cut(Box::new(cut), pending)));
             }
             Task::Request(Request::Close(id)) => return self.close(cx, permit, id, cost),

@@ -443,6 +443,42 @@ fn a_link_can_open_with_the_longest_keys_under_the_widest_settings() {
     assert!(total < FRAME_BYTES_MAX, "it would take {total} bytes");
 }
 
+/// Sixty channels hold the largest window each, which takes more than a frame.
+#[test]
+fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
+    let (mut books, mut archive) = (Books::new(0, 64), MemoryArchive::default());
+    for op in [Op::Begin(1, [0; 32]), Op::Cut(1)] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let mut cut = books.cut();
+    for channel in &mut cut.channels[2..62] {
+        (channel.outbox, channel.hashes) = (vec![Amount(1_000); 100_000], vec![u64::MAX; 100_000]);
+    }
+    let (counters, out) = (&mut Counters::default(), &mut Output::default());
+    let cx = &mut Context { now: Instant::now(), books: &books, archive: &archive, counters, out };
+    let mut checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
+    checkpoints.begin(cx.now, 0, &books, true);
+    checkpoints.poll(cx.now, cx.out);
+    checkpoints.handle_summed(cut.clone(), cx.out);
+
+    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    let (mut request, mut channels) = (Request::Checkpoint(1), Vec::new());
+    while channels.len() < 64 {
+        leader.serve(cx, caller(0), request).unwrap();
+        leader.handle_barrier(cx, 1);
+        while cx.out.clients.is_empty() {
+            leader.serve_reads(cx, &checkpoints);
+        }
+        let (_, response, _) = cx.out.clients.pop().unwrap();
+        let bytes = postcard::to_stdvec(&response).unwrap().len();
+        assert!(bytes < FRAME_BYTES_MAX / 32, "a reply has {bytes} bytes");
+        let Ok(Reply::Cut(part, _)) = response.result else { panic!("{response:?}") };
+        channels.extend(part.channels);
+        request = Request::CutFrom { checkpoint: 1, from: channels.len() as ShardId };
+    }
+    assert!(channels == cut.channels);
+}
+
 /// Shard 0 of two, whose root token this is, with a leader that has a link to the other.
 fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<MemoryArchive> {
     let shard = Shard::new(vec![Placement::first("m", 1)]);
