@@ -5,6 +5,7 @@ use std::{fs, time::Duration};
 
 use tempfile::TempDir;
 use tollgate_backup::{Backup, Manifest};
+use tollgate_client::Effect;
 use tollgate_ledger::{Kind, Reason, Status, Tier, Torn, Transfer, WalletId};
 use tollgate_wire::{Node, Refusal};
 
@@ -143,6 +144,26 @@ async fn a_lost_debit_that_is_sent_again_behind_another_is_not_credited_twice() 
         loss.dev.restart(node).await;
     }
     assert_eq!(loss.dev.finals([loss.bob]).await, [60]);
+}
+
+/// A lost debit is not credited twice either if it comes only after the halt, when its key is new.
+#[tokio::test]
+async fn a_halted_channel_refuses_the_resend_of_a_lost_debit_but_not_of_one_in_its_escrow() {
+    let loss = Loss::prepare(PAYER).await;
+    let in_escrow = payment(loss.alice, loss.bob, 1);
+    loss.reuse_the_number(&[&in_escrow]).await;
+    let client = loss.dev.client.with_deadline(Duration::from_secs(2));
+    for node in [PAYER, PAYEE] {
+        until(async || loss.dev.client.audit().await, |audit| audit.halted.len() == 2).await;
+        let lost = loss.dev.client.submit(loss.paid.clone(), Tier::Safe, false);
+        assert_eq!(lost.acknowledged().await.unwrap_err().refusal(), Some(&Refusal::WindowFull));
+        match client.submit(in_escrow.clone(), Tier::Fast, false).acknowledged().await {
+            Ok(outcome) => assert_eq!(outcome.status, Status::Debited),
+            Err(error) => assert!(error.effect == Effect::Unknown, "{error}"),
+        }
+        loss.dev.restart(node).await;
+    }
+    assert_eq!(loss.dev.finals([loss.alice, loss.bob]).await, [99, 60]);
 }
 
 #[tokio::test]

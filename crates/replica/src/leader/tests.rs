@@ -133,6 +133,26 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
     });
 }
 
+/// A payment that waits has not taken its ID for good. One that has been accepted has.
+#[test]
+fn a_cancel_with_another_body_takes_the_id_of_a_waiting_payment_whose_sender_gets_a_conflict() {
+    lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
+        let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
+        let rent = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let other = Transfer { amount: Amount(2), ..rent.clone() };
+        leader.submit(cx, caller(0), rent, Tier::Safe, false, Vec::new()).unwrap();
+        assert_eq!(leader.cancel(cx, caller(1), other.clone()), Err(Refusal::Undecided));
+        let rejection = Op::Reject(other, Reason::Cancelled, None);
+        assert_eq!(leader.speculation.effects.ops, std::slice::from_ref(&rejection));
+        leader.review_waiting(cx);
+        assert!(leader.waiting.is_empty() && cx.out.clients.is_empty());
+
+        leader.applied(cx, &rejection);
+        let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
+        assert_eq!(answers, [&Err(Refusal::Conflict)]);
+    });
+}
+
 /// Commits the debits of so many payments to the other shard, which never answers.
 fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64) {
     for number in 0..count {

@@ -251,6 +251,35 @@ fn and_so_is_a_steady_stream_of_them() {
     assert_eq!(cluster.answers.iter().filter(|it| it.is_err()).count(), 0);
 }
 
+/// The hubs have been proven, and their results keep coming. Each shard is away in its turn.
+#[test]
+fn but_none_that_comes_once_a_shard_is_away() {
+    for away in 1..5 {
+        let mut cluster = TestCluster::start(5, 1, STEP);
+        let wallets = cluster.open(0, 2);
+        for (shard, peer) in [(0, 3), (0, 4), (1, 4), (2, 3)] {
+            cluster.halt(shard, peer);
+        }
+        for _ in 0..6 {
+            assert_eq!(cluster.overdraw(&wallets[..1]), [DECLINED]);
+            cluster.wait(Duration::from_millis(600));
+        }
+        for number in 0..1_000 {
+            cluster.away = (number >= 100).then_some(away);
+            cluster.send_overdraft(wallets[usize::from(number >= 100)], number);
+            cluster.wait(2 * STEP);
+        }
+        cluster.run_until(|it| it.answers.len() == 1_000);
+        let leader = cluster.leader(0);
+        let is_decided = |wallet: WalletId, number| {
+            let id = format!("{wallet}:lone-{number}").parse().unwrap();
+            leader.books().knows(&id, leader.archive())
+        };
+        assert!(is_decided(wallets[0], 0));
+        assert!(!(100..1_000).any(|number| is_decided(wallets[1], number)), "without {away}");
+    }
+}
+
 #[test]
 fn across_zones_a_decline_needs_no_second_call() {
     let mut cluster = TestCluster::start(3, 3, 15 * STEP);
