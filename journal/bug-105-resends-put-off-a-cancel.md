@@ -13,3 +13,4 @@ So the doubt that [bug 46](bug-46-doubt-without-end.md) was meant to end went on
 
 **Second reading.** It found no way for a payment to pay after `cancelled`, since all are told only once the rejection has committed.
 A cancel that names another payee or amount under the same ID interrupts the waiting payment too, whose sender gets `conflict`. That is what it would have heard had the cancel come first, and nothing had been accepted.
+See `a_cancel_with_another_body_takes_the_id_of_a_waiting_payment_whose_sender_gets_a_conflict`.

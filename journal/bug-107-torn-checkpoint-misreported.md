@@ -18,3 +18,5 @@
 **A second reading** found that `restore` still took such a backup in silence, which is [bug 134](bug-134-restore-of-an-unbalanced-backup.md).
 
 **Another reading** looked for an honest checkpoint that counts as torn, and found none. Each frame carries its sender's last cut, so at a checkpoint a destination is always between its source's last settled receipt and its last written one, and both ends chain the same bytes.
+
+**At the largest sizes** the hashes did not fit a frame, which is [bug 157](bug-157-cut-larger-than-a-frame.md). Only the reply to a client carries a cut, so no message between replicas and no file was affected.

@@ -9,3 +9,6 @@
 **Tests.** `overdrafts_that_overlap_are_declined_behind_those_two`, which failed without the fix, and `and_so_is_a_steady_stream_of_them`, which failed with its first half alone.
 
 **Cost.** None while no shard is silent. Otherwise such an overdraft waits for two more polls instead of being refused.
+
+**Second reading.** It looked for a decline that lacks a shard's word, and found none. A word counts only for the number of the call that asked for it, and ending a call early can only lead to `funds_pending`.
+`but_none_that_comes_once_a_shard_is_away` takes each shard away in turn while results from two proven hubs keep coming, and no later overdraft is declined.

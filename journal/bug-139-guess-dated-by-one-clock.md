@@ -12,3 +12,6 @@ A skip now takes a wrong majority in every answering shard as well, or in the ab
 
 **Cost.** Opening a stream while a shard is gone asks the other shards for their status. That status has a few more bytes, in protocol 14.
 While a gateway's clock, or one shard's time, is wrong by half the retention, such a stream may end with a `cursor_expired` although it has missed nothing.
+
+**Second reading.** It found no silent skip: the date is never later than before, and an earlier one only makes both checks stricter.
+But a guess without a date could end a stream that had missed nothing, which is [bug 152](bug-152-guess-without-a-date.md). Such a stream is now not opened.
