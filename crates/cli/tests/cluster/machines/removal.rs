@@ -1,14 +1,19 @@
 //! What a machine that has been removed can still do with its certificate.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::sleep;
 use tollgate_client::{Client, ask_gateway};
+use tollgate_ledger::{Kind, Status, Tier, Transfer, WalletId};
 use tollgate_local::{placement::nodes_on, read_cluster, write_cluster};
-use tollgate_wire::{Cluster, Machine, Node, REPLACED_MARK, Reply, Request};
+use tollgate_wire::{Cluster, Machine, Node, Placement, REPLACED_MARK, Reply, Request};
 
 use super::{ALL, NONE, Shared, Site};
-use crate::harness::{Daemon, PATIENCE, Told, in_both_layouts, processes_in, until};
+use crate::harness::{
+    Daemon, PATIENCE, SETTINGS, Scratch, Told, in_both_layouts, patiently, payment, processes_in,
+    until,
+};
 
 impl Site {
     /// Replaces machine c by d. Then c tells b, which has lost its disk and has the first cluster
@@ -250,6 +255,69 @@ async fn a_forged_joiner_gets_no_folder_deleted() {
     site.stop(&holder.name, Signal::TERM).await;
     let folder = site.scratch.path().join(server).join(node.to_string());
     assert!(folder.exists() && !folder.join(REPLACED_MARK).exists());
+}
+
+/// Refusing whoever has heard a machine after its removal would cut shard 1 off for good.
+#[tokio::test]
+async fn machines_that_were_cut_off_together_with_a_removed_one_keep_their_payments() {
+    let (network, shared) =
+        ([rand::random_range(1..255), rand::random()], &["a", "b", "c", "d", "e", "f"]);
+    let mut site =
+        Site { machines: Default::default(), shared, network, scratch: Scratch::new().await };
+    let machines = ["a", "b", "c", "d", "e"].map(|name| site.spec(name)).join(" ");
+    site.run(&format!("init {machines} --shards 2 --replicas 3 {SETTINGS}"))
+        .await
+        .says(0, "--found");
+    let mut file = site.cluster();
+    file.shards[0].seats = ["a", "d", "c"].map(|name| Placement::first(name, 12_401)).into();
+    file.shards[1].seats = ["b", "e", "a"].map(|name| Placement::first(name, 12_402)).into();
+    for name in ["cluster.toml", "first.toml"] {
+        write_cluster(&site.scratch.path().join(name), &file).unwrap();
+    }
+    for name in ["d", "e"] {
+        site.up(name, "--found");
+    }
+    let (mut site, load) = site.start().await;
+    let told = load.finish().await;
+    let [near, far] = [0, 1].map(|shard| {
+        let wallets = (5_000_000..).filter_map(WalletId::new);
+        { wallets }.find(|wallet| wallet.shard(2) == shard).unwrap()
+    });
+    let client = site.client().with_deadline(PATIENCE);
+    client.open(vec![near, far]).await.unwrap();
+
+    // The two sides of the partition take turns to run.
+    for name in ["b", "e", "c"] {
+        site.stop(name, Signal::KILL).await;
+    }
+    let mut replacing =
+        Daemon::start(site.command(&format!("replace c --with {}", site.spec("f"))));
+    replacing.prints("tollgate up --machine f").await;
+    site.up("f", "");
+    site.until_file_of("a", |file| file.has_removed("c")).await;
+    replacing.stop(Signal::KILL).await;
+    for name in ["a", "d", "f"] {
+        site.stop(name, Signal::KILL).await;
+    }
+    for name in ["b", "e", "c"] {
+        site.up(name, "--cluster first.toml");
+        site.machines.get_mut(name).unwrap().prints("and a gateway").await;
+    }
+    let complete = async |client: &Client, transfer| {
+        let end = patiently(client.submit(transfer, Tier::Safe, false).settled()).await;
+        assert_eq!(end.unwrap().status, Status::Completed);
+    };
+    let cut_off = Client::new(file, site.options()).unwrap().with_deadline(PATIENCE);
+    complete(&cut_off, Transfer { kind: Kind::Issue, ..payment(far, far, 7) }).await;
+    // Shard 1 keeps looking for the leader of shard 0, and so hears c.
+    sleep(Duration::from_secs(3)).await;
+
+    for name in ["a", "d", "f"] {
+        site.up(name, "");
+    }
+    let client = site.client().with_deadline(PATIENCE);
+    complete(&client, payment(far, near, 7)).await;
+    told.check(&client).await;
 }
 
 fn delete_cluster_files(folder: &Path) {
