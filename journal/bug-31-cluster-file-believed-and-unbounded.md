@@ -73,6 +73,29 @@ A server that was cut off or paused throughout a removal is not asked to wait fo
 
 So a rule for merging files is not enough, and a fix must be tested against the second case too.
 
-**What is left to try** is to quarantine the deceived machine whole. A removal would carry its time. Each server would keep on disk when it last heard each machine, directly or through others.
-One that finds it has heard a machine after its removal would stop, and rejoin as a lost disk. Until it has made that check, those who know of the removal would take nothing from it.
-That covers files, holders and entries alike. It needs a new field in the cluster file, the folder and the greeting, it rests on clocks, and it also discards the disk of an honest machine that was cut off together with the removed one. It was not built.
+**A sixth reading** found two more ways to miss a removal that others could have told of: [bug 158](bug-158-idle-gateway-missed-a-removal.md) and [bug 159](bug-159-sample-of-seats-that-had-left.md).
+
+**A second attempt quarantined the deceived machine whole.** It too was built, run with real processes, and taken out again. The cluster file recorded when each machine was removed, and until when each had been heard, directly or through others.
+Servers and `up` raised that time as they listened, a merge kept the later one, and greetings carried it. A machine that knew of a removal took neither a connection nor a file from one that had heard the removed machine after it.
+The only way out of quarantine was to empty the disk. It did not yet cover gateways and clients, nor wait for the time to reach the disk. All runs used shared servers.
+
+| the case | what happened |
+|---|---|
+| All seats of a shard are forged | The lies were contained. The others served, and the cluster was healthy once the deceived machine had been emptied |
+| The seats of the deceived replica's peers are forged | The same. With the quarantine switched off, the lies spread |
+| The forged file also removes a machine that never existed | The lies were contained |
+| The deceived machine's clock is a minute slow | **The lies spread as before**, since it seemed to have heard them before the removal |
+| Nobody lies. Two of a shard's three machines are cut off together with a third, which is replaced meanwhile | **Both were quarantined, and a payment out of their shard never ended.** They alone held a completed transfer, so emptying them would have lost it |
+
+The last case is an ordinary outage of a zone, and Tollgate survives it today. `machines_that_were_cut_off_together_with_a_removed_one_keep_their_payments` keeps it so, and any further attempt must pass it.
+[The argument](no-fix.md#the-lies-of-a-removed-machine) shows that every design must let some lies through or stop some honest shard. The variants that we weighed:
+
+| variant | why it fails |
+|---|---|
+| Use no clock, and quarantine every machine that did not confirm the removal | It stops the same honest shard, and also one whose two machines were merely switched off |
+| Let an operator release a machine | The operator knows no more than the machines do. In the honest case the shard waits for a person, and in the other a release passes the lies on |
+| Spare the machines that are a majority of some shard | It rests on clocks as before, and contains nothing once two machines have been deceived |
+| Have a majority sign each move, vote and receipt | That is Byzantine consensus, and another system. It would still believe two removed machines that are a majority in an old file |
+
+**What is left.** No design can rule out lost data or a wrong answer once a machine has been deceived. One narrower thing is not shown to be impossible: to confine the harm to the clients of a single deceived machine, if its clock is right.
+The quarantine did that, at the price of stopping honest shards. Doing it without that price would mean tracing each holder, vote, entry and receipt to its source, and undoing only those. We know of no way to do that within this consensus.

@@ -69,7 +69,32 @@ And if the others have been replaced, B must find their successors through C, ev
 In the second history C was removed while B was down, or B has since lost the disk that knew of it. C has kept its certificate, its keys and its disk, so it can send exactly the messages of the first history.
 B has the same disk and gets the same messages in both, and so does the same. Waiting longer does not help, since the others may stay away in both. Certificates that expire would only bound the time, and a member's would have to outlast every outage.
 A removal cannot be made to wait for B either: seats must be taken from a dead machine while another is down, and B can lose its disk afterwards.
-This covers only what B believes meanwhile. It does not show that B must pass the lies on to machines that know better, so [that part of bug 31](bug-31-cluster-file-believed-and-unbounded.md) is open.
+This covers only what B believes meanwhile. [The next section](#the-lies-of-a-removed-machine) is about what it passes on.
 
 **An empty replica whose peers have all moved needs the latest cluster file.** It knows only addresses at which nobody listens. A present member may dial it, but it has lost the key with which it could tell
 a true move from a forged one. Believing any caller would let one machine's certificate take over an empty replica's view of the cluster.
+
+## The lies of a removed machine
+
+This is the open part of [bug 31](bug-31-cluster-file-believed-and-unbounded.md). C has been removed and lies, and A knows of the removal. Shard T is on the machines A, B and E. C led another shard, S, in which none of those three has a seat.
+The first and the last argument hold for any design in which a shard takes a receipt on the word of one replica. Asking for the word of a majority would only make it take two removed machines.
+
+**If most of a shard has been deceived, data is lost or money is created, whatever happens afterwards.** Let B and E be cut off together with C, from before its removal. C gives them a receipt.
+If it is a true one, they must credit it and let the payee spend it, since they are a good majority and see nothing but a partition. If it is forged they get the same bytes at the same times, and so do the same.
+Clients have then been told that payments of money which never existed are complete. When the partition ends, A can keep those entries, drop them, or stop for good. The first creates money, and the others take back completed payments.
+A rule that looks only at who heard C, and when, must also treat the true receipt as it treats the forged one, and so stops an honest shard or loses its commits.
+
+**One deceived machine is enough for a wrong answer.** If B's file makes B and C a majority of a shard, B [must serve with C](#finding-the-cluster). It tells its clients `completed` for payments that the true shard never sees,
+and the true shard may meanwhile spend the same money. Quarantining B afterwards discards those payments. B's gateway also shows its callers' tokens to C, which can use them at any machine as an ordinary client.
+
+**Without trusting clocks, even one deceived machine cannot be contained.** Let B lead T, while A is cut off from B and E.
+
+1. In the first history C is still a member, and sends B a true receipt. B and E sync it, and B reports the commit, so S releases the escrow and the client is told `completed`.
+   B's process is killed before it writes again, and E dies. Then C is removed.
+2. In the second history B is paused, E dies, and C is removed. B resumes, and C sends it a forged receipt with the same bytes. B syncs it, and its process is killed.
+
+Now B starts again and meets A, while S cannot be reached. The two have the same disks and get the same messages in both histories, and they are a good majority, which must serve within 10 s.
+They must keep the receipt in the first history, or money is lost, and drop it in the second, or money is created. Only the time at which B heard C tells the two apart, and a wrong clock would then decide.
+They could wait for S or for E, but then an honest shard with a good majority stops. B could sync each commit a second time before it reports it, but the first argument would remain.
+
+So no design prevents lost data and wrong answers here, and none contains every lie without stopping an honest shard. This does not rule out a design that contains one deceived machine whose clock is right.
