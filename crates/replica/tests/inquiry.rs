@@ -149,3 +149,12 @@ fn every_shard_is_heard_soon_although_two_replicas_of_each_reach_no_other() {
     let time = time_of_a_first_start(|from, to| has_paths(from) && has_paths(to));
     assert!(time < Duration::from_secs(6), "{time:?}");
 }
+
+/// A known issue (bug 136). The only path between two shards is found by trying one after another.
+#[test]
+#[should_panic(expected = "the search took")]
+fn every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others() {
+    let has_paths = |node: Node| (node.shard + u16::from(node.seat)).is_multiple_of(5);
+    let time = time_of_a_first_start(|from, to| has_paths(from) && has_paths(to));
+    assert!(time < Duration::from_secs(10), "the search took {time:?}");
+}
