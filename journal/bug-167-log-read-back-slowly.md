@@ -9,5 +9,6 @@ The other two replicas were a good majority, and did not replace it. Nothing was
 
 **Tests.** `so_is_one_whose_disk_reads_it_back_slowly` and `and_even_if_its_only_possible_successor_is_far_behind` in `crates/consensus` fail without the fix. `but_one_whose_reads_are_slow_goes_on_if_no_other_can_lead` guards against deposing it in vain.
 
-**Cost.** If every replica that can lead has that much to apply, they replace each other every few seconds until one is done. Each goes on applying as a follower, so no work is lost.
+**Cost.** If every replica that can lead has that much to apply, they replace each other every few seconds until one is done. Each goes on applying as a follower.
+That was staged 60 times with all three disks equally slow. No run that had met the 10 s now missed them, and three newly met them. Of the longer waits some fell by a fifth and some rose by as much. With reads of 2 s, one rose from 102 to 156 s.
 The pace is counted in entries, so small entries ahead of large ones can put the stall off until 7.5 s. No format changes.

@@ -312,3 +312,4 @@ This seed of the simulator failed at `6511a39`, and was traced on that commit. S
 So the majority within reach was seat 2 and a rebooted seat 0, with the status `strict`. That is the wait after a reboot. The joiner could not have stood in for the old holder:
 had seat 0's volume gone back, a commit might have been on the old holder's disk alone. The simulator's premise is what errs, since it takes a joiner that no replica has seated for the third replica.
 Where a shard needs every replica, its core now also has the old holder of a seat whose move no replica knows of. The deadline is unchanged.
+A second reader counted how often that happens. It added no member to any core in seeds 200 to 1,199, of which 187 cores needed every replica.
