@@ -14,3 +14,18 @@ stories! {
         longest offer from alice to bob in 20 payments => 40ms
     "
 }
+
+stories! {
+    a_new_leader_shows_no_offer_of_a_deposed_one_whose_payment_is_final_already: "
+        set heartbeat_ms 5
+        set election_timeout_ms 25
+        set caps.age_ms 5000
+        fund alice 100
+        fund bob 1
+        send alice bob 80 instant; wait for an entry at seat 1 of alice; isolate leader of alice; cut 0 of alice from 0 of bob; elect another leader of alice
+        balance bob                    => final 81
+        cut 1,2 of alice from 0,1,2 of bob; hand over leader of bob to seat 1
+        wait 200ms
+        balance bob                    => final 81
+    "
+}
