@@ -85,4 +85,24 @@ stories! {
         status bob:1                   => reverted, because of alice:1
         balances                       => alice 20, bob 80, carol 0
     "
+    a_replaced_leader_does_not_tell_a_ticket_less_than_its_successor_has: "
+        fund alice 100
+        isolate leader of alice
+        pay alice bob 80 instant       => tentative
+        restart the client
+        elect another leader of alice
+        heal
+        wait 500ms
+        hand over leader of alice to seat 1
+        wait 500ms
+        leader of alice                => seat 1
+        lookup alice:1                 => refused, NotFound
+        stall 0,2 of alice towards 1 of alice for 580ms; send alice bob 80 safe as 1
+        cut 1 of alice towards 0,2 of alice
+        restart the client
+        wait 400ms
+        pay alice bob 80 safe as 1     => completed
+        show ticket alice:1 to seat 1
+        wait 500ms
+    "
 }
