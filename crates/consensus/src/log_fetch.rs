@@ -179,7 +179,8 @@ impl LogFetch {
             true => Some(end.position),
             false => node.log().last_match(chunk.previous),
         };
-        (transfer.after, transfer.ask_at) = (next.unwrap_or(transfer.after), now);
+        // If nothing matches, a snapshot has overtaken the copy.
+        (transfer.after, transfer.ask_at) = (next.unwrap_or(node.log().last()), now);
         fits
     }
 
