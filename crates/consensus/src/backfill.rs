@@ -4,6 +4,9 @@
 //! If its log begins beyond that index, at a snapshot that it fetched, it can offer neither. So it
 //! copies the entries in between from a peer, and puts them in front of its log, in memory only.
 //!
+//! The peer that sent a chunk is asked for the next. In each election timeout one peer is asked in
+//! turn as well, and the first answer counts. So the copy leaves a peer that is silent or slow.
+//!
 //! **Why this is safe.** The copy is used only if its chunks connect, and it ends in the very position
 //! at which our log begins. Two logs that share a position share all before it, so these are the
 //! committed entries. Nothing is discarded or acknowledged, and a skip is still to the complete index.
@@ -16,10 +19,12 @@ use crate::{Config, Limits, Position, Seat};
 
 pub(crate) struct Backfill {
     peers: Vec<Seat>,
-    /// Counts the peers that have been asked in vain.
+    /// Counts the peers that have been asked in turn.
     turn: usize,
     patience: Duration,
     ask_at: Instant,
+    /// The peer that sent the last chunk, until it has been asked for the next.
+    sender: Option<Seat>,
     /// The position in the request that is not yet answered.
     asked: Option<Position>,
     copy: Option<Log>,
@@ -29,7 +34,8 @@ impl Backfill {
     /// It waits at first, because the term's first commit usually raises the complete index far enough.
     pub fn new(now: Instant, config: &Config) -> Self {
         let (peers, patience) = (config.peers().collect(), config.election_timeout);
-        Self { peers, turn: 0, patience, ask_at: now + patience, asked: None, copy: None }
+        let ask_at = now + patience;
+        Self { peers, turn: 0, patience, ask_at, sender: None, asked: None, copy: None }
     }
 
     /// The peer to ask now, and the position after which entries are wanted. Our log begins after
@@ -46,41 +52,39 @@ impl Backfill {
         }
         // The copy is not on our disk, so it cannot be evicted.
         let is_too_long = |copy: &Log| copy.bytes() >= Limits::default().log_only_bytes;
-        if now < self.ask_at || self.copy.as_ref().is_some_and(is_too_long) {
+        let is_due = self.sender.is_some() || now >= self.ask_at;
+        if !is_due || self.copy.as_ref().is_some_and(is_too_long) {
             return None;
         }
         // We do not know the term at the complete index. The peer takes this as an upper bound.
         let after = self.copy.as_ref().map_or(Position { index: complete, ..base }, Log::last);
-        self.turn += usize::from(self.asked.replace(after).is_some());
-        self.ask_at = now + self.patience;
-        Some((self.peers[self.turn.checked_rem(self.peers.len())?], after))
+        self.asked = Some(after);
+        if let Some(sender) = self.sender.take() {
+            return Some((sender, after));
+        }
+        let peer = self.peers[self.turn.checked_rem(self.peers.len())?];
+        (self.turn, self.ask_at) = (self.turn + 1, now + self.patience);
+        Some((peer, after))
     }
 
     /// Takes a peer's answer, and returns the copy once it reaches `base`.
-    pub fn accept(
-        &mut self,
-        now: Instant,
-        from: Seat,
-        chunk: LogChunk,
-        base: Position,
-    ) -> Option<Log> {
+    pub fn accept(&mut self, from: Seat, chunk: LogChunk, base: Position) -> Option<Log> {
         let may_hold_base = chunk.previous.index < base.index && chunk.last >= base;
         if self.asked != Some(chunk.after) || chunk.entries.is_empty() || !may_hold_base {
             return None;
         }
-        self.turn = self.peers.iter().position(|&peer| peer == from)?;
         let mut copy = self.copy.take().unwrap_or_else(|| Log::new(chunk.previous));
         if chunk.previous.index == 0 {
             copy.reset(chunk.previous);
         } else if copy.last() != chunk.previous {
             // The chunks so far came from a log that has parted from this one. Begin again.
-            (self.asked, self.ask_at) = (None, now);
+            (self.asked, self.sender) = (None, Some(from));
             return None;
         }
         let entries = chunk.entries.into_iter().filter(|it| it.position.index <= base.index);
         entries.for_each(|entry| copy.put(entry));
         if copy.last().index < base.index {
-            (self.asked, self.ask_at, self.copy) = (None, now, Some(copy));
+            (self.asked, self.sender, self.copy) = (None, Some(from), Some(copy));
             return None;
         }
         (copy.last() == base).then_some(copy)
@@ -112,7 +116,7 @@ mod tests {
                 last: Position { term: 9, index: 9, ..BASE },
                 complete: 0,
             };
-            backfill.accept(now, peer, chunk, BASE)
+            backfill.accept(peer, chunk, BASE)
         })?;
         Some(
             copy.read(copy.base().index, BASE.index, usize::MAX)

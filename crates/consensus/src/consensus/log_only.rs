@@ -155,9 +155,9 @@ impl Consensus {
     /// Takes a peer's answer to a leader whose log begins beyond the complete index.
     pub(super) fn backfill_log(&mut self, from: Seat, chunk: LogChunk) {
         self.raise_complete_index(chunk.complete);
-        let (now, base) = (self.now, self.node.log().base());
+        let base = self.node.log().base();
         let backfill = self.leadership.as_mut().map(|leadership| &mut leadership.backfill);
-        if let Some(prefix) = backfill.and_then(|it| it.accept(now, from, chunk, base)) {
+        if let Some(prefix) = backfill.and_then(|it| it.accept(from, chunk, base)) {
             self.node.prepend(prefix);
         }
     }
