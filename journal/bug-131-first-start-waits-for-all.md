@@ -16,4 +16,13 @@ Each must then sync its start, or it could not count toward a later majority ([b
 The second could go if founding gave each disk a random name that its peers remembered, which changes the folder's format and the protocol. That has not been built.
 Giving up the second wait after some time would bring bug 94 back. That was worse, since it stopped a shard that held money, at a moment that nobody chose. This wait comes before the first payment, while an operator is starting the cluster.
 
+**A second attempt** landed no fix. It showed that [no design can begin a shard without a sync and a message from every replica](no-fix.md#disks). So a faulty replica can always hold a first start up, and a fix could only shorten the time in which it can.
+
+| attempt | result |
+|---|---|
+| Trust a founded majority after the grace | Tried. In the test of bug 5, a leader lacks a commit |
+| Drop only the second wait | Tried. The test below passes, and those of bugs 94 and 161 fail, with a good majority that never commits |
+| Count a late founder if its peer has never seen that seat start | By argument, this is the second form of bug 63 |
+| Use the number of its process as the disk's name, which needs no new format | By argument, bug 94 returns as soon as that process restarts |
+
 **Test.** `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` in `crates/consensus`, which is expected to fail. Before the fix of bug 94, the majority committed in that staging.

@@ -18,6 +18,12 @@ Disks that are all lost and founded again are the same case, with the first star
 **After a reboot of a majority, a shard waits while another is away.** The absent shard may hold a credit whose debit has gone back with these volumes, or it may not. Until it answers, the disks and the messages are the same.
 So `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to fail. An operator who vouches, or `strict = false`, chooses time instead.
 
+**A first start waits for every replica.** Let A and B have just been founded, and C be away. The shard may be new, and then they should serve. Or A and B may have lost their disks and been founded again, while C holds every commit, and then they must not.
+The two disks and all their messages are the same. Another shard can show that this one has run, but not that it never has, since it may have been away or founded again too. So only C or an operator can tell.
+Nor may A and B begin on a mere word from C, before its disk holds something that a disk founded later would lack. Let them do so, and let B die. C may have restarted on that same disk, and then A and C are a good majority.
+Or C may have committed with B while A was cut off, and then have been lost and founded again. A and C see the same in both cases, so they either wait ([bug 94](bug-94-never-took-part.md)) or lose that commit ([bug 63](bug-63-founded-witnesses.md)).
+So every design needs one sync of each replica, and then a message from it. `or_although_the_third_has_never_started` is expected to fail. Tollgate needs more than that least, and the excess is [bug 131](bug-131-first-start-waits-for-all.md).
+
 **A clone of a whole volume at its original's address.** The argument was that each side sees an ordinary restart. Since the mark exists, that is no longer so: a clone has none.
 A start without a mark now claims its seat, which fences the original out ([bug 60](bug-60-clone-made-no-claim.md)). What stands is narrower. An operator who vouches, or `strict = false`, asks that the disk be enough for a bare majority.
 Then C', D and E serve without having heard from A and B, who cannot tell this from D and E being dead, and serve with the original C. Vouching is the operator's statement that this is not the case.
