@@ -14,3 +14,5 @@ A majority could record each position that it offers a seat, before the seat may
 
 **Cost.** The lineage again grows by 17 bytes for each election while a seat is away, so that part of bug 45 is open again.
 A folder that an unreleased build wrote with a gap in it must be emptied, since the marker would now be read as a leader.
+
+**A second reading** found `lineage.rs` identical to that of the last release, and no code of bugs 129 and 132 left. The tests that changed with the undoing demand more than before, but for the one that shows bug 45 again.

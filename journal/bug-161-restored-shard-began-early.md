@@ -12,3 +12,5 @@ The first fix of [bug 133](bug-133-restored-clusters-began-alike.md) gave a rest
 `so_does_a_majority_of_a_restored_shard` in `crates/consensus` cuts a replica off at each of 60 moments. It fails if it is given any other nonce.
 
 **Cost.** A restored shard waits for every replica's first start, as a new one does ([bug 131](bug-131-first-start-waits-for-all.md)).
+
+**A second reading** found that only a leader's entry, a later term or `trust-disk` ends the wait. It saw the second test fail when the wait was taken out.

@@ -12,3 +12,5 @@ The other two replicas were a good majority, and did not replace it. Nothing was
 **Cost.** If every replica that can lead has that much to apply, they replace each other every few seconds until one is done. Each goes on applying as a follower.
 That was staged 60 times with all three disks equally slow. No run that had met the 10 s now missed them, and three newly met them. Of the longer waits some fell by a fifth and some rose by as much. With reads of 2 s, one rose from 102 to 156 s.
 The pace is counted in entries, so small entries ahead of large ones can put the stall off until 7.5 s. No format changes.
+
+**A second reading** found nothing. The new stall only gives up the lease and invites an election, as the others do, and decides nothing about what is committed or applied.

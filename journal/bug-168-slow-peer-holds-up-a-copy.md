@@ -11,3 +11,8 @@ And each peer went on from its own last chunk. So the slow one had to send the w
 **Test.** `a_better_log_that_comes_slowly_does_not_hold_up_the_copy_from_another_peer` in `crates/consensus`. It fails without the fix, and with only its first half.
 
 **Cost.** A replica may copy some entries of the lesser log that the better one then replaces. No format changes.
+
+**A second reading** found no way to lose a commit. Each chunk is still held against the log as it is when the chunk arrives, so the argument in `log_fetch.rs` covers one that is copied and then replaced.
+3,000 random runs of five replicas, with logs that had parted, slow reads and one entry in each chunk, replaced entries by a copy 4,585 times and broke no rule of safety.
+Three of them took up to 11.1 s to commit, because a slow replica alone held over 40 chunks. At their real size that is far more than a leader leaves uncommitted.
+The reading did find [bug 173](bug-173-snapshot-overtook-a-copy.md) and [bug 174](bug-174-backfill-stuck-to-a-slow-peer.md), which are both older than this fix.

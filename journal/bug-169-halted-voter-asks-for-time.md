@@ -10,3 +10,5 @@ That vote never leaves, so the shard could wait for it in vain, for up to 1.25 s
 **Test.** `so_does_one_that_stops_while_it_syncs_a_vote` in `crates/consensus`, which fails without the fix. Every test of a shard there now also asserts, at each poll, that a halted replica sends nothing.
 
 **Cost.** None.
+
+**A second reading** followed every sender of a message in the crate, and found no other that a halted replica can reach.
