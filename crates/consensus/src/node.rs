@@ -29,6 +29,8 @@ pub(crate) struct Node {
     /// The write that holds our latest vote.
     vote_write: u64,
     unsynced_skip: Option<UnsyncedSkip>,
+    /// The entries in memory that have been replaced or skipped since the last poll.
+    pub dropped: Vec<Entry>,
 }
 
 /// `raft` takes the log's base to be durable, which after a skip it is not yet.
@@ -77,7 +79,15 @@ impl Node {
         raft.term = term;
         raft.vote = vote.map_or(raft::INVALID_ID, id);
         raft.raft_log.commit_to(commit);
-        let mut node = Self { raft, writer, lineage, nonce, vote_write: 0, unsynced_skip: None };
+        let mut node = Self {
+            raft,
+            writer,
+            lineage,
+            nonce,
+            vote_write: 0,
+            unsynced_skip: None,
+            dropped: Vec::new(),
+        };
         node.extend_lineage();
         node.observe(base.term.max(node.log().last().term));
         prefix.into_iter().for_each(|prefix| node.prepend(prefix));
@@ -276,10 +286,18 @@ impl Node {
         let Some(namesake) = positions(previous, entries).find(is_namesake) else { return };
         let kept = self.log().last_match(namesake).map_or(0, |it| it.index).max(self.commit());
         self.writer.limit_unsynced(kept);
+        self.note_dropped(kept, self.log().last().index);
         let log = &mut self.raft.raft_log;
         log.store.truncate(kept);
         log.unstable.offset = kept + 1;
         log.persisted = log.persisted.min(kept);
+    }
+
+    /// The entries after `after` and up to `through` are about to leave the log.
+    fn note_dropped(&mut self, after: u64, through: u64) {
+        let log = self.raft.store();
+        let entries = log.read(after.max(log.memory_base().index), through, usize::MAX);
+        self.dropped.extend(entries.cloned());
     }
 
     /// Whether putting `entries` in the log would replace any that it holds.
@@ -377,6 +395,7 @@ impl Node {
             Some(UnsyncedSkip { write: self.writer.next(), reached: self.reached() });
         self.install(to);
         self.extend_lineage();
+        self.note_dropped(0, to.index);
         let log = &mut self.raft.raft_log;
         log.store.cut(to);
         log.persisted = log.persisted.max(to.index);
@@ -389,6 +408,7 @@ impl Node {
         if !self.holds(snapshot) {
             self.step_down();
             self.writer.reset(snapshot);
+            self.note_dropped(0, self.log().last().index);
             let log = &mut self.raft.raft_log;
             log.store.reset(snapshot);
             log.unstable.offset = snapshot.index + 1;
@@ -403,9 +423,11 @@ impl Node {
 
     /// Takes the entries that `raft` has added, which are either among those `received` or our own.
     fn take_entries(&mut self, received: &[Entry]) {
-        let log = &mut self.raft.raft_log;
-        let Some(last) = log.unstable.entries.last() else { return };
+        let added = &self.raft.raft_log.unstable.entries;
+        let Some((first, last)) = added.first().zip(added.last()) else { return };
         let (index, term) = (last.index, last.term);
+        self.note_dropped(first.index - 1, self.log().last().index);
+        let log = &mut self.raft.raft_log;
         for entry in &log.unstable.entries {
             let place = received.first().map(|first| (entry.index - first.position.index) as usize);
             let nonce = place.map_or(self.nonce, |place| received[place].position.nonce);
@@ -452,6 +474,30 @@ mod tests {
             });
             assert!((1..=count).all(|index| node.holds(at(index))));
         }
+    }
+
+    /// A peer may have copied them, so what they say of other shards must not be forgotten.
+    #[test]
+    fn entries_that_are_replaced_or_skipped_are_kept_for_the_caller() {
+        let start = Position::default();
+        let at = |term, index, nonce| Position { term, index, nonce };
+        let copy = |node: &mut Node, previous: Position, last| {
+            let entries = vec![Entry { position: last, data: Bytes::new() }];
+            node.copy_entries(LogChunk { after: previous, previous, entries, last, complete: 0 });
+        };
+        let (first, second) = (at(1, 1, 7), at(1, 2, 7));
+        let dropped_by = |change: &dyn Fn(&mut Node)| {
+            let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Founding, start), 0);
+            copy(&mut node, start, first);
+            copy(&mut node, first, second);
+            change(&mut node);
+            Vec::from_iter(node.dropped.iter().map(|entry| entry.position))
+        };
+        assert_eq!(dropped_by(&|node| copy(node, second, at(2, 3, 8))), []);
+        assert_eq!(dropped_by(&|node| copy(node, first, at(2, 2, 8))), [second]);
+        assert_eq!(dropped_by(&|node| copy(node, start, at(1, 1, 8))), [first, second]);
+        assert_eq!(dropped_by(&|node| node.skip(first)), [first]);
+        assert_eq!(dropped_by(&|node| node.skip(at(2, 9, 8))), [first, second]);
     }
 
     #[test]

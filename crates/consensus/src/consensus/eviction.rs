@@ -43,8 +43,10 @@ impl Consensus {
     }
 
     /// Evicts the oldest entries that may not be trimmed, down to half of their room in memory. The
-    /// other half is for those that are not yet synced.
+    /// other half is for those that are not yet synced. Those that the log has dropped go with them.
     pub(super) fn evict(&mut self, out: &mut Output) {
+        let dropped = std::mem::take(&mut self.node.dropped).into_iter();
+        out.evicted.extend(dropped.filter(|entry| entry.position.index > self.applied));
         let most = self.node.log().base().index.saturating_add(self.limits.evicted_entries);
         while self.node.log().bytes() > self.limits.log_only_bytes / 2
             && let Some(last) = self.last_evictable()

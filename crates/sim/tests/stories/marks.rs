@@ -228,6 +228,37 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    a_witness_that_answers_last_remembers_a_credit_that_has_since_left_its_log: "
+        keep a short log
+        fund alice 100
+        fund bob 100
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; slow disks 0 of bob by 500ms
+        isolate leader of bob; reconnect; cut 1 of bob from 0,2 of bob
+        send alice bob 80 safe         # only seat 2 keeps the credit
+        restart the client
+        stop shard of alice; stop seat 0 of bob
+        reconnect; cut 1 of bob from 2 of bob; roll back seat 0 of bob
+        wait 100ms
+        cut off seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 2000ms                    # seats 0 and 1 answer
+        reconnect; separate alice from bob; cut 1 of bob from 2 of bob
+        wait for an entry at seat 0 of bob
+        cut off seat 2 of bob; slow disks 0 of bob by 0ms
+        wait 3000ms
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        reconnect; separate alice from bob
+        wait 2000ms                    # seat 2 skips to the leader's log
+        trouble of seat 0 of alice     => awaits_shards
+        reconnect; cut 2 of bob from 0,1 of bob; cut 0,1,2 of alice from 0,1 of bob
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
     a_superseded_twin_makes_no_majority_for_a_deposed_leader: "
         fund alice 100
         fund bob 1
