@@ -24,8 +24,8 @@ pub use cluster::{
 };
 pub use hint::Hint;
 pub use reply::{
-    Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, Refusal, Reply,
-    Response,
+    Answer, Balance, Feed, FeedItem, InstantDebit, Leadership, Lot, PendingCut, REPLY_LOTS_MAX,
+    Refusal, Reply, Response,
 };
 pub use request::{AFTER_MAX, BATCH_MAX, Call, Cursor, Fault, Move, Request, after_flaw};
 pub use settings::Settings;

@@ -9,6 +9,9 @@ use tollgate_ledger::{
 
 use crate::{Cap, Cluster, Cursor, Notice, ReplicaStatus, Seal, Seat};
 
+/// The most lots in a list of them, or in a part of a cut that has several channels.
+pub const REPLY_LOTS_MAX: usize = 100_000;
+
 /// One frame from a replica to a client.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {
@@ -108,9 +111,6 @@ pub struct PendingCut {
 }
 
 impl PendingCut {
-    /// The most lots in a part of several channels.
-    const PART_LOTS_MAX: usize = 100_000;
-
     /// The lots and debits that go with `cut`, which is the [part](Cut::part) that begins at `from`,
     /// out of so many `shards`. That part is shortened if its channels have too many lots.
     pub fn part(&self, cut: &mut Cut, from: ShardId, shards: u16) -> Self {
@@ -119,7 +119,7 @@ impl PendingCut {
         self.lots.iter().for_each(|lot| counts[usize::from(source(lot))] += 1);
         let fitting = counts.iter().skip(from.into()).take_while(|&count| {
             total += count;
-            total <= Self::PART_LOTS_MAX
+            total <= REPLY_LOTS_MAX
         });
         cut.channels.truncate(fitting.count().max(1));
 

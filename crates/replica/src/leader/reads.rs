@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc, time::Instant};
 use postcard::ser_flavors::Size;
 use tollgate_consensus::Consensus;
 use tollgate_ledger::{Event, Query, ShardId, Term, WalletId};
-use tollgate_wire::{Refusal, Reply, Request, Response};
+use tollgate_wire::{REPLY_LOTS_MAX, Refusal, Reply, Request, Response};
 
 use super::{
     Leader, PATIENCE,
@@ -217,6 +217,9 @@ impl Leader {
                 return Ok(Some(Reply::Cut(Box::new(cut), pending)));
             }
             Task::Request(Request::Close(id)) => return self.close(cx, permit, id, cost),
+            Task::Request(Request::Lots) if self.speculation.lots().count() > REPLY_LOTS_MAX => {
+                return Err(Refusal::Invalid("too many lots to list; take a checkpoint".into()));
+            }
             Task::Request(Request::Lots) => return Ok(Some(Reply::Lots(self.lots(cx.now)))),
             Task::Request(Request::Grants) => {
                 return Ok(Some(Reply::Grants(cx.books.grants().values().cloned().collect())));

@@ -427,6 +427,34 @@ fn a_leader_that_wakes_from_a_pause_cuts_no_overdue_lot() {
     });
 }
 
+/// The cap on pending value admits millions of lots.
+#[test]
+fn more_lots_than_a_frame_holds_are_not_listed() {
+    let payee = "2".parse().unwrap();
+    lead(&Op::Open(vec![payee]), |leader, cx| {
+        let checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
+        let mut list_after = |numbers, barrier| {
+            for number in numbers {
+                let id = format!("1:{number:064}").parse().unwrap();
+                let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+                let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
+                leader.speculation.show(cx.now, cx.books, 1, offer);
+            }
+            leader.serve(cx, caller(0), Request::Lots).unwrap();
+            leader.handle_barrier(cx, barrier);
+            while cx.out.clients.is_empty() {
+                leader.serve_reads(cx, &checkpoints);
+            }
+            let (_, response, _) = cx.out.clients.pop().unwrap();
+            let bytes = postcard::to_stdvec(&response).unwrap().len();
+            assert!(bytes < FRAME_BYTES_MAX, "the reply has {bytes} bytes");
+            response.result
+        };
+        assert!(matches!(list_after(0..100_000, 1), Ok(Reply::Lots(it)) if it.len() == 100_000));
+        assert!(matches!(list_after(100_000..900_000, 2), Err(Refusal::Invalid(_))));
+    });
+}
+
 #[test]
 fn bulk_reads_leave_room_for_a_single_one() {
     lead(&Op::Cut(1), |leader, cx| {
