@@ -189,6 +189,16 @@ stories! {
         wait 500ms                               # until the two leaders have found each other
         pay bob carol 50 safe as 1 after alice:1 => completed
     "
+    it_also_does_if_every_shard_answers_that_it_has_acknowledged_nothing: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        slow disks of alice by 250ms
+        stall bob towards alice for 100ms
+        send alice bob 80 safe
+        send bob carol 50 safe
+        pay bob carol 50 safe as 1 after alice:1 => completed
+    "
     a_resend_at_another_tier_has_its_turn_after_the_first: "
         set caps.age_ms 5000
         fund alice 100
