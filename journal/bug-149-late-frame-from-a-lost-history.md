@@ -13,3 +13,5 @@ A leader that hears of a higher fence opens a new link, so nothing that it had s
 **Cost.** Two bytes in a frame, within protocol 14. After an inquiry, a link may have to be opened twice. A question during a grace raises no fence, since nobody waits for its answer.
 
 **Second reading.** It was read for a witness that begins to lead after it has answered, for a question that reaches the leader through a follower, for two inquiries whose questions interleave, and for both shards raising fences at once. None lets an old frame in or leaves a link shut.
+
+A further reading found one assumption: the witness does not give one term to two leaders. It could if all its volumes went back too, and a late frame would then still have to survive both reboots at a relay. That was not tested.

@@ -12,3 +12,5 @@ Before it had copied the last commit, the only holder went away or back too. The
 **Cost.** Such a replica asks each other shard eight times in a grace, until it has caught up or a leader has given it a floor.
 
 **Second reading.** The test fails without either half of the fix. It was read for a second rollback after the grace is over. The questions have then been going on all along, and nothing was found.
+
+Another reading looked for an honest start that now waits longer. A lower floor waits for the same grace as the first, which is not begun again, and nothing was found.

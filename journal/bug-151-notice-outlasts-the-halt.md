@@ -11,3 +11,5 @@ It was then rebooted on its true disk. The books balanced again, but the other e
 The case with real processes failed without the fix and passed with it. It is not kept as a test, since it depends on which messages the other shard happens to hear from the old copy.
 
 **Cost.** None.
+
+**Second reading.** It was read for an answer from a deposed leader, a notice that arrives after the answer, and a true leader that halts the channel too. The first two are put right by the next probe, and in the third the notice stands.

@@ -10,3 +10,5 @@ The stream opened. When the first shard came back, it ended with `cursor_expired
 **Test.** `nor_does_it_if_the_other_shard_fails_just_as_it_is_opened`, which failed without the fix.
 
 **Cost.** In that case opening a stream takes up to a second longer, and may have to be tried again.
+
+**Second reading.** It was read for a leader that steps down between the two questions, and for a resumed stream. The first gets 503 at once, and the second keeps the dates in its cursor. No guess is left without a date.

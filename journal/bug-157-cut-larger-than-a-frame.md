@@ -11,3 +11,6 @@ Every replica has the same cut, so the parts may come from different leaders. Th
 **Tests.** `a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames`, which failed with the limit of a part taken away, `a_cut_that_comes_in_parts_is_put_together` and `many_lots_are_shared_out_among_the_parts`. No real cluster has been filled that far.
 
 **Cost.** One more request, in protocol 14. A cut with more than 100,000 unsettled receipts or lots takes a round trip for each part.
+
+**Second reading.** A number is cut once in a shard's history, and only the leader that proposed it has lots and debits for it. So parts of two cuts, or the lots of two leaders, are not joined, unless the shard loses that commit between two parts.
+The client counts the channels that it has, so no part is skipped. The plain list of lots had the same fault, which is [bug 176](bug-176-list-of-lots-larger-than-a-frame.md).

@@ -16,3 +16,13 @@ An answer that comes before that meeting must be asked for again, which takes 10
 A replica that has been told of a missing commit now shows `missing_commit` at once, and not only when every shard has been heard.
 
 **What it rests on.** A late report from a dead process could win its seat back. A server closes that process's connection when it hears the next one, so none arrives.
+
+**Second reading.** An entry could still pass from a replica that had not answered to one that had, which is [bug 175](bug-175-witness-dropped-a-credit-from-its-log.md).
+The answers also cover only the disks that gave them. If a witness answers from an old copy or a twin, and its true disk returns later, a credit that only that disk held is not told of. This was found by reading.
+
+Nineteen stories looked for new waits, with disks that were wiped, restored or hung, seats on the move, a twin, and repeated reboots. The only one is the cost above, and a path that is broken in one direction is enough for it.
+`a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet` shows it, and is expected to fail.
+
+**The two tests that were changed.** The test of bug 128 still fails if the processes in the answers are not compared.
+`a_resend_that_names_the_funding_saves_the_key` was given half a second in which two leaders find each other. At 100 other timings it failed 3 times without that wait, with a refusal that may be retried, and never with it.
+Its assertions are as before. In neither form did it need the rule that it is named for, so the story after it now tests that rule.

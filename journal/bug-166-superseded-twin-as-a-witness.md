@@ -12,3 +12,6 @@ This replaces the comparison of generations. When all replicas answer, [bug 165]
 **Test.** The story `a_superseded_twin_makes_no_majority_for_a_deposed_leader`. Without the fix, a replica rejoins without a commit.
 
 **Cost.** About 40 bytes in an answer, within protocol 14.
+
+**Second reading.** It was read for two seats of five that change hands at once, and for a claim that only a dead process has told of. No deposed leader gets a majority.
+In a story where the third replica was down, a leader and the twin were still heard, although the asker knew only of the first holder.

@@ -402,6 +402,22 @@ fn a_shard_serves_within_10_s_of_a_reboot_while_another_is_away() {
     );
 }
 
+/// It is missed here too, since a replica that has not met a peer may yet copy a credit from that peer's last process.
+#[test]
+#[should_panic(expected = "left: \"awaits_shards\"")]
+fn a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        cut 0 of bob from 2 of bob
+        restart shard of alice; restart shard of bob
+        wait 10000ms
+        trouble of seat 0 of alice     => none
+        ",
+    );
+}
+
 /// The promise of service within 10 s is missed here, since the very same disks and messages could
 /// follow from a rollback that has lost a commit. See "After a reboot" in `docs/disks.md`.
 #[test]
