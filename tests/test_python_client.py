@@ -273,6 +273,28 @@ def test_a_request_that_fails_whole_decides_no_funding(dev, status):
     assert set(words(dev.client().batch(rows))) == {"completed"}
 
 
+@pytest.mark.parametrize("status, code", [(401, "unauthenticated"), (403, "forbidden")])
+def test_a_row_whose_token_is_refused_decides_no_funding(dev, status, code):
+    class RevokedOnOneShard(httpx.HTTPTransport):
+        """Keeps the funding from its shard, and answers as that would."""
+
+        def handle_request(self, request):
+            first, *others = json.loads(request.content)["transfers"]
+            if first["from"] != bank:
+                return super().handle_request(request)
+            results = httpx.post(request.url, json=others, timeout=PATIENCE_S).json()["results"]
+            refusal = {"status": status, "code": code, "detail": "", "effect": "none"}
+            return httpx.Response(200, json={"results": [refusal, *results]})
+
+    bank, employer, worker = dev.wallet(0, 10), dev.wallet(1), dev.wallet(1)
+    funding = Payment(key="k", payer=bank, payee=employer, amount=10)
+    salary = Payment(key="k", payer=employer, payee=worker, amount=10, after=[f"{bank}:k"])
+    rows = [funding, *payroll(dev, 999), salary]
+    results = words(dev.client(transport=RevokedOnOneShard()).batch(rows))
+    assert (results[0], results[-1]) == (code, "funds_pending")
+    assert set(words(dev.client().batch(rows))) == {"completed"}
+
+
 def test_settle_follows_a_ticket_to_its_revert(dev):
     ledger, alice, bob = dev.client(), dev.wallet(0, 100), dev.wallet(1)
     dev.fault("isolate-leader", 0, hold_ms=3_600_000)

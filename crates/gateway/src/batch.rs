@@ -94,15 +94,20 @@ impl Row {
 
     /// Why a row that is ready is not sent after all. The caller can send it again as it is.
     fn refusal(&self, answers: &[Option<Answer>], time_left: Duration) -> Option<Problem> {
-        let may_be_resent = |&index: &usize| matches!(&answers[index], Some(Err(problem)) if problem.is_transient());
-        let detail = if self.fundings.iter().any(may_be_resent) {
-            "an earlier row that it names in `after` is not decided; send both again"
+        let problems =
+            || self.fundings.iter().filter_map(|&at| answers[at].as_ref()?.as_ref().err());
+        let pending = |detail| Problem::new(Code::FundsPending, detail);
+        // Each shard commits a revocation by itself, so this row's might still take the token.
+        let problem = if let Some(denial) = problems().find(|it| it.refuses_token()) {
+            denial.clone()
+        } else if problems().any(Problem::is_transient) {
+            pending("an earlier row that it names in `after` is not decided; send both again")
         } else if time_left < TIME_LEFT_MIN {
-            "the batch ran out of time while it waited for earlier rows; send it again"
+            pending("the batch ran out of time while it waited for earlier rows; send it again")
         } else {
             return None;
         };
         let id = Some(Box::new(Text(self.submission.transfer.id.clone())));
-        Some(Problem { id, ..Problem::new(Code::FundsPending, detail).without_effect() })
+        Some(Problem { id, ..problem.without_effect() })
     }
 }

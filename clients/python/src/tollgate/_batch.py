@@ -72,5 +72,6 @@ class Batch:
         if isinstance(result, Outcome):
             return True
         # This client sends none of the others again, but its caller may.
-        is_undecided = row in self._unanswered or result.code == "capped" or result.status == 500
+        is_refused_for_now = result.code in ("capped", "unauthenticated", "forbidden")
+        is_undecided = row in self._unanswered or is_refused_for_now or result.status == 500
         return not (result.transient or is_undecided)

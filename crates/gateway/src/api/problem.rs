@@ -185,6 +185,11 @@ impl Problem {
     pub fn is_transient(&self) -> bool {
         matches!(self.status, 429 | 503)
     }
+
+    /// Whether it is about the caller's token, and so says nothing of what was asked.
+    pub(crate) fn refuses_token(&self) -> bool {
+        matches!(self.code, Code::Unauthenticated | Code::Forbidden)
+    }
 }
 
 impl From<client::Error> for Problem {

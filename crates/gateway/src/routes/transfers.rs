@@ -127,8 +127,7 @@ pub fn split(json: &[u8]) -> Result<Vec<&RawValue>, Problem> {
 fn unless_unauthorised(results: Vec<BatchResult>) -> Result<Vec<BatchResult>, Problem> {
     let refused = |result: &BatchResult| {
         matches!(result, BatchResult::Problem(problem)
-            if matches!(problem.code, Code::Unauthenticated | Code::Forbidden)
-                && problem.effect == Some(Effect::None))
+            if problem.refuses_token() && problem.effect == Some(Effect::None))
     };
     match results.first() {
         Some(BatchResult::Problem(first)) if results.iter().all(refused) => {

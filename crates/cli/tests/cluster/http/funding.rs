@@ -1,10 +1,11 @@
 //! Spending money that is on its way, through the gateway and the command line.
 
 use serde_json::{Value, json};
-use tollgate_ledger::WalletId;
+use tollgate_ledger::{Grant, Scope, WalletId};
 use tollgate_local::Action;
+use tollgate_wire::{Request, Token};
 
-use super::{Http, has};
+use super::{Answer, Http, has};
 use crate::harness::{Daemon, Dev, until};
 
 #[tokio::test]
@@ -145,4 +146,43 @@ async fn a_row_goes_once_its_funding_is_decided_and_is_not_overtaken_by_its_paye
     let words =
         until(async || send_batch(&http, &rows).await, |words| words.iter().all(is_decided)).await;
     assert_eq!(words, ["completed", "rejected", "completed", "rejected"]);
+}
+
+/// Each shard commits a revocation by itself, and one that is down misses it.
+#[tokio::test]
+async fn a_row_keeps_its_key_if_only_its_fundings_shard_has_revoked_the_token() {
+    let dev = Dev::start_with(2, 1, |config| config.secure = true).await;
+    let (bank, employer) = (dev.wallet(0, 100).await, dev.wallet(1, 0).await);
+    let (erin, bob) = (dev.wallet(1, 5).await, dev.wallet(1, 0).await);
+    let grant = |name: &str, scopes: &[Scope]| Grant {
+        token: Token::from(name).hash(),
+        name: name.into(),
+        scopes: scopes.into(),
+    };
+    for name in ["old", "new"] {
+        dev.client.grant(grant(name, &[Scope::Transfer])).await.unwrap();
+    }
+    dev.client.insist(0, Request::Grant(grant("old", &[]).into())).await.unwrap();
+
+    let rows = [
+        payment("k", bank, employer, 100, &[]),
+        payment("k", employer, bob, 100, &[format!("{bank}:k")]),
+        payment("k", erin, bob, 5, &[]),
+    ];
+    // The gateway checks the token of a batch with each shard in turn.
+    let old = Http::new(&dev).with("authorization", "Bearer old");
+    let send = async || old.post("/v1/transfers/batch", json!(rows)).await;
+    let is_through =
+        |answer: &Answer| answer.status == 200 && !answer.text.contains(r#""code":"unavailable""#);
+    let results = &until(send, is_through).await.ok()["results"];
+    has(&results[0], json!({"code": "unauthenticated"}));
+    has(&results[2], json!({"status": "completed"}));
+
+    let new = Http::new(&dev).with("authorization", "Bearer new");
+    let is_decided = |word: &String| word == "completed" || word == "rejected";
+    let words =
+        until(async || send_batch(&new, &rows).await, |words| words.iter().all(is_decided)).await;
+    assert_eq!(words, ["completed"; 3]);
+    let id = format!("{employer}:k");
+    has(&results[1], json!({"code": "unauthenticated", "effect": "none", "id": id}));
 }
