@@ -12,6 +12,7 @@ mod cursor;
 mod door;
 mod extract;
 mod feed;
+mod forward;
 #[cfg(test)]
 mod fuzz;
 mod hint;
