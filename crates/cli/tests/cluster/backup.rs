@@ -318,11 +318,9 @@ async fn a_backup_does_not_join_two_histories() {
     }
 }
 
-/// An earlier release could write such a backup, with all its hashes right.
-#[tokio::test]
-async fn a_backup_of_two_histories_is_restored_only_on_an_operators_word() {
-    let kept = TempDir::new().unwrap();
-    let (dir, mut manifests) = (kept.path(), Vec::new());
+/// Writes the backup `joined` in `dir`. An earlier release could write its like, with all hashes right.
+async fn join_two_histories(dir: &Path) {
+    let mut manifests = Vec::new();
     for (name, amount) in [("joined", 100), ("other", 60)] {
         let dev = Dev::start(1, 1).await;
         dev.wallet(0, amount).await;
@@ -333,7 +331,13 @@ async fn a_backup_of_two_histories_is_restored_only_on_an_operators_word() {
     manifests[0].shards[0].events_hash = manifests[1].shards[0].events_hash.clone();
     let file = serde_json::json!({ "format": 6, "id": manifests[0].id(), "backup": manifests[0] });
     fs::write(dir.join("joined/manifest.json"), file.to_string()).unwrap();
+}
 
+#[tokio::test]
+async fn a_backup_of_two_histories_is_restored_only_on_an_operators_word() {
+    let kept = TempDir::new().unwrap();
+    let dir = kept.path();
+    join_two_histories(dir).await;
     let restore = "restore joined --dev --replicas 1 --dir copy";
     for line in ["backup joined --verify", restore] {
         run(dir, line).await.says(1, "shard 0's events");
