@@ -49,18 +49,28 @@ pub(crate) async fn sample_cluster_files(
     nodes: impl IntoIterator<Item = Node>,
 ) -> Result<Vec<Cluster>> {
     let ours = client.cluster();
-    let mut by_machine = BTreeMap::<_, Vec<_>>::new();
-    for node in nodes {
-        by_machine.entry(ours.placement(node).map(|it| &it.machine)).or_default().push(node);
-    }
-    let sample = async |mut nodes: Vec<Node>| {
-        nodes.shuffle(&mut rand::rng());
+    let sample = async |nodes: Vec<Node>| {
         let asks = stream::iter(nodes).map(|node| copy_of(client, &ours, node));
         let copies = asks.buffer_unordered(SAMPLE_PER_MACHINE).filter_map(ready);
         let copies = copies.take(SAMPLE_PER_MACHINE).take_until(sleep(client.deadline()));
         copies.collect::<Vec<_>>().await
     };
-    without_removed(join_all(by_machine.into_values().map(sample)).await.concat())
+    without_removed(join_all(by_machine(&ours, nodes).into_iter().map(sample)).await.concat())
+}
+
+/// Groups `nodes` by their machines. The groups, and the nodes of each, are in a random order.
+pub(crate) fn by_machine(
+    cluster: &Cluster,
+    nodes: impl IntoIterator<Item = Node>,
+) -> Vec<Vec<Node>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for node in nodes {
+        groups.entry(cluster.placement(node).map(|it| &it.machine)).or_default().push(node);
+    }
+    let mut groups = Vec::from_iter(groups.into_values());
+    groups.iter_mut().for_each(|nodes| nodes.shuffle(&mut rand::rng()));
+    groups.shuffle(&mut rand::rng());
+    groups
 }
 
 /// The copy that `node` has, with the name of its machine.

@@ -212,6 +212,29 @@ async fn a_supervisor_that_missed_a_removal_hears_all_machines_before_it_believe
 }
 
 #[tokio::test]
+async fn a_machine_without_a_replica_does_not_go_on_asking_only_the_removed_one() {
+    let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
+    load.finish().await;
+    let mut adding = Daemon::start(site.command(&format!("expand {}", site.spec("e"))));
+    adding.prints("tollgate up --machine e").await;
+    adding.stop(Signal::KILL).await;
+    let path = site.scratch.path().to_owned();
+    fs::copy(path.join("cluster.toml"), path.join("old.toml")).unwrap();
+    let _liar = site.replace_c_and_let_it_lie().await;
+    for name in ["a", "b", "d"] {
+        site.stop(name, Signal::TERM).await;
+    }
+    site.up("e", "--cluster old.toml");
+    site.until_file_of("e", |file| file.is_on(Node { shard: 0, seat: 0 }, "c")).await;
+    // By then it has settled on the only machine that answers.
+    sleep(Duration::from_secs(5)).await;
+    for name in ["a", "b", "d"] {
+        site.up(name, "");
+    }
+    site.until_file_of("e", |file| file.has_removed("c")).await;
+}
+
+#[tokio::test]
 async fn a_removal_is_not_done_until_every_running_machine_has_heard_of_it() {
     let (site, load) = Site::init_with(ALL, 1).await.start().await;
     load.finish().await;
