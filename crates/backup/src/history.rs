@@ -13,17 +13,16 @@ use crate::{Backup, export::changes};
 impl Backup {
     /// Fails unless one shard's events lead to its books.
     pub fn check_history(&self, shard: ShardId) -> Result<()> {
-        self.check_events(&self.books(shard)?)
+        ensure!(self.events_lead_to(&self.books(shard)?)?, refusal(shard));
+        Ok(())
     }
 
-    pub(crate) fn check_events(&self, books: &Books) -> Result<()> {
+    /// Reads all events of the shard that has these `books`.
+    pub(crate) fn events_lead_to(&self, books: &Books) -> Result<bool> {
         let (shard, cut, weights) = (books.shard(), books.cut(), RandomState::new());
         // A sum with a random weight for each wallet stands for all balances, and takes no memory.
         let weigh = |id: WalletId, amount: i128| amount.wrapping_mul(weights.hash_one(id).into());
-        let foreign = format!(
-            "shard {shard}'s events are from another history than its books, so keys could pay \
-             twice; use another backup"
-        );
+        let mut are_known = true;
         let (mut number, mut term, mut sum) = (cut.forgotten, cut.term, 0_i128);
         for event in self.events(shard)? {
             number += 1;
@@ -32,7 +31,7 @@ impl Backup {
                 Fact::Transfer { transfer, step, .. } => {
                     for (id, change) in changes(books, &transfer, &step).into_iter().flatten() {
                         let is_known = books.wallet(id).is_some_and(|it| it.last_event >= number);
-                        ensure!(is_known || change == 0, foreign);
+                        are_known &= is_known || change == 0;
                         sum = sum.wrapping_add(weigh(id, change));
                     }
                 }
@@ -41,7 +40,15 @@ impl Backup {
         ensure!(number == cut.last_event, "shard {shard}'s events do not end at its cut");
         let balances = books.wallets().map(|(id, wallet)| weigh(id, wallet.balance.0.into()));
         let adds_up = cut.forgotten > 0 || sum == balances.fold(0, i128::wrapping_add);
-        ensure!(term == cut.term && adds_up, foreign);
-        Ok(())
+        Ok(term == cut.term && are_known && adds_up)
     }
+}
+
+/// The flaw of a shard whose events do not lead to its books.
+pub(crate) fn flaw(shard: ShardId) -> String {
+    format!("shard {shard}'s events are from another history than its books")
+}
+
+pub(crate) fn refusal(shard: ShardId) -> String {
+    format!("{}, so keys could pay twice; use another backup", flaw(shard))
 }

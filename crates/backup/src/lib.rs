@@ -21,7 +21,7 @@ mod tests;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 pub use export::Exported;
 pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
@@ -53,17 +53,28 @@ impl Backup {
         self.manifest.shards.len() as u16
     }
 
-    /// Reads all of it, and gives the checkpoint as added up anew from its books.
+    /// Reads all of it, and gives the checkpoint as added up anew from its books. Events that do
+    /// not lead to their books are an error, unless the manifest already names a flaw.
     pub fn verify(&self) -> Result<Checkpoint> {
-        let mut cuts = Vec::new();
+        match self.read_back()? {
+            (_, Some(shard)) if self.manifest.flaw.is_none() => bail!(history::refusal(shard)),
+            (checkpoint, _) => Ok(checkpoint),
+        }
+    }
+
+    /// Gives the checkpoint, and the first shard whose events do not lead to its books.
+    fn read_back(&self) -> Result<(Checkpoint, Option<ShardId>)> {
+        let (mut cuts, mut misfit) = (Vec::new(), None);
         for (shard, listed) in (0..).zip(&self.manifest.shards) {
             let books = self.books(shard)?;
             let cut = books.cut();
             ensure!(cut.digest == listed.digest, "shard {shard}'s books are not those it cut");
-            self.check_events(&books)?;
+            if !self.events_lead_to(&books)? {
+                misfit.get_or_insert(shard);
+            }
             cuts.push(cut);
         }
-        Ok(Checkpoint { number: self.manifest.checkpoint, cuts, backing: None })
+        Ok((Checkpoint { number: self.manifest.checkpoint, cuts, backing: None }, misfit))
     }
 
     fn books(&self, shard: ShardId) -> Result<Books> {

@@ -29,7 +29,7 @@ pub struct Manifest {
     pub at_ms: u64,
     /// In the order of shards.
     pub shards: Vec<ShardManifest>,
-    /// Why its books do not add up, for a machine that has only some of them.
+    /// Why its books do not add up or do not fit its events, for a machine that has only some of them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flaw: Option<String>,
 }

@@ -19,7 +19,7 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 use crate::{
     Backup, Manifest, ShardManifest,
     file::{Part, Writer, create_empty},
-    flaw,
+    flaw, history,
 };
 
 const SHARDS_AT_ONCE_MAX: usize = 64;
@@ -42,11 +42,13 @@ impl Backup {
             checkpoint: checkpoint.number,
             at_ms: checkpoint.at_ms(),
             shards,
-            flaw: flaw(&checkpoint.cuts),
+            flaw: None,
         };
-        let backup = Self { dir: dir.into(), manifest };
+        let mut backup = Self { dir: dir.into(), manifest };
         let finish = move || {
-            let checkpoint = backup.verify()?;
+            // A cluster keeps such a history for good, and a flawed backup is better than none.
+            let (checkpoint, misfit) = backup.read_back()?;
+            backup.manifest.flaw = flaw(&checkpoint.cuts).or(misfit.map(history::flaw));
             backup.manifest.write(&backup.dir)?;
             Ok((backup, checkpoint))
         };

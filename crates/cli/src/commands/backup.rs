@@ -37,8 +37,10 @@ pub async fn run(Args { dir, verify, format, remote }: Args) -> Result<Exit> {
     let (manifest, (totals, torn)) = (backup.manifest(), Totals::without_torn(&checkpoint.cuts));
     if let Some(torn) = torn {
         note(format_args!("In this backup {torn}, and so would those that are restored from it."));
+    } else if let Some(flaw) = &manifest.flaw {
+        note(format_args!("In this backup {flaw}, so only --unbalanced restores it."));
     }
-    let is_balanced = torn.is_none() && totals.is_balanced();
+    let is_balanced = torn.is_none() && totals.is_balanced() && manifest.flaw.is_none();
     let (id, events) = (manifest.id(), manifest.shards.iter().map(|it| it.events).sum::<u64>());
     let verdict = match is_balanced {
         true => format!("{GREEN}balanced{GREEN:#}"),

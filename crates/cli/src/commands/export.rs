@@ -37,7 +37,7 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
         }
         None => Backup::take(&remote.connect().await?, scratch.path()).await?,
     };
-    let flaw = tollgate_backup::flaw(&checkpoint.cuts);
+    let flaw = tollgate_backup::flaw(&checkpoint.cuts).or_else(|| backup.manifest().flaw.clone());
     let Exported { balances, history, escrow } = backup.export(&dir)?;
     let (checkpoint, at_ms) = (backup.manifest().checkpoint, backup.manifest().at_ms);
     let line = |name, rows| format!("{}  {}", dir.join(name).display(), counted(rows, "row"));

@@ -78,7 +78,7 @@ pub fn run(args: Args) -> Result<Exit> {
 /// Says why nothing was done with a backup whose books do not add up.
 pub fn refuse(flaw: &str) -> Exit {
     note(format_args!(
-        "Nothing was written. In this backup {flaw}, so money has been created or lost. \
+        "Nothing was written. In this backup {flaw}, so money may have been created or lost. \
          Use a backup from before the loss, or pass --unbalanced to go on with these books."
     ));
     Exit::No

@@ -344,3 +344,22 @@ async fn a_backup_of_two_histories_is_restored_only_on_an_operators_word() {
     }
     run(dir, &format!("{restore} --unbalanced")).await.says(0, "Restored");
 }
+
+/// The cluster that is restored from such a backup keeps that history for good.
+#[tokio::test]
+async fn and_the_restored_cluster_can_still_be_backed_up_and_exported() {
+    let kept = TempDir::new().unwrap();
+    let (dir, root, foreign) = (kept.path(), kept.path().display(), "from another history");
+    join_two_histories(dir).await;
+    let restore = |name| format!("restore {name} --dev --replicas 1 --dir {name}-copy");
+    run(dir, &(restore("joined") + " --unbalanced")).await.says(0, "Restored");
+    let dev = Dev::start_with(1, 1, |config| config.dir = dir.join("joined-copy")).await;
+
+    dev.run(&format!("backup {root}/later")).await.says(3, foreign);
+    dev.run(&format!("export {root}/csv")).await.says(3, foreign);
+    assert_eq!(rows(&dir.join("csv/balances.csv"))[0]["final"], "100");
+    for line in ["backup later --verify", "export again --from later", &restore("later")] {
+        run(dir, line).await.says(3, foreign);
+    }
+    run(dir, &(restore("later") + " --unbalanced")).await.says(0, "Restored");
+}
