@@ -111,6 +111,8 @@ fn a_write_that_the_head_lacks_is_discarded_or_else_is_damage() {
             assert_eq!(names(&server), ["0-1", "1-2"]);
             add(&runs, 100);
             assert_holds(&runs, 300);
+            let writes = names(&server)[2].strip_prefix("2-").unwrap().parse().unwrap();
+            assert_holds(&open(&server, Some(writes)).unwrap(), 300);
         }
     }
 }
