@@ -10,3 +10,5 @@ Then the copy is put back with `cp -r`, which leaves the merged run. The archive
 **Test.** `nor_does_a_head_that_is_only_one_write_older` in `storage`, which loses a key without the fix.
 
 **Cost.** One more number in the footer of a run. The last release wrote none, which is one reason for [format 11](bug-155-tables-of-the-last-release.md).
+
+**A second reading** looked for a sound archive that this refuses, after a kill or a power cut at each step, a cut, a skip and a restore. It found none: the head's floor only rises, and a merge confirms the head before it uses that floor.

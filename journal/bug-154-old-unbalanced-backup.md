@@ -10,3 +10,5 @@ So no step added the books up, and the new cluster began with money that was nev
 **Test.** `halted::nor_is_one_that_an_earlier_release_has_taken`, in which `init` exits with 0 without the fix.
 
 **Cost.** `init --restore` needs every `.books` file, and reads them once. It still needs no events. The cluster file must be made by this release, as the folders are.
+
+**A second reading** gave `init --restore` backups that the last release took under load, with money in escrow, with a retention and without. It refused none.

@@ -17,3 +17,7 @@ The test that first showed the bug ran on from a head of format 10, which can no
 
 The upgrade was tried with both programs, on three shards with 150,000 events. This release refused the old folders and changed no byte of them. It restored their backup, knew an old key, and balanced after more load and a restart.
 The last release refused the new folders in turn, and restored a backup of them.
+
+**A second reading** repeated the upgrade from formats 9 and 10, with a retention and without, in both layouts, from backups that were taken at rest and under load, after failovers and a wiped replica.
+Each restored cluster then lost a replica's disk and a majority, restarted, and was backed up and restored again. Nothing was refused or set aside.
+It also checked the tests that were changed for format 11. Those that went need a head of format 10, and the new ones demand more, but for one reopening of an index, which has been put back.

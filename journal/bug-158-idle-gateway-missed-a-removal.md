@@ -12,3 +12,5 @@ An idle gateway makes no connections, so its first one after the removal could b
 
 **Cost.** A gateway looks at the file's date five times a second. `replace` does not wait for gateways: `up` asks for news once a second, so they hear up to two seconds after the replicas.
 A gateway that is run without `up` hears only if somebody updates its file.
+
+**A second reading** found that `up` itself might never hear, on a machine without a replica. That is [bug 172](bug-172-supervisor-asked-only-the-removed.md).

@@ -12,3 +12,5 @@ The older the file, the likelier that was.
 
 **Cost.** Every seat of a machine that refuses connections is now dialled, three at a time. The limits of one second for `up` and two for a command stay.
 So a machine is still not heard if it has kept none of its seats, or if a firewall silently drops the dials to the ports that it has given up.
+
+**A second reading** found no fault. A running `up` no longer adds the replica that had the news to its sample, so news that only this replica has can take some more seconds to be believed.

@@ -11,3 +11,6 @@ The check of bug 109 stays, for another history of the same cluster.
 **Test.** `a_snapshot_and_archive_of_another_cluster_are_damage_whatever_the_log_knows` in `storage`, which fails without the fix.
 
 **Cost.** At most ten bytes in each snapshot, as part of [format 11](bug-155-tables-of-the-last-release.md).
+
+**A second reading** found no sound snapshot that this refuses: a cluster's ID never changes, and a copy from a peer is saved under the replica's own header.
+The test of bug 109 with real processes now meets this check first, so the check against the log is shown only by `a_snapshot_and_archive_of_another_leader_are_damage_beside_an_intact_log`.

@@ -14,3 +14,5 @@
 
 **What it cannot find.** A backup of the last release can still pass if it had already fetched events that were then lost, which hides the start of the new term. The new events must also fit the books as above.
 [No check can find them all](no-fix.md#backups), and `even_if_they_differ_only_in_their_keys` is expected to fail.
+
+**A second reading** found no sound backup that this refuses, by reading and with backups of the last release that had refunds, reverts, closed wallets and a retention. But the fix had caused [bug 171](bug-171-no-backup-after-a-joined-one.md).

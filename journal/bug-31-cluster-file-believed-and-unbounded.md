@@ -97,5 +97,8 @@ The last case is an ordinary outage of a zone, and Tollgate survives it today. `
 | Spare the machines that are a majority of some shard | It rests on clocks as before, and contains nothing once two machines have been deceived |
 | Have a majority sign each move, vote and receipt | That is Byzantine consensus, and another system. It would still believe two removed machines that are a majority in an old file |
 
-**What is left.** No design can rule out lost data or a wrong answer once a machine has been deceived. One narrower thing is not shown to be impossible: to confine the harm to the clients of a single deceived machine, if its clock is right.
+**What is left.** No design can rule out lost data or a wrong answer once a machine has been deceived. One narrower thing is not shown to be impossible: to confine the harm to the clients of a single deceived machine, by trusting its clock, by waiting for other shards, or by a second sync.
 The quarantine did that, at the price of stopping honest shards. Doing it without that price would mean tracing each holder, vote, entry and receipt to its source, and undoing only those. We know of no way to do that within this consensus.
+
+**A second reading of the argument** found that its first two parts stand, once each was given a missing step. The third claimed that a trusted clock is needed, although it named two ways to do without one, and now claims less.
+The reading also found [bug 172](bug-172-supervisor-asked-only-the-removed.md).

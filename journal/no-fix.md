@@ -83,17 +83,18 @@ a true move from a forged one. Believing any caller would let one machine's cert
 ## The lies of a removed machine
 
 This is the open part of [bug 31](bug-31-cluster-file-believed-and-unbounded.md). C has been removed and lies, and A knows of the removal. Shard T is on the machines A, B and E. C led another shard, S, in which none of those three has a seat.
-The first and the last argument hold for any design in which a shard takes a receipt on the word of one replica. Asking for the word of a majority would only make it take two removed machines.
+The first and the last argument hold for any design in which a shard takes a receipt on the word of one replica. Asking for the word of a majority would defeat a single removed machine, but not a majority of them.
 
 **If most of a shard has been deceived, data is lost or money is created, whatever happens afterwards.** Let B and E be cut off together with C, from before its removal. C gives them a receipt.
-If it is a true one, they must credit it and let the payee spend it, since they are a good majority and see nothing but a partition. If it is forged they get the same bytes at the same times, and so do the same.
+If it is a true one, they must credit it and let the payee spend it. They are a good majority, and for all they can see, C still reaches the rest of S and leads it. If it is forged they get the same bytes at the same times, and so do the same.
 Clients have then been told that payments of money which never existed are complete. When the partition ends, A can keep those entries, drop them, or stop for good. The first creates money, and the others take back completed payments.
 A rule that looks only at who heard C, and when, must also treat the true receipt as it treats the forged one, and so stops an honest shard or loses its commits.
 
 **One deceived machine is enough for a wrong answer.** If B's file makes B and C a majority of a shard, B [must serve with C](#finding-the-cluster). It tells its clients `completed` for payments that the true shard never sees,
-and the true shard may meanwhile spend the same money. Quarantining B afterwards discards those payments. B's gateway also shows its callers' tokens to C, which can use them at any machine as an ordinary client.
+and the true shard may meanwhile spend the same money. Quarantining B afterwards discards those payments.
+No rule for removals avoids that file: B's seat may have been moved while B was down, and C's after it, each by a good majority. With bearer tokens, B's gateway also gives C the means to act as its callers at any machine.
 
-**Without trusting clocks, even one deceived machine cannot be contained.** Let B lead T, while A is cut off from B and E.
+**To contain even one deceived machine takes a trusted clock, a wait, or a slower commit.** Let B lead T, while A is cut off from B and E.
 
 1. In the first history C is still a member, and sends B a true receipt. B and E sync it, and B reports the commit, so S releases the escrow and the client is told `completed`.
    B's process is killed before it writes again, and E dies. Then C is removed.
@@ -101,6 +102,7 @@ and the true shard may meanwhile spend the same money. Quarantining B afterwards
 
 Now B starts again and meets A, while S cannot be reached. The two have the same disks and get the same messages in both histories, and they are a good majority, which must serve within 10 s.
 They must keep the receipt in the first history, or money is lost, and drop it in the second, or money is created. Only the time at which B heard C tells the two apart, and a wrong clock would then decide.
-They could wait for S or for E, but then an honest shard with a good majority stops. B could sync each commit a second time before it reports it, but the first argument would remain.
+They could wait for S or for E, but then an honest shard with a good majority cannot even give the payee's balance. Or B could sync each commit a second time before it reports it, which tells the two histories apart.
 
-So no design prevents lost data and wrong answers here, and none contains every lie without stopping an honest shard. This does not rule out a design that contains one deceived machine whose clock is right.
+So no design prevents lost data and wrong answers here, and none contains every lie without stopping an honest shard. This does not rule out a design that contains one deceived machine, at one of those three prices.
+Nor does any of these arguments cover the forged move in `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard`, which is why the bug counts as open.
