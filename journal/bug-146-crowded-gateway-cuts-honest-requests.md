@@ -19,4 +19,4 @@ In the same outage, all five requests for the status were now answered, and in t
 **Cost.** While no shard at all has a leader, a flood with false tokens can hold each place for 3.5 s. By arithmetic, a new connection behind 10,000 of those waits for about 30 s, and so does a health check.
 
 **A second reading** followed each way out of a connection, each grace, and each holder of a place. It found no place that is kept or lost, and no way for a caller to make its token uncheckable.
-A leader that hangs can add a request's deadline to the 3.5 s, until the gateway takes it for unreachable. One honest request is still cut, which is [bug 170](bug-170-crowded-gateway-cuts-cluster-file.md).
+A leader that hangs can add a request's deadline to the 3.5 s, until the gateway takes it for unreachable. One honest request was still cut, which is [bug 170](bug-170-crowded-gateway-cuts-cluster-file.md).

@@ -1,17 +1,20 @@
-# Bug 170: a crowded gateway cuts a slow download of a large cluster file (open)
+# Bug 170: a crowded gateway cut a slow download of a large cluster file
 
 **How it showed.** It was found by reading the fix of [bug 146](bug-146-crowded-gateway-cuts-honest-requests.md). A caller without a token read the 345 KB of a cluster of 1,024 shards at 2.6 Mbit a second, which takes 1.1 s.
 While 270 idle connections arrived each second, one of six downloads was cut short. The 23 KB of 64 shards always arrived, since the kernel takes so little at once.
 
-**Cause.** A connection without a valid token is closed after 100 to 500 ms if others wait for its place. Every command and native client that is given a URL begins with this request, and sends no token with it, so that a gateway never sees an operator's token.
-The command then fails before it has done anything. With `--cluster` it needs no gateway, and an HTTP caller that sends its token is not cut.
+**Cause.** A connection without a valid token was closed after 100 to 500 ms if others waited for its place. Every command and native client that is given a URL begins with this request, and sends no token with it, so that a gateway never sees an operator's token.
+The command then failed before it had done anything. With `--cluster` it needs no gateway, and an HTTP caller that sends its token is not cut.
 
-**What was weighed.** None of these has been built.
+**Fix.** A place bounds what a connection can make the gateway read, and a download needs no more reading. So when its turn is over, a connection of HTTP/1.1 that has sent at most 4 KiB, and whose last request has its answer,
+gives up its place and is never read again. It has 30 s to take that one answer. At most 1,024 connections do so at a time, and a further one closes the one whose last write is oldest.
+A stranger who wants to displace a download must therefore make more recent progress on 1,023 others.
 
-- More time for a connection whose answer is being read would go to a flood too. With 3 s each, every new connection would wait about 30 s.
-- Separate places for such answers can be filled by a stranger, who looks just like the honest caller.
-- The kernel could take the whole answer before the close, but would then hold it for each connection of a flood.
+More time in the place itself would have made every new connection wait. A first version had no limit but that on all connections, and 10,000 unread downloads took the gateway to 882 MB.
 
-The fix that remains is a smaller first answer. With TLS a client needs only a few addresses from the gateway, since it takes the file itself from a replica. That changes the API.
+**Tests.** `a_large_cluster_file_reaches_a_slow_caller_without_a_token_although_others_wait` was the expected failure, and now passes.
+`a_flood_of_downloads_is_bounded_and_displaces_none_that_is_being_read`, `a_download_without_a_place_is_read_no_more_and_does_not_last` and `only_the_answer_to_a_small_request_is_finished_without_a_place` hold the bounds.
+The case above was run again: two of six downloads were cut without the fix, and none with it. None was cut either while 500 connections a second asked for the file and never read it, and the gateway then reached 325 MB.
 
-**Test.** `a_large_cluster_file_reaches_a_slow_caller_without_a_token_although_others_wait` is expected to fail.
+**Cost.** Such downloads can hold about 150 MB beside the places. Each write of any connection reads the clock.
+A caller that uses HTTP/2 and sends no token still has only its turn during a flood, since flow control makes that download need reading. It can send its token, or use HTTP/1.1 as Tollgate's own clients do.

@@ -69,6 +69,11 @@ impl Slot {
         }
     }
 
+    /// Gives up its place without a success, since it will not be read again.
+    pub fn give_up_place(&self) {
+        *lock(&self.place) = None;
+    }
+
     /// Whether it still has its place.
     pub fn is_newcomer(&self) -> bool {
         lock(&self.place).is_some()
@@ -128,7 +133,7 @@ impl Slot {
     }
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics with it")
 }
 

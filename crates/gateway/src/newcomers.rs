@@ -7,13 +7,17 @@
 //! With HTTP/2 the library can also be made to keep megabytes of the buffers that it has read into,
 //! through a few bytes of each that it still needs. So such a connection takes another place for every
 //! `BYTES_PER_PLACE` that it sends.
+//!
+//! A connection that has sent little and is read no more holds little, so it needs no place to finish
+//! an answer. The cluster file can take seconds to download, and its callers show no token.
+//! Such downloads have a limit of their own, at which the one that has stalled for longest is closed.
 
 use std::{
     io,
     pin::Pin,
     sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        Arc, Mutex, Weak,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
     time::Duration,
@@ -23,14 +27,20 @@ use futures::{FutureExt, future::BoxFuture};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::{OwnedSemaphorePermit, Semaphore},
+    time::Instant,
 };
+use tokio_util::sync::CancellationToken;
 
-use crate::forward::forward_writes;
+use crate::{connections::lock, forward::forward_writes};
 
 /// How many connections may be read that have shown no valid token.
 pub const NEWCOMERS_MAX: usize = 1_024;
 /// How much of HTTP/2 is read for each place.
 const BYTES_PER_PLACE: usize = 64 << 10;
+/// How many connections may finish an answer without a place.
+pub const DOWNLOADS_MAX: usize = 1_024;
+/// The most that a connection may have sent, in all, to finish an answer without a place.
+const LITTLE_BYTES: usize = 4 << 10;
 /// How long one has to show a token while another waits. Its own wait counts, since it can send meanwhile.
 pub const TURN: Duration = Duration::from_millis(500);
 /// How long it is read at least. All the connections of a full gateway get that within a second.
@@ -68,18 +78,62 @@ impl Drop for Waiting<'_> {
     }
 }
 
+/// How much of a connection has been read, whether more may be, and when it last took a write.
+pub struct Meter {
+    read_bytes: AtomicUsize,
+    is_stopped: AtomicBool,
+    written_at: Mutex<Instant>,
+}
+
+impl Meter {
+    pub fn new() -> Arc<Self> {
+        let written_at = Instant::now().into();
+        Arc::new(Self { read_bytes: 0.into(), is_stopped: false.into(), written_at })
+    }
+
+    /// Whether so little has been read that no buffer has grown for it.
+    pub fn has_read_little(&self) -> bool {
+        self.read_bytes.load(Relaxed) <= LITTLE_BYTES
+    }
+
+    fn note_write(&self) {
+        *lock(&self.written_at) = Instant::now();
+    }
+}
+
+/// The connections that finish an answer without a place, each with the means to close it.
+#[derive(Default)]
+pub struct Downloads(Mutex<Vec<(Weak<Meter>, CancellationToken)>>);
+
+impl Downloads {
+    /// Adds a connection, which is never read again. A flood that wants to displace a download must
+    /// keep up with it on all the others.
+    pub fn add(&self, meter: &Arc<Meter>, closing: CancellationToken) {
+        meter.is_stopped.store(true, Relaxed);
+        let mut all = lock(&self.0);
+        if all.len() == DOWNLOADS_MAX {
+            // One that has ended gives `None`, and so goes first.
+            let written_at = |&at: &usize| all[at].0.upgrade().map(|it| *lock(&it.written_at));
+            let stalled = (0..DOWNLOADS_MAX).min_by_key(written_at).expect("there are many");
+            all.swap_remove(stalled).1.cancel();
+        }
+        all.push((Arc::downgrade(meter), closing));
+    }
+}
+
 /// A socket whose reads wait for a future of `make_room` after every `BYTES_PER_PLACE`.
 pub struct Metered<S, F> {
     socket: S,
     make_room: F,
     making_room: Option<BoxFuture<'static, ()>>,
-    /// How much has been read since room was last made.
-    read_bytes: usize,
+    /// How much may be read, in all, before room must be made again.
+    room_bytes: usize,
+    meter: Arc<Meter>,
 }
 
 impl<S, F> Metered<S, F> {
-    pub fn new(socket: S, make_room: F) -> Self {
-        Self { socket, make_room, making_room: None, read_bytes: 0 }
+    pub fn new(socket: S, meter: Arc<Meter>, make_room: F) -> Self {
+        Self { socket, make_room, making_room: None, room_bytes: BYTES_PER_PLACE, meter }
     }
 }
 
@@ -90,18 +144,21 @@ impl<S: AsyncRead + Unpin, F: Fn() -> BoxFuture<'static, ()> + Unpin> AsyncRead 
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        if this.read_bytes >= BYTES_PER_PLACE {
+        if this.meter.is_stopped.load(Relaxed) {
+            return Poll::Pending;
+        }
+        if this.meter.read_bytes.load(Relaxed) >= this.room_bytes {
             ready!(this.making_room.get_or_insert_with(&this.make_room).poll_unpin(cx));
             this.making_room = None;
-            this.read_bytes -= BYTES_PER_PLACE;
+            this.room_bytes += BYTES_PER_PLACE;
         }
         let before = buffer.filled().len();
         let result = Pin::new(&mut this.socket).poll_read(cx, buffer);
-        this.read_bytes += buffer.filled().len() - before;
+        this.meter.read_bytes.fetch_add(buffer.filled().len() - before, Relaxed);
         result
     }
 }
 
 impl<S: AsyncWrite + Unpin, F: Unpin> AsyncWrite for Metered<S, F> {
-    forward_writes!(socket);
+    forward_writes!(socket, meter);
 }

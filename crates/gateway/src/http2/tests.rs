@@ -27,7 +27,7 @@ use tollgate_wire::Token;
 use super::*;
 use crate::{
     listener::{Endpoint, Handler, TOKEN_TRUSTED_FOR},
-    newcomers::{NEWCOMERS_MAX, TURN},
+    newcomers::{DOWNLOADS_MAX, NEWCOMERS_MAX, TURN},
     read_quota::with_quota,
 };
 
@@ -603,9 +603,7 @@ async fn a_large_request_with_a_false_token_is_answered_while_places_are_free() 
     gateway.connect().await.upload("Bearer guess").await;
 }
 
-/// Bug 170, which is open.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cluster file was cut short")]
 async fn a_large_cluster_file_reaches_a_slow_caller_without_a_token_although_others_wait() {
     let gateway = Gateway::new(CONNECTIONS_MAX);
     let (ours, mut pipe) = duplex(64 << 10);
@@ -622,4 +620,64 @@ async fn a_large_cluster_file_reaches_a_slow_caller_without_a_token_although_oth
     }
     assert!(received > 0);
     assert!(received > LARGEST_CLUSTER_FILE_BYTES, "the cluster file was cut short");
+}
+
+impl Gateway {
+    /// Opens a connection that sends `request`, and has room for only a little of the answer.
+    async fn download(&self, request: &str) -> (DuplexStream, JoinHandle<()>) {
+        let (ours, mut pipe) = duplex(8 << 10);
+        let slot = Slot::new(std::time::Instant::now(), CancellationToken::new());
+        let serving = tokio::spawn(self.0.clone().converse(ours, slot));
+        pipe.write_all(request.as_bytes()).await.unwrap();
+        (pipe, serving)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_downloads_is_bounded_and_displaces_none_that_is_being_read() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let (request, mut flood) = ("GET /v1/cluster HTTP/1.1\r\n\r\n", Vec::new());
+    let (mut pipe, _) = gateway.download(request).await;
+    let received = tokio::spawn(async move {
+        let mut received = 0;
+        while let count @ 1.. = pipe.read(&mut [0; 8 << 10]).await.unwrap() {
+            received += count;
+            sleep(SECOND / 20).await;
+        }
+        received
+    });
+    settle().await;
+    for _ in 0..5 * NEWCOMERS_MAX {
+        flood.push(gateway.download(request).await);
+    }
+    timeout(2 * TURN, gateway.connect().await.succeed("/v1/ok")).await.unwrap();
+    assert!(count_open(&flood) <= NEWCOMERS_MAX + DOWNLOADS_MAX);
+    assert!(received.await.unwrap() > LARGEST_CLUSTER_FILE_BYTES, "the cluster file was cut short");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_download_without_a_place_is_read_no_more_and_does_not_last() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let (mut pipe, serving) = gateway.download("GET /v1/cluster HTTP/1.1\r\n\r\n").await;
+    let _crowd = gateway.stall(3 * NEWCOMERS_MAX, "").await;
+    sleep(2 * TURN).await;
+    let more = timeout(SECOND, pipe.write_all(&[b'a'; (8 << 10) + 1])).await;
+    assert!(more.is_err(), "it was read or closed");
+    timeout(UNREAD_TIME_MAX, serving).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_answer_to_a_small_request_is_finished_without_a_place() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    let large = format!("GET /v1/cluster HTTP/1.1\r\na: {}\r\n\r\n", "a".repeat(5_000));
+    let unanswered = "GET /healthz HTTP/1.1\r\n\r\nGET /v1/hang HTTP/1.1\r\n\r\n";
+    let closed = [gateway.download(&large).await, gateway.download(unanswered).await];
+    let mut pipelined = gateway.download(&"GET /v1/cluster HTTP/1.1\r\n\r\n".repeat(2)).await;
+    let _crowd = gateway.stall(3 * NEWCOMERS_MAX, "").await;
+    sleep(2 * TURN).await;
+    assert_eq!(count_open(&closed), 0);
+
+    let mut answers = Vec::new();
+    pipelined.0.read_to_end(&mut answers).await.unwrap();
+    assert_eq!(answers.len() / LARGEST_CLUSTER_FILE_BYTES, 1);
 }
