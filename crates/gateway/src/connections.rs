@@ -69,6 +69,11 @@ impl Slot {
         }
     }
 
+    /// Whether it has taken further places.
+    pub fn has_several_places(&self) -> bool {
+        lock(&self.place).as_ref().is_some_and(|places| places.num_permits() > 1)
+    }
+
     /// Gives up its place without a success, since it will not be read again.
     pub fn give_up_place(&self) {
         *lock(&self.place) = None;

@@ -681,3 +681,27 @@ async fn only_the_answer_to_a_small_request_is_finished_without_a_place() {
     pipelined.0.read_to_end(&mut answers).await.unwrap();
     assert_eq!(answers.len() / LARGEST_CLUSTER_FILE_BYTES, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn large_requests_in_an_outage_keep_no_health_check_waiting_beyond_a_turn() {
+    let gateway = Gateway::new(CONNECTIONS_MAX);
+    // A slot keeps its places for as long as anyone holds it.
+    let mut payer = gateway.connect().await.requests;
+    let _resending = tokio::spawn(async move {
+        loop {
+            let request = Request::post("http://localhost/v1/upload")
+                .header("authorization", "Bearer uncheckable");
+            let Ok((answer, mut body)) = payer.send_request(request.body(()).unwrap(), false)
+            else {
+                break;
+            };
+            if body.send_data(vec![0; 4 << 20].into(), true).is_err() || answer.await.is_err() {
+                break;
+            }
+        }
+    });
+    settle().await;
+    assert!(gateway.requests_seen() >= 16, "it has sent 64 MiB");
+    let check = timeout(2 * TURN, async { gateway.connect().await.succeed("/healthz").await });
+    check.await.expect("one caller's batches kept a health check waiting");
+}
