@@ -17,3 +17,5 @@ Sockets that say nothing no longer displace a handshake that is under way.
 
 **Second reading.** Both reproductions pass, the second once it allows for being hung up on, and each of the four tests fails without its fix.
 It read every path of a caller's turn for work that is not counted, and found none that is large.
+
+**The case, run again.** The server now hangs up on the long greetings, so the case ignores failed writes, and checks that the server still answers afterwards. It still stalls the build with the bug for 3.2 s, and this one logs no slow turn.

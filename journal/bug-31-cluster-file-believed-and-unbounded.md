@@ -102,3 +102,6 @@ The quarantine did that, at the price of stopping honest shards. Doing it withou
 
 **A second reading of the argument** found that its first two parts stand, once each was given a missing step. The third claimed that a trusted clock is needed, although it named two ways to do without one, and now claims less.
 The reading also found [bug 172](bug-172-supervisor-asked-only-the-removed.md).
+
+**The first cases, run again.** The returning machine and the long zone were rewritten for the present encoding of the file. Each first proves that encoding, and the former demands that the wiped machine ran and the removed one was asked.
+With the old encoding both still show the bug on the build that had it, and neither shows it now.

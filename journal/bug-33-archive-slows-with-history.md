@@ -28,3 +28,6 @@ A missing file of old events is found by the scrub or by a read, and no longer a
 
 **Second reading.** It followed each file through a kill and a later power cut, and each deletion against the readers and the scrub, and found [bug 67](bug-67-undated-keys-deleted-early.md) and [bug 69](bug-69-index-unchecked-after-cut.md).
 It found no list, cache or open file that grows with the number of dated keys.
+
+**The case, run again.** Files are larger now, so the backup can no longer be staged with thousands of them. It counts open files of events instead, during the backup and after it.
+The build with the bug kept 1,846 open. This one had at most two open, and none at the end.
