@@ -212,12 +212,15 @@ impl Leader {
                 let mut cut =
                     checkpoints.cut(cx.books, checkpoint, from).ok_or(Refusal::Undecided)??;
                 let pending = self.pending_cuts.get(checkpoint);
+                // However few belong to this part, all are looked at.
+                *cost += ITEM_COST * pending.map_or(0, |it| it.lots.len() + it.debits.len());
                 let pending =
                     pending.map(|it| Box::new(it.part(&mut cut, from, cx.books.shards())));
                 return Ok(Some(Reply::Cut(Box::new(cut), pending)));
             }
             Task::Request(Request::Close(id)) => return self.close(cx, permit, id, cost),
             Task::Request(Request::Lots) if self.speculation.lots().count() > REPLY_LOTS_MAX => {
+                *cost += ITEM_COST * REPLY_LOTS_MAX;
                 return Err(Refusal::Invalid("too many lots to list; take a checkpoint".into()));
             }
             Task::Request(Request::Lots) => return Ok(Some(Reply::Lots(self.lots(cx.now)))),

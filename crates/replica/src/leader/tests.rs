@@ -455,6 +455,42 @@ fn more_lots_than_a_frame_holds_are_not_listed() {
     });
 }
 
+/// The answer to each of these is a few bytes, and its size was all that a turn counted.
+#[test]
+fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
+    let payee = "2".parse().unwrap();
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    for op in [Op::Begin(1, [0; 32]), Op::Open(vec![payee])] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    let (now, counters, out) = (Instant::now(), &mut Counters::default(), &mut Output::default());
+    let cx = &mut Context { now, books: &books, archive: &archive, counters, out };
+    let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
+    for number in 0..=100_000 {
+        let id = format!("1:{number}").parse().unwrap();
+        let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
+        let offer = Offer { attempt: Attempt { term: 1, number }, transfer, depth: 1 };
+        leader.speculation.show(now, &books, 1, offer);
+    }
+    leader.cut(cx, 1);
+    books.apply(&Op::Cut(1), 0, &mut archive).unwrap();
+    let mut checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
+    checkpoints.begin(now, 0, &books, true);
+    checkpoints.poll(now, out);
+    checkpoints.handle_summed(books.cut(), out);
+
+    let cx = &mut Context { now, books: &books, archive: &archive, counters, out };
+    let beyond = Request::CutFrom { checkpoint: 1, from: ShardId::MAX };
+    for request in [beyond, Request::Lots] {
+        (0..10).for_each(|number| leader.serve(cx, caller(number), request.clone()).unwrap());
+        leader.handle_barrier(cx, 1);
+        for _ in 0..10 {
+            leader.serve_reads(cx, &checkpoints);
+            assert_eq!(cx.out.clients.drain(..).count(), 1, "a turn's answers to {request:?}");
+        }
+    }
+}
+
 #[test]
 fn bulk_reads_leave_room_for_a_single_one() {
     lead(&Op::Cut(1), |leader, cx| {
