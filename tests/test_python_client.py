@@ -275,7 +275,11 @@ def test_a_request_that_fails_whole_decides_no_funding(dev, status):
 
 @pytest.mark.parametrize("status, code", [(401, "unauthenticated"), (403, "forbidden")])
 def test_a_row_whose_token_is_refused_decides_no_funding(dev, status, code):
-    class RevokedOnOneShard(httpx.HTTPTransport):
+    check_that_a_refusal_decides_no_funding(dev, status, code)
+
+
+def check_that_a_refusal_decides_no_funding(dev, status, code):
+    class RefusedOnOneShard(httpx.HTTPTransport):
         """Keeps the funding from its shard, and answers as that would."""
 
         def handle_request(self, request):
@@ -290,7 +294,7 @@ def test_a_row_whose_token_is_refused_decides_no_funding(dev, status, code):
     funding = Payment(key="k", payer=bank, payee=employer, amount=10)
     salary = Payment(key="k", payer=employer, payee=worker, amount=10, after=[f"{bank}:k"])
     rows = [funding, *payroll(dev, 999), salary]
-    results = words(dev.client(transport=RevokedOnOneShard()).batch(rows))
+    results = words(dev.client(transport=RefusedOnOneShard()).batch(rows))
     assert (results[0], results[-1]) == (code, "funds_pending")
     assert set(words(dev.client().batch(rows))) == {"completed"}
 
