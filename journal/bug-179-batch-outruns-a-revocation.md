@@ -11,3 +11,5 @@ The Python client did the same between the requests of one batch. [Bug 11](bug-1
 **Tests.** `a_row_keeps_its_key_if_only_its_fundings_shard_has_revoked_the_token`, and in Python `test_a_row_whose_token_is_refused_decides_no_funding`. Without the fix, the salary is rejected in both.
 
 **Cost.** None.
+
+**Second reading.** It went through every refusal that a funding can get. One more passes with time, which is [bug 188](bug-188-batch-outruns-an-early-key.md). After any other, the same funding is never accepted anew.

@@ -278,6 +278,10 @@ def test_a_row_whose_token_is_refused_decides_no_funding(dev, status, code):
     check_that_a_refusal_decides_no_funding(dev, status, code)
 
 
+def test_a_row_whose_key_is_dated_too_far_ahead_decides_no_funding(dev):
+    check_that_a_refusal_decides_no_funding(dev, 422, "invalid_key")
+
+
 def check_that_a_refusal_decides_no_funding(dev, status, code):
     class RefusedOnOneShard(httpx.HTTPTransport):
         """Keeps the funding from its shard, and answers as that would."""

@@ -100,7 +100,7 @@ impl Row {
         // Each shard commits a revocation by itself, so this row's might still take the token.
         let problem = if let Some(denial) = problems().find(|it| it.refuses_token()) {
             denial.clone()
-        } else if problems().any(Problem::is_transient) {
+        } else if problems().any(|it| it.is_transient() || it.refuses_early_key()) {
             pending("an earlier row that it names in `after` is not decided; send both again")
         } else if time_left < TIME_LEFT_MIN {
             pending("the batch ran out of time while it waited for earlier rows; send it again")

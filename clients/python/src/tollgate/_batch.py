@@ -73,5 +73,6 @@ class Batch:
             return True
         # This client sends none of the others again, but its caller may.
         is_refused_for_now = result.code in ("capped", "unauthenticated", "forbidden")
+        is_early = result.code == "invalid_key" and not result.may_have_happened
         is_undecided = row in self._unanswered or is_refused_for_now or result.status == 500
-        return not (result.transient or is_undecided)
+        return not (result.transient or is_undecided or is_early)

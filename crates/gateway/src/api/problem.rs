@@ -186,6 +186,11 @@ impl Problem {
         matches!(self.status, 429 | 503)
     }
 
+    /// Whether the key is dated too far ahead, so that its shard may take the same request later.
+    pub(crate) fn refuses_early_key(&self) -> bool {
+        self.code == Code::InvalidKey && self.effect == Some(Effect::None)
+    }
+
     /// Whether it is about the caller's token, and so says nothing of what was asked.
     pub(crate) fn refuses_token(&self) -> bool {
         matches!(self.code, Code::Unauthenticated | Code::Forbidden)

@@ -1,9 +1,11 @@
 //! Spending money that is on its way, through the gateway and the command line.
 
 use serde_json::{Value, json};
-use tollgate_ledger::{Grant, Scope, WalletId};
+use tollgate_client::new_key;
+use tollgate_ledger::{Grant, Scope, Tier, WalletId};
 use tollgate_local::Action;
 use tollgate_wire::{Request, Token};
+use uuid::Builder;
 
 use super::{Answer, Http, has};
 use crate::harness::{Daemon, Dev, until};
@@ -185,4 +187,24 @@ async fn a_row_keeps_its_key_if_only_its_fundings_shard_has_revoked_the_token() 
     assert_eq!(words, ["completed"; 3]);
     let id = format!("{employer}:k");
     has(&results[1], json!({"code": "unauthenticated", "effect": "none", "id": id}));
+}
+
+/// Such a key is taken once the clock of its shard's leader has come near enough.
+#[tokio::test]
+async fn a_row_keeps_its_key_if_its_fundings_key_is_dated_too_far_ahead() {
+    let dev = Dev::start_with(2, 1, |config| config.settings.retention_hours = Some(24.0)).await;
+    let (http, bank) = (Http::new(&dev), dev.wallet(0, 100).await);
+    let (employer, bob) = (dev.wallet(1, 0).await, dev.wallet(1, 0).await);
+    let early = Builder::from_unix_timestamp_millis(1 << 47, &[0; 10]).into_uuid().to_string();
+    let key = new_key().to_string();
+    let rows = [
+        payment(&early, bank, employer, 100, &[]),
+        payment(&key, employer, bob, 100, &[format!("{bank}:{early}")]),
+    ];
+    let is_through = |words: &Vec<String>| words.iter().all(|word| word != "unavailable");
+    let words = until(async || send_batch(&http, &rows).await, is_through).await;
+    assert_eq!(words, ["invalid_key", "funds_pending"]);
+
+    dev.pay(bank, employer, 100, Tier::Safe).await;
+    has(&http.pay(&key, employer, bob, 100, "safe").await, json!({"status": "completed"}));
 }
