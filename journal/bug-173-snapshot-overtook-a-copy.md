@@ -11,3 +11,5 @@ Nothing was lost. The last release has the same line.
 **Test.** `a_copy_of_the_log_goes_on_from_a_snapshot_that_has_overtaken_it` in `crates/consensus`, which fails without the fix.
 
 **Cost.** None.
+
+**Second reading.** Nothing was found, by reading. The new position is only asked for, and a chunk is still taken only after a position that the log holds. A peer whose log parts before the snapshot contradicts a commit, so it is not asked again at once.

@@ -10,3 +10,6 @@ Two peers had them, and the one that answered first took 200 ms for each read. T
 **Test.** `a_leader_that_copies_the_log_in_between_leaves_a_slow_peer_for_a_quick_one` in `crates/consensus`, which fails without the fix.
 
 **Cost.** While a backfill lasts, up to four chunks a second, of 4 MiB each, are sent twice. That used to happen only if chunks took over 250 ms. No format changes.
+
+**Second reading.** No mixture of chunks can give a wrong entry, whoever sends them: each must connect, and the last must end in the snapshot's very position. But a peer whose log had parted could now undo every copy, which is [bug 187](bug-187-parted-log-undid-a-backfill.md).
+By calculation, duplicates cannot swamp a link that carried the copy before. Each peer that has the entries adds one chunk a second, and where a chunk takes over 250 ms the rate of requests is unchanged. Just below that, several such peers slow the copy severalfold.

@@ -7,6 +7,9 @@
 //! The peer that sent a chunk is asked for the next. In each election timeout one peer is asked in
 //! turn as well, and the first answer counts. So the copy leaves a peer that is silent or slow.
 //!
+//! A peer whose log has parted from ours would undo the copy with each answer. The lineage usually
+//! shows that, and its chunks are ignored. If one is met even so, a peer is left only when it is silent.
+//!
 //! **Why this is safe.** The copy is used only if its chunks connect, and it ends in the very position
 //! at which our log begins. Two logs that share a position share all before it, so these are the
 //! committed entries. Nothing is discarded or acknowledged, and a skip is still to the complete index.
@@ -28,6 +31,8 @@ pub(crate) struct Backfill {
     /// The position in the request that is not yet answered.
     asked: Option<Position>,
     copy: Option<Log>,
+    /// Whether a copy has been given up because the peers' logs differ.
+    has_failed: bool,
 }
 
 impl Backfill {
@@ -35,7 +40,16 @@ impl Backfill {
     pub fn new(now: Instant, config: &Config) -> Self {
         let (peers, patience) = (config.peers().collect(), config.election_timeout);
         let ask_at = now + patience;
-        Self { peers, turn: 0, patience, ask_at, sender: None, asked: None, copy: None }
+        Self {
+            peers,
+            turn: 0,
+            patience,
+            ask_at,
+            sender: None,
+            asked: None,
+            copy: None,
+            has_failed: false,
+        }
     }
 
     /// The peer to ask now, and the position after which entries are wanted. Our log begins after
@@ -60,6 +74,9 @@ impl Backfill {
         let after = self.copy.as_ref().map_or(Position { index: complete, ..base }, Log::last);
         self.asked = Some(after);
         if let Some(sender) = self.sender.take() {
+            if self.has_failed {
+                self.ask_at = now + self.patience;
+            }
             return Some((sender, after));
         }
         let peer = self.peers[self.turn.checked_rem(self.peers.len())?];
@@ -78,7 +95,7 @@ impl Backfill {
             copy.reset(chunk.previous);
         } else if copy.last() != chunk.previous {
             // The chunks so far came from a log that has parted from this one. Begin again.
-            (self.asked, self.sender) = (None, Some(from));
+            (self.asked, self.sender, self.has_failed) = (None, Some(from), true);
             return None;
         }
         let entries = chunk.entries.into_iter().filter(|it| it.position.index <= base.index);
@@ -87,6 +104,7 @@ impl Backfill {
             (self.asked, self.sender, self.copy) = (None, Some(from), Some(copy));
             return None;
         }
+        self.has_failed |= copy.last() != base;
         (copy.last() == base).then_some(copy)
     }
 }
@@ -132,5 +150,37 @@ mod tests {
         assert_eq!(copied_terms(&[(1, 1, &[2]), (2, 1, &[3, 3])]), None);
         let begun_again = [(1, 1, &[2][..]), (2, 1, &[3, 3]), (1, 1, &[1, 3, 3])];
         assert_eq!(copied_terms(&begun_again), Some(vec![1, 3, 3]));
+    }
+
+    /// Peer 1 answers at once, from a log that ranks above our base and lacks it. Peer 2 takes 100 ms.
+    #[test]
+    fn a_quick_peer_whose_log_has_parted_from_ours_does_not_undo_every_copy() {
+        let log = |terms: &[(u64, usize)]| {
+            let mut log = Log::default();
+            let terms = terms.iter().flat_map(|&(term, count)| vec![term; count]);
+            for (index, term) in (1..).zip(terms) {
+                log.put(Entry { position: Position { term, index, ..BASE }, data: [][..].into() });
+            }
+            log
+        };
+        let right = log(&[(1, 39), (3, 1)]);
+        let base = right.last();
+        for parted in [log(&[(1, 5), (2, 5), (4, 1)]), log(&[(1, 39), (4, 1)])] {
+            let start = Instant::now();
+            let mut backfill = Backfill::new(start, &Config::new(0, 5));
+            let mut answers = Vec::new();
+            let copy = (0..10_000).map(|ms| start + Duration::from_millis(ms)).find_map(|now| {
+                if let Some((peer @ (1 | 2), after)) = backfill.poll(now, 1, base) {
+                    let (log, delay) = if peer == 1 { (&parted, 0) } else { (&right, 100) };
+                    let (previous, last) = (log.last_match(after).unwrap(), log.last());
+                    let entries = log.read(previous.index, last.index, 0).cloned().collect();
+                    let chunk = LogChunk { after, previous, entries, last, complete: 0 };
+                    answers.push((now + Duration::from_millis(delay), peer, chunk));
+                }
+                let mut due = answers.extract_if(.., |(at, ..)| *at <= now);
+                due.find_map(|(_, peer, chunk)| backfill.accept(peer, chunk, base))
+            });
+            assert_eq!(copy.map(|it| (it.base().index, it.last())), Some((1, base)));
+        }
     }
 }
