@@ -8,7 +8,9 @@
 //!
 //! That holds unless a shard has lost commits, and one side still has them. Joining two histories
 //! would give right books and a wrong archive, which no digest shows and which pays resends twice.
-//! So each piece comes with a *seam*, the last event that both sides should have.
+//! So each piece comes with a *seam*, the last event that both sides should have. That does not help
+//! an asker whose archive ends before the histories part, and which would give up its log for the wrong
+//! books. So each side also names its last commit, and the other checks that against its own history.
 //!
 //! The donor runs a window of pieces ahead of what we have taken, so that a long path does not limit
 //! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
@@ -60,6 +62,8 @@ pub(crate) struct Ask {
     pub stream: u32,
     /// Books from before this index of the log are of no use.
     pub least_index: u64,
+    /// The asker's last commit, which it may not have applied.
+    pub committed: Position,
     pub last_event: u64,
     /// The snapshot being put together, and the next page of it.
     pub bound: Option<(Position, u32)>,
@@ -72,7 +76,8 @@ pub(crate) struct Piece {
     /// From 0 in each stream.
     pub number: u32,
     pub seam: Seam,
-    /// The last event of the books on offer.
+    /// The last entry and the last event of the books on offer.
+    pub position: Position,
     pub last_event: u64,
     pub content: Content,
 }
@@ -87,7 +92,6 @@ pub(crate) enum Content {
         slices: Vec<Bytes>,
     },
     Pages {
-        position: Position,
         first: u32,
         pages: Vec<Bytes>,
     },
@@ -125,6 +129,7 @@ pub(crate) struct Fetch {
     donor: Seat,
     /// What the donor is told.
     pub urgency: Urgency,
+    pub committed: Position,
     stream: Option<Stream>,
     /// The number of the latest stream.
     streams: u32,
@@ -150,6 +155,7 @@ impl Fetch {
         Self {
             donor,
             urgency: Urgency::Routine,
+            committed: Position::default(),
             stream: None,
             streams: 0,
             due: start,
@@ -219,6 +225,7 @@ impl Fetch {
         CatchUp::Ask(Ask {
             stream: self.streams,
             least_index,
+            committed: self.committed,
             last_event: archive.last(),
             bound,
             urgency: self.urgency,
@@ -244,7 +251,7 @@ impl Fetch {
         }
         self.due = now;
         self.donor_last_event = Some(piece.last_event);
-        if !(is_next && self.add(piece.content, archive)?) {
+        if !(is_next && self.add(piece, archive)?) {
             self.stream = None;
         }
         match self.binder.take_if(|(_, binder)| binder.next_page() >= PAGES) {
@@ -256,7 +263,8 @@ impl Fetch {
     }
 
     /// Says whether the content continues what we have.
-    fn add(&mut self, content: Content, archive: &mut dyn Archive) -> Result<bool, GiveUp> {
+    fn add(&mut self, piece: Piece, archive: &mut dyn Archive) -> Result<bool, GiveUp> {
+        let Piece { position, content, .. } = piece;
         match content {
             // The rest of the donor's window is given up, and asked for again when there is room.
             Content::Events { .. } if archive.is_full() => return Ok(false),
@@ -272,7 +280,7 @@ impl Fetch {
                 }
                 events.into_iter().flatten().for_each(|event| archive.append(event));
             }
-            Content::Pages { position, first, pages } => {
+            Content::Pages { first, pages } => {
                 self.binder.take_if(|(bound, _)| *bound != position);
                 let (_, binder) = self.binder.get_or_insert_with(|| (position, Binder::default()));
                 if binder.next_page() != first as usize {

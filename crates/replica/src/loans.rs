@@ -114,7 +114,9 @@ impl Loans {
         let mut earlier = self.by_asker.remove(&asker);
         let Some((position, books)) = books.filter(|(at, _)| at.index >= ask.least_index) else {
             let (stream, seam, content) = (ask.stream, Seam::default(), Content::Nothing);
-            return Some(CatchUp::Piece(Piece { stream, number: 0, seam, last_event: 0, content }));
+            let (position, last_event) = Default::default();
+            let refusal = Piece { stream, number: 0, seam, position, last_event, content };
+            return Some(CatchUp::Piece(refusal));
         };
         let draft = earlier.as_mut().and_then(|loan| loan.take_draft_for(&ask));
         // An asker that has some pages of the earlier books goes on with those.
@@ -254,8 +256,8 @@ impl Loan {
         let Draft { piece, next, .. } = self.draft.take()?;
         match piece.content {
             Content::Events { .. } => rest.last_event = next - 1,
-            Content::Pages { position, .. } if next < PAGES as u64 => {
-                rest.bound = Some((position, next as u32));
+            Content::Pages { .. } if next < PAGES as u64 => {
+                rest.bound = Some((piece.position, next as u32));
             }
             Content::Pages { .. } | Content::Nothing => self.rest = None,
             Content::Reading => unreachable!("a notice is never drafted"),
@@ -278,9 +280,10 @@ impl Draft {
         } else {
             let bound = rest.bound.filter(|&(position, _)| position == lent.position);
             let first = bound.map_or(0, |(_, page)| page);
-            (Content::Pages { position: lent.position, first, pages: Vec::new() }, first.into())
+            (Content::Pages { first, pages: Vec::new() }, first.into())
         };
-        let piece = Piece { stream: rest.stream, number, seam, last_event, content };
+        let (stream, position) = (rest.stream, lent.position);
+        let piece = Piece { stream, number, seam, position, last_event, content };
         let (reading, read_ahead) = Default::default();
         Self { piece, next, slices: 0, slices_max: SLICES_PER_PIECE, reading, read_ahead }
     }
@@ -360,6 +363,7 @@ mod tests {
         let ask = Ask {
             stream: 1,
             least_index: 1,
+            committed: Position::default(),
             last_event: books.last_event(),
             bound: None,
             urgency: Urgency::Routine,
@@ -394,7 +398,14 @@ mod tests {
         issue(&mut books, &mut archive, 50_000);
         let mut loans = Loans::new(PIECE_BYTES);
         let (last_event, bound, urgency) = (0, None, Urgency::Routine);
-        let ask = Ask { stream: 1, least_index: 1, last_event, bound, urgency };
+        let ask = Ask {
+            stream: 1,
+            least_index: 1,
+            committed: Position::default(),
+            last_event,
+            bound,
+            urgency,
+        };
         loans.lend(start, (1, ask), Some((position, &books)));
         loans.pace(1, 1);
 
@@ -422,6 +433,7 @@ mod tests {
         let ask = |stream| Ask {
             stream,
             least_index: 1,
+            committed: Position::default(),
             last_event: 0,
             bound: None,
             urgency: Urgency::Needed,
@@ -454,7 +466,14 @@ mod tests {
         let (mut loans, mut sent) = (Loans::new(PIECE_BYTES_MIN), Vec::new());
         let (last_event, bound) = (books.last_event(), Some((position, 1)));
         let lent = Some((position, &books));
-        let ask = Ask { stream: 1, least_index: 1, last_event, bound, urgency: Urgency::Routine };
+        let ask = Ask {
+            stream: 1,
+            least_index: 1,
+            committed: Position::default(),
+            last_event,
+            bound,
+            urgency: Urgency::Routine,
+        };
         loans.lend(now, (1, ask), lent);
         while sent.is_empty() {
             loans.poll(now, lent, &archive, |_, piece| sent.push(piece));

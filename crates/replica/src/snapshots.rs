@@ -154,6 +154,7 @@ impl Snapshots {
         &mut self,
         now: Instant,
         (from, piece): (Seat, Piece),
+        consensus: &Consensus,
         books: &Books,
         archive: &mut dyn Archive,
     ) -> Result<(), Fork> {
@@ -163,6 +164,9 @@ impl Snapshots {
         if piece.seam.contradicts(archive) {
             self.fetch = None;
             return Err(Fork);
+        } else if consensus.contradicts(piece.position) {
+            self.fetch = None;
+            return Ok(());
         }
         match fetch.take(now, piece, archive) {
             Ok(None) if fetch.disk_wait(now) > self.disk_patience => {
@@ -194,10 +198,11 @@ impl Snapshots {
         let least_index = consensus.least_useful_snapshot();
         if self.search.is_some() || self.fetch.is_some() {
             self.poll_search(now, least_index, urgency(consensus), out);
-            self.poll_fetch(now, least_index, urgency(consensus), archive, out);
+            self.poll_fetch(now, least_index, consensus, archive, out);
         }
         if self.saving_since.is_none() {
             self.fetched.take_if(|it| it.position.index < least_index || consensus.is_halted());
+            self.fetched.take_if(|it| consensus.contradicts(it.position));
             if let Some(fetched) = &self.fetched {
                 // A joiner has no log to save a lineage in. If its copy is stale, it is not admitted.
                 if self.is_joiner || consensus.release_fetched_snapshot(fetched.position) {
@@ -243,13 +248,13 @@ impl Snapshots {
         &mut self,
         now: Instant,
         least_index: u64,
-        urgency: Urgency,
+        consensus: &Consensus,
         archive: &dyn Archive,
         out: &mut Output,
     ) {
         self.fetch.take_if(|_| self.turn == FetchTurn::NotNow);
         let Some(fetch) = &mut self.fetch else { return };
-        fetch.urgency = urgency;
+        (fetch.urgency, fetch.committed) = (urgency(consensus), consensus.committed());
         let donor = Node { seat: fetch.donor(), ..self.node };
         match fetch.poll(now, least_index, archive) {
             Ok(message) => out.peers.extend(message.map(|it| (donor, Body::CatchUp(it).into()))),

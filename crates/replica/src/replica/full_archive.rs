@@ -116,7 +116,14 @@ fn it_takes_no_piece_of_history_and_asks_again_when_there_is_room() {
         let first = u64::from(number) + 1;
         let slices = vec![postcard::to_stdvec(&donor.read(first, 1)).unwrap().into()];
         let content = Content::Events { first, oldest: false, slices };
-        let piece = Piece { stream: 1, number, seam: Seam::default(), last_event: 3, content };
+        let piece = Piece {
+            stream: 1,
+            number,
+            seam: Seam::default(),
+            position: Position::default(),
+            last_event: 3,
+            content,
+        };
         assert!(matches!(fetch.take(now, piece, &mut archive), Ok(None)));
     }
     assert_eq!(archive.last(), 1);

@@ -1,0 +1,195 @@
+//! A donor that was cut off while its shard lost commits does not know that its books are stale.
+
+use tollgate_consensus::{Disk, Limits, Record, Recovered};
+use tollgate_ledger::{MemoryArchive, Op};
+
+use super::{tests::cluster, *};
+
+/// The leader, whose disk will go back in time.
+const LEADER: usize = 0;
+/// It alone keeps the commits that are then lost.
+const STALE: usize = 1;
+const LOG_ONLY: usize = 2;
+const WALL_MS: u64 = 1_800_000_000_000;
+
+/// Says whether a message gets through between two seats, of which the lower comes first.
+type Network = fn((usize, usize), &Body) -> bool;
+
+struct Shard {
+    now: Instant,
+    replicas: [Replica<MemoryArchive>; 3],
+    /// What each has written.
+    records: [Vec<Record>; 3],
+    /// The fetched snapshot that the log-only replica is saving, which waits while its disk is slow.
+    saving: Option<Position>,
+    is_disk_slow: bool,
+    wall_ms: u64,
+}
+
+fn start(now: Instant, seat: usize, starts: u8, records: &[Record]) -> Replica<MemoryArchive> {
+    let mut cluster = cluster(3);
+    cluster.settings.strict = false;
+    let (node, snapshot) = (Node { shard: 0, seat: seat as u8 }, Position::default());
+    let mut recovered = Recovered::new(Disk::Founding, snapshot);
+    records.iter().for_each(|record| recovered.replay(record.clone()));
+    let (books, entropy) = (Books::new(0, 1), [node.seat + 3 * starts; 32]);
+    let boot = Boot { cluster: cluster.into(), node, books, snapshot, recovered, entropy };
+    let limits = Limits { kept_entries: 4, ..Limits::default() };
+    Replica::new(boot, MemoryArchive::default(), now).with_limits(limits)
+}
+
+fn is_piece(body: &Body) -> bool {
+    matches!(body, Body::CatchUp(CatchUp::Piece(_)))
+}
+
+impl Shard {
+    fn with_one_log_only() -> Self {
+        let now = Instant::now();
+        let replicas = [LEADER, STALE, LOG_ONLY].map(|seat| start(now, seat, 0, &[]));
+        let (records, wall_ms) = (Default::default(), WALL_MS);
+        let mut shard = Self { now, replicas, records, saving: None, is_disk_slow: false, wall_ms };
+        shard.run(|_, _| true);
+        shard.commit(20, |seats, _| seats == (LEADER, STALE));
+        shard.run(|_, body| !is_piece(body));
+        assert!(shard.replicas[LOG_ONLY].is_log_only());
+        shard
+    }
+
+    /// Lets five seconds pass.
+    fn run(&mut self, network: Network) {
+        self.run_until(network, |_| false);
+    }
+
+    fn run_until(&mut self, network: Network, is_done: fn(&Self) -> bool) {
+        for _ in 0..1_000 {
+            if is_done(self) {
+                return;
+            }
+            self.now += Duration::from_millis(5);
+            for seat in [LEADER, STALE, LOG_ONLY] {
+                let (replica, mut out) = (&mut self.replicas[seat], Output::default());
+                replica.poll(self.now, self.wall_ms, &mut out);
+                out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+                self.records[seat].extend(out.writes.into_iter().flat_map(|it| it.records));
+                if seat == LOG_ONLY {
+                    self.saving = self.saving.or(out.snapshot.map(|it| it.position));
+                    let saved = self.saving.take_if(|_| !self.is_disk_slow);
+                    saved.inspect(|&position| replica.handle_snapshot_saved(self.now, position));
+                }
+                let from = replica.node;
+                for (to, message) in out.peers {
+                    let to = usize::from(to.seat);
+                    if network((seat.min(to), seat.max(to)), &message.0) {
+                        self.replicas[to].handle_peer(self.now, from, message);
+                    }
+                }
+            }
+        }
+    }
+
+    fn commit(&mut self, count: usize, network: Network) -> Position {
+        let leader = &mut self.replicas[LEADER].consensus;
+        let last = (0..count).map(|_| leader.propose(Default::default()).expect("it leads")).last();
+        self.run(network);
+        assert!(Some(self.replicas[LEADER].applied.index) >= last);
+        self.replicas[LEADER].applied
+    }
+
+    /// Returns the records to which the leader's disk will go back.
+    fn commit_what_will_be_lost(&mut self, is_term_higher: bool) -> Vec<Record> {
+        let before = self.records[LEADER].clone();
+        if is_term_higher {
+            self.replicas[STALE].consensus.hold_elections(self.now + Duration::from_secs(5));
+            self.replicas[LEADER] = start(self.now, LEADER, 1, &before);
+            self.wall_ms += 3_600_000;
+            self.run(|seats, _| seats == (LEADER, STALE));
+        }
+        self.commit(100, |seats, _| seats == (LEADER, STALE));
+        self.wall_ms = WALL_MS;
+        before
+    }
+
+    /// The leader's disk is wrongly trusted, and it goes on with the log-only replica.
+    fn roll_back_and_commit(&mut self, records: &[Record], count: usize) -> Position {
+        let network: Network = |seats, body| seats == (LEADER, LOG_ONLY) && !is_piece(body);
+        self.replicas[LEADER] = start(self.now, LEADER, 2, records);
+        self.run(network);
+        self.commit(count, network)
+    }
+
+    /// The log-only replica reaches both others, and only the stale one lends.
+    fn offer_stale_books(&mut self) {
+        self.run(|seats, body| {
+            seats == (STALE, LOG_ONLY) || (seats == (LEADER, LOG_ONLY) && !is_piece(body))
+        });
+    }
+
+    fn assert_kept(&self, commit: Position) {
+        let halted = self.replicas.each_ref().map(|it| it.consensus.is_halted());
+        assert!(!halted[LEADER], "the lost history has undone the new one: {halted:?}");
+        assert!(self.replicas[LOG_ONLY].consensus.committed() >= commit);
+    }
+}
+
+/// The lost history goes on in the same term, or in one that wrong clocks have put above the new one.
+#[test]
+fn a_log_only_replica_takes_neither_books_nor_events_of_a_history_that_its_shard_has_lost() {
+    for (is_term_higher, new_commits) in [(false, 3), (false, 200), (true, 3), (true, 200)] {
+        let mut shard = Shard::with_one_log_only();
+        let before = shard.commit_what_will_be_lost(is_term_higher);
+        let State { books, archive, .. } = &mut shard.replicas[STALE].state;
+        books.apply(&Op::Begin(u64::MAX, [0; 32]), 0, archive).unwrap();
+        let commit = shard.roll_back_and_commit(&before, new_commits);
+        shard.offer_stale_books();
+        shard.run(|_, _| true);
+        shard.assert_kept(commit);
+        let [leader, _, caught_up] = &shard.replicas;
+        assert_eq!(caught_up.applied, leader.applied);
+        assert_eq!(caught_up.archive().read(1, 100), leader.archive().read(1, 100));
+    }
+}
+
+/// Its disk now has those books, so it can only stop.
+#[test]
+fn nor_does_it_give_up_its_log_for_books_whose_history_was_lost_while_it_saved_them() {
+    let mut shard = Shard::with_one_log_only();
+    let before = shard.commit_what_will_be_lost(false);
+    shard.is_disk_slow = true;
+    shard.run(|seats, body| seats == (STALE, LOG_ONLY) && matches!(body, Body::CatchUp(_)));
+    assert!(shard.saving.is_some());
+    let commit = shard.roll_back_and_commit(&before, 3);
+    shard.is_disk_slow = false;
+    shard.run(|_, _| true);
+    shard.assert_kept(commit);
+    assert_eq!(shard.replicas[LOG_ONLY].consensus.mute(), Some(Mute::Diverged));
+}
+
+/// It takes up the stale lineage just before the new leader's first entry arrives, in a lower term.
+/// A restart that believed the snapshot would drop the log.
+#[test]
+fn and_its_next_start_disowns_those_books_even_if_their_term_is_higher() {
+    let mut shard = Shard::with_one_log_only();
+    let before = shard.commit_what_will_be_lost(true);
+    shard.replicas[STALE].consensus.retire();
+    shard.replicas[LEADER] = start(shard.now, LEADER, 2, &before);
+    shard.run_until(
+        |seats, body| seats == (LEADER, LOG_ONLY) && !is_piece(body),
+        |shard| shard.replicas[LEADER].consensus.role() == consensus::Role::Leader,
+    );
+    shard.is_disk_slow = true;
+    shard.run_until(
+        |seats, body| match body {
+            Body::Consensus(message, _) => seats.1 == LOG_ONLY && message.entries().is_empty(),
+            _ => seats == (STALE, LOG_ONLY),
+        },
+        |shard| shard.saving.is_some(),
+    );
+    let snapshot = shard.saving.expect("nothing has contradicted it yet");
+    let network: Network = |seats, body| seats == (LEADER, LOG_ONLY) && !is_piece(body);
+    shard.run(network);
+    shard.commit(3, network);
+
+    let mut recovered = Recovered::new(Disk::Intact, snapshot);
+    shard.records[LOG_ONLY].iter().for_each(|record| recovered.replay(record.clone()));
+    assert!(recovered.disowns_snapshot());
+}

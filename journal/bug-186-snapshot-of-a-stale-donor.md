@@ -1,0 +1,18 @@
+# Bug 186: a replica installed a snapshot of a lost history, and the shard's new commits were undone
+
+**How it showed.** By reading, and then in a test. A disk was wrongly trusted, and its replica went on with a log-only peer. The third replica had been cut off, and still held the lost commits.
+It could reach only the log-only replica, which asks followers first, and lent it its books. The borrower gave up its log for them. The two were then a majority, and the leader stopped as diverged with all that it had confirmed since.
+No wrong clock is needed.
+
+**Cause.** Only the archives were compared, and the borrower's ended before the histories parted. A snapshot had to wait for a lineage that reached its term, but nobody asked whether that lineage excluded it.
+
+**Fix.** A request names the borrower's last commit, and each piece names the position of the books. Each side checks the other's against its own history, since only the one that has got further is sure to tell.
+So no lost event enters the archive either. The borrower checks again before it saves the snapshot, and after. If the history was lost during the save, it stops as diverged, and its next start disowns the snapshot and makes it a bad disk.
+A replica that adopts a peer's lineage for a snapshot also moves on to that lineage's term. Otherwise a leader in a lower term could commit entries that the lineage would hide from the next start.
+
+**Tests.** The three in `crates/replica/src/replica/stale_donor.rs`. Taking out the donor's check, the check of each piece, the check after the save or the change of term fails one of them.
+The check before the save only spares a replica the stop, and has no test of its own.
+
+**Cost.** A request and a piece are each about 20 bytes longer. A fetch from a stale donor is refused, and the next donor is asked.
+
+**Also read,** for a lost commit, a wrong entry or an early vote, with nothing found: skips and the complete index, eviction and read-back, the replay of records at a start, the shared log's index and cleaner, and streams that break off or overlap.
