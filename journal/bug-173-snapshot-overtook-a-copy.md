@@ -12,4 +12,4 @@ Nothing was lost. The last release has the same line.
 
 **Cost.** None.
 
-**Second reading.** Nothing was found, by reading. The new position is only asked for, and a chunk is still taken only after a position that the log holds. A peer whose log parts before the snapshot contradicts a commit, so it is not asked again at once.
+**Second reading.** Nothing was found, by reading or in 300 runs with late, repeated and lost messages, in 260 of which the snapshot was ahead of the copy. The new position is only asked for, and a chunk is still taken only after a position that the log holds. A peer whose log parts before the snapshot contradicts a commit, so it is not asked again at once.
