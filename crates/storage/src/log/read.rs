@@ -26,6 +26,9 @@ use crate::{
 /// Batches that lie this close together are fetched with one read.
 const GAP_BYTES_MAX: usize = 4 << 10;
 
+/// No log grows this long, so a higher index is damage. Counting on from it could overflow.
+const INDEX_MAX: u64 = u64::MAX / 2;
+
 /// What a log's files hold.
 #[derive(Default)]
 pub(crate) struct Contents {
@@ -255,8 +258,11 @@ fn is_shortly_before(one: &LiveBatch, next: &LiveBatch) -> bool {
 fn decode(batch: &[u8], take: &mut dyn FnMut(Record)) -> Option<()> {
     let (_, mut records, _) = item::split(batch)?;
     while !records.is_empty() {
-        let record;
+        let record: Record;
         (record, records) = postcard::take_from_bytes(records).ok()?;
+        if record.index().is_some_and(|index| index > INDEX_MAX) {
+            return None;
+        }
         take(record);
     }
     Some(())

@@ -47,6 +47,15 @@ fn a_segment_that_is_cut_short_at_any_sector_is_lost() {
     }
 }
 
+#[test]
+fn a_record_with_an_index_that_no_log_can_reach_is_damage() {
+    let disk = MemoryDisk::default();
+    disk.found(&cluster(3), &SERVER).unwrap();
+    let records = write([standing(1), entry(u64::MAX, 5), entry(2, 5)]);
+    open_disk(&disk, &cluster(3)).unwrap().log.append(&records).unwrap();
+    assert_eq!(open_disk(&disk, &cluster(3)).unwrap().disk, Disk::Lost);
+}
+
 proptest! {
     #[test]
     fn a_changed_file_is_lost(seed in 0..50_u64, file: Index, edits in edits(), cut: Option<Index>) {
