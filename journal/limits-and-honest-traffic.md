@@ -46,3 +46,21 @@ A gateway's CPU for each transfer and its read, in microseconds, at 3,000 a seco
 | HTTP/2 | 137, 138, 141 | 138, 132, 151 |
 
 No cost shows above the noise. We did not measure a server's share apart from the other fixes.
+
+## The same drills at `9672453`
+
+They ran with the same change for TLS, in a release build, with their data on a tmpfs. Other work kept the load average at 19 to 53, and `random` with 320 processes took it to 99.
+**Every run finished, and none had a violation.**
+
+| | on 10 shared servers, or 5 for `cascade` | with a process for each replica |
+|---|---|---|
+| `cascade`, unwound in | 942, 927, 925 and 911 ms | 122 ms |
+| the same, unrelated p99 meanwhile. It is about 1 ms before, so **the aim was missed** | 758 to 823 ms | 6.9 ms |
+| `hot-merchant`: the stall with its leader killed and paused, and then until escrow was resolved | 259, 304 and 283 ms | 262, 317 and 357 ms |
+| `exposure`: reverted, against a cap of 1,000,000 | 999,610 | 999,841 |
+| the same, most incoming. **The aim of reaching its cap of 4,000,000 was missed**, as before | 2,593,530 | 3,689,244 |
+| `blackout`: until escrow was resolved after the one's return, and after the restart of all | 2,197 and 476 ms | 2,059 and 1,390 ms |
+| `random`, 30 s | 24 faults, 142,875 transfers | 577 faults, 148,525 transfers |
+
+On shared servers `cascade` kills twelve other leaders too, and it sets an election timeout of a second. Since [bug 59](bug-59-refusal-ended-the-lease.md) their shards wait for most of that.
+With a timeout of 500 ms it was unwound in 495 ms, with an unrelated p99 of 330 ms.
