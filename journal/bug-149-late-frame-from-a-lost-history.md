@@ -14,4 +14,4 @@ A leader that hears of a higher fence opens a new link, so nothing that it had s
 
 **Second reading.** It was read for a witness that begins to lead after it has answered, for a question that reaches the leader through a follower, for two inquiries whose questions interleave, and for both shards raising fences at once. None lets an old frame in or leaves a link shut.
 
-A further reading found one assumption: the witness does not give one term to two leaders. It could if all its volumes went back too, and a late frame would then still have to survive both reboots at a relay. That was not tested.
+A further reading found one assumption: the witness does not give one term to two leaders. It could if all its volumes went back too, and a late frame would then still have to survive both reboots at a relay. That is [bug 180](bug-180-witness-gave-a-term-again.md).

@@ -227,7 +227,7 @@ impl Links {
     fn knock(&mut self, cx: &mut Context) {
         for shard in self.peers() {
             if let Some(seat) = self.lanes[usize::from(shard)].link.poll_knock(cx.now) {
-                let knock = Body::Link(LinkMessage::Knock(self.term));
+                let knock = Body::Link(LinkMessage::Knock(self.term, Some(self.link(shard).fence)));
                 cx.out.peers.push((Node { shard, seat }, knock.into()));
             }
         }
@@ -253,7 +253,7 @@ mod tests {
         let (start, books, archive) = (Instant::now(), Books::new(0, 3), MemoryArchive::default());
         let mut links = Links::new(start, 1, 3, &books, &Settings::default());
         for peer in links.peers() {
-            links.change(peer, |link| link.handle(start, 1, 0, LinkMessage::Knock(1)));
+            links.change(peer, |link| link.handle(start, 1, 0, LinkMessage::Knock(1, None)));
         }
         let (counters, out) = (&mut Counters::default(), &mut Output::default());
         let frames_by_ms = (0..=50).map(|number| {

@@ -246,7 +246,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
 /// Lets the other shard answer our link, and then halts the channel with it.
 fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
     let from = Node { shard: 1, seat: 0 };
-    leader.handle_link(cx, from, LinkMessage::Knock(1));
+    leader.handle_link(cx, from, LinkMessage::Knock(1, None));
     let frame = link::Frame {
         term: 1,
         link: 1,
@@ -587,7 +587,7 @@ fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<Memory
     let mut replica = Replica::new(boot, archive, now);
     let cx = &mut replica.state.at(now);
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
-    leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Knock(1));
+    leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Knock(1, None));
     replica.leader = Some(leader);
     replica
 }

@@ -1,0 +1,37 @@
+//! Every volume of Alice's shard goes back, and Bob's shard, which knows better, has trouble of its own.
+
+stories! {
+    a_witness_that_gives_a_term_again_takes_no_frame_that_was_sent_to_its_namesake: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        separate bob from carol; separate bob from dave
+        kill seat 0 of bob; kill seat 1 of bob; kill seat 2 of bob
+        pay alice bob 80 fast          => debited
+        restart the client
+        cut 1,2 of alice towards 0,1,2 of bob; cut 0 of alice towards 1,2 of bob
+        stall 0 of alice towards 0 of bob for 3500ms
+        launch seat 0 of bob; launch seat 1 of bob; launch seat 2 of bob
+        wait 1000ms                    # her leader opens a link, whose first frame has the receipt
+        term of bob                    => 2
+        leader of bob                  => seat 0
+        stop shard of alice; stop shard of bob; reconnect
+        separate alice from carol; separate bob from carol
+        roll back seat 0 of bob; roll back seat 1 of bob; roll back seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 1000ms                    # his shard answers before it has a leader
+        reconnect; separate alice from carol
+        wait 2000ms                    => breaks P12   # and the frame comes before hers has one
+        term of bob                    => 2
+        leader of bob                  => seat 0
+        reconnect; wait 3000ms
+        balances                       => alice 99, bob 2, carol 1, dave 1
+        pay alice bob 10 safe          => completed
+        pay bob alice 5 safe           => completed
+    "
+}
