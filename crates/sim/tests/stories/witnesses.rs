@@ -34,4 +34,28 @@ stories! {
         pay alice bob 10 safe          => completed
         pay bob alice 5 safe           => completed
     "
+    a_shard_whose_disks_are_missing_is_no_witness: "
+        fund alice 100
+        fund bob 1
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        cut off seat 2 of bob
+        pay alice bob 80 safe          => completed
+        stop shard of alice; stop shard of bob; reconnect
+        save seat 0 of bob; save seat 1 of bob
+        wipe seat 0 of bob; wipe seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 3000ms
+        trouble of seat 0 of alice     => awaits_shards
+        roll back seat 0 of bob; roll back seat 1 of bob   # the true disks return
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
+    one_that_has_lost_only_a_minority_still_is: "
+        fund alice 100
+        pay alice bob 80 safe          => completed
+        stop shard of alice; stop shard of bob
+        restart shard of alice; restart shard of bob; wipe seat 0 of bob
+        balances                       => alice 20, bob 80
+    "
 }
