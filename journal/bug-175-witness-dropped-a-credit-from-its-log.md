@@ -13,3 +13,6 @@ With five seats a new leader that overwrites the follower's entry can do the sam
 `entries_that_are_replaced_or_skipped_are_kept_for_the_caller` covers each way in which an entry can leave the log.
 
 **Cost.** A replica decodes the unapplied entries that it drops, once.
+
+**Second reading.** Every call that shortens the log was read, and each keeps the entries. Those that are then left out for being at or below the applied index are in the books, or have lost their place to a commit.
+But a replica also holds credits outside its log, which is [bug 183](bug-183-witness-left-out-what-it-carried.md).

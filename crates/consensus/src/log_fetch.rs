@@ -128,14 +128,17 @@ impl LogFetch {
         }
     }
 
-    /// Passes entries on to the peers for whom we asked.
-    pub fn relay(&mut self, chunk: &LogChunk, outbox: &mut Outbox) {
+    /// Passes entries on to the peers for whom we asked. Returns whether there were any.
+    pub fn relay(&mut self, chunk: &LogChunk, outbox: &mut Outbox) -> bool {
+        let mut has_relayed = false;
         for (seat, request) in (0..).zip(&mut self.relayed) {
             if request.take_if(|after| *after == chunk.after && !chunk.entries.is_empty()).is_some()
             {
                 outbox.send(After::Holders, seat, Body::LogChunk(chunk.clone()));
+                has_relayed = true;
             }
         }
+        has_relayed
     }
 
     /// The end of the best log that we can relay.

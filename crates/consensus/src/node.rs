@@ -29,7 +29,7 @@ pub(crate) struct Node {
     /// The write that holds our latest vote.
     vote_write: u64,
     unsynced_skip: Option<UnsyncedSkip>,
-    /// The entries in memory that have been replaced or skipped since the last poll.
+    /// The entries in memory that have been replaced, skipped or only relayed since the last poll.
     pub dropped: Vec<Entry>,
 }
 

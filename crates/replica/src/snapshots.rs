@@ -130,6 +130,11 @@ impl Snapshots {
         has_found || self.fetch.is_some() || self.fetched.is_some()
     }
 
+    /// A peer's books that have yet to replace ours.
+    pub fn fetched_books(&self) -> Option<&Books> {
+        self.fetched.as_ref().map(|fetched| &fetched.books)
+    }
+
     pub fn is_frozen(&self) -> bool {
         self.own.is_some() || (self.saving_since.is_some() && self.fetched.is_none())
     }

@@ -58,4 +58,26 @@ stories! {
         restart shard of alice; restart shard of bob; wipe seat 0 of bob
         balances                       => alice 20, bob 80
     "
+    a_witness_tells_of_a_snapshot_that_it_has_yet_to_install: "
+        keep a short log
+        fund alice 100
+        fund bob 100
+        stop seat 2 of bob
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob
+        pay alice bob 80 safe          => completed
+        keep busy bob for 40 payments
+        separate alice from bob
+        slow the snapshots of seat 2 of bob
+        start seat 2 of bob
+        wait 1000ms
+        trouble of seat 2 of bob       => copying_history
+        stop shard of alice; stop seat 0 of bob; stop seat 1 of bob; reconnect
+        roll back seat 0 of bob; roll back seat 1 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 3000ms
+        trouble of seat 2 of bob       => copying_history
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
 }
