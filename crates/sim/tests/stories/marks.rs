@@ -402,9 +402,7 @@ fn a_shard_serves_within_10_s_of_a_reboot_while_another_is_away() {
     );
 }
 
-/// It is missed here too, since a replica that has not met a peer may yet copy a credit from that peer's last process.
 #[test]
-#[should_panic(expected = "left: \"awaits_shards\"")]
 fn a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet() {
     tollgate_sim::tell(
         "

@@ -80,4 +80,18 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        cut 0 of bob towards 2 of bob
+        restart shard of alice; restart shard of bob; restart shard of carol; restart shard of dave
+        wait 1000ms
+        pay alice carol 10 safe        => completed
+        trouble of seat 2 of bob       => strict
+        vouch for seat 0 of bob; vouch for seat 1 of bob; vouch for seat 2 of bob
+        wait 5000ms
+        pay alice bob 10 safe          => completed
+    "
 }

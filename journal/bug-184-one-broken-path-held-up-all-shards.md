@@ -1,0 +1,18 @@
+# Bug 184: after a power cut, one broken path within one shard held up all the shards
+
+**How it showed.** The fix of [bug 165](bug-165-witness-had-not-met-its-leader.md) caused it. After a power cut of the whole cluster, two replicas of Bob's shard could not reach each other. A fault in one direction was enough.
+His shard could elect no leader, and its answers did not name the same processes. So every other shard waited for it, until an operator vouched.
+
+**Cause.** A meeting served two purposes. It showed that the peer's earlier process was dead when the replica answered, and it kept that process's last messages out. Neither needs a direct path.
+
+**Fix.** A replica without a floor also names a process that only a peer has met, as that peer's report shows. The process had then started before the answer, so its predecessors were dead.
+Such a replica takes no leader's entries yet. If it has still not met the process when it gets its floor, it takes a new incarnation. No dead process can have addressed that, and the living ones learn it in a round trip.
+A replica that has asked for a snapshot names only what it has met, since the pieces of a snapshot bear no incarnation.
+
+**Tests.** `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, which was expected to fail, passes. The story `one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut` breaks one direction.
+`a_replica_that_has_named_a_process_takes_no_late_entry_from_its_predecessor` fails without the new incarnation. The stories of bugs 160 and 165, and the test of bug 128, pass unchanged.
+
+**Cost.** No message changes. A replica that takes a new incarnation looks to its peers as if it had restarted, so those that still wait may begin their grace or their inquiry again.
+
+**What is left.** The shard with the broken path still waits, as it did before bug 165, since a floor from all peers needs them all to have met.
+It also still holds the others up if no third replica reaches both ends, or if one end is log-only, already has a floor, or has met an earlier process of the other.
