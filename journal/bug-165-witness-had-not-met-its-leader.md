@@ -18,7 +18,7 @@ A replica that has been told of a missing commit now shows `missing_commit` at o
 **What it rests on.** A late report from a dead process could win its seat back. A server closes that process's connection when it hears the next one, so none arrives.
 
 **Second reading.** An entry could still pass from a replica that had not answered to one that had, which is [bug 175](bug-175-witness-dropped-a-credit-from-its-log.md).
-The answers also cover only the disks that gave them. If a witness answers from an old copy or a twin, and its true disk returns later, a credit that only that disk held is not told of. This was found by reading.
+The answers also cover only the disks that gave them. If a witness answers from an old copy or a twin, and its true disk returns later, a credit that only that disk held is not told of. That is [bug 181](bug-181-witness-without-its-disks.md) and [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
 Nineteen stories looked for new waits, with disks that were wiped, restored or hung, seats on the move, a twin, and repeated reboots. The only one is the cost above, and a path that is broken in one direction is enough for it.
 `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet` shows it. It has since been fixed as [bug 184](bug-184-one-broken-path-held-up-all-shards.md).

@@ -95,3 +95,31 @@ stories! {
         pay alice bob 10 safe          => completed
     "
 }
+
+/// A known issue. The debit is lost in any design, but its credit need not then commit.
+#[test]
+#[should_panic(expected = "left: \"alice 99, bob 82")]
+fn a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        separate bob from carol        # so that his shard elects nobody yet
+        save seat 0 of bob
+        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        roll back seat 0 of bob        # the true disk returns
+        reconnect
+        wait 5000ms
+        balances                       => alice 99, bob 2, carol 1
+        ",
+    );
+}
