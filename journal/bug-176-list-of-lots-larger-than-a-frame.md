@@ -10,3 +10,5 @@ Only the exposure drill sends that request, but any token with the read scope ma
 **Test.** `more_lots_than_a_frame_holds_are_not_listed`, which failed without the fix.
 
 **Cost.** Lists of over 100,000 lots that would have fitted in a frame are refused too.
+
+**Second reading.** The count and the list are taken from the same lots in the same turn, and no other path builds this reply. The test's lots have the longest keys, and the largest numbers would add only tens of bytes to each. Nothing was found.
