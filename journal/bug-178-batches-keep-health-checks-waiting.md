@@ -12,3 +12,6 @@ Their token could not be checked, and so they kept the places for the 3 s of [bu
 
 **Cost.** If a proxy's connection of HTTP/2 has sent over 64 KiB with no success, and others wait while no shard has a leader, a request for the status on it can be cut.
 As before this fix, such batches lose their connection instead of getting a 503 once they have sent 64 MiB in all. That happened to 38 of 300. They can be sent again with their keys.
+
+**A second reading** found that the places were counted only when the grace began. A proxy's connection that had one place then, with batches under way, could go on to take all the others and keep them for the rest of its 3 s.
+The count is now looked at every 500 ms during the grace too, which costs a question about the token each time. `nor_do_those_that_grow_large_only_after_their_grace_has_begun` was seen to fail without that.

@@ -705,3 +705,25 @@ async fn large_requests_in_an_outage_keep_no_health_check_waiting_beyond_a_turn(
     let check = timeout(2 * TURN, async { gateway.connect().await.succeed("/healthz").await });
     check.await.expect("one caller's batches kept a health check waiting");
 }
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_those_that_grow_large_only_after_their_grace_has_begun() {
+    let gateway = Gateway::new(100);
+    let mut proxy = gateway.connect().await.requests;
+    let mut uploads = Vec::new();
+    for _ in 0..20 {
+        let request = Request::post("http://localhost/v1/upload")
+            .header("authorization", "Bearer uncheckable");
+        uploads.push(proxy.send_request(request.body(()).unwrap(), false).unwrap());
+    }
+    let crowd = gateway.stall(3 * NEWCOMERS_MAX, "").await;
+    sleep(TURN + TURN / 10).await;
+    drop(crowd);
+
+    for (_, body) in &mut uploads {
+        body.send_data(vec![0; 4 << 20].into(), true).unwrap();
+    }
+    settle().await;
+    let check = timeout(2 * TURN, async { gateway.connect().await.succeed("/healthz").await });
+    check.await.expect("one caller's batches kept a health check waiting");
+}
