@@ -107,7 +107,7 @@ pub struct Downloads(Mutex<Vec<(Weak<Meter>, CancellationToken)>>);
 
 impl Downloads {
     /// Adds a connection, which is never read again. A flood that wants to displace a download must
-    /// keep up with it on all the others.
+    /// have more recent writes on all the others.
     pub fn add(&self, meter: &Arc<Meter>, closing: CancellationToken) {
         meter.is_stopped.store(true, Relaxed);
         let mut all = lock(&self.0);

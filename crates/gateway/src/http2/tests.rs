@@ -727,3 +727,21 @@ async fn nor_do_those_that_grow_large_only_after_their_grace_has_begun() {
     let check = timeout(2 * TURN, async { gateway.connect().await.succeed("/healthz").await });
     check.await.expect("one caller's batches kept a health check waiting");
 }
+
+#[tokio::test(start_paused = true)]
+async fn while_others_wait_a_slow_download_by_http2_needs_a_token() {
+    for (headers, arrives) in [(&[VALID][..], true), (&[], false)] {
+        let gateway = Gateway::new(CONNECTIONS_MAX);
+        gateway.set_valid_tokens(&["valid"]);
+        let mut caller = gateway.connect().await;
+        let mut body = caller.queue("/v1/cluster", headers).await.unwrap().into_body();
+        let _crowd = gateway.stall(3 * NEWCOMERS_MAX, "").await;
+        let mut received = 0;
+        while let Some(Ok(data)) = body.data().await {
+            received += data.len();
+            sleep(SECOND / 5).await;
+            _ = body.flow_control().release_capacity(data.len());
+        }
+        assert_eq!(received == LARGEST_CLUSTER_FILE_BYTES, arrives);
+    }
+}
