@@ -384,3 +384,38 @@ async fn a_false_token_starts_no_audit() {
     let answer = raw.last_words().await;
     assert!(!answer.contains("no audit without shards"), "{answer}");
 }
+
+/// Bug 194, which is open.
+#[tokio::test]
+#[should_panic(expected = "idle connections keep")]
+async fn a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection() {
+    const CONNECTIONS: u64 = 100;
+    let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
+    let token = create_token(&dev, "reader", "read").await;
+    let (tls, leader) = (tls(&dev).unwrap(), Node { shard: 0, seat: 0 });
+    let target = Target { cluster: dev.cluster().clone(), leader, made_up_chain: tls.clone(), tls };
+    let authorization = field("authorization", &format!("Bearer {}", token.expose()));
+    let read = [head("HEAD", &format!("/v1/wallets/{}", dev.wallet(0, 7).await)), authorization];
+    // A `:scheme` of one letter goes into HPACK's table, from a frame with a header of 16,000 bytes.
+    let (scheme, large) = (b"\x46\x01h", b"\x00\x01a\x7f\x81\x7c");
+    let (method, path) = (field(":method", "HEAD"), field(":path", "/healthz"));
+    let pinning = [&method[..], scheme, &path, large, &[b'a'; 16_000]].concat();
+
+    let (gateway, whole_request) = (dev.gateway().unwrap().pid().unwrap(), 5);
+    let (before, mut idle) = (peak_bytes(gateway), Vec::new());
+    for _ in 0..CONNECTIONS {
+        let first = frame(HEADERS, whole_request, 1, &read.concat());
+        let mut socket = target.http2(&first).await.unwrap();
+        skip_past(&mut socket, HEADERS).await;
+        for stream in (3..).step_by(2).take(100) {
+            socket.write_all(&frame(HEADERS, whole_request, stream, &pinning)).await.unwrap();
+        }
+        socket.flush().await.unwrap();
+        for _ in 0..100 {
+            skip_past(&mut socket, HEADERS).await;
+        }
+        idle.push(socket);
+    }
+    let kib = ((peak_bytes(gateway) - before) / CONNECTIONS) >> 10;
+    assert!(kib < 512, "idle connections keep {kib} KiB each");
+}
