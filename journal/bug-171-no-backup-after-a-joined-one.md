@@ -11,3 +11,6 @@ It is still restored only with `--unbalanced`.
 **Test.** `backup::and_the_restored_cluster_can_still_be_backed_up_and_exported`. Without the fix its first backup fails.
 
 **Cost.** None. A backup whose manifest names no flaw is refused as before, also by `export --from`.
+
+**A second reading**, with no new run, found no fault. A flawed backup is refused by `init --restore` and by `restore`. If the flaw is edited out of its manifest, `--verify` and `restore` find it again in the events.
+The export assumes nothing of a balance or of a wallet that the books lack.

@@ -10,3 +10,5 @@ Its `up` asked c for news once a second, and never heard of the removal, althoug
 **Test.** `a_machine_without_a_replica_does_not_go_on_asking_only_the_removed_one`. Without the fix e never hears.
 
 **Cost.** Such a machine keeps a connection to each other machine, where it kept one in all. It hears of a removal up to two seconds later for each machine that is silent, and a second later for each that keeps the news back.
+
+**A second reading**, with no new run, found no fault. A removed machine cannot end the turns by offering news, since any news makes `up` ask all machines. The turns cover only machines that have seats in the local file, which rests on [bug 31](bug-31-cluster-file-believed-and-unbounded.md).

@@ -11,3 +11,6 @@ On a cluster with tokens the lease hid this, for as long as the clocks were righ
 **Test.** `a_replaced_leader_does_not_tell_a_ticket_less_than_its_successor_has`, in which the oracle finds the answer not linearizable without the fix.
 
 **Cost.** A ticket that arrives while the debit of a fast or safe resend is being committed waits for a barrier too.
+
+**A second reading**, with no new run, followed each state in which a ticket skips the barrier: an unknown ID, one that waits, one whose end has been proposed, a redemption, and a debit past the retention.
+Each is told only a terminal status or a refusal, and so are the resends that the ticket interrupts.

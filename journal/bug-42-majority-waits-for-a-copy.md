@@ -53,3 +53,6 @@ A start lowers that index no further than to the snapshot, so the point from whi
 **A reading of eviction** tried truncation, stale and late answers, and records that storage releases before consensus has cut them, and found no way to apply or send a wrong entry.
 A read that failed or hung stopped the shard, which is [bug 130](bug-130-log-cannot-be-read-back.md). Nothing limits the evicted log by the room on the disk.
 A later reading followed a disk that fills meanwhile, without staging one. Only synced entries are evicted, so the failed write stops the server as it always did, and loses nothing. But the disk fills up to twice as fast as by the history alone.
+
+**Seed 951002049** shows the first of the remaining limits. Its plan lets a replica evict nothing, so the log-only member of the majority was full at 852 bytes. It then copied 152 events, 16 at a time, from a disk that took 690 ms for each read, and the first commit came 0.5 s late.
+The copy also lost its turn to another shard's for a second, because a replica does not count its copy as needed for 250 ms after an election. A change that closed that gap did not make the seed pass, and was not kept.

@@ -313,3 +313,16 @@ So the majority within reach was seat 2 and a rebooted seat 0, with the status `
 had seat 0's volume gone back, a commit might have been on the old holder's disk alone. The simulator's premise is what errs, since it takes a joiner that no replica has seated for the third replica.
 Where a shard needs every replica, its core now also has the old holder of a seat whose move no replica knows of. The deadline is unchanged.
 A second reader counted how often that happens. It added no member to any core in seeds 200 to 1,199, of which 187 cores needed every replica.
+
+## Seed 950012728
+
+The simulator's operator was changed after this seed failed, so a second reader traced it to the end. It fails on `a6b88ae` with a first, discarded fix of bug 161. On the commit just before the change it already has another schedule, and passes.
+
+**Why the moves were refused.** A leader allows a move only if every other shard knows enough of its seats. It goes by what each has told it in the present term, or by what all had told one leader when that made an earlier move.
+Faults struck every 114 ms on average. At each refusal that was traced, from 9.4 s to 22.3 s, the shard that it named had told that leader nothing in its term, or nothing since the last move. So the refusals were right.
+
+**Why the seed failed.** Each try added a new machine, and at 22.9 s a replica refused a file with more than 2,048 of them, as it must. The oracle blames any such refusal.
+A real operator's tries cannot do that, since `expand`, `move` and `replace` add a machine only if its name is new.
+
+**The change is as strict.** It touches no rule of the oracle and draws no random number, and a run that uses at most 100 addresses is the same as before.
+With 1,000 in place of 100 the failing build keeps its course for most of the faults. It then recovers, moves seats again, and passes.
