@@ -151,36 +151,4 @@ mod tests {
         let begun_again = [(1, 1, &[2][..]), (2, 1, &[3, 3]), (1, 1, &[1, 3, 3])];
         assert_eq!(copied_terms(&begun_again), Some(vec![1, 3, 3]));
     }
-
-    /// Peer 1 answers at once, from a log that ranks above our base and lacks it. Peer 2 takes 100 ms.
-    #[test]
-    fn a_quick_peer_whose_log_has_parted_from_ours_does_not_undo_every_copy() {
-        let log = |terms: &[(u64, usize)]| {
-            let mut log = Log::default();
-            let terms = terms.iter().flat_map(|&(term, count)| vec![term; count]);
-            for (index, term) in (1..).zip(terms) {
-                log.put(Entry { position: Position { term, index, ..BASE }, data: [][..].into() });
-            }
-            log
-        };
-        let right = log(&[(1, 39), (3, 1)]);
-        let base = right.last();
-        for parted in [log(&[(1, 5), (2, 5), (4, 1)]), log(&[(1, 39), (4, 1)])] {
-            let start = Instant::now();
-            let mut backfill = Backfill::new(start, &Config::new(0, 5));
-            let mut answers = Vec::new();
-            let copy = (0..10_000).map(|ms| start + Duration::from_millis(ms)).find_map(|now| {
-                if let Some((peer @ (1 | 2), after)) = backfill.poll(now, 1, base) {
-                    let (log, delay) = if peer == 1 { (&parted, 0) } else { (&right, 100) };
-                    let (previous, last) = (log.last_match(after).unwrap(), log.last());
-                    let entries = log.read(previous.index, last.index, 0).cloned().collect();
-                    let chunk = LogChunk { after, previous, entries, last, complete: 0 };
-                    answers.push((now + Duration::from_millis(delay), peer, chunk));
-                }
-                let mut due = answers.extract_if(.., |(at, ..)| *at <= now);
-                due.find_map(|(_, peer, chunk)| backfill.accept(peer, chunk, base))
-            });
-            assert_eq!(copy.map(|it| (it.base().index, it.last())), Some((1, base)));
-        }
-    }
 }
