@@ -10,3 +10,5 @@ Its log therefore ranked above that snapshot, and lacked it. The shard committed
 **Tests.** `a_peer_whose_log_has_parted_from_the_leaders_does_not_undo_that_copy` and `a_quick_peer_whose_log_has_parted_from_ours_does_not_undo_every_copy` in `crates/consensus`. Each fails without its half of the fix. The first also passed 100 times with late and repeated messages.
 
 **Cost.** A backfill that has failed once no longer leaves a slow peer for a quick one. If the lineage cannot tell and the right peer is also silent for half a second at a time, the copy can still begin again, by reading.
+
+**Second reading.** That last case was staged, and is [bug 195](bug-195-parted-log-without-a-lineage.md). Its fix has replaced both halves of this one, so the cost above is gone. Its test has taken the place of the second test here.

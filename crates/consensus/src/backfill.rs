@@ -7,8 +7,8 @@
 //! The peer that sent a chunk is asked for the next. In each election timeout one peer is asked in
 //! turn as well, and the first answer counts. So the copy leaves a peer that is silent or slow.
 //!
-//! A peer whose log has parted from ours would undo the copy with each answer. The lineage usually
-//! shows that, and its chunks are ignored. If one is met even so, a peer is left only when it is silent.
+//! A peer whose log has parted from ours would undo the copy with each answer. So a request names the
+//! position at which our log begins, and only a peer that holds it answers.
 //!
 //! **Why this is safe.** The copy is used only if its chunks connect, and it ends in the very position
 //! at which our log begins. Two logs that share a position share all before it, so these are the
@@ -31,8 +31,6 @@ pub(crate) struct Backfill {
     /// The position in the request that is not yet answered.
     asked: Option<Position>,
     copy: Option<Log>,
-    /// Whether a copy has been given up because the peers' logs differ.
-    has_failed: bool,
 }
 
 impl Backfill {
@@ -40,16 +38,7 @@ impl Backfill {
     pub fn new(now: Instant, config: &Config) -> Self {
         let (peers, patience) = (config.peers().collect(), config.election_timeout);
         let ask_at = now + patience;
-        Self {
-            peers,
-            turn: 0,
-            patience,
-            ask_at,
-            sender: None,
-            asked: None,
-            copy: None,
-            has_failed: false,
-        }
+        Self { peers, turn: 0, patience, ask_at, sender: None, asked: None, copy: None }
     }
 
     /// The peer to ask now, and the position after which entries are wanted. Our log begins after
@@ -74,9 +63,6 @@ impl Backfill {
         let after = self.copy.as_ref().map_or(Position { index: complete, ..base }, Log::last);
         self.asked = Some(after);
         if let Some(sender) = self.sender.take() {
-            if self.has_failed {
-                self.ask_at = now + self.patience;
-            }
             return Some((sender, after));
         }
         let peer = self.peers[self.turn.checked_rem(self.peers.len())?];
@@ -95,7 +81,7 @@ impl Backfill {
             copy.reset(chunk.previous);
         } else if copy.last() != chunk.previous {
             // The chunks so far came from a log that has parted from this one. Begin again.
-            (self.asked, self.sender, self.has_failed) = (None, Some(from), true);
+            (self.asked, self.sender) = (None, Some(from));
             return None;
         }
         let entries = chunk.entries.into_iter().filter(|it| it.position.index <= base.index);
@@ -104,7 +90,6 @@ impl Backfill {
             (self.asked, self.sender, self.copy) = (None, Some(from), Some(copy));
             return None;
         }
-        self.has_failed |= copy.last() != base;
         (copy.last() == base).then_some(copy)
     }
 }

@@ -98,7 +98,8 @@ impl LogFetch {
             }
             if now >= transfer.ask_at {
                 transfer.ask_at = now + transfer.retry;
-                outbox.send(After::Nothing, seat, Body::FetchLog { after: transfer.after });
+                let request = Body::FetchLog { after: transfer.after, toward: None };
+                outbox.send(After::Nothing, seat, request);
             }
         }
     }
@@ -124,7 +125,7 @@ impl LogFetch {
         // Each hop is to a better log, so a request cannot go round in a circle.
         if let Some((_, to)) = self.relay_source(now).filter(|it| it.0 > last && it.1 != from) {
             self.relayed[usize::from(from)] = Some(after);
-            outbox.send(After::Nothing, to, Body::FetchLog { after });
+            outbox.send(After::Nothing, to, Body::FetchLog { after, toward: None });
         }
     }
 

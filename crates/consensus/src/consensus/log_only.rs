@@ -154,9 +154,6 @@ impl Consensus {
 
     /// Takes a peer's answer to a leader whose log begins beyond the complete index.
     pub(super) fn backfill_log(&mut self, from: Seat, chunk: LogChunk) {
-        if self.node.contradicts(chunk.previous, &chunk.entries) {
-            return;
-        }
         self.raise_complete_index(chunk.complete);
         let base = self.node.log().base();
         let backfill = self.leadership.as_mut().map(|leadership| &mut leadership.backfill);

@@ -1,0 +1,13 @@
+# Bug 195: a parted log still restarted a backfill for ever if the leader had no lineage
+
+**How it showed.** The fix of [bug 187](bug-187-parted-log-undid-a-backfill.md) left this case, and a test staged it. A leader of five had only a snapshot, as a joiner does. The one peer with the earlier entries took a second for each read.
+A quick peer had uncommitted entries in their place, of a term that could precede the snapshot. The shard committed nothing in 100 s. Nothing was lost.
+
+**Cause.** The leader had to tell from the chunks which log was the right one. Without a lineage, only the last chunk shows that.
+
+**Fix.** The peer can tell at once. A request now names the position at which the leader's log begins, and a peer that does not hold it gives no answer. That replaces both halves of the fix of bug 187.
+The leader's own checks on a copy are unchanged. Undoing [bug 174](bug-174-backfill-stuck-to-a-slow-peer.md) would not have helped, since a peer this slow was left before that too.
+
+**Tests.** `nor_does_it_if_the_leader_has_no_lineage_to_tell_that_by` in `crates/consensus`, and the test of bug 187 before it. Both fail without the fix.
+
+**Cost.** A backfill's request is about 20 bytes longer, and any other request for the log one byte.
