@@ -53,6 +53,8 @@ impl Backfill {
             (self.asked, self.copy) = (None, None);
             return None;
         }
+        // Peers may have trimmed what follows such a copy.
+        self.copy.take_if(|copy| copy.last().index < complete);
         // The copy is not on our disk, so it cannot be evicted.
         let is_too_long = |copy: &Log| copy.bytes() >= Limits::default().log_only_bytes;
         let is_due = self.sender.is_some() || now >= self.ask_at;
@@ -135,5 +137,23 @@ mod tests {
         assert_eq!(copied_terms(&[(1, 1, &[2]), (2, 1, &[3, 3])]), None);
         let begun_again = [(1, 1, &[2][..]), (2, 1, &[3, 3]), (1, 1, &[1, 3, 3])];
         assert_eq!(copied_terms(&begun_again), Some(vec![1, 3, 3]));
+    }
+
+    /// The first peer is gone, and the second has trimmed its log up to the complete index.
+    #[test]
+    fn a_copy_that_the_complete_index_has_overtaken_begins_again_from_there() {
+        let (config, mut now) = (Config::new(0, 5), Instant::now());
+        let mut backfill = Backfill::new(now, &config);
+        let at = |index| Position { index, ..BASE };
+        let mut answer = |complete, first| {
+            now += config.election_timeout;
+            let (peer, after) = backfill.poll(now, complete, at(9)).unwrap();
+            assert_eq!(after, at(complete), "no peer need have what follows that");
+            let entries = vec![Entry { position: at(first), data: [][..].into() }];
+            let chunk = LogChunk { after, previous: after, entries, last: at(9), complete };
+            backfill.accept(peer, chunk, at(9))
+        };
+        assert!(answer(1, 2).is_none());
+        assert_eq!(answer(8, 9).map(|copy| copy.base()), Some(at(8)));
     }
 }
