@@ -149,6 +149,28 @@ fn a_log_only_replica_takes_neither_books_nor_events_of_a_history_that_its_shard
     }
 }
 
+/// The books are of a later term, and wait for their lineage. A new term above theirs would release
+/// them for saving. With one below, they would wait on and keep it from fetching others.
+#[test]
+fn books_whose_history_was_lost_before_it_could_save_them_are_dropped() {
+    let has_books = |Shard { replicas: [.., borrower], .. }: &Shard| {
+        borrower.snapshots.progress(borrower.archive()).is_some_and(|it| it.books_percent == 100)
+    };
+    for wall_ms in [WALL_MS + 7_200_000, WALL_MS] {
+        let mut shard = Shard::with_one_log_only();
+        let before = shard.commit_what_will_be_lost(true);
+        shard.is_disk_slow = true;
+        shard.run(|seats, body| seats == (STALE, LOG_ONLY) && matches!(body, Body::CatchUp(_)));
+        assert!(has_books(&shard) && shard.saving.is_none());
+
+        shard.wall_ms = wall_ms;
+        let commit = shard.roll_back_and_commit(&before, 200);
+        shard.assert_kept(commit);
+        assert_eq!(shard.saving, None, "it saves the books of a lost history");
+        assert!(!has_books(&shard), "it waits for a lineage that will never come");
+    }
+}
+
 /// Its disk now has those books, so it can only stop.
 #[test]
 fn nor_does_it_give_up_its_log_for_books_whose_history_was_lost_while_it_saved_them() {
