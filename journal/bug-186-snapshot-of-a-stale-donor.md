@@ -7,12 +7,19 @@ No wrong clock is needed.
 **Cause.** Only the archives were compared, and the borrower's ended before the histories parted. A snapshot had to wait for a lineage that reached its term, but nobody asked whether that lineage excluded it.
 
 **Fix.** A request names the borrower's last commit, and each piece names the position of the books. Each side checks the other's against its own history, since only the one that has got further is sure to tell.
-So no lost event enters the archive either. The borrower checks again before it saves the snapshot, and after. If the history was lost during the save, it stops as diverged, and its next start disowns the snapshot and makes it a bad disk.
+So no lost event enters the archive once either side can tell. The borrower checks again before it saves the snapshot, and after. If the history was lost during the save, it stops as diverged, and its next start disowns the snapshot and makes it a bad disk.
 A replica that adopts a peer's lineage for a snapshot also moves on to that lineage's term. Otherwise a leader in a lower term could commit entries that the lineage would hide from the next start.
 
-**Tests.** The three in `crates/replica/src/replica/stale_donor.rs`. Taking out the donor's check, the check of each piece, the check after the save or the change of term fails one of them.
-The check before the save only spares a replica the stop, and has no test of its own.
+**Tests.** The four in `crates/replica/src/replica/stale_donor.rs`. Taking out the donor's check, the check of each piece, the check before the save, the one after it or the change of term fails one of them.
 
 **Cost.** A request and a piece are each about 20 bytes longer. A fetch from a stale donor is refused, and the next donor is asked.
 
 **Also read,** for a lost commit, a wrong entry or an early vote, with nothing found: skips and the complete index, eviction and read-back, the replay of records at a start, the shared log's index and cleaner, and streams that break off or overlap.
+
+**Second reading.** In 640 runs, a stale donor began to lend between the new leader's election and its first commit, with quick and slow saves and with right and wrong clocks. No commit that the new leader could have confirmed was undone.
+By reading, a copy of the log is checked against the same commits, and events that lie ahead of the books are compared again when they are applied or at the next seam. The checks cannot refuse a borrower whose commits are all the shard's, be it empty, restored or far behind.
+The cluster tests of disks, rollbacks and machines pass. Three limits remain. Each needs a shard that has lost commits, and none gives a wrong answer:
+
+- A borrower that took lost events before anybody could tell stops as diverged at its next seam with the leader, as it did before.
+- If wrong clocks have put the stale term above the new one, such a borrower first keeps the stale books unsaved and stays log-only, until the shard's commits or its term have passed theirs.
+- By reading, a joiner whose first copy was stale gets no second one, and has to be emptied. The seam refused it before too, unless the lost entries had made no event.
