@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::MAX_SEATS;
+use tollgate_consensus::{MAX_SEATS, Position};
 use tollgate_ledger::{Books, Cut, ShardId};
 use tollgate_wire::{Node, Refusal, Reply, Seat};
 
@@ -32,6 +32,8 @@ const UNASKED_LIFE: Duration = Duration::from_secs(2);
 /// shard that hears of a later checkpoint skips those between.
 struct Since<T> {
     after: u64,
+    /// The log entry that made the cut.
+    at: Position,
     of: T,
 }
 
@@ -46,8 +48,8 @@ pub(crate) struct Checkpoints {
     frozen: VecDeque<Since<(Books, Instant)>>,
     /// The highest checkpoint that a client has asked for.
     asked: u64,
-    /// By seat: the last checkpoint that it told of, and its digest.
-    digests: [Option<(u64, u64)>; MAX_SEATS],
+    /// By seat: the last checkpoint that it told of, the entry that made it, and its digest.
+    digests: [Option<((u64, Position), u64)>; MAX_SEATS],
 }
 
 impl Checkpoints {
@@ -64,11 +66,17 @@ impl Checkpoints {
         }
     }
 
-    /// `books` have just been cut, and their checkpoint before that was `after`.
-    pub fn begin(&mut self, now: Instant, after: u64, books: &Books, leading: bool) {
-        push_bounded(&mut self.unsummed, Since { after, of: books.clone() });
+    /// `books` have just been cut by the entry `at`, and their checkpoint before that was `after`.
+    pub fn begin(
+        &mut self,
+        now: Instant,
+        (after, at): (u64, Position),
+        books: &Books,
+        leading: bool,
+    ) {
+        push_bounded(&mut self.unsummed, Since { after, at, of: books.clone() });
         if leading {
-            push_bounded(&mut self.frozen, Since { after, of: (books.clone(), now) });
+            push_bounded(&mut self.frozen, Since { after, at, of: (books.clone(), now) });
         }
     }
 
@@ -105,16 +113,19 @@ impl Checkpoints {
         Some(Reply::Pages(pages_from(books, from as usize, PIECE_BYTES)))
     }
 
-    pub fn handle_digest(&mut self, from: Seat, checkpoint: u64, digest: u64) {
+    pub fn handle_digest(&mut self, from: Seat, checkpoint: (u64, Position), digest: u64) {
         self.digests[usize::from(from)] = Some((checkpoint, digest));
     }
 
     /// The size of the largest group of peers that agree with each other and not with us.
+    ///
+    /// Only a cut by the same entry counts. One by another entry shows two histories, and then our
+    /// log may be the last copy of some commits. Consensus stops such a replica and erases nothing.
     pub fn dissent(&self) -> usize {
         let Some(ours) = self.cuts.back() else { return 0 };
         let heard = || self.digests.iter().flatten();
         heard()
-            .filter(|(number, digest)| *number == ours.of.number && *digest != ours.of.digest)
+            .filter(|(cut, digest)| *cut == (ours.of.number, ours.at) && *digest != ours.of.digest)
             .map(|theirs| heard().filter(|other| *other == theirs).count())
             .max()
             .unwrap_or(0)
@@ -126,7 +137,7 @@ impl Checkpoints {
         if self.summing.is_none()
             && let Some(next) = self.unsummed.pop_front()
         {
-            self.summing = Some(Since { after: next.after, of: next.of.checkpoint() });
+            self.summing = Some(Since { after: next.after, at: next.at, of: next.of.checkpoint() });
             out.books_to_sum = Some(next.of);
         }
         out.diverged |= self.dissent() > usize::from(self.seats / 2);
@@ -134,14 +145,14 @@ impl Checkpoints {
 
     /// Takes the sum of the books that were last handed out. Any other is from an earlier start.
     pub fn handle_summed(&mut self, cut: Cut, out: &mut Output) {
-        let Some(Since { after, .. }) = self.summing.take_if(|it| it.of == cut.number) else {
+        let Some(Since { after, at, .. }) = self.summing.take_if(|it| it.of == cut.number) else {
             return;
         };
-        let digest = Body::Digest { checkpoint: cut.number, digest: cut.digest };
+        let digest = Body::Digest { checkpoint: cut.number, at, digest: cut.digest };
         for seat in (0..self.seats).filter(|&seat| seat != self.node.seat) {
             out.peers.push((Node { seat, ..self.node }, digest.clone().into()));
         }
-        push_bounded(&mut self.cuts, Since { after, of: cut });
+        push_bounded(&mut self.cuts, Since { after, at, of: cut });
     }
 }
 

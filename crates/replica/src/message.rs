@@ -24,8 +24,8 @@ pub(crate) enum Body {
     Consensus(tollgate_consensus::Message, u64),
     /// Within a shard: catching up on more than the log still holds.
     CatchUp(CatchUp),
-    /// Within a shard: what the sender's books hashed to at a checkpoint.
-    Digest { checkpoint: u64, digest: u64 },
+    /// Within a shard: what the sender's books hashed to at a checkpoint, which it cut in the entry `at`.
+    Digest { checkpoint: u64, at: Position, digest: u64 },
     /// Within a shard: the leader is fleeing a slow machine. With the count of recent flights.
     Fleeing(u32),
     /// Between the leaders of two shards.

@@ -475,7 +475,7 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     leader.cut(cx, 1);
     books.apply(&Op::Cut(1), 0, &mut archive).unwrap();
     let mut checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
-    checkpoints.begin(now, 0, &books, true);
+    checkpoints.begin(now, (0, Default::default()), &books, true);
     checkpoints.poll(now, out);
     checkpoints.handle_summed(books.cut(), out);
 
@@ -541,7 +541,7 @@ fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
     let (counters, out) = (&mut Counters::default(), &mut Output::default());
     let cx = &mut Context { now: Instant::now(), books: &books, archive: &archive, counters, out };
     let mut checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
-    checkpoints.begin(cx.now, 0, &books, true);
+    checkpoints.begin(cx.now, (0, Default::default()), &books, true);
     checkpoints.poll(cx.now, cx.out);
     checkpoints.handle_summed(cut.clone(), cx.out);
 

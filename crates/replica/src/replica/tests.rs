@@ -172,7 +172,7 @@ fn a_replica_that_installs_a_snapshot_keeps_no_copy_of_its_old_books() {
             if let Some(fetched) = out.snapshot {
                 let mut old = replica.books().clone();
                 old.apply(&Op::Cut(1), 0, &mut MemoryArchive::default()).unwrap();
-                replica.checkpoints.begin(now, 0, &old, true);
+                replica.checkpoints.begin(now, (0, replica.applied), &old, true);
                 replica.handle_snapshot_saved(now, fetched.position);
                 assert!(!replica.checkpoints.is_summing(1));
                 return assert!(replica.checkpoints.pages(now, 1, 0).is_none());
@@ -202,7 +202,7 @@ fn only_the_sum_of_the_books_that_were_handed_out_is_taken() {
     let [first, second] = [1, 2].map(|number| {
         let mut books = replica.books().clone();
         books.apply(&Op::Cut(number), 0, &mut MemoryArchive::default()).unwrap();
-        replica.checkpoints.begin(now, number - 1, &books, false);
+        replica.checkpoints.begin(now, (number - 1, replica.applied), &books, false);
         books
     });
     let mut poll_after = |summed: Option<&Books>| {
@@ -217,6 +217,53 @@ fn only_the_sum_of_the_books_that_were_handed_out_is_taken() {
     assert_eq!(poll_after(Some(&second)), (None, [true, true]));
     assert_eq!(poll_after(Some(&first)), (Some(2), [false, true]));
     assert_eq!(poll_after(Some(&second)), (None, [false, false]));
+}
+
+/// Seat 2 of three after five seconds, and whether it has asked to be rebuilt. Every replica has a
+/// committed log that ends with checkpoint 1. Seat 2 got that entry in `term`, and its peers in term 2.
+/// Its books differ from theirs by one wallet.
+fn with_other_books(term: u64) -> (Replica<MemoryArchive>, bool) {
+    let start = Instant::now();
+    let cut = Batch { at_ms: 0, ops: vec![Op::Cut(1)] }.encode();
+    let mut replicas = [(0, 2, "1"), (1, 2, "1"), (2, term, "2")].map(|(seat, term, wallet)| {
+        let (node, snapshot) = (Node { shard: 0, seat }, Position::default());
+        let mut recovered = Recovered::new(Disk::Founding, snapshot);
+        for (index, data) in [(1, open(wallet)), (2, cut.clone())] {
+            let position = Position { term, index, nonce: term };
+            recovered.replay(Record::Entry(Entry { position, data: data.into() }));
+            recovered.replay(Record::Commit(index));
+        }
+        let (cluster, books) = (cluster(3).into(), Books::new(0, 1));
+        let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [seat; 32] };
+        Replica::new(boot, MemoryArchive::default(), start)
+    });
+    let mut is_rebuilt = false;
+    for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
+        for seat in 0..replicas.len() {
+            let (from, mut out) = (replicas[seat].node, Output::default());
+            replicas[seat].poll(now, 0, &mut out);
+            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
+            out.books_to_sum.inspect(|books| replicas[seat].handle_summed(books.cut()));
+            is_rebuilt |= seat == 2 && out.diverged;
+            for (to, message) in out.peers {
+                replicas[usize::from(to.seat)].handle_peer(now, from, message);
+            }
+        }
+    }
+    let [.., last] = replicas;
+    (last, is_rebuilt)
+}
+
+#[test]
+fn a_replica_that_made_other_books_of_the_same_log_is_rebuilt() {
+    assert!(with_other_books(2).1);
+}
+
+/// Rebuilding discards its log, which is all that is left of those commits.
+#[test]
+fn a_replica_with_commits_that_its_shard_has_lost_is_not_rebuilt() {
+    let (replica, is_rebuilt) = with_other_books(1);
+    assert_eq!((replica.consensus.mute(), is_rebuilt), (Some(Mute::Diverged), false));
 }
 
 #[test]
