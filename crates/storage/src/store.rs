@@ -245,6 +245,11 @@ fn read_log(files: &dyn Files, identity: &Identity) -> Result<Contents> {
 
 fn discard_log(files: &Arc<dyn Files>, why: &str) -> Result<()> {
     let mut names = files.list()?;
+    // Unless this discarding was begun before, the segments that are aside are of an earlier log.
+    if names.iter().any(|name| name == ASIDE) && !names.iter().any(|name| name == DAMAGED_LOG) {
+        let aside = files.subfolder(ASIDE)?;
+        aside.list()?.iter().filter(|it| is_of_log(it)).try_for_each(|it| aside.remove(it))?;
+    }
     names.retain(|name| is_of_log(name));
     Folder(files.clone()).mark(DAMAGED_LOG, why)?;
     files.set_aside(&names)?;

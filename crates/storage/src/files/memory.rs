@@ -279,7 +279,6 @@ impl Files for MemoryDisk {
     }
 
     fn set_aside(&self, names: &[String]) -> io::Result<()> {
-        self.step()?.names.retain(|name, _| !name.starts_with(&self.path(ASIDE)));
         names.iter().try_for_each(|name| self.rename(name, &format!("{ASIDE}/{name}")))
     }
 

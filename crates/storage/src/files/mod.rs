@@ -47,7 +47,8 @@ pub(crate) trait Files: Send + Sync {
     /// Removes a file, if there is one.
     fn remove(&self, name: &str) -> io::Result<()>;
 
-    /// Moves files out of the way, in place of those that were set aside before.
+    /// Moves files to the folder [`ASIDE`], each in place of any that has its name there. The others
+    /// stay, since they may be from this same discarding, which a kill has interrupted.
     fn set_aside(&self, names: &[String]) -> io::Result<()>;
 
     /// Makes every creation, renaming and removal durable, but not those in subfolders.

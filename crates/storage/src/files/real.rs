@@ -124,9 +124,17 @@ impl Files for RealFiles {
 
     fn set_aside(&self, names: &[String]) -> io::Result<()> {
         let aside = self.path.join(ASIDE);
-        unless_absent(fs::remove_dir_all(&aside))?;
-        fs::create_dir(&aside)?;
-        names.iter().try_for_each(|name| fs::rename(self.path.join(name), aside.join(name)))
+        create_durably(&std::path::absolute(&aside)?)?;
+        for name in names {
+            let to = aside.join(name);
+            unless_absent(if to.is_dir() {
+                fs::remove_dir_all(&to)
+            } else {
+                fs::remove_file(&to)
+            })?;
+            fs::rename(self.path.join(name), to)?;
+        }
+        fs::File::open(aside)?.sync_all()
     }
 
     fn sync_names(&self) -> io::Result<()> {

@@ -134,6 +134,22 @@ fn damage_takes_only_what_depends_on_it_and_is_kept() {
 }
 
 #[test]
+fn what_is_set_aside_replaces_only_the_files_of_the_same_names() {
+    let (_root, dir) = used_folder();
+    flip(&dir.join("log-00000001"), 30);
+    for _ in 0..2 {
+        let mut opened = open(&dir);
+        fund(&mut opened.books, &mut opened.archive, 1);
+        opened.snapshots.save(position(20), &opened.books).unwrap();
+        opened.folder.mark_damaged("a test").unwrap();
+    }
+    let snapshot = fs::read(dir.join("snapshot")).unwrap();
+    open(&dir);
+    assert_eq!(fs::read(dir.join("aside/snapshot")).unwrap(), snapshot);
+    assert!(dir.join("aside/archive/events").exists() && dir.join("aside/log-00000001").exists());
+}
+
+#[test]
 fn a_marked_folder_is_rebuilt_unless_it_is_the_only_one() {
     let (_root, dir) = used_folder();
     open(&dir).folder.mark_damaged("other books").unwrap();

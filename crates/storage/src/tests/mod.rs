@@ -1,6 +1,7 @@
 //! Tests, and what they share. They are inside the crate in order to see the records read back.
 
 mod archive;
+mod aside;
 mod crashes;
 mod folder;
 mod forgetting;

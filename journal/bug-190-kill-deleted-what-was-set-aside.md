@@ -1,0 +1,14 @@
+# Bug 190: a kill while damaged files were being set aside deleted them
+
+**How it showed.** By reading, and then by killing a start at each of its steps. One flipped bit moves a whole log to `aside/`. If the server was killed during the move, or just after it, the next start deleted the segments that had been moved.
+The same went for a replica's snapshot and archive. On a server of one replica, a damaged snapshot also deleted the damaged log that the same start had set aside.
+Peers normally have all of it. But if most of a shard's disks are bad, these files are the last copy of its commits.
+
+**Cause.** Setting files aside began by emptying `aside/`. An interrupted discarding is done again from the beginning, and so took its own first half for an earlier one.
+
+**Fix.** A file replaces only the one of its own name. The segments of an earlier log are removed before the marker of a new discarding is written, and never after it. The folder `aside/` is now synced too.
+
+**Tests.** `a_kill_loses_nothing_of_a_log_that_is_being_set_aside`, `a_kill_loses_nothing_of_a_replica_that_is_being_set_aside`, `a_damaged_snapshot_does_not_push_out_the_damaged_log`,
+and on a real disk `what_is_set_aside_replaces_only_the_files_of_the_same_names`.
+
+**Cost.** `aside/` may hold files of different discardings, and so keeps an archive until another replaces it or an operator deletes it. It never holds more than one log, one snapshot and one archive.
