@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::{ShardId, TokenHash};
 
 pub use self::{
-    joining::{Joining, REPLACED_MARK},
+    joining::{Joining, LOST_EVENTS, REPLACED_MARK},
     seats::{Introduction, Recognition},
     server_id::{ProcessId, ServerId, ServerInfo},
 };

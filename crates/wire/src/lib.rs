@@ -19,8 +19,8 @@ mod trouble;
 
 pub use buffer::Buffer;
 pub use cluster::{
-    BadCluster, Cluster, Introduction, Joining, Machine, Node, Placement, ProcessId, REPLACED_MARK,
-    Recognition, Seat, ServerId, ServerInfo, Shard,
+    BadCluster, Cluster, Introduction, Joining, LOST_EVENTS, Machine, Node, Placement, ProcessId,
+    REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use hint::Hint;
 pub use reply::{

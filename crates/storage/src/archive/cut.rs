@@ -9,6 +9,8 @@
 
 use std::io;
 
+use tollgate_wire::LOST_EVENTS;
+
 use super::store::{Store, Writer};
 use crate::{
     Error, Folder,
@@ -56,7 +58,7 @@ fn save_lost_events(files: &dyn Files, store: &Store, first: u64, last: u64) -> 
     let mut events = Vec::new();
     store.events.read(first..first + 1, &mut events)?;
     // A shard can lose the events after one number more than once.
-    let name = format!("lost-events-{first}-{}.txt", events[0].at_ms);
+    let name = format!("{LOST_EVENTS}{first}-{}.txt", events[0].at_ms);
     let (mut draft, mut next) = (Draft::new(files, &name)?, first);
     while next <= last {
         events.clear();

@@ -14,6 +14,8 @@ use super::{Cluster, Machine, Node, Placement, Seat};
 
 /// The file that a replica leaves in its folder when a joiner has taken its seat.
 pub const REPLACED_MARK: &str = "replaced";
+/// Begins the name of each file in which a replica keeps events that its shard has lost.
+pub const LOST_EVENTS: &str = "lost-events-";
 
 /// Where the next holder of a seat is copying the shard.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
