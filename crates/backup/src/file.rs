@@ -2,12 +2,13 @@
 
 use std::{
     fs::File,
-    io::{Read, Seek},
+    io::{ErrorKind, Read, Seek},
     marker::PhantomData,
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::AsyncWriteExt;
 use tollgate_ledger::ShardId;
@@ -129,8 +130,22 @@ impl<T: DeserializeOwned> Iterator for Reader<T> {
 pub fn create_empty(dir: &Path) -> Result<()> {
     let entries = std::fs::create_dir_all(dir).and_then(|()| dir.read_dir());
     let is_empty = entries.with_context(|| unwritable(dir))?.next().is_none();
-    ensure!(is_empty, "{} is not empty; name a new folder", dir.display());
+    ensure!(is_empty, not_empty(dir));
     Ok(())
+}
+
+/// Takes an empty folder for one backup, by creating its first file. Of two backups that have both
+/// found it empty, one fails here, before it has written anything.
+pub(crate) fn claim(dir: &Path) -> Result<()> {
+    let path = Part::Books.path(dir, 0);
+    match File::options().write(true).create_new(true).mode(PRIVATE).open(&path) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => bail!(not_empty(dir)),
+        created => created.map(drop).with_context(|| unwritable(&path)),
+    }
+}
+
+fn not_empty(dir: &Path) -> String {
+    format!("{} is not empty; name a new folder", dir.display())
 }
 
 pub(crate) fn unwritable(path: &Path) -> String {

@@ -8,7 +8,7 @@
 //! is fetched before its books, whose digest shows that the shard still had that history, and the
 //! events must end with it.
 
-use std::{path::Path, time::Duration};
+use std::{mem, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,7 +18,7 @@ use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
     Backup, Manifest, ShardManifest,
-    file::{Part, Writer, create_empty},
+    file::{Part, Writer, claim, create_empty},
     flaw, history,
 };
 
@@ -59,12 +59,17 @@ impl Backup {
 /// Gives the checkpoint that it got, and what it wrote for each shard.
 async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardManifest>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
+    let mut is_claimed = false;
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         let ends = each_shard(&checkpoint, |shard, cut| {
             fetch_page(patient, shard, cut, cut.last_event.saturating_sub(1), 1)
         });
         let Some(ends) = ends.await? else { continue };
+        // Only now, so that a cluster which does not answer leaves the folder empty.
+        if !mem::replace(&mut is_claimed, true) {
+            claim(dir)?;
+        }
         // Every shard runs to its end, so that no write is under way when its file is made anew.
         let books = each_shard(&checkpoint, |shard, cut| fetch_books(patient, dir, shard, cut));
         let Some(books) = books.await? else { continue };

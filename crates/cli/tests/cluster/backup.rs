@@ -363,3 +363,18 @@ async fn and_the_restored_cluster_can_still_be_backed_up_and_exported() {
     }
     run(dir, &(restore("later") + " --unbalanced")).await.says(0, "Restored");
 }
+
+/// Both find the folder empty, as two runs of one nightly job would.
+#[tokio::test]
+async fn a_backup_does_not_write_over_one_that_has_overtaken_it() {
+    let (dev, dir) = (Dev::start(1, 3).await, TempDir::new().unwrap());
+    let mut slow = pin!(Backup::take(&dev.client, dir.path()));
+    assert!(poll_fn(|cx| Poll::Ready(slow.as_mut().poll(cx).is_pending())).await);
+    let (quick, _) = Backup::take(&dev.client, dir.path()).await.unwrap();
+
+    let refusal =
+        slow.await.map(|(it, _)| it.manifest().id()).expect_err("it wrote over the other");
+    assert!(refusal.to_string().contains("is not empty"), "{refusal:#}");
+    assert_eq!(Backup::open(dir.path()).unwrap().manifest(), quick.manifest());
+    quick.verify().unwrap();
+}
