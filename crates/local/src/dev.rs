@@ -379,11 +379,35 @@ fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {
 /// Removes what a first start that was interrupted has left, and nothing else.
 fn clear_failed_start(folder: &Folder) -> Result<()> {
     let mark = folder.founding_file();
+    // The mark may be left from long ago, since `up` and `restore` do not remove it.
+    let is_failed_start = mark.exists() && !folder.has_run();
     let data = [Layout::Shared, Layout::ProcessPerReplica].map(|layout| folder.data(layout));
     for leftover in data.into_iter().chain([folder.secrets()]).filter(|path| path.exists()) {
         let (shown, file) = (leftover.display(), folder.cluster_file());
-        ensure!(mark.exists(), "{shown} is there without {}; pass another --dir", file.display());
+        ensure!(is_failed_start, "{shown} is there without {}; pass another --dir", file.display());
         fs::remove_dir_all(&leftover).with_context(|| format!("cannot remove {shown}"))?;
     }
     Ok(fs::write(mark, "")?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `dev` and `up` have the same default folder, and `up` leaves the draft of a failed start there.
+    #[test]
+    fn data_that_servers_have_run_on_is_not_taken_for_a_failed_start() {
+        let dir = tempfile::TempDir::new().unwrap();
+        let folder = Folder::new(dir.path());
+        let data = folder.data(Layout::Shared);
+        clear_failed_start(&folder).unwrap();
+        fs::create_dir(&data).unwrap();
+        clear_failed_start(&folder).unwrap();
+        assert!(!data.exists());
+
+        // A machine runs here, and later loses its cluster file.
+        fs::create_dir(&data).unwrap();
+        folder.save_machine("a").unwrap();
+        assert!(clear_failed_start(&folder).is_err() && data.exists());
+    }
 }
