@@ -12,3 +12,5 @@ Only a replica that had kept running was exposed, since a start replays its log 
 **Test.** `a_replica_with_commits_that_its_shard_has_lost_is_not_rebuilt` fails without the fix. `a_replica_that_made_other_books_of_the_same_log_is_rebuilt` shows that the comparison still works.
 
 **Cost.** The message is about 15 bytes longer, which is a change of the protocol.
+
+**A second reading**, with no new run, found no fault. The position is that of the entry which holds the cut, on every replica, and equal positions mean equal logs up to there.

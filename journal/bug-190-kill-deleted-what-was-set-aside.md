@@ -12,3 +12,6 @@ Peers normally have all of it. But if most of a shard's disks are bad, these fil
 and on a real disk `what_is_set_aside_replaces_only_the_files_of_the_same_names`.
 
 **Cost.** `aside/` may hold files of different discardings, and so keeps an archive until another replaces it or an operator deletes it. It never holds more than one log, one snapshot and one archive.
+
+**A second reading** stopped two starts in a row, at every pair of their first 80 steps, by a kill or by a power cut that lost all that was not synced. The log and the snapshot were always kept.
+This rests on a renaming being atomic. In a power cut that keeps the removal of the old name and loses the new one, as the simulated disk can, a segment is lost.

@@ -10,3 +10,5 @@ If its seat was then moved, as `replace`, `shrink` and `expand` do, `up` removed
 **Test.** `a_folder_stays_for_as_long_as_it_holds_events_that_its_shard_has_lost`.
 
 **Cost.** Such a folder takes its room until the operator deletes the file.
+
+**A second reading**, with no new run, found no way to lose that file. The sweep does still remove a moved seat's `aside/` with its folder.

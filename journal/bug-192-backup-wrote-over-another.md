@@ -10,3 +10,5 @@ The slower one then emptied those files and wrote its own. So the backup that ha
 **Test.** `a_backup_does_not_write_over_one_that_has_overtaken_it`.
 
 **Cost.** None.
+
+**A second reading**, with no new run, found no fault. The slower backup fails before its first write, and removes nothing.
