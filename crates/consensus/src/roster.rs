@@ -164,8 +164,10 @@ impl Roster {
         let mut names = self.met;
         for (seat, name) in names.iter_mut().enumerate().filter(|(_, name)| **name == STRANGER) {
             let holder = self.known[seat].holder;
-            let has_met =
-                |it: &&&Report| it.met[seat] != STRANGER && it.known[seat].holder >= holder;
+            // That process may be alone in knowing that our disk is old.
+            let has_met = |it: &&&Report| {
+                it.met[seat] != STRANGER && !it.unread[seat] && it.known[seat].holder >= holder
+            };
             if let Some(report) = reports.iter().find(has_met) {
                 *name = report.met[seat];
                 self.named.insert((seat, *name));
