@@ -73,6 +73,11 @@ impl LogFetch {
         *source = Some(Source { last, heard_at: now, transfer });
     }
 
+    /// Relays nothing more for the process that held `seat` until now.
+    pub fn forget(&mut self, seat: Seat) {
+        self.relayed[usize::from(seat)] = None;
+    }
+
     /// Stops asking, so that no silence meanwhile is held against a peer.
     pub fn pause(&mut self) {
         self.sources.iter_mut().flatten().for_each(|source| source.transfer = None);
