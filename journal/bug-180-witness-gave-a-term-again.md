@@ -11,3 +11,6 @@ Between real servers, the frame would have to outlast both reboots at a relay.
 **Test.** The story `a_witness_that_gives_a_term_again_takes_no_frame_that_was_sent_to_its_namesake`. Without the fix, 80 are created.
 
 **Cost.** Six more bytes in a frame and in a knock, within protocol 14. A link that is first found through relays may have to be opened twice, and so may one that gets a late message with an old fence.
+
+**Second reading.** Fences are only compared for equality, so they may wrap. A frame with a wrong fence is answered by a probe or a new link, either of which bears the right one, and opening a link changes no fence. So two leaders agree after a round trip.
+A process begins each of its terms at the same number, but no frame names a term before its leader has knocked or sent a route. Nothing was found.

@@ -11,3 +11,5 @@
 `entries_that_are_only_relayed_are_kept_for_the_caller` fails without the fix too. The loss by way of a relay was not staged.
 
 **Cost.** A relay decodes the entries that it passes on, once.
+
+**Second reading.** Fetched books are dropped only before their saving has begun, and are never lent. Relayed entries are searched by any answer before the next poll, and by that poll otherwise. Nothing was found.

@@ -10,3 +10,5 @@ The leader went through every lot for each request, and served all that had pass
 **Test.** `a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out`, which failed without either half of the fix.
 
 **Cost.** None. One such read still goes through all lots in one step, as a checkpoint always has.
+
+**Second reading.** Both charges are made before the work or the refusal that they stand for is returned. Nothing was found.

@@ -8,3 +8,5 @@ A disk does not produce that by chance, so the harm was a test that failed now a
 **How it was fixed.** A record whose index is 2^63 or more counts as damage, as one that cannot be decoded does. The replica is then rebuilt from its peers. It costs nothing.
 
 **The test.** `a_record_with_an_index_that_no_log_can_reach_is_damage` panics without the fix. With the fix, each of the three random tests beside it passed 60,000 fresh cases.
+
+**Second reading.** The check covers entries, resets and skips, and no honest log comes near the limit. Nothing was found.
