@@ -282,7 +282,11 @@ def test_a_row_whose_key_is_dated_too_far_ahead_decides_no_funding(dev):
     check_that_a_refusal_decides_no_funding(dev, 422, "invalid_key")
 
 
-def check_that_a_refusal_decides_no_funding(dev, status, code):
+def test_nor_does_it_after_a_try_whose_answer_was_lost(dev):
+    check_that_a_refusal_decides_no_funding(dev, 422, "invalid_key", "unknown", new_key())
+
+
+def check_that_a_refusal_decides_no_funding(dev, status, code, effect="none", key="k"):
     class RefusedOnOneShard(httpx.HTTPTransport):
         """Keeps the funding from its shard, and answers as that would."""
 
@@ -291,12 +295,12 @@ def check_that_a_refusal_decides_no_funding(dev, status, code):
             if first["from"] != bank:
                 return super().handle_request(request)
             results = httpx.post(request.url, json=others, timeout=PATIENCE_S).json()["results"]
-            refusal = {"status": status, "code": code, "detail": "", "effect": "none"}
+            refusal = {"status": status, "code": code, "detail": "", "effect": effect}
             return httpx.Response(200, json={"results": [refusal, *results]})
 
     bank, employer, worker = dev.wallet(0, 10), dev.wallet(1), dev.wallet(1)
-    funding = Payment(key="k", payer=bank, payee=employer, amount=10)
-    salary = Payment(key="k", payer=employer, payee=worker, amount=10, after=[f"{bank}:k"])
+    funding = Payment(key=key, payer=bank, payee=employer, amount=10)
+    salary = Payment(key="k", payer=employer, payee=worker, amount=10, after=[f"{bank}:{key}"])
     rows = [funding, *payroll(dev, 999), salary]
     results = words(dev.client(transport=RefusedOnOneShard()).batch(rows))
     assert (results[0], results[-1]) == (code, "funds_pending")

@@ -2,9 +2,13 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Iterable, Sequence
 
 from ._types import Json, Outcome, Payment, TollgateError
+
+# A UUIDv7 that has a time. Such a key is invalid only while that time is too far ahead.
+_DATED_KEY = re.compile(r"(?!0{8}-0{4})[\da-f]{8}-[\da-f]{4}-7[\da-f]{3}-[\da-f]{4}-[\da-f]{12}")
 
 _FUNDING_UNDECIDED = {
     "code": "funds_pending",
@@ -19,6 +23,7 @@ class Batch:
 
     def __init__(self, payments: Sequence[Payment]):
         self.results: dict[int, Outcome | TollgateError] = {}
+        self._payments = payments
         # The rows whose last result is that of a whole request, and so says nothing of the row.
         self._unanswered: set[int] = set()
         # For each row, the earlier rows that it names in `after` and that pay its payer.
@@ -73,6 +78,7 @@ class Batch:
             return True
         # This client sends none of the others again, but its caller may.
         is_refused_for_now = result.code in ("capped", "unauthenticated", "forbidden")
-        is_early = result.code == "invalid_key" and not result.may_have_happened
+        is_dated = _DATED_KEY.fullmatch(str(self._payments[row].key)) is not None
+        is_early = result.code == "invalid_key" and (is_dated or not result.may_have_happened)
         is_undecided = row in self._unanswered or is_refused_for_now or result.status == 500
         return not (result.transient or is_undecided or is_early)

@@ -188,7 +188,7 @@ impl Problem {
 
     /// Whether the key is dated too far ahead, so that its shard may take the same request later.
     pub(crate) fn refuses_early_key(&self) -> bool {
-        self.code == Code::InvalidKey && self.effect == Some(Effect::None)
+        self.code == Code::InvalidKey && self.id.as_ref().is_some_and(|id| id.0.key.date_ms() > 0)
     }
 
     /// Whether it is about the caller's token, and so says nothing of what was asked.
@@ -261,5 +261,22 @@ impl IntoResponse for Problem {
         // For the count of problems by code.
         response.extensions_mut().insert(self.code);
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A sending whose answer was lost leaves the effect unknown, whatever refusal follows.
+    #[test]
+    fn an_early_key_is_told_from_an_undated_one_after_a_lost_answer() {
+        let is_early = |id: &str, refusal| {
+            let (kind, effect) = (ErrorKind::Refused(refusal), client::Effect::Unknown);
+            Problem::of_transfer(id.parse().unwrap(), client::Error { kind, effect })
+                .refuses_early_key()
+        };
+        assert!(is_early("1:80000000-0000-7000-8000-000000000000", Refusal::FutureKey));
+        assert!(!is_early("1:k", Refusal::UndatedKey));
     }
 }
