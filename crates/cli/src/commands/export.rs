@@ -1,8 +1,8 @@
 //! `tollgate export`: balances, history and escrow at one checkpoint, as CSV.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde_json::json;
 use tempfile::TempDir;
 use tollgate_backup::{Backup, Exported, create_empty};
@@ -28,8 +28,7 @@ pub struct Args {
 
 pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
     create_empty(&dir)?;
-    // Beside the output, since the usual place for temporary files may be small, or in memory.
-    let scratch = TempDir::with_prefix_in("backup-", &dir)?;
+    let scratch = claim(&dir)?;
     let (backup, checkpoint) = match from {
         Some(from) => {
             let backup = Backup::open(&from)?;
@@ -54,4 +53,30 @@ pub async fn run(Args { dir, from, format, remote }: Args) -> Result<Exit> {
         note(format_args!("These files do not reconcile, because {flaw}."));
     }
     Ok(Exit::unless(flaw.is_none()))
+}
+
+/// Takes an empty folder for one export, by making its scratch folder there. Of two exports that
+/// have both found it empty, at most one gets past this.
+fn claim(dir: &Path) -> Result<TempDir> {
+    // Beside the output, since the usual place for temporary files may be small, or in memory.
+    let scratch = TempDir::with_prefix_in("backup-", dir)?;
+    ensure!(dir.read_dir()?.count() == 1, "{} is not empty; name a new folder", dir.display());
+    Ok(scratch)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_export_takes_no_folder_in_which_another_runs_or_has_finished() {
+        let dir = TempDir::new().unwrap();
+        let scratch = claim(dir.path()).unwrap();
+        assert!(claim(dir.path()).is_err());
+
+        std::fs::write(dir.path().join("balances.csv"), "").unwrap();
+        drop(scratch);
+        assert!(claim(dir.path()).is_err());
+        assert_eq!(dir.path().read_dir().unwrap().count(), 1);
+    }
 }
