@@ -10,6 +10,9 @@
 //! A peer whose log has parted from ours would undo the copy with each answer. So a request names the
 //! position at which our log begins, and only a peer that holds it answers.
 //!
+//! That peer's log may itself begin at a fetched snapshot. It then answers from there, and once that
+//! copy is in front of our log, the next one asks for what comes before it.
+//!
 //! **Why this is safe.** The copy is used only if its chunks connect, and it ends in the very position
 //! at which our log begins. Two logs that share a position share all before it, so these are the
 //! committed entries. Nothing is discarded or acknowledged, and a skip is still to the complete index.
@@ -75,11 +78,13 @@ impl Backfill {
     /// Takes a peer's answer, and returns the copy once it reaches `base`.
     pub fn accept(&mut self, from: Seat, chunk: LogChunk, base: Position) -> Option<Log> {
         let may_hold_base = chunk.previous.index < base.index && chunk.last >= base;
-        if self.asked != Some(chunk.after) || chunk.entries.is_empty() || !may_hold_base {
+        let begins_later = self.asked?.index < chunk.after.index;
+        let is_answer = begins_later || self.asked == Some(chunk.after);
+        if !is_answer || chunk.entries.is_empty() || !may_hold_base {
             return None;
         }
         let mut copy = self.copy.take().unwrap_or_else(|| Log::new(chunk.previous));
-        if chunk.previous.index == 0 {
+        if begins_later || chunk.previous.index == 0 {
             copy.reset(chunk.previous);
         } else if copy.last() != chunk.previous {
             // The chunks so far came from a log that has parted from this one. Begin again.

@@ -152,6 +152,15 @@ impl Consensus {
         true
     }
 
+    /// Answers a leader whose log begins at `end`, and that wants what lies between `after` and there.
+    pub(super) fn serve_backfill(&mut self, from: Seat, after: Position, end: Position) {
+        if self.node.holds(end) {
+            let base = self.node.log().base();
+            let begins_between = after.index < base.index && base.index < end.index;
+            self.handle_fetch_log(from, if begins_between { base } else { after });
+        }
+    }
+
     /// Takes a peer's answer to a leader whose log begins beyond the complete index.
     pub(super) fn backfill_log(&mut self, from: Seat, chunk: LogChunk) {
         self.raise_complete_index(chunk.complete);
