@@ -163,8 +163,9 @@ impl Consensus {
 
     /// Takes a peer's answer to a leader whose log begins beyond the complete index.
     pub(super) fn backfill_log(&mut self, from: Seat, chunk: LogChunk) {
-        self.raise_complete_index(chunk.complete);
         let base = self.node.log().base();
+        // Beyond that, the peer may speak of a history that the shard has lost.
+        self.raise_complete_index(chunk.complete.min(base.index));
         let backfill = self.leadership.as_mut().map(|leadership| &mut leadership.backfill);
         if let Some(prefix) = backfill.and_then(|it| it.accept(from, chunk, base)) {
             self.node.prepend(prefix);
@@ -189,5 +190,25 @@ impl Consensus {
             let target = log.position(complete).expect("it is committed, and beyond the base");
             self.node.skip(target);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Config, Disk, Entry, Record, Recovered};
+
+    /// The peer shares our snapshot, and was cut off while the shard lost what came after that.
+    #[test]
+    fn a_backfill_takes_no_word_for_the_complete_index_beyond_the_position_that_it_has_named() {
+        let at = |index| Position { term: 1, index, nonce: 7 };
+        let mut recovered = Recovered::new(Disk::Intact, at(5));
+        let entry = |index| Record::Entry(Entry { position: at(index), data: [][..].into() });
+        (6..=9).map(entry).chain([Record::Commit(9)]).for_each(|it| recovered.replay(it));
+        let mut consensus = Consensus::new(Config::new(0, 5), recovered, 1, Instant::now());
+        let last = Position { nonce: 8, ..at(8) };
+        let chunk = LogChunk { after: at(1), previous: last, entries: vec![], last, complete: 8 };
+        consensus.backfill_log(1, chunk);
+        assert_eq!((consensus.commit_index(), consensus.skipping.complete()), (9, 5));
     }
 }
