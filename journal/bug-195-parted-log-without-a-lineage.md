@@ -11,3 +11,6 @@ The leader's own checks on a copy are unchanged. Undoing [bug 174](bug-174-backf
 **Tests.** `nor_does_it_if_the_leader_has_no_lineage_to_tell_that_by` in `crates/consensus`, and the test of bug 187 before it. Both fail without the fix.
 
 **Cost.** A backfill's request is about 20 bytes longer, and any other request for the log one byte.
+
+**Second reading.** A parted peer cannot undo a copy any more, but the fix had two side effects. A peer with a short log no longer told its complete index, which is part of [bug 203](bug-203-backfill-needed-one-peer-with-all.md). A peer of a lost history was believed about it, which is [bug 204](bug-204-complete-index-of-a-lost-history.md).
+The unit test that this fix removed had one log that its replacement lacked: a parted one that ends before the leader's snapshot. That log has been added. The delay and the time limit are the same, and a commit is asked for rather than only a copy.

@@ -10,3 +10,5 @@ The leader went on asking for the entries after its copy, which nobody had. A fo
 **Test.** `a_copy_that_the_complete_index_has_overtaken_begins_again_from_there` in `crates/consensus/src/backfill.rs`, which fails without the fix. The case has not been staged with whole replicas.
 
 **Cost.** None. No follower needs the entries that are dropped, since it can skip them.
+
+**Second reading.** Nothing was found, by reading only. A copy is dropped only when the complete index has risen past its end, so that cannot repeat without progress. A late answer to the dropped copy must still connect and end where the log begins.
