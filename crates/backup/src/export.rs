@@ -17,6 +17,7 @@ use anyhow::{Context, Result};
 use tollgate_ledger::{
     Books, Event, Fact, Kind, Reason, Receipt, ShardId, Step, Transfer, TransferId, WalletId,
 };
+use tollgate_wire::durable;
 
 use crate::{
     Backup,
@@ -58,7 +59,9 @@ impl Backup {
             }
         }
         let escrow = escrow.write(dir)?.finish()?;
-        Ok(Exported { balances: balances.finish()?, history: history.finish()?, escrow })
+        let (balances, history) = (balances.finish()?, history.finish()?);
+        durable::sync_folder(dir).with_context(|| unwritable(dir))?;
+        Ok(Exported { balances, history, escrow })
     }
 }
 

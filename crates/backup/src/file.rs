@@ -12,7 +12,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::io::AsyncWriteExt;
 use tollgate_ledger::ShardId;
-use tollgate_wire::frame::{self, FRAME_BYTES_MAX};
+use tollgate_wire::{
+    durable,
+    frame::{self, FRAME_BYTES_MAX},
+};
 
 const READ_BYTES: u64 = 1 << 20;
 
@@ -128,7 +131,7 @@ impl<T: DeserializeOwned> Iterator for Reader<T> {
 
 /// Creates a folder to write into, unless something is in it already.
 pub fn create_empty(dir: &Path) -> Result<()> {
-    let entries = std::fs::create_dir_all(dir).and_then(|()| dir.read_dir());
+    let entries = durable::create_folder(dir, 0o777).and_then(|()| dir.read_dir());
     let is_empty = entries.with_context(|| unwritable(dir))?.next().is_none();
     ensure!(is_empty, not_empty(dir));
     Ok(())

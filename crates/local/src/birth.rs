@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tollgate_wire::{Cluster, Machine, Settings, Shard, Token, tls::Secrets};
+use tollgate_wire::{Cluster, Machine, Settings, Shard, Token, durable, tls::Secrets};
 
 /// The first revision of a new cluster, open to all until it is [`secure`]d. It is not checked.
 pub fn cluster(machines: Vec<Machine>, shards: Vec<Shard>, settings: Settings) -> Cluster {
@@ -35,7 +35,8 @@ pub fn secure(cluster: &mut Cluster, secrets: &Path) -> Result<()> {
     let write =
         |mut file: File| writeln!(file, "{}", token.expose()).and_then(|()| file.sync_all());
     let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
-    file.and_then(write).with_context(|| format!("cannot write {}", path.display()))
+    let written = file.and_then(write).and_then(|()| durable::sync_folder(secrets));
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Where [`secure`] leaves the root token.

@@ -19,7 +19,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use tollgate_wire::{Cluster, Node, ServerId};
+use tollgate_wire::{Cluster, Node, ServerId, durable};
 
 use crate::Layout;
 
@@ -166,7 +166,8 @@ impl Folder {
     /// Creates the folder, and keeps other supervisors out of it until the result is dropped.
     pub fn lock(&self) -> Result<File> {
         let shown = self.0.display();
-        let lock = fs::create_dir_all(self.logs()).and_then(|()| File::create(self.0.join("lock")));
+        let made = durable::create_folder(&self.logs(), 0o777);
+        let lock = made.and_then(|()| File::create(self.0.join("lock")));
         let lock = lock.with_context(|| format!("cannot write to {shown}"))?;
         match once_released(|| lock.try_lock()) {
             Ok(()) => Ok(lock),

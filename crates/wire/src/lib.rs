@@ -4,6 +4,7 @@
 
 mod buffer;
 mod cluster;
+pub mod durable;
 pub mod frame;
 mod hint;
 mod reply;

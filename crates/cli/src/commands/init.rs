@@ -1,11 +1,11 @@
 //! `tollgate init`: the cluster file and secrets for a list of machines.
 
-use std::{fs, path::PathBuf, str::FromStr};
+use std::{path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use tollgate_backup::Backup;
 use tollgate_local::{Folder, birth, placement, write_cluster};
-use tollgate_wire::{Cluster, Machine, Settings};
+use tollgate_wire::{Cluster, Machine, Settings, durable};
 
 use super::restore::refuse;
 use crate::{
@@ -94,7 +94,8 @@ pub fn run(args: Args) -> Result<Exit> {
     let mut cluster = birth::cluster(machines, shards, args.overrides.apply(Settings::default())?);
     cluster.restored_from = backup.map(|backup| backup.origin(args.keep_tokens));
     cluster.check()?;
-    fs::create_dir_all(&args.out).with_context(|| format!("cannot make {}", args.out.display()))?;
+    durable::create_folder(&args.out, 0o777)
+        .with_context(|| format!("cannot make {}", args.out.display()))?;
     if !args.insecure {
         birth::secure(&mut cluster, &out.secrets())?;
     }

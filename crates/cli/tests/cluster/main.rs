@@ -25,5 +25,6 @@ mod security;
 mod shared;
 mod spare;
 mod supervision;
+mod synced_names;
 mod tiers;
 mod versions;

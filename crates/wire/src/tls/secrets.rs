@@ -8,9 +8,9 @@
 //! ```
 
 use std::{
-    fs::{self, DirBuilder, OpenOptions},
+    fs::{self, OpenOptions},
     io::{self, Write},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -27,7 +27,7 @@ use rustls::{
 };
 
 use super::{Identity, REPLICA, ReplicaTls, TlsError, provider, replica_name, roots};
-use crate::{Cluster, Machine};
+use crate::{Cluster, Machine, durable};
 
 const CA: &str = "ca.pem";
 const CA_KEY: &str = "ca.key";
@@ -197,10 +197,11 @@ fn read(path: &Path) -> Result<Vec<u8>, TlsError> {
 
 fn write_private(path: &Path, text: &str) -> io::Result<()> {
     let folder = path.parent().expect("it was joined to one");
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    durable::create_folder(folder, 0o700)?;
     let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
     file.write_all(text.as_bytes())?;
-    file.sync_all()
+    file.sync_all()?;
+    durable::sync_folder(folder)
 }
 
 fn replace_private(path: &Path, text: &str) -> io::Result<()> {
@@ -209,7 +210,8 @@ fn replace_private(path: &Path, text: &str) -> io::Result<()> {
         fs::remove_file(&draft)?;
     }
     write_private(&draft, text)?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    durable::sync_folder(path.parent().expect("it was joined to one"))
 }
 
 /// Not the library's default, P-384: `ring` has no fast code for that curve, and a burst of

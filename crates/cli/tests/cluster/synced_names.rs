@@ -1,0 +1,148 @@
+//! What a command has saved can be found after a power cut: each name on the way to it was in its
+//! folder when that folder was synced.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use tempfile::TempDir;
+use tokio::process::Command;
+
+use crate::harness::{Daemon, Dev, Ran, SETTINGS, Scratch, files_in, tollgate};
+
+/// A library that notes the names in each folder that is synced. It also refuses to open what its
+/// owner may not read, which the system would allow if the tests were run by root.
+const WATCHER: &str = r#"
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fsync(int file) {
+    char link[32], path[4096];
+    sprintf(link, "/proc/self/fd/%d", file);
+    DIR *folder = realpath(link, path) ? opendir(path) : NULL;
+    if (folder) {
+        int notes = openat(AT_FDCWD, getenv("SYNCED"), O_WRONLY | O_APPEND | O_CLOEXEC);
+        for (struct dirent *entry; (entry = readdir(folder));)
+            dprintf(notes, "%s/%s\n", path, entry->d_name);
+        close(notes);
+        closedir(folder);
+    }
+    return syscall(SYS_fsync, file);
+}
+int open64(const char *path, int flags, ...) {
+    struct stat found;
+    if (!stat(path, &found) && !(found.st_mode & S_IRUSR))
+        return errno = EACCES, -1;
+    return openat(AT_FDCWD, path, flags, 0600);
+}
+"#;
+
+/// An empty folder, and a record of the names that commands have synced.
+struct Watched {
+    root: PathBuf,
+    tools: TempDir,
+}
+
+impl Watched {
+    async fn new() -> Self {
+        let tools = TempDir::new().unwrap();
+        let root = tools.path().canonicalize().unwrap().join("root");
+        fs::create_dir(&root).unwrap();
+        fs::write(tools.path().join("watcher.c"), WATCHER).unwrap();
+        let mut build = Command::new("cc");
+        build.args(["-shared", "-fPIC", "-o", "watcher.so", "watcher.c"]).current_dir(&tools);
+        Ran::of(build).await.says(0, "");
+        Self { root, tools }
+    }
+
+    /// Begins a new record, of this command.
+    fn watch(&self, mut command: Command) -> Command {
+        let [library, notes] = ["watcher.so", "synced"].map(|name| self.tools.path().join(name));
+        fs::write(&notes, "").unwrap();
+        command.env("LD_PRELOAD", library).env("SYNCED", notes);
+        command
+    }
+
+    async fn run(&self, line: &str) {
+        Ran::of(self.watch(tollgate(&self.root, line))).await.says(0, "");
+    }
+
+    /// Asserts that a power cut would leave the way to each file under `folder`.
+    #[track_caller]
+    fn keeps(&self, folder: &str) {
+        let files = files_in(&self.root.join(folder));
+        assert!(!files.is_empty(), "{folder} has no files");
+        files.iter().for_each(|file| self.keeps_path(file));
+    }
+
+    #[track_caller]
+    fn keeps_path(&self, path: &Path) {
+        let synced = fs::read_to_string(self.tools.path().join("synced")).unwrap();
+        for name in self.root.join(path).ancestors().take_while(|&name| name != self.root) {
+            let is_synced = synced.lines().any(|line| Path::new(line) == name);
+            assert!(is_synced, "the name {} was never synced", name.display());
+        }
+    }
+}
+
+#[tokio::test]
+async fn init_syncs_the_names_of_the_cluster_file_and_the_secrets() {
+    let disk = Watched::new().await;
+    disk.run("init a b c --replicas 3 --out new/secure").await;
+    disk.keeps("new/secure");
+    disk.run("init a b c --replicas 3 --out new/insecure --insecure").await;
+    disk.keeps("new/insecure");
+}
+
+#[tokio::test]
+async fn a_first_start_syncs_the_way_to_its_data() {
+    let (disk, _turn) = (Watched::new().await, Scratch::new().await);
+    let line = format!("dev --shards 1 --replicas 1 --port 0 --dir new/data {SETTINGS}");
+    let mut dev = Daemon::start(disk.watch(tollgate(&disk.root, &line)));
+    dev.prints("TOLLGATE_URL=").await;
+    disk.keeps_path("new/data/replicas/0.0".as_ref());
+    dev.stop(rustix::process::Signal::INT).await;
+}
+
+#[tokio::test]
+async fn backup_export_and_restore_sync_the_way_to_what_they_write() {
+    let (disk, dev) = (Watched::new().await, Dev::start(1, 1).await);
+    let line = format!("backup {}", disk.root.join("new/backup").display());
+    Ran::of(disk.watch(dev.command(&line))).await.says(0, "");
+    disk.keeps("new/backup");
+    disk.run("export --from new/backup new/csv").await;
+    disk.keeps("new/csv");
+    disk.run("restore new/backup --dev --replicas 1 --dir new/data").await;
+    disk.keeps_path("new/data/cluster.toml".as_ref());
+    disk.keeps_path("new/data/replicas/0.0".as_ref());
+}
+
+/// The operator may have just made it, or a command that was killed before its syncs.
+#[tokio::test]
+async fn an_empty_folder_counts_as_new() {
+    let disk = Watched::new().await;
+    fs::create_dir_all(disk.root.join("made/before")).unwrap();
+    disk.run("init a --replicas 1 --out made/before --insecure").await;
+    disk.keeps("made/before");
+}
+
+#[tokio::test]
+async fn a_parent_that_cannot_be_read_is_no_error() {
+    let disk = Watched::new().await;
+    let parent = disk.root.join("closed");
+    fs::create_dir(&parent).unwrap();
+    fs::set_permissions(&parent, Permissions::from_mode(0o300)).unwrap();
+    let init = disk.watch(tollgate(&disk.root, "init a --replicas 1 --out closed/new"));
+    let ran = Ran::of(init).await;
+    fs::set_permissions(&parent, Permissions::from_mode(0o700)).unwrap();
+    ran.says(0, "Wrote");
+    disk.keeps_path(&parent);
+}

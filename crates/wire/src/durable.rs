@@ -1,0 +1,42 @@
+//! Folders that outlast a power cut. Syncing a file saves what it holds, but not its name, which
+//! belongs to its folder. The same is true of that folder's name, and so on up.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    io::{self, ErrorKind},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::Path,
+};
+
+/// Creates a folder and its missing parents with `mode`, less the umask, and syncs those above it
+/// on its file system.
+///
+/// An empty folder counts as new. The operator may have just made it, or a process that was killed
+/// before its syncs.
+pub fn create_folder(dir: &Path, mode: u32) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(mode).create(dir)?;
+    if dir.read_dir()?.next().is_some() {
+        return Ok(());
+    }
+    let (mut path, mut below) = (dir.to_owned(), fs::metadata(dir)?);
+    loop {
+        // Unlike the path's own parent, this is right for a relative path and behind a symlink.
+        path.push("..");
+        let above = match fs::metadata(&path) {
+            Ok(above) if above.dev() == below.dev() && above.ino() != below.ino() => above,
+            Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
+            _ => return Ok(()),
+        };
+        sync_folder(&path)?;
+        below = above;
+    }
+}
+
+/// Syncs the names in a folder, if that can be done. A folder that the user may not read cannot be
+/// opened for it, and some file systems refuse to sync any.
+pub fn sync_folder(dir: &Path) -> io::Result<()> {
+    File::open(dir).and_then(|folder| folder.sync_all()).or_else(|error| match error.kind() {
+        ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::Unsupported => Ok(()),
+        _ => Err(error),
+    })
+}
