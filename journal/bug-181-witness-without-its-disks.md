@@ -11,6 +11,6 @@ Every volume of Alice's shard had gone back. Bob's shard rightly waited for its 
 
 **Cost.** One byte in an answer, within protocol 14. A shard with a majority of doubted disks counts as away. So after a power cut of the whole cluster the others wait with it, until it has its disks or the override, or an operator vouches for them.
 
-**What is left.** A minority of doubted disks, and old ones that nothing exposes, still answer: see [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
+**What is left.** For a minority of doubted disks, and old ones that nothing exposes, see [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
 **Second reading.** A doubt ends when the replica joins, and a shard with a leader answers through it, so no sound shard is left out for good. The fix of bug 184 let an old disk answer before it was exposed, which is [bug 197](bug-197-named-before-it-was-read.md).

@@ -108,7 +108,7 @@ impl Standing {
     /// that the shard ever committed anything.
     pub fn is_blank(&self) -> bool {
         let has_commits = self.seats.iter().any(|seat| seat.reached != Position::default());
-        self.doubt == Doubt::Forgot && self.term == 0 && !has_commits
+        self.doubt >= Doubt::Forgot && self.term == 0 && !has_commits
     }
 
     /// The index below which records may be dropped, once a snapshot at `snapshot` is durable. A
@@ -129,6 +129,8 @@ pub(crate) enum Doubt {
     Copied,
     /// It has: it was empty or damaged, or a peer knows it to be old.
     Forgot,
+    /// Another disk has held its seat since, and may have told other shards what the seat had.
+    Superseded,
 }
 
 /// Names a disk that holds a seat, or once did. Of two, the greater fences the other out.

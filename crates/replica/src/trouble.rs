@@ -43,6 +43,7 @@ pub(crate) fn diagnose(
             // This one was founded. Its peers were not, and say so themselves.
             true if peers.all_blank => Trouble::NoLeader { silent },
             true => Trouble::DoubtedMajority,
+            false if peers.is_longest_log_superseded => Trouble::SupersededLog,
             false => Trouble::Grace { silent },
         },
         Mute::Greeting if cluster.settings.strict && !consensus.is_vouched_for() => {

@@ -25,6 +25,8 @@ pub enum Trouble {
     DoubtedDisk { evidence: DiskEvidence, silent: Vec<Node> },
     /// Every peer answers, but most of the shard's disks are empty, copied or old.
     DoubtedMajority,
+    /// Every peer answers, but the longest log is on a disk that was put back after another had taken its seat.
+    SupersededLog,
     /// Its disk is empty, and nobody that it hears from knows of any entry in its shard.
     NeverFounded { silent: Vec<Node> },
     /// Its shard has never run, as far as it knows. It needs every peer and every other shard to agree.
@@ -89,6 +91,7 @@ impl Trouble {
             Self::Strict { .. } => "strict",
             Self::DoubtedDisk { .. } => "doubted_disk",
             Self::DoubtedMajority => "doubted_majority",
+            Self::SupersededLog => "superseded_log",
             Self::NeverFounded { .. } => "never_founded",
             Self::FirstStart { .. } => "first_start",
             Self::MissingCommit { .. } => "missing_commit",
@@ -141,6 +144,11 @@ impl Trouble {
             Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \
                  on its machine goes on without them, and loses any commit that only they held."
+            }
+            Self::SupersededLog => {
+                "Take that disk out again, keep it, and start its replica on an empty one. Only if \
+                 another disk of this shard has gone back too, and no other shard has, run \
+                 `tollgate trust-disk` for it instead."
             }
             Self::DoubtedMajority => {
                 "If you have moved their folders while they were stopped, run `tollgate trust-disk` \
@@ -222,6 +230,11 @@ impl fmt::Display for Trouble {
                 })?;
                 ("It needs a leader or every peer to tell it what it has missed.", silent)
             }
+            Self::SupersededLog => (
+                "Its shard's longest log is on a disk that was put back after another had taken \
+                 its seat. That log may hold a credit whose debit is lost.",
+                &[],
+            ),
             Self::DoubtedMajority => (
                 "Most of its shard's disks are empty, copied or old, so commits may have been lost.",
                 &[],
