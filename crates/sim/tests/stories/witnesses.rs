@@ -94,14 +94,7 @@ stories! {
         wait 5000ms
         pay alice bob 10 safe          => completed
     "
-}
-
-/// A known issue. The debit is lost in any design, but its credit need not then commit.
-#[test]
-#[should_panic(expected = "left: \"alice 99, bob 82")]
-fn a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back() {
-    tollgate_sim::tell(
-        "
+    a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back: "
         fund alice 100
         fund bob 1
         fund carol 1
@@ -117,6 +110,84 @@ fn a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back() {
         wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
         roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
         roll back seat 0 of bob        # the true disk returns
+        reconnect
+        wait 5000ms
+        trouble of seat 0 of bob       => superseded_log
+        trouble of seat 1 of bob       => superseded_log
+        restart shard of bob
+        wait 5000ms
+        trouble of seat 1 of bob       => superseded_log
+        vouch for seat 1 of bob; vouch for seat 2 of bob
+        wait 5000ms
+        balances                       => alice 99, bob 2, carol 1
+        pay alice bob 10 safe          => completed
+    "
+    an_empty_disk_is_no_witness_until_it_has_claimed_its_seat: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        cut 0 of bob from 2 of bob
+        save seat 0 of bob
+        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms
+        trouble of seat 0 of alice     => awaits_shards
+        roll back seat 0 of bob        # the true disk returns
+        reconnect
+        wait 5000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
+    the_override_saves_a_commit_that_only_a_superseded_disk_has: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        wait 200ms
+        save seat 1 of bob
+        cut off seat 2 of bob
+        pay alice bob 80 safe          => completed
+        stop shard of bob; reconnect
+        separate bob from alice
+        save seat 0 of bob
+        wipe seat 0 of bob; roll back seat 1 of bob; start seat 2 of bob
+        wait 1000ms
+        roll back seat 0 of bob        # the true disk returns
+        reconnect
+        wait 3000ms
+        trouble of seat 0 of bob       => superseded_log
+        trust seat 0 of bob
+        wait 5000ms
+        balances                       => alice 20, bob 81, carol 1
+    "
+}
+
+/// A known issue. Nothing exposes the old disk, and the broken path keeps it from claiming its seat.
+#[test]
+#[should_panic(expected = "left: \"alice 99, bob 82")]
+fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        cut 0 of bob from 2 of bob
+        swap seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        swap seat 0 of bob             # the true disk returns
         reconnect
         wait 5000ms
         balances                       => alice 99, bob 2, carol 1
