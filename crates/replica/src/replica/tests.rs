@@ -266,6 +266,31 @@ fn a_replica_with_commits_that_its_shard_has_lost_is_not_rebuilt() {
     assert_eq!((replica.consensus.mute(), is_rebuilt), (Some(Mute::Diverged), false));
 }
 
+/// Whether its folder is marked for removal, when a joiner that its log had named takes its seat.
+fn is_removed_after_a_move(mut replica: Replica<MemoryArchive>) -> bool {
+    let joiner = Placement { generation: 1, ..Placement::first("n", 1) };
+    let mut moved = Cluster::clone(replica.cluster());
+    moved.shards[0].seats[usize::from(replica.node.seat)] = joiner.clone();
+    replica.logged_joiner = Some(joiner);
+    let digest = moved.digest();
+    replica.adopt_cluster(replica.now, &moved.into(), digest);
+    replica.is_replaced_by_joiner()
+}
+
+#[test]
+fn nor_is_its_folder_removed_when_its_seat_moves() {
+    assert!(is_removed_after_a_move(with_other_books(2).0));
+    assert!(!is_removed_after_a_move(with_other_books(1).0));
+}
+
+/// Bug 205. This replica hears no peer, so it cannot tell whether its shard still has its commits.
+#[test]
+#[should_panic(expected = "may be the last copy")]
+fn nor_is_that_of_a_replica_which_hears_of_the_move_first() {
+    let is_removed = is_removed_after_a_move(run(3, vec![open("1")]));
+    assert!(!is_removed, "its folder may be the last copy of a commit");
+}
+
 #[test]
 fn a_replica_whose_snapshot_is_never_saved_says_so() {
     let mut cluster = cluster(1);

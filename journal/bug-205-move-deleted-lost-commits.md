@@ -1,0 +1,18 @@
+# Bug 205: `up` removes a moved seat's folder that holds commits which its shard has lost
+
+This bug is partly fixed, and is still open.
+
+**How it showed.** A second reading of bugs [189](bug-189-lost-commits-erased-at-a-checkpoint.md) and [191](bug-191-move-deleted-lost-events.md) found it, and then tests of one replica. It has not been staged with real processes.
+A replica applies the entry that names a joiner for its seat, and is paused. The override lets the shard go on without its last commits, and the joiner takes the seat.
+The replica marks its folder as replaced, and `up` removes it. That folder was the last copy of those commits, and it has no file of lost events.
+
+**Cause.** The mark needs only that the replica's own log named the joiner. That does not show that the joiner has copied the same history.
+
+**Fix so far.** A replica that has stopped as diverged leaves no mark. `nor_is_its_folder_removed_when_its_seat_moves` fails without that.
+
+**What is open.** A replica that hears of the move first never finds that it has diverged, since its peers ignore it from then on. `nor_is_that_of_a_replica_which_hears_of_the_move_first` is expected to fail.
+
+**Fixes left to try.** The mark could wait until the replica has reached the move in its own log, but a sound follower may hear of the move from a peer first, and its folder would then stay.
+Or the mark could name the replica's last commit, and the sweep could ask the new holder whether its history has that.
+
+**Cost.** The folder of a diverged replica stays until an operator deletes it.
