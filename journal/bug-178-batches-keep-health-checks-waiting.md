@@ -15,3 +15,5 @@ As before this fix, such batches lose their connection instead of getting a 503 
 
 **A second reading** found that the places were counted only when the grace began. A proxy's connection that had one place then, with batches under way, could go on to take all the others and keep them for the rest of its 3 s.
 The count is now looked at every 500 ms during the grace too, which costs a question about the token each time. `nor_do_those_that_grow_large_only_after_their_grace_has_begun` was seen to fail without that.
+
+**A third reading** of that change found no fault. Its test runs on a paused clock.

@@ -10,3 +10,5 @@ The funding got `invalid_key`, and the salary that named it was sent all the sam
 **Tests.** `a_row_keeps_its_key_if_its_fundings_key_is_dated_too_far_ahead`, and in Python `test_a_row_whose_key_is_dated_too_far_ahead_decides_no_funding`. Without the fix, the salary is rejected in both.
 
 **Cost.** Such a row is held back even if it has other money.
+
+**A second reading** found that a lost answer hides the early key, which is [bug 201](bug-201-early-key-after-a-lost-answer.md).

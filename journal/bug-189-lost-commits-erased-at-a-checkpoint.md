@@ -14,3 +14,5 @@ Only a replica that had kept running was exposed, since a start replays its log 
 **Cost.** The message is about 15 bytes longer, which is a change of the protocol.
 
 **A second reading**, with no new run, found no fault. The position is that of the entry which holds the cut, on every replica, and equal positions mean equal logs up to there.
+
+**A third reading** checked with real processes that the comparison is not blinded. In a build that falsified the digest of seat 2, that seat stopped and was rebuilt in each of three shards, and no other was.

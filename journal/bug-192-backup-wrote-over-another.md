@@ -12,3 +12,6 @@ The slower one then emptied those files and wrote its own. So the backup that ha
 **Cost.** None.
 
 **A second reading**, with no new run, found no fault. The slower backup fails before its first write, and removes nothing.
+
+**A third reading** found that a killed backup blocks no more than before: the claim is the file that it would have made next, and a folder with any file was always refused.
+`export` had the same race, which is [bug 202](bug-202-export-wrote-over-another.md).

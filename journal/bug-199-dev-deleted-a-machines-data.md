@@ -10,3 +10,6 @@ If the folder later lost its `cluster.toml`, then `dev`, which has the same defa
 **Test.** `data_that_servers_have_run_on_is_not_taken_for_a_failed_start`.
 
 **Cost.** None.
+
+**A second reading**, with no new run, found no way to lose data that `up` or `dev` has run on, since both write `machine` before they start a server, and after the cluster file.
+Beside a stale `founding.toml` and with no `cluster.toml`, `dev` still deletes data that was restored and never run, or that only a `tollgate server` started by hand has used.
