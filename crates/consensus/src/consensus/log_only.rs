@@ -164,8 +164,10 @@ impl Consensus {
     /// Takes a peer's answer to a leader whose log begins beyond the complete index.
     pub(super) fn backfill_log(&mut self, from: Seat, chunk: LogChunk) {
         let base = self.node.log().base();
+        let is_prefix = self.node.log().position(chunk.last.index) == Some(chunk.last);
+        let shared = if is_prefix { chunk.last } else { base };
         // Beyond that, the peer may speak of a history that the shard has lost.
-        self.raise_complete_index(chunk.complete.min(base.index));
+        self.raise_complete_index(chunk.complete.min(shared.index));
         let backfill = self.leadership.as_mut().map(|leadership| &mut leadership.backfill);
         if let Some(prefix) = backfill.and_then(|it| it.accept(from, chunk, base)) {
             self.node.prepend(prefix);
