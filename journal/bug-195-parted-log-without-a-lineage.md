@@ -14,3 +14,5 @@ The leader's own checks on a copy are unchanged. Undoing [bug 174](bug-174-backf
 
 **Second reading.** A parted peer cannot undo a copy any more, but the fix had two side effects. A peer with a short log no longer told its complete index, which is part of [bug 203](bug-203-backfill-needed-one-peer-with-all.md). A peer of a lost history was believed about it, which is [bug 204](bug-204-complete-index-of-a-lost-history.md).
 The unit test that this fix removed had one log that its replacement lacked: a parted one that ends before the leader's snapshot. That log has been added. The delay and the time limit are the same, and a commit is asked for rather than only a copy.
+
+A further reading found that the test fails with that short log alone if a parted peer answers.

@@ -10,3 +10,6 @@ The leader took that peer's complete index for its own, up to its commit index. 
 **Test.** `a_backfill_takes_no_word_for_the_complete_index_beyond_the_position_that_it_has_named` in `crates/consensus`, which fails without the fix. It shows the wrong index. No loss that follows from it has been staged.
 
 **Cost.** None. The term's first commit with complete replicas raises the index further.
+
+**Second reading.** The fix did have a cost, which is [bug 207](bug-207-complete-index-believed-too-little.md). By reading, it believes nothing that the last release did not.
+A peer whose log begins beyond the leader's snapshot judges by its lineage whether it holds that, so one of a lost history whose lineage cannot tell is still believed up to there. That was not staged.
