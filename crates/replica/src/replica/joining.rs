@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use tollgate_consensus::Evidence;
+use tollgate_consensus::{Evidence, Mute};
 use tollgate_ledger::Archive;
 use tollgate_wire::{CopyProgress, Node, Seat};
 
@@ -28,6 +28,14 @@ impl<A: Archive> Replica<A> {
         self.logged_joiner.as_ref().is_some_and(|joiner| {
             (holder.generation, &holder.machine) == (joiner.generation, &joiner.machine)
         })
+    }
+
+    /// No joiner copies commits that the shard has lost. Call this before consensus may hear of a
+    /// later holder of our seat, since it then says only that it has been replaced.
+    pub(super) fn keep_folder_if_diverged(&mut self) {
+        if self.consensus.mute() == Some(Mute::Diverged) {
+            self.logged_joiner = None;
+        }
     }
 
     /// Ends its time as a joiner if the cluster file has given it the seat.

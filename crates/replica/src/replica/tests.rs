@@ -283,6 +283,29 @@ fn nor_is_its_folder_removed_when_its_seat_moves() {
     assert!(!is_removed_after_a_move(with_other_books(1).0));
 }
 
+#[test]
+fn nor_if_consensus_tells_it_of_the_move_before_the_cluster_file_does() {
+    let (mut replica, _) = with_other_books(1);
+    let joiner = Placement { generation: 1, ..Placement::first("n", 1) };
+    replica.logged_joiner = Some(joiner.clone());
+    let (now, mut out) = (replica.now, Output::default());
+    let mut peer = start_from_snapshot(now, 0, 50, "key");
+    peer.consensus.set_generations(now, &[0, 0, 1]);
+    peer.poll(now, 0, &mut out);
+    out.writes.iter().for_each(|write| peer.handle_synced(write.number));
+    peer.poll(now, 0, &mut out);
+    for (_, message) in out.peers.into_iter().filter(|(to, _)| to.seat == 2) {
+        replica.handle_peer(now, peer.node, message);
+    }
+    assert_eq!(replica.consensus.mute(), Some(Mute::Replaced));
+
+    let mut moved = cluster(3);
+    moved.shards[0].seats[2] = joiner;
+    let digest = moved.digest();
+    replica.adopt_cluster(now, &moved.into(), digest);
+    assert!(!replica.is_replaced_by_joiner());
+}
+
 /// Bug 205. This replica hears no peer, so it cannot tell whether its shard still has its commits.
 #[test]
 #[should_panic(expected = "may be the last copy")]
