@@ -21,7 +21,7 @@ A replica that has been told of a missing commit now shows `missing_commit` at o
 The answers also cover only the disks that gave them. If a witness answers from an old copy or a twin, and its true disk returns later, a credit that only that disk held is not told of. That is [bug 181](bug-181-witness-without-its-disks.md) and [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
 Nineteen stories looked for new waits, with disks that were wiped, restored or hung, seats on the move, a twin, and repeated reboots. The only one is the cost above, and a path that is broken in one direction is enough for it.
-`a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet` shows it. It has since been fixed as [bug 184](bug-184-one-broken-path-held-up-all-shards.md).
+`a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet` shows it. That is [bug 184](bug-184-one-broken-path-held-up-all-shards.md).
 
 **The two tests that were changed.** The test of bug 128 still fails if the processes in the answers are not compared.
 `a_resend_that_names_the_funding_saves_the_key` was given half a second in which two leaders find each other. At 100 other timings it failed 3 times without that wait, with a refusal that may be retried, and never with it.

@@ -1,4 +1,8 @@
-# Bug 184: after a power cut, one broken path within one shard held up all the shards
+# Bug 184: after a power cut, one broken path within one shard held up all the shards (open again)
+
+**Why it is open again.** The fix below let a disk answer before it had claimed its seat, and a claim needs every path within the shard. Such an answer could [create money](bug-182-returning-disk-brings-a-credit-back.md),
+which is worse than an outage that `vouch` ends. So it no longer counts, and the two stories below are expected to fail. `vouching_ends_the_wait_for_a_shard_with_a_broken_path` shows the way out.
+The naming of processes remains, but now helps only where the replicas at the ends of the broken path have marks. What is left to try is a claim that needs no direct path.
 
 **How it showed.** The fix of [bug 165](bug-165-witness-had-not-met-its-leader.md) caused it. After a power cut of the whole cluster, two replicas of Bob's shard could not reach each other. A fault in one direction was enough.
 His shard could elect no leader, and its answers did not name the same processes. So every other shard waited for it, until an operator vouched.
@@ -9,7 +13,7 @@ His shard could elect no leader, and its answers did not name the same processes
 Such a replica takes no leader's entries yet. If it has still not met the process when it gets its floor, it takes a new incarnation. No dead process can have addressed that, and the living ones learn it in a round trip.
 A replica that has asked for a snapshot names only what it has met, since the pieces of a snapshot bear no incarnation.
 
-**Tests.** `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, which was expected to fail, passes. The story `one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut` breaks one direction.
+**Tests.** `a_shard_serves_within_10_s_of_a_power_cut_although_two_replicas_of_another_cannot_meet`, which was expected to fail, passed with this fix. The story `one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut` breaks one direction.
 `a_replica_that_has_named_a_process_takes_no_late_entry_from_its_predecessor` fails without the new incarnation. The stories of bugs 160 and 165, and the test of bug 128, pass unchanged.
 
 **Cost.** No message changes. A replica that takes a new incarnation looks to its peers as if it had restarted, so those that still wait may begin their grace or their inquiry again.
