@@ -19,7 +19,7 @@ A replica that has asked for a snapshot names only what it has met, since the pi
 **Cost.** No message changes. A replica that takes a new incarnation looks to its peers as if it had restarted, so those that still wait may begin their grace or their inquiry again.
 
 **What is left.** The shard with the broken path still waits, as it did before bug 165, since a floor from all peers needs them all to have met.
-It also still holds the others up if no third replica reaches both ends, or if one end is log-only, already has a floor, or has met an earlier process of the other.
+It also still holds the others up if no third replica reaches both ends, or if one end has asked for a snapshot (as a log-only replica does at once on a server of its own), already has a floor, or has met an earlier process of the other.
 
 **Second reading.** The new incarnation is taken once at most, before any vote or acknowledgment, and keeps the tiebreak of the claim. So it neither flaps nor makes a second holder.
 The random tests of consensus were run on 600 other seeds with every replica naming processes at every step. Incarnations changed 28,009 times, and no promise was broken.

@@ -150,14 +150,14 @@ struct Stream {
 }
 
 impl Fetch {
-    /// The first ask is made at `start`.
-    pub fn new(donor: Seat, start: Instant) -> Self {
+    /// The first ask is made at `start`. Its streams are numbered from after `stream_base`.
+    pub fn new(donor: Seat, start: Instant, stream_base: u32) -> Self {
         Self {
             donor,
             urgency: Urgency::Routine,
             committed: Position::default(),
             stream: None,
-            streams: 0,
+            streams: stream_base,
             due: start,
             is_paused: false,
             binder: None,
@@ -219,7 +219,7 @@ impl Fetch {
     }
 
     fn open_stream(&mut self, least_index: u64, archive: &dyn Archive) -> CatchUp {
-        self.streams += 1;
+        self.streams = self.streams.wrapping_add(1);
         self.stream = Some(Stream { least_index, taken: 0, owes_answer: false });
         let bound = self.binder.as_ref().map(|(at, binder)| (*at, binder.next_page() as u32));
         CatchUp::Ask(Ask {

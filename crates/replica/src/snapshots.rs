@@ -37,6 +37,8 @@ pub(crate) struct Snapshots {
     /// How many were begun, and when the last was. Each goes to the next donor.
     fetches: usize,
     fetch_begun_at: Option<Instant>,
+    /// Random for each process, so that it takes no piece that was sent for an earlier one.
+    stream_base: u32,
     /// How long a donor's disk may take over one piece. It doubles each time that a donor is left
     /// for this, so a disk that hangs holds nobody up, and any disk that answers is waited for in the end.
     disk_patience: Duration,
@@ -55,7 +57,7 @@ pub(crate) fn urgency(consensus: &Consensus) -> Urgency {
 }
 
 impl Snapshots {
-    pub fn new(now: Instant, node: Node, seats: u8, snapshot_bytes: u64) -> Self {
+    pub fn new(now: Instant, node: Node, seats: u8, snapshot_bytes: u64, stream_base: u32) -> Self {
         Self {
             node,
             seats,
@@ -69,6 +71,7 @@ impl Snapshots {
             fetch: None,
             fetches: 0,
             fetch_begun_at: None,
+            stream_base,
             disk_patience: PIECE_TIMEOUT,
             fetched: None,
         }
@@ -103,7 +106,7 @@ impl Snapshots {
         self.search = None;
         donors.sort_by_key(|&seat| Some(seat) == leader);
         let start = self.fetch_begun_at.map_or(now, |last| now.max(last + FETCH_GAP));
-        self.fetch = Some(Fetch::new(donors[self.fetches % donors.len()], start));
+        self.fetch = Some(Fetch::new(donors[self.fetches % donors.len()], start, self.stream_base));
         self.fetches += 1;
         self.fetch_begun_at = Some(start);
     }

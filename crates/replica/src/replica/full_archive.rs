@@ -110,7 +110,7 @@ fn it_takes_no_piece_of_history_and_asks_again_when_there_is_room() {
     let (mut books, mut donor) = (Books::new(0, 1), MemoryArchive::default());
     (1..=3).flat_map(funding).for_each(|op| books.apply(&op, 0, &mut donor).unwrap());
     let mut archive = SmallArchive { inner: MemoryArchive::default(), room: 1 };
-    let (mut fetch, now) = (Fetch::new(1, Instant::now()), Instant::now());
+    let (mut fetch, now) = (Fetch::new(1, Instant::now(), 0), Instant::now());
     assert!(matches!(fetch.poll(now, 1, &archive), Ok(Some(CatchUp::Ask(_)))));
     for number in 0..3 {
         let first = u64::from(number) + 1;

@@ -4,6 +4,7 @@ use tollgate_consensus::{Disk, Limits, Record, Recovered};
 use tollgate_ledger::{MemoryArchive, Op};
 
 use super::{tests::cluster, *};
+use crate::PeerMessage;
 
 /// The leader, whose disk will go back in time.
 const LEADER: usize = 0;
@@ -23,6 +24,8 @@ struct Shard {
     /// The fetched snapshot that the log-only replica is saving, which waits while its disk is slow.
     saving: Option<Position>,
     is_disk_slow: bool,
+    /// The pieces that did not get through, with their senders.
+    late_pieces: Vec<(Node, PeerMessage)>,
     wall_ms: u64,
 }
 
@@ -46,8 +49,16 @@ impl Shard {
     fn with_one_log_only() -> Self {
         let now = Instant::now();
         let replicas = [LEADER, STALE, LOG_ONLY].map(|seat| start(now, seat, 0, &[]));
-        let (records, wall_ms) = (Default::default(), WALL_MS);
-        let mut shard = Self { now, replicas, records, saving: None, is_disk_slow: false, wall_ms };
+        let (records, late_pieces, wall_ms) = (Default::default(), Vec::new(), WALL_MS);
+        let mut shard = Self {
+            now,
+            replicas,
+            records,
+            saving: None,
+            is_disk_slow: false,
+            late_pieces,
+            wall_ms,
+        };
         shard.run(|_, _| true);
         shard.commit(20, |seats, _| seats == (LEADER, STALE));
         shard.run(|_, body| !is_piece(body));
@@ -81,6 +92,8 @@ impl Shard {
                     let to = usize::from(to.seat);
                     if network((seat.min(to), seat.max(to)), &message.0) {
                         self.replicas[to].handle_peer(self.now, from, message);
+                    } else if is_piece(&message.0) {
+                        self.late_pieces.push((from, message));
                     }
                 }
             }
@@ -214,4 +227,20 @@ fn and_its_next_start_disowns_those_books_even_if_their_term_is_higher() {
     let mut recovered = Recovered::new(Disk::Intact, snapshot);
     shard.records[LOG_ONLY].iter().for_each(|record| recovered.replay(record.clone()));
     assert!(recovered.disowns_snapshot());
+}
+
+/// Their donor may be dead, and this process may have named its successor to another shard.
+#[test]
+fn it_takes_no_piece_that_was_sent_for_its_earlier_process() {
+    let mut shard = Shard::with_one_log_only();
+    assert!(shard.late_pieces.iter().any(|(from, _)| usize::from(from.seat) == LEADER));
+    let mut borrower = start(shard.now, LOG_ONLY, 1, &shard.records[LOG_ONLY]);
+    std::mem::swap(&mut borrower.state.archive, &mut shard.replicas[LOG_ONLY].state.archive);
+    let mut out = Output::default();
+    (0..2).for_each(|_| borrower.poll(shard.now, WALL_MS, &mut out));
+    assert!(out.peers.iter().any(|(_, it)| matches!(it.0, Body::CatchUp(CatchUp::Ask(_)))));
+    for (from, piece) in shard.late_pieces.drain(..) {
+        borrower.handle_peer(shard.now, from, piece);
+    }
+    assert!(borrower.snapshots.progress(borrower.archive()).is_none());
 }

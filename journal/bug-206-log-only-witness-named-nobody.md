@@ -1,0 +1,17 @@
+# Bug 206: after a power cut, one broken path to a log-only replica held up all the shards
+
+**How it showed.** It was found in a second reading of [bug 198](bug-198-predecessor-outran-the-floor.md), whose fix caused it, and then staged in the simulator. A log-only replica on a shared server could not reach one of its peers.
+After a power cut, a shard on other machines waited for an operator. Without the fix of bug 198 it served.
+
+**Cause.** That fix kept a log-only replica from naming a process that only a peer had met, because it might take the pieces of a snapshot that were sent for its earlier process. So its shard's answers never agreed.
+On a shared server such a replica asks for no snapshot until a peer offers one, and after a power cut none does, so it had been free to name processes until then.
+
+**Fix.** Each process numbers its streams from a random start, so it takes only pieces that it has asked for itself. A log-only replica again names processes until it first asks.
+That also covers a replica which names a process and becomes log-only later.
+
+**Tests.** The story `and_so_it_does_if_one_end_is_a_log_only_replica_on_a_shared_server` shows the wait. `it_takes_no_piece_that_was_sent_for_its_earlier_process` fails without the random start.
+It replaces `a_log_only_replica_names_only_the_processes_that_it_has_met`, which tested the rule that is gone.
+
+**Cost.** Up to four more bytes in each message of a stream. Two processes choose the same number about once in four billion times.
+
+**What is left.** A log-only replica on a server of its own asks at once, and so still holds the others up, as [bug 184](bug-184-one-broken-path-held-up-all-shards.md) says.
