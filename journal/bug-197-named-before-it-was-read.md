@@ -11,3 +11,6 @@ For that heartbeat the shard passed for a witness with most of its disks old, as
 **Test.** `a_replica_names_no_process_before_it_knows_what_that_one_holds_against_its_disk`, which failed without the fix.
 
 **Cost.** Five bytes in a report, within protocol 14. A shard with a broken path may be heard one heartbeat later.
+
+**Second reading.** Nothing was found. A peer clears the flag when it reads the report, and greets again at each heartbeat, so the delay ends by itself.
+A power cut was simulated under all 64 sets of one-way cuts within a shard of three, and 24 sets within a shard of five. Another shard served in exactly the same cases with and without the fix.

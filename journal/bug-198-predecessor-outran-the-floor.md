@@ -13,3 +13,6 @@ Either could bring in a credit that no answer had told of, as in [bug 165](bug-1
 **Tests.** `entries_are_not_relayed_to_the_successor_of_the_process_that_asked` and `a_log_only_replica_names_only_the_processes_that_it_has_met`, which both failed without the fix.
 
 **Cost.** None beyond what bug 184 had left for a log-only replica.
+
+**Second reading.** The relay's part holds, by reading: a request that is forgotten after a claim or a new incarnation is simply made again.
+The rule for a log-only replica cost more than is said above. That is [bug 206](bug-206-log-only-witness-named-nobody.md), whose fix replaces the rule and its test.

@@ -16,3 +16,6 @@ A folder that the user may not read cannot be opened for a sync, so it is skippe
 **Tests.** `synced_names.rs` runs the commands with a preloaded library that notes the names in each folder as it is synced, and checks the way to what they saved. It does not cover the replacement of a gateway's certificate.
 
 **Cost.** One sync for each folder above a new one, and one for each secret. A start on a folder that has logs and data makes no more syncs than before.
+
+**Second reading.** No honest case was found that now fails. `init` was run under a read-only bind mount, on an overlay, through a symlink, in `.`, and as another user under a parent that this user cannot read.
+A machine without seats may have an empty data folder, and then repeats the syncs at each start and each revision of the cluster file.

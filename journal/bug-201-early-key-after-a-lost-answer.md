@@ -10,3 +10,5 @@ The salary that named it was sent and was rejected for good, although the fundin
 **Tests.** `an_early_key_is_told_from_an_undated_one_after_a_lost_answer`, and in Python `test_nor_does_it_after_a_try_whose_answer_was_lost`. Both fail without the fix.
 
 **Cost.** None beyond that of bug 188.
+
+**Second reading.** Nothing was found, by reading. A shard calls a dated key invalid only for being early, every such refusal bears the transfer's ID, and the Python pattern dates the same keys as `Key::date_ms`, which takes an upper-case UUID for text.

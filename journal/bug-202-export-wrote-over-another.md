@@ -10,3 +10,5 @@ Both exports reported success, and the slower one replaced the files of the othe
 **Test.** `an_export_takes_no_folder_in_which_another_runs_or_has_finished`.
 
 **Cost.** Two exports that start on one folder at the same instant may both be refused. They leave it empty.
+
+**Second reading.** Nothing was found. Three exports were started together on each of 40 folders, and each time exactly one succeeded and left its three files. An export from a live cluster, into `.` and into its own backup's folder still works.
