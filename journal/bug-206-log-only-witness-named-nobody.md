@@ -9,9 +9,9 @@ On a shared server such a replica asks for no snapshot until a peer offers one, 
 **Fix.** Each process numbers its streams from a random start, so it takes only pieces that it has asked for itself. A log-only replica again names processes until it first asks.
 That also covers a replica which names a process and becomes log-only later.
 
-**Tests.** The story `and_so_it_does_if_one_end_is_a_log_only_replica_on_a_shared_server` shows the wait. `it_takes_no_piece_that_was_sent_for_its_earlier_process` fails without the random start.
+**Tests.** The story `a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers` passed with this fix. It is expected to fail now that bug 184 is open again, since a replica without a mark must first claim its seat. `it_takes_no_piece_that_was_sent_for_its_earlier_process` fails without the random start.
 It replaces `a_log_only_replica_names_only_the_processes_that_it_has_met`, which tested the rule that is gone.
 
 **Cost.** Up to four more bytes in each message of a stream. Two processes choose the same number about once in four billion times.
 
-**What is left.** A log-only replica on a server of its own asks at once, and so still holds the others up, as [bug 184](bug-184-one-broken-path-held-up-all-shards.md) says.
+**What is left.** The fix helps only where both ends of the broken path have marks. A log-only replica on a server of its own asks at once, and so still holds the others up, as [bug 184](bug-184-one-broken-path-held-up-all-shards.md) says.

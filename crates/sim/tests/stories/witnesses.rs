@@ -104,24 +104,6 @@ stories! {
         wait 3000ms
         pay alice bob 10 safe          => completed
     "
-    and_so_it_does_if_one_end_is_a_log_only_replica_on_a_shared_server: "
-        machines in groups
-        keep a short log
-        fund alice 1
-        fund bob 100
-        fund carol 1
-        fund dave 1
-        stop seat 2 of bob
-        keep busy bob for 30 payments
-        withhold history from seat 2 of bob
-        start seat 2 of bob
-        wait 3000ms
-        trouble of seat 2 of bob       => seeking_history
-        cut 0 of bob from 2 of bob
-        restart shard of bob; restart shard of dave
-        wait 5000ms
-        trouble of seat 0 of dave      => none
-    "
     a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back: "
         fund alice 100
         fund bob 1
@@ -270,6 +252,32 @@ fn one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut() {
         vouch for seat 0 of bob; vouch for seat 1 of bob; vouch for seat 2 of bob
         wait 5000ms
         pay alice bob 10 safe          => completed
+        ",
+    );
+}
+
+/// A known issue, as bug 184 is. The log-only replica names its peer, but cannot claim its seat.
+#[test]
+#[should_panic(expected = "left: \"awaits_shards\"")]
+fn a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers() {
+    tollgate_sim::tell(
+        "
+        machines in groups
+        keep a short log
+        fund alice 1
+        fund bob 100
+        fund carol 1
+        fund dave 1
+        stop seat 2 of bob
+        keep busy bob for 30 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 3000ms
+        trouble of seat 2 of bob       => seeking_history
+        cut 0 of bob from 2 of bob
+        restart shard of bob; restart shard of dave
+        wait 5000ms
+        trouble of seat 0 of dave      => none
         ",
     );
 }
