@@ -80,7 +80,7 @@ in the repository.
 
 ## Bugs
 
-One entry for each numbered bug: how it showed, its cause, its fix, its test and its cost. Bugs 1 to 51 were known at commit `22038bf`, and the rest were found while fixing those.
+One entry for each numbered bug: how it showed, its cause, its fix, its test and its cost. Bugs 1 to 51 were known at commit `22038bf`, and the rest were found while fixing those. The number 144 is not used.
 The README lists [those that are still open](../README.md#known-issues). See also [what no design can fix](no-fix.md), [what the fixes cost together](cost-of-the-fixes.md),
 and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md).
 
@@ -116,7 +116,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [28](bug-28-full-token-list.md) | After 10,000 tokens, root could not be revoked and no token could be made |
 | [29](bug-29-restore-revives-token.md) | A restore revived a revoked token |
 | [30](bug-30-gateway-forges-cluster-file.md) | A gateway's certificate was enough to fake a revocation and end the cluster |
-| [31](bug-31-cluster-file-believed-and-unbounded.md) | A removed machine undid its removal, and the cluster file's fields had no bounds |
+| [31](bug-31-cluster-file-believed-and-unbounded.md) | A removed machine undid its removal, and the cluster file's fields had no bounds (open) |
 | [32](bug-32-data-readable-by-all.md) | Data folders and exports were readable by every user |
 | [32](bug-32-python-error-shows-token.md) | An error showed the token |
 | [33](bug-33-archive-slows-with-history.md) | The archive slowed with the square of its history, and outgrew its memory |
@@ -127,15 +127,15 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [38](bug-38-dead-claim.md) | The claim of a dead process stopped the real disk for good |
 | [39](bug-39-dead-shard-fills-desk.md) | Payments to dead shards made a healthy one refuse everything |
 | [40](bug-40-shrink-and-dead-machines.md) | `shrink` could not take out dead machines, and waited for one that died meanwhile |
-| [41](bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s |
-| [42](bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy |
+| [41](bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s (open) |
+| [42](bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy (open) |
 | [43](bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
 | [43](bug-43-same-port.md) | Two moves picked one port, and both hung |
-| [43](bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met |
+| [43](bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met (open) |
 | [43](bug-43-slow-joiner.md) | A joiner that copied more slowly than its shard wrote never got its seat |
 | [43](bug-43-up-never-learns.md) | `up` never learnt the cluster file from its own replicas |
 | [44](bug-44-election-storm.md) | An overloaded host never calmed down |
-| [45](bug-45-halted-channel.md) | No command repairs a halted channel (open) |
+| [45](bug-45-halted-channel.md) | No command repairs a halted channel (no fix) |
 | [45](bug-45-hung-snapshot.md) | A hung snapshot let the log grow without limit |
 | [45](bug-45-lineage-grows.md) | The lineage grows while a seat is away (open) |
 | [45](bug-45-memory-levels-off.md) | Memory seemed to leak, and levels off (no bug) |
@@ -189,14 +189,116 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [91](bug-91-handover-behind-a-slow-commit.md) | A stuck leader's handover never got as far as asking its successor |
 | [92](bug-92-halted-channel-crowds-out-tickets.md) | Those who followed payments over a halted channel kept other tickets out |
 | [93](bug-93-clone-at-a-first-start.md) | At a first start, a clone still counted beside its original |
-| [94](bug-94-never-took-part.md) | A replica that has never taken part does not count toward a majority (open) |
+| [94](bug-94-never-took-part.md) | A replica that had never taken part did not count toward a majority |
 | [95](bug-95-failed-leaders-on-slow-disks.md) | On slow disks, faulty replicas that win elections can use up the 10 s (open) |
 | [96](bug-96-missing-wallet-into-a-closed-pipe.md) | `wallet show` of a missing wallet exited with 0 into a closed pipe |
 | [97](bug-97-order-blames-the-user.md) | `trust-disk` and `vouch` blamed the user for a full disk |
 | [98](bug-98-orders-overlook-starting-servers.md) | An order still overlooked two kinds of starting replica |
 | [99](bug-99-grace-runs-out-in-a-sync-or-a-pause.md) | The grace still ran out unheard during a slow sync or a pause |
-| [100](bug-100-shrink-behind-a-stuck-archive.md) | `shrink` waits behind one of its own machines whose archive is stuck (open) |
-| [101](bug-101-slow-candidates-take-turns.md) | Two slow candidates that cannot hear each other depose each other in turn (open) |
-| [102](bug-102-long-election-timeout-eats-the-grace.md) | With a long election timeout, a cut can use up the grace (fixed in part) |
+| [100](bug-100-shrink-behind-a-stuck-archive.md) | `shrink` waits behind one of its own machines whose archive is stuck |
+| [101](bug-101-slow-candidates-take-turns.md) | Two slow candidates that cannot hear each other deposed each other in turn |
+| [102](bug-102-long-election-timeout-eats-the-grace.md) | With a long election timeout, a cut can use up the grace |
 | [103](bug-103-ticket-outlives-the-retention.md) | A ticket that is first shown after the retention never ends (no fix) |
-| [104](bug-104-first-start-on-a-starved-host.md) | The first start of 320 processes on two cores takes more than a minute (open) |
+| [104](bug-104-first-start-on-a-starved-host.md) | The first start of 320 processes on two cores takes more than a minute |
+| [105](bug-105-resends-put-off-a-cancel.md) | Steady resends put off a cancel for ever |
+| [106](bug-106-lost-credit-went-unnoticed.md) | A lost credit did not halt its channel |
+| [107](bug-107-torn-checkpoint-misreported.md) | The audit, backups and exports misreported a shard that had lost a commit |
+| [108](bug-108-two-lives-of-one-archive.md) | A copy that was put over its own archive left an index that forgot keys |
+| [109](bug-109-foreign-snapshot.md) | A snapshot that came with its archive replaced a replica's books |
+| [110](bug-110-backup-of-two-histories.md) | A backup joined the books of one history to the events of another |
+| [111](bug-111-empty-mark.md) | A deleted mark stayed empty after `/dev/shm` had been full |
+| [112](bug-112-two-hubs.md) | Declines stopped behind two halted channels that only different hubs could bridge |
+| [113](bug-113-term-zero-among-namesakes.md) | A garbled append could make a follower panic |
+| [114](bug-114-reader-shows-a-ticket.md) | A Python lookup with a token that can only read ended in a 403 |
+| [115](bug-115-a-file-destroyed-the-log.md) | A forged cluster file destroyed a shard's payments |
+| [116](bug-116-guessed-cursor-skips.md) | A stream skipped events in silence after the retention was raised |
+| [117](bug-117-settled-without-evidence.md) | A report that waited for a refund was settled without evidence |
+| [118](bug-118-refused-token-taken-for-a-no.md) | A refused token made a completed payment look as if it had failed |
+| [119](bug-119-control-codes-in-json.md) | A token's name could still erase lines of `token list --json` |
+| [120](bug-120-table-of-a-lost-history.md) | One table from a lost history of the same archive was believed |
+| [121](bug-121-witness-omits-queued-credits.md) | A witness left out the credits that its leader had queued |
+| [122](bug-122-gateway-memory-without-a-token.md) | Callers without a token still took a gateway to 1.9 GB |
+| [123](bug-123-revoked-token-keeps-connections.md) | A revoked token kept its connections to a gateway for ever |
+| [124](bug-124-penalty-shorter-than-a-sync.md) | With a short election timeout, a crashing candidate kept a slow majority from electing |
+| [125](bug-125-floor-lowered-without-witnesses.md) | A floor was lowered after a second rollback, without asking the other shards |
+| [126](bug-126-credit-ahead-of-its-evidence.md) | A credit could commit ahead of the evidence of its debit |
+| [127](bug-127-witness-forgets-what-it-heard.md) | A witness left out the commits that it had only heard of |
+| [128](bug-128-replaced-witnesses.md) | Replaced replicas answered for their seats as witnesses |
+| [129](bug-129-sound-replica-in-a-gap.md) | A sound replica fell into a gap of the lineage |
+| [130](bug-130-log-cannot-be-read-back.md) | A leader that could not read its log back kept its shard from answering |
+| [131](bug-131-first-start-waits-for-all.md) | A faulty replica holds up its shard's first start (open) |
+| [132](bug-132-gap-disowned-a-snapshot.md) | A gap in the lineage made a sound replica set its own data aside |
+| [133](bug-133-restored-clusters-began-alike.md) | One restored cluster believed the first snapshot of another |
+| [134](bug-134-restore-of-an-unbalanced-backup.md) | `restore` founded a cluster on books that did not add up, and said nothing |
+| [135](bug-135-slow-inquiry-round-cuts.md) | An inquiry got round broken paths too slowly |
+| [136](bug-136-one-way-paths-to-a-witness.md) | After a reboot, a shard waits for one to which all its paths are one-way (open) |
+| [137](bug-137-escrow-of-a-halted-channel.md) | A halted channel went on taking payments |
+| [138](bug-138-detour-ends-a-later-call.md) | Behind two hubs, overdrafts that overlapped were not declined |
+| [139](bug-139-guess-dated-by-one-clock.md) | A stream skipped events in silence if its first gateway's clock was ahead |
+| [140](bug-140-upgrade-after-a-full-disk.md) | An upgrade called a sound archive damaged, if its disk had been full |
+| [141](bug-141-unheard-commit-in-a-gap.md) | A sound replica whose last commit no peer had heard of fell into a gap |
+| [142](bug-142-claims-one-after-another.md) | After a power cut, sound replicas claimed their seats only after their doubted peers |
+| [143](bug-143-leader-two-steps-away.md) | A rebooted shard waited for a shard whose leader was two steps away |
+| [145](bug-145-test-of-old-copies-raced.md) | The test of old copies failed by chance |
+| [146](bug-146-crowded-gateway-cuts-honest-requests.md) | A crowded gateway cut honest requests |
+| [147](bug-147-halted-replica-reports.md) | A replica that had stopped for good still sent reports, and could panic at one |
+| [148](bug-148-settle-says-nothing-moved.md) | Python's `settle` said that nothing had moved, of a payment that was debited |
+| [149](bug-149-late-frame-from-a-lost-history.md) | A witness credited a frame from a lost history, after it had answered |
+| [150](bug-150-floor-lowered-unasked-without-strict.md) | Without `strict`, a floor was lowered and no other shard was asked |
+| [151](bug-151-notice-outlasts-the-halt.md) | The notice of a halt outlasted the halt |
+| [152](bug-152-guess-without-a-date.md) | A new stream could expire although it had missed nothing |
+| [153](bug-153-old-head-and-thinned-index.md) | An old head passed with an index that had dropped keys since |
+| [154](bug-154-old-unbalanced-backup.md) | An unbalanced backup of the last release was still restored in silence |
+| [155](bug-155-tables-of-the-last-release.md) | A table that the last release wrote could be replaced unnoticed |
+| [156](bug-156-back-and-forth-on-a-full-disk.md) | Going back to the last release on a full disk, and upgrading again, looked like damage |
+| [157](bug-157-cut-larger-than-a-frame.md) | A cut could be too large for a frame |
+| [158](bug-158-idle-gateway-missed-a-removal.md) | A gateway that was idle during a removal went on believing the removed machine |
+| [159](bug-159-sample-of-seats-that-had-left.md) | A start missed a removal if the seats that it asked had moved |
+| [160](bug-160-dead-leaders-entry-outruns-the-answers.md) | All replicas of a witness answered while their dead leader's entry was still on its way |
+| [161](bug-161-restored-shard-began-early.md) | A restored shard could begin before all its replicas had started |
+| [162](bug-162-snapshot-of-another-cluster.md) | Another cluster's snapshot was believed if the log had nothing against it |
+| [163](bug-163-header-table-keeps-buffers.md) | 1,000 connections without a token kept 1.9 GB of a gateway |
+| [164](bug-164-joined-backup-was-restored.md) | A backup that joined two histories still passed, and was restored |
+| [165](bug-165-witness-had-not-met-its-leader.md) | A witness answered before it had met its leader, and then copied that leader's credit |
+| [166](bug-166-superseded-twin-as-a-witness.md) | A superseded twin made a majority for a witness's deposed leader |
+| [167](bug-167-log-read-back-slowly.md) | A leader that read its log back slowly was never replaced |
+| [168](bug-168-slow-peer-holds-up-a-copy.md) | A better log that came slowly held up the copy from a quick peer |
+| [169](bug-169-halted-voter-asks-for-time.md) | A halted replica still said that its vote was on its way |
+| [170](bug-170-crowded-gateway-cuts-cluster-file.md) | A crowded gateway cut a slow download of a large cluster file |
+| [171](bug-171-no-backup-after-a-joined-one.md) | A cluster whose events did not fit its books could never be backed up again |
+| [172](bug-172-supervisor-asked-only-the-removed.md) | A machine without a replica could go on asking only the removed machine |
+| [173](bug-173-snapshot-overtook-a-copy.md) | A copy of the log never went on once a snapshot had overtaken it |
+| [174](bug-174-backfill-stuck-to-a-slow-peer.md) | A leader's backfill stuck to a slow peer |
+| [175](bug-175-witness-dropped-a-credit-from-its-log.md) | The witness that answered last had dropped a credit, which its peers had copied since they answered |
+| [176](bug-176-list-of-lots-larger-than-a-frame.md) | The list of a shard's lots could be too large for a frame |
+| [177](bug-177-ticket-told-a-stale-debit.md) | A replaced leader told a ticket `debited` after its successor had said `completed` |
+| [178](bug-178-batches-keep-health-checks-waiting.md) | In an outage, honest batches kept health checks waiting for 3 s |
+| [179](bug-179-batch-outruns-a-revocation.md) | A batch sent a salary whose funding had been refused for its token |
+| [180](bug-180-witness-gave-a-term-again.md) | A witness that gave a term again credited a frame from a lost history |
+| [181](bug-181-witness-without-its-disks.md) | A shard that had lost most of its disks answered as a witness |
+| [182](bug-182-returning-disk-brings-a-credit-back.md) | A disk that returns after its seat has answered can bring a credit back (open in part) |
+| [183](bug-183-witness-left-out-what-it-carried.md) | A witness left out a snapshot that it had fetched, and entries that it had relayed |
+| [184](bug-184-one-broken-path-held-up-all-shards.md) | After a power cut, one broken path within one shard held up all the shards (open again) |
+| [185](bug-185-lots-looked-at-for-nothing.md) | A reader could have a leader go through all its lots many times in one turn |
+| [186](bug-186-snapshot-of-a-stale-donor.md) | A replica installed a snapshot of a lost history, and the shard's new commits were undone |
+| [187](bug-187-parted-log-undid-a-backfill.md) | A peer whose log had parted restarted a leader's backfill for ever |
+| [188](bug-188-batch-outruns-an-early-key.md) | A batch sent a salary whose funding's key was dated too far ahead |
+| [189](bug-189-lost-commits-erased-at-a-checkpoint.md) | A replica that had stopped with lost commits erased them at the next checkpoint |
+| [190](bug-190-kill-deleted-what-was-set-aside.md) | A kill while damaged files were being set aside deleted them |
+| [191](bug-191-move-deleted-lost-events.md) | `up` deleted the record of lost events with a moved seat's folder |
+| [192](bug-192-backup-wrote-over-another.md) | A backup wrote over one that had finished in the same folder |
+| [193](bug-193-index-overflows-at-a-start.md) | A log record with the highest index made a start panic |
+| [194](bug-194-token-keeps-header-buffers.md) | A caller with any token can keep megabytes of a gateway with each connection (open) |
+| [195](bug-195-parted-log-without-a-lineage.md) | A parted log still restarted a backfill for ever if the leader had no lineage |
+| [196](bug-196-complete-index-overtook-a-backfill.md) | A backfill stalled once the complete index had overtaken it |
+| [197](bug-197-named-before-it-was-read.md) | A witness with an old disk named a process before it had heard what that one knew |
+| [198](bug-198-predecessor-outran-the-floor.md) | A witness that had named a process could still copy from its predecessor |
+| [199](bug-199-dev-deleted-a-machines-data.md) | `dev` took a machine's data for the leftovers of a failed start |
+| [200](bug-200-new-folders-were-not-synced.md) | The names of new folders, of secrets and of exports were never synced |
+| [201](bug-201-early-key-after-a-lost-answer.md) | After a lost answer, a batch still sent a salary whose funding's key was dated too far ahead |
+| [202](bug-202-export-wrote-over-another.md) | An export wrote over another in the same folder |
+| [203](bug-203-backfill-needed-one-peer-with-all.md) | A backfill stalled if the peer's log began at a fetched snapshot too |
+| [204](bug-204-complete-index-of-a-lost-history.md) | A backfill believed the complete index of a lost history |
+| [205](bug-205-move-deleted-lost-commits.md) | `up` removes a moved seat's folder that holds commits which its shard has lost (open) |
+| [206](bug-206-log-only-witness-named-nobody.md) | After a power cut, one broken path to a log-only replica held up all the shards |
+| [207](bug-207-complete-index-believed-too-little.md) | A backfill believed too little of a peer's complete index |

@@ -1,6 +1,6 @@
 # What the fixes of the numbered bugs cost together
 
-Each bug's own entry says what its fix cost. This one compares `22038bf` with `06a5e93`. The fixes that came after that do not touch the path of a payment. Nothing was done to win any of it back.
+Each bug's own entry says what its fix cost. This one compares `22038bf` with `06a5e93`. The fixes after that are to rejoining, catching up, batches and commands. Nothing was done to win any of it back.
 
 ## Speed
 
@@ -33,7 +33,7 @@ An earlier comparison with `8b3e903`, which had most fixes up to bug 104, found 
 | A cluster starts for the first time, or is restored | A majority of each shard is enough | It needs every replica of every shard | [63](bug-63-founded-witnesses.md) |
 | Most of a shard's folders are copies | It serves | It waits for `trust-disk` | [3](bug-03-old-copies.md) |
 | Most of a shard's machines have rebooted, and another shard is away or has mostly doubted disks | It serves | It waits for that shard, or for `tollgate vouch` | [102](bug-102-long-election-timeout-eats-the-grace.md), [181](bug-181-witness-without-its-disks.md) |
-| After a power cut of the whole cluster, two replicas of a shard cannot reach each other | It serves | Every shard waits for the path, or for `tollgate vouch` | [165](bug-165-witness-had-not-met-its-leader.md), [182](bug-182-returning-disk-brings-a-credit-back.md), [184](bug-184-one-broken-path-held-up-all-shards.md) |
+| After a power cut of the whole cluster, two replicas of a shard cannot reach each other | It serves | Every shard waits for the path, or for `tollgate vouch` | [165](bug-165-witness-had-not-met-its-leader.md), [182](bug-182-returning-disk-brings-a-credit-back.md), [182](bug-182-returning-disk-brings-a-credit-back.md), [184](bug-184-one-broken-path-held-up-all-shards.md) |
 | A seat is moved while another shard is away | It moves | Each shard keeps one seat that the absent one knows | [43](bug-43-same-port.md) |
 | More than 1,024 connections to a gateway have shown no token | All are read | Some wait, or are closed | [122](bug-122-gateway-memory-without-a-token.md), [163](bug-163-header-table-keeps-buffers.md) |
 
