@@ -4,7 +4,7 @@ use tollgate_consensus::{Disk, Limits, Record, Recovered};
 use tollgate_ledger::{MemoryArchive, Op};
 
 use super::{tests::cluster, *};
-use crate::PeerMessage;
+use crate::{FetchTurn, PeerMessage};
 
 /// The leader, whose disk will go back in time.
 const LEADER: usize = 0;
@@ -72,7 +72,11 @@ impl Shard {
     }
 
     fn run_until(&mut self, network: Network, is_done: fn(&Self) -> bool) {
-        for _ in 0..1_000 {
+        self.run_for(1_000, network, is_done);
+    }
+
+    fn run_for(&mut self, steps: usize, network: Network, is_done: fn(&Self) -> bool) {
+        for _ in 0..steps {
             if is_done(self) {
                 return;
             }
@@ -243,4 +247,42 @@ fn it_takes_no_piece_that_was_sent_for_its_earlier_process() {
         borrower.handle_peer(shard.now, from, piece);
     }
     assert!(borrower.snapshots.progress(borrower.archive()).is_none());
+}
+
+/// A process that has asked may yet get pieces from a donor that has died since.
+#[test]
+fn it_names_a_process_that_only_a_peer_has_met_unless_it_has_asked_for_a_snapshot() {
+    for (fetch, has_asked) in [(FetchTurn::Now, false), (FetchTurn::Always, true)] {
+        let mut shard = Shard::with_one_log_only();
+        let seats = [LEADER, STALE, LOG_ONLY];
+        shard.replicas = seats.map(|seat| start(shard.now, seat, 1, &shard.records[seat]));
+        shard.replicas[LOG_ONLY].set_allowance(Allowance { fetch, ..Allowance::UNLIMITED });
+        shard.run_for(40, |seats, _| seats != (LEADER, LOG_ONLY), |_| false);
+        let [leader, _, witness] = &mut shard.replicas;
+        assert!(witness.is_log_only());
+        assert_eq!(witness.snapshots.has_begun_fetch(), has_asked);
+
+        let mut file = cluster(3);
+        file.shards.push(file.shards[0].clone());
+        (witness.gossip.cluster, witness.state.books) = (file.into(), Books::new(0, 2));
+        let asker = Node { shard: 1, seat: 0 };
+        let summons = Body::Summons { asker, inquiry: Some(1), via: None };
+        witness.handle_peer(shard.now, asker, summons.into());
+        let name = witness.state.out.peers.iter().find_map(|(_, message)| match &message.0 {
+            Body::Testimony(testimony) => Some(testimony.incarnations[LEADER]),
+            _ => None,
+        });
+        let unmet = leader.consensus.incarnations()[LEADER];
+        assert_eq!(name, Some(if has_asked { 0 } else { unmet }));
+    }
+}
+
+#[test]
+fn the_numbers_of_its_streams_may_wrap_around() {
+    let mut shard = Shard::with_one_log_only();
+    let borrower = &mut shard.replicas[LOG_ONLY];
+    let bytes = borrower.cluster().settings.snapshot_bytes;
+    borrower.snapshots = Snapshots::new(shard.now, borrower.node, 3, bytes, u32::MAX);
+    shard.run(|_, _| true);
+    assert_eq!(shard.replicas[LOG_ONLY].applied, shard.replicas[LEADER].applied);
 }
