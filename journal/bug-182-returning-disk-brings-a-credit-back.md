@@ -45,3 +45,8 @@ An ordinary return from a power cut also has its answers after the claims, where
 - *With `strict = false`* no disk records that it is superseded. One that recorded it before the setting changed counts as away, which that setting accepts.
 
 The changed story has the same faults and demands the same balances. It no longer demands that the shard go on by itself, which is the cost above, and it now checks that the wait outlasts a reboot.
+
+**A gap in the exemption for a first start.** A further reading found that every empty disk takes its start for the first until it has read a report. It could meet both peers by their greetings, miss their answers, and so be a witness without a claim.
+If the peers needed no claims themselves and had no leader yet, Alice's shard went on, and Bob had 82 once the true disk was back. A disk that was founded again did the same.
+The exemption now needs the report of every peer that the disk has met. `an_empty_disk_that_has_read_no_report_is_not_taken_for_one_at_its_first_start` fails without that.
+A real first start may ask once more for it. It waits longer only while a path within a shard is broken, and that shard cannot be founded then.

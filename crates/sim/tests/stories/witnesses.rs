@@ -154,6 +154,32 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    an_empty_disk_that_has_read_no_report_is_not_taken_for_one_at_its_first_start: "
+        set rejoin_grace_ms 5000       # so that his shard elects nobody yet
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop seat 0 of bob; kill seat 1 of bob; kill seat 2 of bob; reconnect
+        save seat 0 of bob
+        cut 0 of bob towards 1,2 of bob
+        wipe seat 0 of bob; launch seat 1 of bob; launch seat 2 of bob
+        wait 200ms                     # the empty disk meets its peers
+        reconnect; cut 1,2 of bob towards 0 of bob
+        wait 200ms                     # they meet it, and their answers are lost
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 2000ms
+        trouble of seat 0 of alice     => awaits_shards
+        roll back seat 0 of bob        # the true disk returns
+        reconnect
+        wait 8000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
     the_override_saves_a_commit_that_only_a_superseded_disk_has: "
         fund alice 100
         fund bob 1
