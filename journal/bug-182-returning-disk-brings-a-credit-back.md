@@ -22,7 +22,8 @@ In `an_empty_disk_is_no_witness_until_it_has_claimed_its_seat` a replica rejoins
 **Cost.** One byte in an answer, one more kind of doubt in the log, and one more status code, within protocol 14 and folder format 11. After a power cut a shard can now wait with only one bad disk, if that is superseded and has the longest log.
 The other rebooted shards wait as long as a disk that is doubted or has no mark cannot claim its seat: when a path within its shard is broken, a peer's disk hangs, or that shard shows `missing_commit` or `superseded_log`.
 After a power cut no disk has a mark, so this opens [bug 184](bug-184-one-broken-path-held-up-all-shards.md) again. We chose that, since `vouch` ends the outage, and nothing takes created money back.
-An ordinary return from a power cut also has its answers after the claims, where the two used to overlap. We have not measured that.
+An ordinary return from a power cut also has its answers after the claims, where the two used to overlap. The first answers mostly come too early, so the inquiry is repeated after its pause of 100 ms and 10 ms for each shard.
+Four simulated shards return 60 to 140 ms later for that. By that formula it is 0.74 s for 64 shards and 2.7 s for 256, which we have not measured.
 
 **What is open.** The peers do not always know that a disk was superseded.
 
@@ -50,3 +51,7 @@ The changed story has the same faults and demands the same balances. It no longe
 If the peers needed no claims themselves and had no leader yet, Alice's shard went on, and Bob had 82 once the true disk was back. A disk that was founded again did the same.
 The exemption now needs the report of every peer that the disk has met. `an_empty_disk_that_has_read_no_report_is_not_taken_for_one_at_its_first_start` fails without that.
 A real first start may ask once more for it. It waits longer only while a path within a shard is broken, and that shard cannot be founded then.
+
+**Can the wait for claims last for good?** Not with sound disks and paths. A claim waits for the other shards only at a first start, which is exempt, and a shard of one replica or with `strict = false` claims no more than before.
+That was read, and 779 random stories of overlapping power cuts and restarts all came back, with three and five seats, shared servers, slow disks and either setting. They had no first start, restore or shard of one.
+The changed stories keep their faults. The one that no longer checks the balances now demands that no replica rejoin without the debit, which is stricter. The planted bug `no-claim` is still caught at seed 20.

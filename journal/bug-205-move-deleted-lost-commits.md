@@ -22,3 +22,6 @@ Nor would it close the bug, since the move's own entry may be among the lost com
 The holder must show that it has the commit, and `Consensus::contradicts` is not enough for that: the lineage is trimmed, and an entry from before its beginning passes if its term is low enough.
 
 **Cost.** The folder of a diverged replica stays until an operator deletes it.
+
+**Third reading.** Consensus hears of a later holder only through a message or the cluster file, and the replica looks before both. Two narrow ways remain, which were read and not staged.
+A replica that restarts forgets that it had diverged, and is then in the open case. And one that diverges and is replaced while it still replays its log may apply the joiner's order afterwards, and so leave the mark.
