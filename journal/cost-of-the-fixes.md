@@ -29,7 +29,8 @@ An earlier comparison with `8b3e903`, which had most fixes up to bug 104, found 
 | A leader's process is killed | Its shard stalls for about 40 ms | About 270 ms | [59](bug-59-refusal-ended-the-lease.md) |
 | Some shard is away | Overdrafts on the others are declined | They get `funds_pending` | [4](bug-04-rejected-without-every-word.md) |
 | A bare majority needs a rebooted machine | It serves after the grace | It waits for `tollgate vouch` | [1](bug-01-silent-rollback.md) |
-| A whole shard returns from a power cut | It serves at once | It takes the grace and up to three more syncs | [1](bug-01-silent-rollback.md), [60](bug-60-clone-made-no-claim.md) |
+| A whole shard returns from a power cut | It serves at once | It takes up to three more syncs | [1](bug-01-silent-rollback.md), [60](bug-60-clone-made-no-claim.md) |
+| A whole cluster returns from a power cut | It serves at once | Each hears from every other, and mostly has to ask twice. By calculation the second time takes 0.74 s at 64 shards | [102](bug-102-long-election-timeout-eats-the-grace.md), [182](bug-182-returning-disk-brings-a-credit-back.md) |
 | A cluster starts for the first time, or is restored | A majority of each shard is enough | It needs every replica of every shard | [63](bug-63-founded-witnesses.md) |
 | Most of a shard's folders are copies | It serves | It waits for `trust-disk` | [3](bug-03-old-copies.md) |
 | Most of a shard's machines have rebooted, and another shard is away or has mostly doubted disks | It serves | It waits for that shard, or for `tollgate vouch` | [102](bug-102-long-election-timeout-eats-the-grace.md), [181](bug-181-witness-without-its-disks.md) |
