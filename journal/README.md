@@ -302,3 +302,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [205](bug-205-move-deleted-lost-commits.md) | `up` removes a moved seat's folder that holds commits which its shard has lost (open) |
 | [206](bug-206-log-only-witness-named-nobody.md) | After a power cut, one broken path to a log-only replica held up all the shards |
 | [207](bug-207-complete-index-believed-too-little.md) | A backfill believed too little of a peer's complete index |
+| [208](bug-208-new-gateway-waits-for-a-dead-shard.md) | A gateway that starts during an outage waits 2 s for the dead shard (open) |

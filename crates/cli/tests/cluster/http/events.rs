@@ -111,7 +111,7 @@ async fn payer_and_payee_hear_of_a_revert_whose_resend_was_rejected() {
     has(&payee.next("reverted").await, reverted);
 }
 
-async fn revive_gateway(dev: &Dev) -> Http {
+pub(super) async fn revive_gateway(dev: &Dev) -> Http {
     dev.gateway().unwrap().start().await;
     let http = Http::new(dev);
     until(async || http.request("GET /healthz").send().await, Result::is_ok).await.unwrap();

@@ -1,5 +1,7 @@
 //! While one shard is down, what waits for it takes nothing that the others need.
 
+use std::time::{Duration, Instant};
+
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
@@ -7,7 +9,7 @@ use tollgate_ledger::{Status, Tier, WalletId};
 use tollgate_local::Action;
 use tollgate_wire::{Call, Fault, Node, Refusal, Reply, Request};
 
-use super::{Http, has};
+use super::{Http, events::revive_gateway, has};
 use crate::harness::{Daemon, Dev, Raw, until};
 
 fn payment(key: &str, from: WalletId, to: WalletId, tier: &str) -> Value {
@@ -55,6 +57,24 @@ async fn a_dead_shard_is_not_waited_for_and_payments_to_it_enter_escrow() {
     has(&http.pay("to", alice, bob, 10, "safe").await, json!({"status": "completed"}));
     // What was refused at once was never sent.
     http.get(&format!("/v1/transfers/{bob}:from")).await.problem(404, "not_found");
+}
+
+/// Bug 208. The time runs from before the gateway starts, so a slow machine cannot make this pass.
+#[tokio::test]
+#[should_panic(expected = "the new gateway waited")]
+async fn a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard() {
+    let dev = Dev::start(2, 1).await;
+    let read = format!("GET /v1/wallets/{}", dev.wallet(1, 100).await);
+    let refused = json!({"detail": "shard 1 has no leader that answers"});
+    dev.fault(Action::PauseLeader, 1).await.unwrap();
+    has(&Http::new(&dev).once(&read, "").await.problem(503, "unavailable"), refused.clone());
+
+    dev.gateway().unwrap().kill().await;
+    let started_at = Instant::now();
+    let http = revive_gateway(&dev).await;
+    has(&http.once(&read, "").await.problem(503, "unavailable"), refused);
+    let waited = started_at.elapsed();
+    assert!(waited < Duration::from_secs(2), "the new gateway waited {waited:?}");
 }
 
 #[tokio::test]
