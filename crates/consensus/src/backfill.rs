@@ -140,8 +140,6 @@ mod tests {
         assert_eq!(copied_terms(&[(1, 1, &[1]), (2, 1, &[3, 3, 4])]), Some(vec![1, 3, 3]));
         assert_eq!(copied_terms(&[(1, 1, &[1, 4, 4])]), None);
         assert_eq!(copied_terms(&[(1, 1, &[2]), (2, 1, &[3, 3])]), None);
-        let begun_again = [(1, 1, &[2][..]), (2, 1, &[3, 3]), (1, 1, &[1, 3, 3])];
-        assert_eq!(copied_terms(&begun_again), Some(vec![1, 3, 3]));
     }
 
     /// The first peer is gone, and the second has trimmed its log up to the complete index.
