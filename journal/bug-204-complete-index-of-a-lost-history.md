@@ -12,4 +12,4 @@ The leader took that peer's complete index for its own, up to its commit index. 
 **Cost.** None. The term's first commit with complete replicas raises the index further.
 
 **Second reading.** The fix did have a cost, which is [bug 207](bug-207-complete-index-believed-too-little.md). By reading, it believes nothing that the last release did not.
-A peer whose log begins beyond the leader's snapshot judges by its lineage whether it holds that, so one of a lost history whose lineage cannot tell is still believed up to there. That was not staged.
+A peer whose log begins beyond the leader's snapshot judges by its lineage whether it holds that, so one of a lost history whose lineage cannot tell is still believed up to there. That was staged later, and is [bug 209](bug-209-lineage-could-not-tell.md).

@@ -10,7 +10,7 @@ The complete index rose, and the leader died when only one follower had heard of
 **Test.** `a_leader_learns_of_a_complete_index_beyond_its_snapshot_from_a_peer_whose_log_it_holds` in `crates/consensus`. It fails without the fix, and passes if the fix of bug 204 is undone.
 
 **Cost.** None. A successor that needs no backfill asks nobody for the complete index, as ever, and a test showed it to wait in the same way. So does one whose peer has entries that it lacks.
-Those waits need a log-only replica that is full, which is the open [bug 42](bug-42-majority-waits-for-a-copy.md).
+Those waits are [bug 210](bug-210-successor-asked-nobody.md), which is fixed.
 
 **Second reading.** Nothing was found, by reading. A position includes its leader's nonce, so a peer whose last one is in the leader's log has no entry of another history.
 A relayed chunk keeps the last position and the complete index of one sender, and the index still rises no further than the leader's commit.

@@ -1,21 +1,23 @@
-//! How a leader gets back the part of the log that a fetched snapshot stands in for.
+//! How a new leader learns the complete index from its peers, and gets back the part of the log that
+//! a fetched snapshot stands in for.
 //!
 //! A leader offers each follower either the log or a skip to the complete index (see `log_only`).
-//! If its log begins beyond that index, at a snapshot that it fetched, it can offer neither. So it
-//! copies the entries in between from a peer, and puts them in front of its log, in memory only.
+//! A peer may know a higher one than it does, so it asks until its own term has raised that index.
+//! If its log begins beyond the index, at a snapshot that it fetched, it can offer neither. So it
+//! copies the entries in between too, and puts them in front of its log, in memory only.
+//!
+//! **The invariant.** A leader takes nothing from a peer but what lies at or before a position that
+//! both logs hold. Two logs that share a position share all before it. So each answer names such a
+//! position, its *anchor*, and `Consensus::backfill_log` ignores it unless our log has that very
+//! position. Neither an index nor a lineage is enough, since those cannot always tell two histories apart.
+//!
+//! All that reaches this module is therefore from our own history, and no answer can undo a copy.
+//! A peer that lacks the next entries answers from a later place, and the copy goes on from there. Once
+//! that stretch is in front of our log, the next copy asks for what comes before it.
+//! Nothing is discarded or acknowledged, and a skip is still to the complete index.
 //!
 //! The peer that sent a chunk is asked for the next. In each election timeout one peer is asked in
 //! turn as well, and the first answer counts. So the copy leaves a peer that is silent or slow.
-//!
-//! A peer whose log has parted from ours would undo the copy with each answer. So a request names the
-//! position at which our log begins, and only a peer that holds it answers.
-//!
-//! That peer's log may itself begin at a fetched snapshot. It then answers from there, and once that
-//! copy is in front of our log, the next one asks for what comes before it.
-//!
-//! **Why this is safe.** The copy is used only if its chunks connect, and it ends in the very position
-//! at which our log begins. Two logs that share a position share all before it, so these are the
-//! committed entries. Nothing is discarded or acknowledged, and a skip is still to the complete index.
 
 use std::time::{Duration, Instant};
 
@@ -25,23 +27,23 @@ use crate::{Config, Limits, Position, Seat};
 
 pub(crate) struct Backfill {
     peers: Vec<Seat>,
+    /// The index of the term's first entry. No earlier leader's complete index has reached it.
+    first: u64,
     /// Counts the peers that have been asked in turn.
     turn: usize,
     patience: Duration,
     ask_at: Instant,
     /// The peer that sent the last chunk, until it has been asked for the next.
     sender: Option<Seat>,
-    /// The position in the request that is not yet answered.
-    asked: Option<Position>,
     copy: Option<Log>,
 }
 
 impl Backfill {
     /// It waits at first, because the term's first commit usually raises the complete index far enough.
-    pub fn new(now: Instant, config: &Config) -> Self {
+    pub fn new(now: Instant, config: &Config, first: u64) -> Self {
         let (peers, patience) = (config.peers().collect(), config.election_timeout);
         let ask_at = now + patience;
-        Self { peers, turn: 0, patience, ask_at, sender: None, asked: None, copy: None }
+        Self { peers, first, turn: 0, patience, ask_at, sender: None, copy: None }
     }
 
     /// The peer to ask now, and the position after which entries are wanted. Our log begins after
@@ -52,21 +54,16 @@ impl Backfill {
         complete: u64,
         base: Position,
     ) -> Option<(Seat, Position)> {
-        if complete >= base.index {
-            (self.asked, self.copy) = (None, None);
-            return None;
-        }
-        // Peers may have trimmed what follows such a copy.
         self.copy.take_if(|copy| copy.last().index < complete);
-        // The copy is not on our disk, so it cannot be evicted.
-        let is_too_long = |copy: &Log| copy.bytes() >= Limits::default().log_only_bytes;
-        let is_due = self.sender.is_some() || now >= self.ask_at;
-        if !is_due || self.copy.as_ref().is_some_and(is_too_long) {
+        if complete >= self.first || (self.sender.is_none() && now < self.ask_at) {
             return None;
         }
-        // We do not know the term at the complete index. The peer takes this as an upper bound.
-        let after = self.copy.as_ref().map_or(Position { index: complete, ..base }, Log::last);
-        self.asked = Some(after);
+        let after = match &self.copy {
+            _ if self.is_full() => base,
+            Some(copy) => copy.last(),
+            // We do not know the term at the complete index, and the peer needs only the index.
+            None => Position { index: complete.min(base.index), ..base },
+        };
         if let Some(sender) = self.sender.take() {
             return Some((sender, after));
         }
@@ -75,26 +72,26 @@ impl Backfill {
         Some((peer, after))
     }
 
-    /// Takes a peer's answer, and returns the copy once it reaches `base`.
+    /// The copy is not on our disk, so it cannot be evicted.
+    fn is_full(&self) -> bool {
+        self.copy.as_ref().is_some_and(|copy| copy.bytes() >= Limits::default().log_only_bytes)
+    }
+
+    /// Takes an answer whose anchor our log holds, and returns the copy once it reaches `base`.
     pub fn accept(&mut self, from: Seat, chunk: LogChunk, base: Position) -> Option<Log> {
-        let may_hold_base = chunk.previous.index < base.index && chunk.last >= base;
-        let begins_later = self.asked?.index < chunk.after.index;
-        let is_answer = begins_later || self.asked == Some(chunk.after);
-        if !is_answer || chunk.entries.is_empty() || !may_hold_base {
+        let LogChunk { previous, entries, .. } = chunk;
+        if entries.is_empty() || previous.index >= base.index {
             return None;
         }
-        let mut copy = self.copy.take().unwrap_or_else(|| Log::new(chunk.previous));
-        if begins_later || chunk.previous.index == 0 {
-            copy.reset(chunk.previous);
-        } else if copy.last() != chunk.previous {
-            // The chunks so far came from a log that has parted from this one. Begin again.
-            (self.asked, self.sender) = (None, Some(from));
+        self.copy.take_if(|copy| copy.last().index < previous.index);
+        if self.is_full() || self.copy.as_ref().is_some_and(|copy| copy.last() != previous) {
             return None;
         }
-        let entries = chunk.entries.into_iter().filter(|it| it.position.index <= base.index);
+        let mut copy = self.copy.take().unwrap_or_else(|| Log::new(previous));
+        let entries = entries.into_iter().filter(|it| it.position.index <= base.index);
         entries.for_each(|entry| copy.put(entry));
         if copy.last().index < base.index {
-            (self.asked, self.sender, self.copy) = (None, Some(from), Some(copy));
+            (self.sender, self.copy) = (Some(from), Some(copy));
             return None;
         }
         (copy.last() == base).then_some(copy)
@@ -111,7 +108,7 @@ mod tests {
     /// Answers each request with the next chunk: an index, the term there, and the terms that follow.
     fn copied_terms(chunks: &[(u64, u64, &[u64])]) -> Option<Vec<u64>> {
         let (config, mut now) = (Config::new(0, 5), Instant::now());
-        let mut backfill = Backfill::new(now, &config);
+        let mut backfill = Backfill::new(now, &config, u64::MAX);
         let copy = chunks.iter().find_map(|&(index, term, terms)| {
             now += config.election_timeout;
             let (peer, after) = backfill.poll(now, 1, BASE).unwrap();
@@ -146,7 +143,7 @@ mod tests {
     #[test]
     fn a_copy_that_the_complete_index_has_overtaken_begins_again_from_there() {
         let (config, mut now) = (Config::new(0, 5), Instant::now());
-        let mut backfill = Backfill::new(now, &config);
+        let mut backfill = Backfill::new(now, &config, u64::MAX);
         let at = |index| Position { index, ..BASE };
         let mut answer = |complete, first| {
             now += config.election_timeout;

@@ -19,8 +19,10 @@ impl Consensus {
         let base = self.node.log().base().index;
         self.node.evicted().end_read(base, entries);
         for seat in self.config.peers().filter(|_| !self.rejoin.is_halted()).collect::<Vec<_>>() {
-            if let Some(after) = self.deferred_fetches[usize::from(seat)] {
-                self.handle_fetch_log(seat, after);
+            match self.deferred_fetches[usize::from(seat)].take() {
+                Some((after, Some(end))) => self.serve_backfill(seat, after, end),
+                Some((after, None)) => self.handle_fetch_log(seat, after),
+                None => {}
             }
         }
     }

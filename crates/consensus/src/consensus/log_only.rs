@@ -30,7 +30,9 @@
 use std::time::Instant;
 
 use super::Consensus;
-use crate::message::{Append, Holding, LogChunk};
+use super::receive::APPENDS_PER_CHUNK;
+use crate::message::{Append, Body, Holding, LogChunk};
+use crate::outbox::After;
 use crate::{Position, Seat};
 
 #[derive(Default)]
@@ -153,23 +155,40 @@ impl Consensus {
     }
 
     /// Answers a leader whose log begins at `end`, and that wants what lies between `after` and there.
+    /// The answer's anchor is the earliest position that covers all it says, and that both logs may hold.
     pub(super) fn serve_backfill(&mut self, from: Seat, after: Position, end: Position) {
-        if self.node.holds(end) {
-            let base = self.node.log().base();
-            let begins_between = after.index < base.index && base.index < end.index;
-            self.handle_fetch_log(from, if begins_between { base } else { after });
+        let (log, complete) = (self.node.log(), self.skipping.complete);
+        let start = after.index.max(complete).max(log.base().index);
+        let Some((previous, last)) = log.position(start).zip(log.position(start.max(end.index)))
+        else {
+            return;
+        };
+        if last.index == end.index && last != end {
+            return;
+        }
+        let must_read = start < end.index && self.node.must_read(from, start);
+        self.deferred_fetches[usize::from(from)] = must_read.then_some((after, Some(end)));
+        if !must_read {
+            let bytes = self.limits.append_bytes * APPENDS_PER_CHUNK;
+            let entries = self.node.log().read(start, last.index, bytes).cloned().collect();
+            let chunk = LogChunk { after, previous, entries, last, complete };
+            self.outbox.send(After::Holders, from, Body::LogChunk(chunk));
         }
     }
 
-    /// Takes a peer's answer to a leader whose log begins beyond the complete index.
+    /// Takes a peer's answer to a leader. This is the one place where a leader learns of the past
+    /// from a peer, and so where the [invariant](crate::backfill) is enforced.
     pub(super) fn backfill_log(&mut self, from: Seat, chunk: LogChunk) {
-        let base = self.node.log().base();
-        let is_prefix = self.node.log().position(chunk.last.index) == Some(chunk.last);
-        let shared = if is_prefix { chunk.last } else { base };
-        // Beyond that, the peer may speak of a history that the shard has lost.
-        self.raise_complete_index(chunk.complete.min(shared.index));
-        let backfill = self.leadership.as_mut().map(|leadership| &mut leadership.backfill);
-        if let Some(prefix) = backfill.and_then(|it| it.accept(from, chunk, base)) {
+        if !self.can_continue(chunk.last) {
+            return;
+        }
+        let (complete, base) = (chunk.complete.min(chunk.last.index), self.node.log().base());
+        if let Some(position) = self.node.log().position(complete) {
+            self.node.learn_commit(position);
+        }
+        self.raise_complete_index(complete);
+        let leadership = self.leadership.as_mut().filter(|_| self.skipping.complete < base.index);
+        if let Some(prefix) = leadership.and_then(|it| it.backfill.accept(from, chunk, base)) {
             self.node.prepend(prefix);
         }
     }
@@ -198,7 +217,7 @@ impl Consensus {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Config, Disk, Entry, Record, Recovered};
+    use crate::{Config, Disk, Entry, Output, Record, Recovered, Standing};
 
     /// The peer shares our snapshot, and was cut off while the shard lost what came after that.
     #[test]
@@ -212,5 +231,28 @@ mod tests {
         let chunk = LogChunk { after: at(1), previous: last, entries: vec![], last, complete: 8 };
         consensus.backfill_log(1, chunk);
         assert!(consensus.commit_index() == 9 && consensus.skipping.complete() <= 5);
+    }
+
+    /// The histories part before our snapshot. The peer's log begins beyond that, and it has no lineage.
+    #[test]
+    fn nor_does_it_take_the_word_of_a_peer_that_cannot_tell_whether_it_holds_that_position() {
+        let now = Instant::now();
+        let start = |seat, snapshot, complete| {
+            let mut recovered = Recovered::new(Disk::Intact, snapshot);
+            recovered.replay(Record::Standing(Standing { complete, ..Standing::default() }.into()));
+            Consensus::new(Config::new(seat, 5), recovered, 1, now)
+        };
+        let ours = Position { term: 2, index: 5, nonce: 7 };
+        let mut leader = start(0, ours, 1);
+        let mut peer = start(1, Position { term: 3, index: 9, nonce: 8 }, 9);
+        peer.serve_backfill(0, Position { index: 1, ..ours }, ours);
+        let mut out = Output::default();
+        peer.poll(now, &mut out);
+        let answer = out.messages.into_iter().find_map(|(_, message)| match message.body {
+            Body::LogChunk(chunk) => Some(chunk),
+            _ => None,
+        });
+        leader.backfill_log(1, answer.expect("it cannot tell"));
+        assert_eq!(leader.skipping.complete(), 1);
     }
 }
