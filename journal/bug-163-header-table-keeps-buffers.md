@@ -16,7 +16,7 @@ A smaller table would not do, because the library leaves it to the caller to shr
 
 **Cost.** One small allocation for every 64 KiB that any connection sends. A large first request may wait for one question to a leader.
 Connections of HTTP/2 that stay open and never show a token, such as those of some health checks, make a crowd once they have sent 64 MiB in all. Some are then closed, perhaps during a request, and a new connection can wait for 500 ms.
-A caller with a valid token, or any caller on a cluster without tokens, can still keep megabytes with each connection, which is [bug 194](bug-194-token-keeps-header-buffers.md).
+A caller with a valid token, or any caller on a cluster without tokens, could still keep megabytes with each connection, which was [bug 194](bug-194-token-keeps-header-buffers.md).
 
 **A second reading** looked for bytes that are read without being counted, a connection that passes for HTTP/1.1, places that are freed before their buffers, and a wait for a place that never ends. It found none.
 By reading, a cluster without tokens is never held up, and a dashboard leaves the count with its first success. With 18 clients that each sent a first batch of 3 MB on one new connection after another, all 308 batches were answered, and no health check took over 0.2 s.

@@ -1,20 +1,32 @@
-# Bug 194: a caller with any token can keep megabytes of a gateway with each connection (open)
+# Bug 194: a caller with any token could keep megabytes of a gateway with each connection
 
 **How it showed.** It is what the fix of [bug 163](bug-163-header-table-keeps-buffers.md) left. A caller with a `read` token opened 100 connections of HTTP/2, read a wallet on each, and then sent the requests of that bug.
-The gateway kept 1.6 MiB for each idle connection. At the limit of 10,000 connections that would be about 17 GB, and Huffman coding adds a fifth. On a cluster without tokens any caller can do it.
+The gateway kept 1.6 MiB for each idle connection. At the limit of 10,000 connections that would be about 17 GB. On a cluster without tokens any caller could do it.
+Small frames of a body kept 3.7 MiB for each stream, for as long as a slow leader took to check their token.
 
-No limit in [api.md](../docs/api.md#limits) accounts for that memory, and a reader could have the gateway killed for lack of it, which would cut the payments that go through it.
-So this breaks [P11](../docs/promises.md#p11-bounded), by which no reader can crowd out payments. Revoking the token closes its connections within about 75 s.
+A reader could so have the gateway killed for lack of memory, which would cut the payments that go through it. That broke [P11](../docs/promises.md#p11-bounded).
 
-**Cause.** The HTTP/2 library does not copy the value of a pseudo-header, so each of about 100 entries of HPACK's table keeps the buffer in which it arrived.
-A connection's bytes are counted only until its first success. By reading, small frames of a body can also keep their buffers, for as long as their token is being checked.
+**Cause.** The HTTP/2 library copies neither the value of a pseudo-header nor a frame of a body, so each keeps the whole buffer in which it arrived.
+HPACK's table has about 100 entries, and flow control lets hundreds of small frames wait. A connection's bytes were counted only until its first success.
 
-**What was weighed.** None of these has been built.
+**Fix.** There are two parts.
 
-- The library should copy such a value before it enters the table. That is the fix at the cause. Its latest release, 0.4.21, does not, so it would take a fork.
-- A table of size 0 would not do. The library announces the size, but shrinks its table only if the caller asks it to.
-- Counting the bytes after a success too would close every busy connection, since the gateway cannot see which buffers the table still keeps.
+- [`hpack.rs`](../crates/gateway/src/hpack.rs) rewrites each header block before the library reads it. It keeps its own copies of the pseudo-headers that the caller has indexed, at most 16 KiB, and spells them out.
+  So the library's table has only ordinary headers, which it does copy. Callers see no difference. The module's header says why the two tables agree.
+- While a body is left unread for the check of a token, [its connection is read](../crates/gateway/src/unread_bodies.rs) for at most another 320 KiB. A check waits for nothing from that connection, so the pause always ends.
 
-Until then, a lower `--connections-max` lowers the bound, and a proxy that ends HTTP/2 keeps such frames from the gateway.
+The two attacks now keep 60 KiB and 400 KiB.
 
-**Test.** `a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection` is expected to fail. It allows 512 KiB for each connection and finds 1,668. The same requests without entries in the table keep 57 KiB.
+**What was weighed.** The library should copy such values, but that would take a fork. Announcing a table of size 0 would end compression, and would break the clients that ignore that setting.
+A budget for the worst case would close busy honest connections, since the gateway cannot see which buffers are kept.
+
+**Attacks on the fix.** The library must never decode a block that the rewriter has not seen, or read one differently. Two ways were found in its source, and both now end the connection.
+It decodes the block of a `PUSH_PROMISE` before it refuses that frame. And after an empty name it can resume in the middle of a field.
+One byte can now stand for kilobytes, so the rewritten bytes are the ones that count toward a newcomer's places, and the task yields after 16 KiB of them have been added.
+
+**Tests.** `a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection`, `nor_with_small_frames_of_a_body_while_its_token_is_being_checked` and `while_a_body_waits_for_the_check_of_its_token_little_more_is_read` were seen to fail without the fix.
+`the_library_sees_the_requests_however_they_were_encoded` and the tests beside it hold the rewriter to an encoder with an exact table, and to the library's own.
+
+**Cost.** The gateway has a small parser of its own in front of the library, and copies the bytes of HTTP/2 twice more.
+If two large bodies on one connection wait for a check, or one does while much else is sent, the other streams wait for that check too.
+A header block of more than seven frames ends its connection with `PROTOCOL_ERROR`, where it was `ENHANCE_YOUR_CALM`.

@@ -27,6 +27,7 @@ use crate::{
     origin,
     routes::RouteClass,
     tokens,
+    unread_bodies::UnreadBodies,
 };
 
 /// Room for the largest batch, with the longest keys and numbers.
@@ -129,6 +130,7 @@ impl Door {
                 Some(charge) => charge.merge(budgets.writes.charge(data.len())?),
                 None if size <= SMALL_BODY_BYTES => {}
                 None => {
+                    let _unread = parts.extensions.get().map(UnreadBodies::add);
                     // Only batches and bulk openings need a large body, and both need this scope.
                     transfer_tokens.check(client, &parts.headers).await?;
                     read.charge = Some(budgets.writes.charge(size)?);

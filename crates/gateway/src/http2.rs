@@ -40,6 +40,7 @@ use tokio_util::sync::DropGuard;
 use crate::{
     connections::Slot,
     listener::{IDLE_TIME_MAX, UNREAD_TIME_MAX},
+    unread_bodies::UnreadBodies,
 };
 
 /// The most streams that one connection may have open.
@@ -126,6 +127,7 @@ impl<F: Future<Output = ()> + Send + 'static> Executor<F> for Spawner {
 
 /// The streams of one connection.
 pub struct Streams {
+    pub unread_bodies: UnreadBodies,
     slot: Arc<Slot>,
     state: Mutex<State>,
 }
@@ -163,7 +165,7 @@ impl Streams {
             unwritten: HashMap::new(),
             abandoned: 0,
         };
-        Arc::new(Self { slot, state: state.into() })
+        Arc::new(Self { unread_bodies: UnreadBodies::default(), slot, state: state.into() })
     }
 
     /// Notes that the connection speaks HTTP/1.1, and so needs none of this.

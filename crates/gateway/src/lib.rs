@@ -16,6 +16,7 @@ mod forward;
 #[cfg(test)]
 mod fuzz;
 mod hint;
+mod hpack;
 mod http2;
 mod idempotency;
 mod listener;
@@ -27,6 +28,7 @@ mod read_quota;
 mod routes;
 mod survey;
 mod tokens;
+mod unread_bodies;
 
 use std::{
     fs,

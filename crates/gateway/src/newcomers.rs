@@ -5,8 +5,8 @@
 //! It gives that up with its first success. While others wait it has only a moment to show a token.
 //!
 //! With HTTP/2 the library can also be made to keep megabytes of the buffers that it has read into,
-//! through a few bytes of each that it still needs. So such a connection takes another place for every
-//! `BYTES_PER_PLACE` that it sends.
+//! through a few bytes of each that an open stream still needs. So such a connection takes another
+//! place for every `BYTES_PER_PLACE` that it sends.
 //!
 //! A connection that has sent little and is read no more holds little, so it needs no place to finish
 //! an answer. The cluster file can take seconds to download, and its callers show no token.

@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use crate::forward::forward_writes;
 
 /// No read begins once a poll has read this much.
-const BYTES_PER_POLL: usize = 16 << 10;
+pub const BYTES_PER_POLL: usize = 16 << 10;
 
 /// A socket that has a quota.
 pub struct Limited<S> {

@@ -60,6 +60,9 @@ impl Handler for Routes {
     }
 
     async fn check_token(&self, token: Token) -> Option<bool> {
+        if token.expose() == "slow" {
+            sleep(SECOND).await;
+        }
         (token.expose() != "uncheckable").then(|| self.1.lock().unwrap().contains(&token))
     }
 }
@@ -743,5 +746,30 @@ async fn while_others_wait_a_slow_download_by_http2_needs_a_token() {
             _ = body.flow_control().release_capacity(data.len());
         }
         assert_eq!(received == LARGEST_CLUSTER_FILE_BYTES, arrives);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_a_body_waits_for_the_check_of_its_token_little_more_is_read() {
+    // The upload fills its own window, and the heads bring 16,000 bytes each.
+    for (heads, is_held_up) in [(5, false), (50, true)] {
+        let gateway = Gateway::new(CONNECTIONS_MAX);
+        gateway.set_valid_tokens(&["", "slow"]);
+        let (mut flooder, mut caller) = (gateway.connect().await, gateway.connect().await);
+        let _places = (flooder.fill("/v1/hang").await, caller.send("/v1/hang").await);
+        let (requests, slot) = (caller.requests.clone(), caller.slot.clone());
+        let mut uploader = Caller { requests, slot, serving: tokio::spawn(async {}) };
+        let upload = tokio::spawn(async move { uploader.upload("Bearer slow").await });
+        settle().await;
+
+        let large = Request::get("http://localhost/v1/ok").header("large", "~".repeat(10_000));
+        let large = large.body(()).unwrap();
+        let mut send = || caller.requests.send_request(large.clone(), true).unwrap().0;
+        let mut answers = futures::future::join_all((0..heads).map(|_| send()));
+        assert_eq!(timeout(SECOND / 2, &mut answers).await.is_err(), is_held_up);
+        timeout(SECOND, upload).await.unwrap().unwrap();
+        if is_held_up {
+            timeout(SECOND, answers).await.unwrap();
+        }
     }
 }

@@ -25,6 +25,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, client::TlsStream};
+use tollgate_local::Action;
 use tollgate_wire::{
     Call, Cluster, Node, Placement, Request, Shard,
     frame::{ClientFrame, Hello},
@@ -385,9 +386,8 @@ async fn a_false_token_starts_no_audit() {
     assert!(!answer.contains("no audit without shards"), "{answer}");
 }
 
-/// Bug 194, which is open.
+/// Bug 194.
 #[tokio::test]
-#[should_panic(expected = "idle connections keep")]
 async fn a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection() {
     const CONNECTIONS: u64 = 100;
     let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
@@ -418,4 +418,48 @@ async fn a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection() {
     }
     let kib = ((peak_bytes(gateway) - before) / CONNECTIONS) >> 10;
     assert!(kib < 512, "idle connections keep {kib} KiB each");
+}
+
+/// Bug 194. However long the check takes, it cannot make this fail.
+#[tokio::test]
+async fn nor_with_small_frames_of_a_body_while_its_token_is_being_checked() {
+    const CONNECTIONS: u64 = 20;
+    let dev = Dev::start_with(1, 1, |config| config.secure = true).await;
+    let token = create_token(&dev, "reader", "read").await;
+    let (tls, leader) = (tls(&dev).unwrap(), Node { shard: 0, seat: 0 });
+    let target = Target { cluster: dev.cluster().clone(), leader, made_up_chain: tls.clone(), tls };
+    let authorization = field("authorization", &format!("Bearer {}", token.expose()));
+    let wallet = format!("/v1/wallets/{}", dev.wallet(0, 7).await);
+    let [read, batch] = [("HEAD", &*wallet), ("POST", "/v1/transfers/batch")]
+        .map(|(method, path)| [head(method, path), authorization.clone()].concat());
+    let (data, settings, unknown_kind) = (0, 4, 99);
+    let (acknowledged, whole_head, whole_request) = (1, 4, 5);
+    // Over 4 KiB the token is checked. Each further frame then shares a buffer with one that is ignored.
+    let pinning = [frame(data, 0, 3, &[b' '; 256]), frame(unknown_kind, 0, 0, &[0; 7_900])];
+    let attack = [
+        frame(settings, acknowledged, 0, &[]),
+        frame(HEADERS, whole_head, 3, &batch),
+        frame(data, 0, 3, &[b' '; 5_000]),
+        pinning.concat().repeat(450),
+        frame(PING, 0, 0, &[0; 8]),
+    ]
+    .concat();
+
+    let mut sockets = Vec::new();
+    for _ in 0..CONNECTIONS {
+        let mut socket = target.http2(&frame(HEADERS, whole_request, 1, &read)).await.unwrap();
+        skip_past(&mut socket, HEADERS).await;
+        sockets.push(socket);
+    }
+    let gateway = dev.gateway().unwrap().pid().unwrap();
+    dev.fault(Action::PauseLeader, 0).await.unwrap();
+    let before = peak_bytes(gateway);
+    join_all(sockets.iter_mut().map(async |socket| {
+        socket.write_all(&attack).await.unwrap();
+        socket.flush().await.unwrap();
+        skip_past(socket, PING).await;
+    }))
+    .await;
+    let kib = ((peak_bytes(gateway) - before) / CONNECTIONS) >> 10;
+    assert!(kib < 1_536, "each connection kept {kib} KiB");
 }

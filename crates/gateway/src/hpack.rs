@@ -1,0 +1,389 @@
+//! Keeps pseudo-headers out of the HTTP/2 library's dynamic table (RFC 7541).
+//!
+//! The library copies the value of an ordinary header, but not that of a pseudo-header. Each of those
+//! in its table would keep the whole buffer in which it arrived, and so megabytes for one connection.
+//! So we keep copies of them here, and rewrite every header block on its way to the library: a
+//! pseudo-header is always spelled out and never indexed, and other indices are lowered to match.
+//!
+//! Why the library decodes what the caller encoded:
+//!
+//! - An index counts from the newest entry, and a caller uses only entries that it still has. So a table
+//!   may keep more than the caller's, and nothing here needs exact sizes or decodes a Huffman code.
+//! - The library's table has the size of the caller's, and gets only some of its entries. So it
+//!   evicts none of those before the caller does.
+
+#[cfg(test)]
+mod tests;
+
+use std::{
+    collections::VecDeque,
+    io,
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::{forward::forward_writes, read_quota::BYTES_PER_POLL};
+
+/// The largest payload of a frame, which is the protocol's default.
+pub const FRAME_BYTES_MAX: usize = 16 << 10;
+/// The most frames of one header block, as in the library.
+const BLOCK_FRAMES_MAX: usize = 7;
+
+const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
+const FRAME_HEADER_BYTES: usize = 9;
+const PRIORITY_BYTES: usize = 5;
+
+const HEADERS: u8 = 1;
+const PUSH_PROMISE: u8 = 5;
+const CONTINUATION: u8 = 9;
+
+const END_HEADERS: u8 = 0x4;
+const PADDED: u8 = 0x8;
+const PRIORITY: u8 = 0x20;
+
+/// It continues nothing, so the library ends the connection with `PROTOCOL_ERROR`.
+const ILLEGAL_FRAME: &[u8] = &[0, 0, 0, CONTINUATION, 0, 0, 0, 0, 0];
+
+/// A caller's table holds 4 KiB, and an entry counts for at least 32 bytes.
+const ENTRIES_MAX: usize = 128;
+/// A Huffman code takes at most 30 bits for a byte.
+const TABLE_BYTES_MAX: usize = 16 << 10;
+const LAST_STATIC_PSEUDO_INDEX: usize = 14;
+const FIRST_DYNAMIC_INDEX: usize = 62;
+
+/// A socket whose header blocks are rewritten as they are read, if it speaks HTTP/2.
+pub struct Rewritten<S> {
+    socket: S,
+    protocol: Protocol,
+    /// What has been read and is not yet whole, or has not had its turn.
+    input: BytesMut,
+    output: Bytes,
+    table: Table,
+    /// How much the rewriting has added since it last made the task yield.
+    added_bytes: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Protocol {
+    Unknown,
+    Http1,
+    Http2,
+}
+
+impl<S> Rewritten<S> {
+    pub fn new(socket: S) -> Self {
+        Self {
+            socket,
+            protocol: Protocol::Unknown,
+            input: BytesMut::new(),
+            output: Bytes::new(),
+            table: Table::default(),
+            added_bytes: 0,
+        }
+    }
+
+    /// Takes what can be passed on from the input, unless more must be read first.
+    fn take_output(&mut self) -> Option<Bytes> {
+        if self.protocol == Protocol::Http2 {
+            return self.take_frames();
+        }
+        if self.input.starts_with(PREFACE) {
+            self.protocol = Protocol::Http2;
+            return Some(self.input.split_to(PREFACE.len()).freeze());
+        }
+        if PREFACE.starts_with(&self.input) {
+            return None;
+        }
+        self.protocol = Protocol::Http1;
+        Some(std::mem::take(&mut self.input).freeze())
+    }
+
+    /// Takes one frame, or all those of a header block.
+    fn take_frames(&mut self) -> Option<Bytes> {
+        let (mut rest, mut frames) = (&self.input[..], Vec::<Frame>::new());
+        while frames.last().is_none_or(|frame| frame.flags & END_HEADERS == 0) {
+            let header = rest.split_off(..FRAME_HEADER_BYTES)?;
+            let mut fields = header;
+            let (length, kind) = (fields.get_uint(3) as usize, fields.get_u8());
+            let (flags, stream) = (fields.get_u8(), fields.get_u32() & (u32::MAX >> 1));
+            if length > FRAME_BYTES_MAX {
+                // The library refuses it on its length alone.
+                return Some(self.fail(Bytes::copy_from_slice(header)));
+            }
+            let is_legal = match frames.first() {
+                // The library would decode the block of a promise before it refused that.
+                None => kind != PUSH_PROMISE,
+                Some(first) => kind == CONTINUATION && stream == first.stream,
+            };
+            if !is_legal || frames.len() == BLOCK_FRAMES_MAX {
+                return Some(self.fail(ILLEGAL_FRAME.into()));
+            }
+            let payload = rest.split_off(..length)?;
+            if frames.is_empty() && kind != HEADERS {
+                return Some(self.input.split_to(FRAME_HEADER_BYTES + length).freeze());
+            }
+            frames.push(Frame { flags, stream, payload });
+        }
+        let taken = self.input.len() - rest.len();
+        let Some(rewritten) = rewrite_frames(&mut self.table, &frames) else {
+            return Some(self.fail(ILLEGAL_FRAME.into()));
+        };
+        self.input.advance(taken);
+        self.added_bytes += rewritten.len().saturating_sub(taken);
+        Some(rewritten.into())
+    }
+
+    /// Drops the input for a frame after which the library reads no more.
+    fn fail(&mut self, frame: Bytes) -> Bytes {
+        self.input.clear();
+        frame
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Rewritten<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let this = self.get_mut();
+        while this.output.is_empty() {
+            this.output = Bytes::new();
+            if this.protocol == Protocol::Http1 {
+                return Pin::new(&mut this.socket).poll_read(cx, buffer);
+            }
+            // One byte can stand for kilobytes, which the socket's own quota does not see.
+            if this.added_bytes >= BYTES_PER_POLL {
+                this.added_bytes = 0;
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            if let Some(output) = this.take_output() {
+                this.output = output;
+                break;
+            }
+            if this.input.is_empty() {
+                // An idle connection keeps no buffer here.
+                this.input = BytesMut::new();
+            }
+            let before = buffer.filled().len();
+            ready!(Pin::new(&mut this.socket).poll_read(cx, buffer))?;
+            if buffer.filled().len() == before {
+                return Poll::Ready(Ok(()));
+            }
+            this.input.extend_from_slice(&buffer.filled()[before..]);
+            buffer.set_filled(before);
+        }
+        let count = this.output.len().min(buffer.remaining());
+        buffer.put_slice(&this.output[..count]);
+        this.output.advance(count);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Rewritten<S> {
+    forward_writes!(socket);
+}
+
+struct Frame<'a> {
+    flags: u8,
+    stream: u32,
+    payload: &'a [u8],
+}
+
+/// Gives the frames that stand for those of one header block, or nothing if that is illegal.
+fn rewrite_frames(table: &mut Table, frames: &[Frame]) -> Option<Vec<u8>> {
+    let Frame { flags, stream, mut payload } = frames[0];
+    if flags & PADDED != 0 {
+        let padding = usize::from(*payload.split_off_first()?);
+        payload = &payload[..payload.len().checked_sub(padding)?];
+    }
+    let priority = payload.split_off(..if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 })?;
+    let mut block = payload.to_vec();
+    frames[1..].iter().for_each(|frame| block.extend(frame.payload));
+
+    let (mut rest, mut payloads) = (&block[..], Vec::with_capacity(2 * block.len()));
+    payloads.extend(priority);
+    while !rest.is_empty() {
+        table.rewrite_field(&mut rest, &mut payloads)?;
+        if payloads.len() > BLOCK_FRAMES_MAX * FRAME_BYTES_MAX {
+            return None;
+        }
+    }
+
+    let (mut kind, mut flags) = (HEADERS, flags & !(PADDED | END_HEADERS));
+    let (mut rest, mut output) = (&payloads[..], Vec::with_capacity(payloads.len() + 64));
+    loop {
+        let payload = rest.split_off(..rest.len().min(FRAME_BYTES_MAX))?;
+        output.put_uint(payload.len() as u64, 3);
+        output.extend([kind, if rest.is_empty() { flags | END_HEADERS } else { flags }]);
+        output.put_u32(stream);
+        output.extend(payload);
+        if rest.is_empty() {
+            return Some(output);
+        }
+        (kind, flags) = (CONTINUATION, 0);
+    }
+}
+
+/// The caller's dynamic table, and perhaps some entries that it has evicted.
+#[derive(Default)]
+struct Table {
+    /// The newest is first.
+    entries: VecDeque<Entry>,
+    pseudo_bytes: usize,
+    /// How many entries the library has been given.
+    ordinary_count: usize,
+}
+
+enum Entry {
+    /// The library has it, and was given this many before it.
+    Ordinary(usize),
+    /// It is encoded as a literal without indexing.
+    Pseudo { literal: Box<[u8]>, name_bytes: usize },
+}
+
+/// What an index means to the library.
+enum Found<'a> {
+    Index(usize),
+    Pseudo { literal: &'a [u8], name: &'a [u8] },
+}
+
+impl Table {
+    /// Moves one field, or one update of the table's size, from `input` to `output`.
+    fn rewrite_field(&mut self, input: &mut &[u8], output: &mut Vec<u8>) -> Option<()> {
+        const INDEXED: u8 = 0x80;
+        const WITH_INDEXING: u8 = 0x40;
+        const SIZE_UPDATE: u8 = 0x20;
+
+        let (pattern, prefix_bits) = match *input.first()? {
+            INDEXED.. => (INDEXED, 7),
+            WITH_INDEXING.. => (WITH_INDEXING, 6),
+            SIZE_UPDATE.. => (SIZE_UPDATE, 5),
+            first => (first & 0x10, 4),
+        };
+        let number = take_integer(input, prefix_bits)?;
+        if pattern == SIZE_UPDATE {
+            put_integer(output, pattern, prefix_bits, number);
+            return Some(());
+        }
+        let found = self.find(number)?;
+        if pattern == INDEXED {
+            match found {
+                Found::Index(index) => put_integer(output, pattern, prefix_bits, index),
+                Found::Pseudo { literal, .. } => output.extend(literal),
+            }
+            return Some(());
+        }
+
+        let start = output.len();
+        let is_pseudo = match found {
+            Found::Pseudo { name, .. } => {
+                output.extend(name);
+                true
+            }
+            Found::Index(index) => {
+                let name = if index == 0 { Some(take_string(input)?) } else { None };
+                let is_pseudo = match &name {
+                    Some(name) => name.begins_with_colon()?,
+                    None => index <= LAST_STATIC_PSEUDO_INDEX,
+                };
+                let (pattern, prefix_bits) =
+                    if is_pseudo { (0, 4) } else { (pattern, prefix_bits) };
+                put_integer(output, pattern, prefix_bits, index);
+                output.extend(name.map_or(&[][..], |name| name.encoded));
+                is_pseudo
+            }
+        };
+        let name_bytes = output.len() - start;
+        output.extend(take_string(input)?.encoded);
+        match (pattern, is_pseudo) {
+            (WITH_INDEXING, true) => {
+                self.insert(Entry::Pseudo { literal: output[start..].into(), name_bytes });
+            }
+            (WITH_INDEXING, false) => self.insert(Entry::Ordinary(self.ordinary_count)),
+            _ => {}
+        }
+        Some(())
+    }
+
+    fn find(&self, index: usize) -> Option<Found<'_>> {
+        let Some(age) = index.checked_sub(FIRST_DYNAMIC_INDEX) else {
+            return Some(Found::Index(index));
+        };
+        Some(match self.entries.get(age)? {
+            Entry::Ordinary(earlier) => {
+                Found::Index(FIRST_DYNAMIC_INDEX + (self.ordinary_count - earlier - 1))
+            }
+            Entry::Pseudo { literal, name_bytes } => {
+                Found::Pseudo { literal, name: &literal[..*name_bytes] }
+            }
+        })
+    }
+
+    fn insert(&mut self, entry: Entry) {
+        match &entry {
+            Entry::Ordinary(_) => self.ordinary_count += 1,
+            Entry::Pseudo { literal, .. } => self.pseudo_bytes += literal.len(),
+        }
+        self.entries.push_front(entry);
+        while self.entries.len() > ENTRIES_MAX || self.pseudo_bytes > TABLE_BYTES_MAX {
+            if let Some(Entry::Pseudo { literal, .. }) = self.entries.pop_back() {
+                self.pseudo_bytes -= literal.len();
+            }
+        }
+    }
+}
+
+struct StringLiteral<'a> {
+    /// With its length.
+    encoded: &'a [u8],
+    content: &'a [u8],
+}
+
+impl StringLiteral<'_> {
+    /// Gives nothing for an empty one. After such a name the library could resume in the middle of a field.
+    fn begins_with_colon(&self) -> Option<bool> {
+        const HUFFMAN_COLON: u8 = 0b101_1100;
+        let (is_huffman, first) = (self.encoded[0] & 0x80 != 0, *self.content.first()?);
+        Some(if is_huffman { first >> 1 == HUFFMAN_COLON } else { first == b':' })
+    }
+}
+
+fn take_string<'a>(input: &mut &'a [u8]) -> Option<StringLiteral<'a>> {
+    let all = *input;
+    let length = take_integer(input, 7)?;
+    let content = input.split_off(..length)?;
+    Some(StringLiteral { encoded: &all[..all.len() - input.len()], content })
+}
+
+/// Takes an integer of at most five bytes, as the library does.
+fn take_integer(input: &mut &[u8], prefix_bits: u8) -> Option<usize> {
+    let mask = (1 << prefix_bits) - 1;
+    let mut number = usize::from(*input.split_off_first()?) & mask;
+    if number < mask {
+        return Some(number);
+    }
+    for shift in [0, 7, 14, 21] {
+        let byte = *input.split_off_first()?;
+        number += usize::from(byte & 0x7f) << shift;
+        if byte & 0x80 == 0 {
+            return Some(number);
+        }
+    }
+    None
+}
+
+fn put_integer(output: &mut Vec<u8>, pattern: u8, prefix_bits: u8, number: usize) {
+    let mask = (1 << prefix_bits) - 1;
+    output.push(pattern | number.min(mask) as u8);
+    let Some(mut rest) = number.checked_sub(mask) else { return };
+    while rest >= 0x80 {
+        output.push(rest as u8 | 0x80);
+        rest >>= 7;
+    }
+    output.push(rest as u8);
+}
