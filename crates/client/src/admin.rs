@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
-use tollgate_ledger::{Grant, TokenHash};
+use tollgate_ledger::{Grant, Scope, TokenHash};
 use tollgate_wire::{Node, ReplicaStatus, Reply, Request};
 
 use crate::{Client, Effect, Error};
@@ -35,15 +35,21 @@ impl Client {
     /// Every token's rights. Where shards differ it gives all that any of them allows, so a token
     /// shows as revoked only once it is so everywhere.
     pub async fn grants(&self) -> Result<Vec<Grant>, Error> {
-        let mut all = BTreeMap::new();
+        let (mut all, root) = (BTreeMap::new(), self.cluster().root_token());
+        let mut is_root_unlisted = false;
         for reply in self.ask_all(Request::Grants).await {
             let Reply::Grants(grants) = reply? else { return Err(Error::wrong_reply()) };
+            is_root_unlisted |= grants.iter().all(|grant| Some(grant.token) != root);
             for grant in grants {
                 let scopes = &mut all.entry(grant.token).or_insert_with(|| grant.clone()).scopes;
                 scopes.extend(grant.scopes);
                 scopes.sort_unstable();
                 scopes.dedup();
             }
+        }
+        // A shard that does not list the root token allows it everything.
+        if is_root_unlisted && let Some(grant) = root.and_then(|root| all.get_mut(&root)) {
+            grant.scopes = Scope::ALL.into();
         }
         Ok(all.into_values().collect())
     }
