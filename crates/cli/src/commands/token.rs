@@ -104,8 +104,11 @@ async fn revoke(
     own: Option<&Token>,
     format: Format,
 ) -> Result<()> {
-    let mut grants = with_root(root, grants_anywhere(client).await?);
-    grants.retain(|grant| grant.name == which || id(&grant.token) == which);
+    let is_meant = |grant: &Grant| grant.name == which || id(&grant.token) == which;
+    // A thief can give its token another name on each shard, so any shard's name for it counts.
+    let named = grants_anywhere(client).await?.into_iter().filter(is_meant).collect();
+    let mut grants = with_root(root, named);
+    grants.retain(is_meant);
     // The error does not repeat the word, since a leaked token is easily given in place of its name.
     ensure!(!grants.is_empty(), "no token has that name or ID; `tollgate token list` shows them");
     ensure!(
