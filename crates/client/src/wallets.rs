@@ -1,8 +1,8 @@
 //! Requests about wallets and their events.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tollgate_ledger::{Event, ShardId, WalletId};
-use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Reply, Request};
+use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Node, Reply, Request};
 
 use crate::{Client, Effect, Error};
 
@@ -111,6 +111,16 @@ impl Client {
             Reply::Feed(feed) => Ok(feed),
             _ => Err(Error::wrong_reply()),
         }
+    }
+
+    /// A place in the feed of a shard without a leader that is not past its end: the furthest that any
+    /// replica has applied, or else the beginning. Starting early repeats events, and loses none.
+    pub async fn furthest_event(&self, shard: ShardId) -> u64 {
+        let ask = async |seat| match self.ask_node(Node { shard, seat }, Request::Status).await {
+            Ok(Reply::Status(status)) => status.last_event,
+            _ => 0,
+        };
+        join_all((0..self.cluster().seat_count()).map(ask)).await.into_iter().max().unwrap_or(0)
     }
 
     /// Splits wallets by shard and by size, in an order that keeps all shards busy.

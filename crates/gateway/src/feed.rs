@@ -10,7 +10,7 @@ use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_client::{Client, Error, PendingTracker};
 use tollgate_ledger::{ShardId, Tier, WalletId};
-use tollgate_wire::{Cursor, FeedItem, Node, Refusal, Reply, Request};
+use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
     api::{Code, Problem},
@@ -52,15 +52,9 @@ pub async fn end(client: &Client, shard: ShardId) -> Result<Cursor, Problem> {
     Ok(client.with_deadline(LEADER_WAIT).feed(shard, None, None).await?.cursor)
 }
 
-/// A place in the feed of a shard without a leader that is not past its end: the furthest that any
-/// replica has applied, or else the beginning. Starting early repeats events, and loses none.
+/// Where to begin in the feed of a shard without a leader.
 pub async fn before_end(client: &Client, shard: ShardId) -> u64 {
-    let client = client.with_deadline(REPLICA_WAIT);
-    let ask = async |seat| match client.ask_node(Node { shard, seat }, Request::Status).await {
-        Ok(Reply::Status(status)) => status.last_event,
-        _ => 0,
-    };
-    join_all((0..client.cluster().seat_count()).map(ask)).await.into_iter().max().unwrap_or(0)
+    client.with_deadline(REPLICA_WAIT).furthest_event(shard).await
 }
 
 /// The date for a guess, given the shards that have answered. One that is too late would let the

@@ -1,6 +1,6 @@
 //! `tollgate watch`: events as they happen, through failovers.
 
-use std::io;
+use std::{io, time::Duration};
 
 use anyhow::Result;
 use futures::future::try_join_all;
@@ -15,6 +15,9 @@ use crate::{
     exit::Exit,
     output::{Format, time, warn},
 };
+
+/// How long it waits for a shard's leader before it begins without.
+const LEADER_WAIT: Duration = Duration::from_millis(1_500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -33,19 +36,33 @@ pub async fn run(args: Args) -> Result<Exit> {
     let client = args.remote.connect().await?;
     let is_wanted = |shard: &ShardId| args.wallet.is_none_or(|w| client.shard_of(w) == *shard);
     let shards = (0..client.shard_count()).filter(is_wanted);
-    try_join_all(shards.map(|shard| follow(&client, shard, &args))).await?;
+    let starts = try_join_all(shards.clone().map(|shard| start(&client, shard, &args))).await?;
+    let feeds = shards.zip(starts).map(|(shard, start)| follow(&client, shard, start, &args));
+    try_join_all(feeds).await?;
     Ok(Exit::Done)
 }
 
-async fn follow(client: &Client, shard: ShardId, args: &Args) -> Result<()> {
-    let mut cursor = args.from_start.then(Cursor::default);
+/// Where to begin on a shard. One that is away commits much in the moment when it returns, so to
+/// ask for its end only then would skip the very events that its watcher is waiting for.
+async fn start(client: &Client, shard: ShardId, args: &Args) -> Result<Cursor> {
+    if args.from_start {
+        return Ok(Cursor::default());
+    }
+    match client.with_deadline(LEADER_WAIT).feed(shard, None, None).await {
+        Ok(feed) => Ok(feed.cursor),
+        Err(error) if error.retry_after().is_none() => Err(error.into()),
+        Err(_) => Ok(Cursor { event: client.furthest_event(shard).await, ..Cursor::default() }),
+    }
+}
+
+async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args) -> Result<()> {
     let mut pending = PendingTracker::default();
     loop {
-        match client.feed(shard, cursor, args.wallet).await {
+        match client.feed(shard, Some(cursor), args.wallet).await {
             Ok(feed) => {
                 let items = pending.complete(feed.items, usize::MAX);
                 items.into_iter().try_for_each(|item| print(shard, item, args))?;
-                cursor = Some(feed.cursor);
+                cursor = feed.cursor;
             }
             Err(error) => {
                 let Some(wait) = error.retry_after() else { return Err(error.into()) };

@@ -1,13 +1,15 @@
 //! The everyday commands: what they print, and how they exit.
 
-use std::{fs::File, process::Stdio};
+use std::{fs::File, process::Stdio, time::Duration};
 
+use rustix::process::Signal;
 use serde_json::json;
-use tollgate_ledger::Amount;
+use tokio::time::sleep;
+use tollgate_ledger::{Amount, Tier};
 use tollgate_local::Action;
-use tollgate_wire::{Cluster, Refusal, Request};
+use tollgate_wire::{Cluster, Node, Refusal, Request};
 
-use crate::harness::{Daemon, Dev, tollgate};
+use crate::harness::{Daemon, Dev, patiently, tollgate};
 
 #[tokio::test]
 async fn a_wallets_life_with_tls_and_a_token() {
@@ -168,6 +170,36 @@ async fn payer_and_payee_both_see_a_revert() {
         dev.run(&format!("lookup --ticket {ticket} --json")).await.json()["status"],
         "reverted"
     );
+}
+
+#[tokio::test]
+async fn a_watch_that_begins_during_an_outage_skips_nothing_when_the_shard_returns() {
+    for dead_seats in [2, 3] {
+        let dev = Dev::start(2, 3).await;
+        let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(1, 0).await);
+        let dead = (0..dead_seats).map(|seat| Node { shard: 1, seat });
+        for node in dead.clone() {
+            dev.kill(node).await;
+        }
+        let mut watch = Daemon::start(dev.command("watch"));
+        let keep_paying = async {
+            loop {
+                dev.pay(alice, dev.unopened(0), 1, Tier::Safe).await;
+                sleep(Duration::from_millis(25)).await;
+            }
+        };
+        tokio::select! { _ = watch.prints("rejected") => {}, () = keep_paying => {} }
+
+        // The credit commits before the command has found the shard's new leader.
+        watch.signal(Signal::STOP);
+        let (_, in_escrow) = dev.pay(alice, bob, 7, Tier::Fast).await;
+        for node in dead {
+            dev.resume(node).await;
+        }
+        let id = patiently(in_escrow.settled()).await.unwrap().transfer.id;
+        watch.signal(Signal::CONT);
+        watch.prints(&format!("credited   {id}")).await;
+    }
 }
 
 #[tokio::test]
