@@ -9,7 +9,7 @@ use tollgate_client::{Client, PendingTracker};
 use tollgate_gateway::api::{self, Place};
 use tollgate_ledger::{Fact, ShardId, WalletId};
 use tollgate_local::Remote;
-use tollgate_wire::{Cursor, FeedItem};
+use tollgate_wire::{Cursor, FeedItem, Refusal};
 
 use crate::{
     exit::Exit,
@@ -23,7 +23,7 @@ const LEADER_WAIT: Duration = Duration::from_millis(1_500);
 pub struct Args {
     /// Only what concerns this wallet
     wallet: Option<WalletId>,
-    /// Begin with the first event ever, not with the next
+    /// Begin with the oldest event that is kept, not with the next
     #[arg(long)]
     from_start: bool,
     #[command(flatten)]
@@ -65,6 +65,16 @@ async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args
                 cursor = feed.cursor;
             }
             Err(error) => {
+                // No leader has given this cursor, so the watch has not begun on this shard.
+                if let (Some(&Refusal::Forgotten(through)), (0, _)) =
+                    (error.refusal(), cursor.notice)
+                {
+                    warn(format_args!(
+                        "shard {shard} has forgotten its events through number {through}"
+                    ));
+                    cursor.event = through;
+                    continue;
+                }
                 let Some(wait) = error.retry_after() else { return Err(error.into()) };
                 warn(format_args!("waiting for shard {shard}: {error}"));
                 sleep(wait).await;
