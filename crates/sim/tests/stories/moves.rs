@@ -316,9 +316,10 @@ fn two_shards_that_missed_each_others_moves_meet_although_each_loses_a_replica()
     meet_after(all_that_may_move, &[0, 1]);
 }
 
-/// A known issue. Of the replicas that each shard knows of the other, a majority has died.
+/// A known issue. Here a machine has no gateway, so it dies with its seat, and neither shard has the
+/// address of any running process that knows the other.
 #[test]
 #[should_panic(expected = "at `balance bob`")]
-fn two_shards_meet_although_the_seats_that_they_kept_are_dead() {
+fn two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead() {
     meet_after(ONE_SEAT_KEPT, &[0, 1]);
 }
