@@ -84,6 +84,10 @@ This covers only what B believes meanwhile. [The next section](#the-lies-of-a-re
 **An empty replica whose peers have all moved needs the latest cluster file.** It knows only addresses at which nobody listens. A present member may dial it, but it has lost the key with which it could tell
 a true move from a forged one. Believing any caller would let one machine's certificate take over an empty replica's view of the cluster.
 
+**Two shards that know only dead machines of each other need the latest cluster file.** Each knows a finite list of addresses when they part, and all of those machines can die, one after another, before they could have met again.
+A shard that refused to move to machines outside the other's list would then have no replica left, and lose its data. So it moves, and no running process on either side has an address that leads to the other.
+A directory outside the cluster would only be one more address on the list. If the leaders of the two have never met, they also lack the key, as that empty replica does. [Bug 43](bug-43-shards-lose-each-other.md) covers the cases in which some gateway still knows the way.
+
 ## The lies of a removed machine
 
 This is the open part of [bug 31](bug-31-cluster-file-believed-and-unbounded.md). C has been removed and lies, and A knows of the removal. Shard T is on the machines A, B and E. C led another shard, S, in which none of those three has a seat.

@@ -13,6 +13,7 @@ mod fault;
 mod folder;
 mod layout;
 mod leftovers;
+mod newcomers;
 pub mod placement;
 mod ports;
 mod process;

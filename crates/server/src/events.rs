@@ -11,7 +11,7 @@ use std::{
 use mio::Waker;
 use tollgate_consensus::{Entry, Position};
 use tollgate_ledger::Cut;
-use tollgate_wire::{Cluster, Node};
+use tollgate_wire::{Cluster, Introduction, Node};
 
 use crate::{Answer, Order, lifecycle::Loaded};
 
@@ -29,6 +29,8 @@ pub enum Event {
     ArchiveChanged(Node),
     /// The cluster file that the server was started with has been revised.
     Cluster(Box<Cluster>),
+    /// `up` has found a replica that claims a seat by a move which this machine has missed.
+    Newcomer(Box<Introduction>),
     /// The server's own copy of the cluster file has been flushed.
     ClusterSaved(anyhow::Result<()>),
     /// An operator has spoken of the disk, and waits to hear which replicas that has reached.

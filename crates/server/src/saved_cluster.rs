@@ -17,12 +17,12 @@ use std::{
     path::{Path, PathBuf},
     sync::{Arc, Mutex},
     thread,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result};
 use tollgate_replica::Session;
-use tollgate_wire::{Cluster, Response};
+use tollgate_wire::{Cluster, Introduction, Response};
 use tracing::warn;
 
 use crate::{
@@ -146,21 +146,35 @@ impl ClusterWriter {
     }
 }
 
-/// Reports the cluster file at `path`, and each later revision of it, from a thread of its own.
+/// Reports the cluster file at `path`, each later revision of it, and each newcomer that `up` leaves
+/// beside it from now on. It does so from a thread of its own.
 pub fn watch(path: PathBuf, notifier: Notifier) -> io::Result<()> {
-    let mut seen = None;
+    let newcomer_path = Introduction::path_beside(&path);
+    let (mut cluster_seen, mut newcomer_seen) = (None, modified(&newcomer_path));
     let mut look = move || {
-        let modified = fs::metadata(&path).and_then(|file| file.modified()).ok();
-        if std::mem::replace(&mut seen, modified) == modified {
-            return None;
-        }
-        let cluster = fs::read_to_string(&path).ok()?.parse::<Cluster>();
-        cluster.inspect_err(|error| warn!(%error, "ignoring {}", path.display())).ok()
+        let cluster = read_if_changed(&path, &mut cluster_seen).and_then(|text| {
+            let cluster = text.parse::<Cluster>();
+            cluster.inspect_err(|error| warn!(%error, "ignoring {}", path.display())).ok()
+        });
+        // One that is read while it is being written is written again, for as long as it is news.
+        let newcomer = read_if_changed(&newcomer_path, &mut newcomer_seen)
+            .and_then(|text| text.parse::<Introduction>().ok());
+        let cluster = cluster.map(|it| Event::Cluster(it.into()));
+        cluster.into_iter().chain(newcomer.map(|it| Event::Newcomer(it.into())))
     };
     let watch = move || {
-        while look().is_none_or(|cluster| notifier.send(Event::Cluster(cluster.into()))) {
+        while look().all(|event| notifier.send(event)) {
             thread::sleep(WATCH_INTERVAL);
         }
     };
     thread::Builder::new().name("watch".into()).spawn(watch).map(drop)
+}
+
+fn read_if_changed(path: &Path, seen: &mut Option<SystemTime>) -> Option<String> {
+    let before = std::mem::replace(seen, modified(path));
+    (before != *seen).then(|| fs::read_to_string(path).ok())?
+}
+
+fn modified(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|file| file.modified()).ok()
 }

@@ -5,6 +5,7 @@
 
 mod growth;
 mod removal;
+mod reunion;
 
 use std::{collections::BTreeMap, fs};
 

@@ -5,9 +5,15 @@
 //! real newcomer from a stranger with a certificate. The second is a checksum that anyone can verify,
 //! so a seat that was moved with an editor is found when the file is read.
 
+use std::{
+    fmt,
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Machine, Node, Placement};
+use super::{BadCluster, Cluster, Machine, Node, Placement};
 
 /// The length of a seal's halves, in hex digits.
 const MAC_DIGITS: usize = 32;
@@ -24,6 +30,27 @@ pub struct Introduction {
     pub machine: Machine,
     /// The version of that entry.
     pub machine_version: u32,
+}
+
+impl Introduction {
+    /// Where `up` leaves the introduction of a replica that it has found, for the servers that watch this cluster file.
+    pub fn path_beside(cluster_file: &Path) -> PathBuf {
+        cluster_file.with_extension("newcomer")
+    }
+}
+
+impl fmt::Display for Introduction {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&toml::to_string(self).map_err(|_| fmt::Error)?)
+    }
+}
+
+impl FromStr for Introduction {
+    type Err = BadCluster;
+
+    fn from_str(text: &str) -> Result<Self, BadCluster> {
+        toml::from_str(text).map_err(|error| BadCluster(error.to_string()))
+    }
 }
 
 /// What a cluster file makes of an [`Introduction`].
