@@ -62,6 +62,7 @@ pub(crate) struct Election {
     seats: u8,
     timeout: Duration,
     rng: SmallRng,
+    started_at: Instant,
     due: Instant,
     loyal_until: Instant,
     /// When the leader last said that it was stalled, and for how long, if that was its last word.
@@ -112,6 +113,7 @@ impl Election {
             seats: config.seats,
             timeout: config.election_timeout,
             rng: SmallRng::seed_from_u64(seed),
+            started_at: now,
             due: now,
             loyal_until: now,
             stall: None,
@@ -152,6 +154,19 @@ impl Election {
 
     pub fn is_loyal(&self, now: Instant) -> bool {
         now < self.loyal_until
+    }
+
+    pub fn last_leader(&self) -> Option<Seat> {
+        self.last_leader
+    }
+
+    /// Stays loyal for as long as the process before ours could have promised to.
+    pub fn resume_loyalty(&mut self) {
+        let until = self.started_at + self.loyalty();
+        if self.loyal_until < until {
+            self.loyal_until = until;
+            self.joined(until);
+        }
     }
 
     pub fn is_held(&self, now: Instant) -> bool {

@@ -13,6 +13,7 @@
 //! | `roster` | which disk and process hold each seat, and how far each seat is known to have got |
 //! | `lineage` | who led each stretch of the log, so that two histories never pass for one |
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
+//! | `consensus::twins` | a twin of the leader does not help to replace it within its lease |
 //! | `log_fetch` | a log whose holder cannot win is copied by those who can |
 //! | `backfill` | a leader whose log begins at a fetched snapshot gets the part before from a peer |
 //! | `leadership`, `follower` | what a leader sends to whom, in as few packets as it can |

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tollgate_consensus::{Config, Role};
+use tollgate_consensus::{Config, Disk, Role};
 
+use crate::disk::Drive;
 use crate::ms;
 use crate::shard::{Shard, Weather};
 
@@ -193,6 +194,55 @@ fn followers_that_restart_replace_no_leader_within_its_tenure_however_short_the_
     }
     shard.until("another leads", |shard| shard.leader() != Some(1));
     assert!(shard.process(1).consensus.tenure() <= Some(shard.now));
+}
+
+/// Seat 0 leads, and its lease rests on seat 1 alone. A twin of it has long been waiting for that
+/// seat, which now turns from the leader to the twin. Then `befall` has its turn.
+fn let_in_a_twin_of_the_leader(copy: fn(&Drive) -> Drive, befall: fn(&mut Shard)) {
+    let mut shard = Shard::format(1, Config { strict: true, ..Config::new(0, 3) });
+    shard.keeps_marks = true;
+    shard.start_all();
+    shard.commit();
+    shard.run(ms(500));
+    assert_eq!(shard.leader(), Some(0));
+    shard.cut(&[0], &[2]);
+    let twin = shard.twin(0, copy(&shard.machines[0].drive));
+    shard.cut(&[twin], &[1]);
+    shard.run(ms(2000));
+    shard.cuts.clear();
+    shard.cut(&[0], &[1, 2]);
+    shard.machines[1].routes[0] = twin;
+    befall(&mut shard);
+    let is_replaced = |shard: &Shard| (1..=twin).any(|id| shard.role(id) == Some(Role::Leader));
+    let stall = shard.until("another leads", is_replaced);
+    let lease = shard.process(0).consensus.tenure();
+    assert!(lease <= Some(shard.now), "it was replaced within its lease, after {stall:?}");
+    assert!(stall < ms(600), "{stall:?}");
+}
+
+/// A clone, a copy and an empty disk.
+const TWINS: [fn(&Drive) -> Drive; 3] = [Drive::clone, Drive::copied, |_| Drive::empty(Disk::Lost)];
+
+#[test]
+fn a_twin_of_the_leader_does_not_help_to_replace_it_within_its_lease() {
+    TWINS.into_iter().for_each(|copy| let_in_a_twin_of_the_leader(copy, |_| {}));
+}
+
+#[test]
+fn nor_does_a_follower_that_restarts_and_hears_the_twin_in_its_place() {
+    for copy in TWINS {
+        let_in_a_twin_of_the_leader(copy, |shard| {
+            shard.crash(1);
+            shard.start(1);
+        });
+    }
+}
+
+#[test]
+fn nor_does_one_that_reboots_within_the_lease_and_hears_a_doubted_twin() {
+    let_in_a_twin_of_the_leader(Drive::copied, |shard| {
+        shard.restart_with(1, shard.machines[1].drive.clone())
+    });
 }
 
 #[test]
