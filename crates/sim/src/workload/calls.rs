@@ -1,5 +1,7 @@
 //! The orders under way, and the history of what came of each, as a load generator would keep it.
 
+use std::ops::Range;
+
 use tollgate_client::{Checkpoint, Effect, Error, Outcome, Progress, router::Tag};
 use tollgate_ledger::{Cut, ShardId, Tier, Totals, Transfer, TransferId, WalletId};
 use tollgate_verify::history::{self, Failed, Found, Lookup, Read, Record, Sent, Told};
@@ -70,6 +72,27 @@ impl Workload {
     pub fn restart_client(&mut self, world: &mut World) {
         self.act(world);
         let client = self.dice.below(world.shape.clients);
+        self.restart(world, client, MS..SECOND);
+    }
+
+    /// Restarts every client. After `wait` they empty their payers' wallets and send what was acknowledged
+    /// again, and only after as long again do they show their tickets.
+    pub fn resend_before_showing_tickets(&mut self, world: &mut World, wait: Micros) {
+        self.act(world);
+        for client in 0..world.shape.clients {
+            self.restart(world, client, 2 * wait..3 * wait);
+        }
+        let mut calls = Vec::from_iter(&self.calls);
+        calls.sort_unstable_by_key(|(tag, _)| **tag);
+        for (_, call) in calls {
+            if let Purpose::FollowUp(_, Some(ticket)) = &call.purpose {
+                self.agenda.add(world.now + wait, Chore::EmptyAndResend(ticket.transfer.clone()));
+            }
+        }
+    }
+
+    /// The client shows each of its tickets after one of `waits`.
+    fn restart(&mut self, world: &mut World, client: usize, waits: Range<Micros>) {
         world.restart_client(client);
         let mut tags: Vec<Tag> = self
             .calls
@@ -83,7 +106,8 @@ impl Workload {
             match call.purpose {
                 Purpose::FollowUp(..) => {
                     self.calls.insert(tag, Call { client: None, ..call });
-                    self.agenda.add(world.now + self.dice.scale(MS..SECOND), Chore::FollowUp(tag));
+                    self.agenda
+                        .add(world.now + self.dice.scale(waits.clone()), Chore::FollowUp(tag));
                 }
                 Purpose::Feed(cursor) => self.read_feed(world, call.shard, cursor),
                 Purpose::Stream(stream) => self.read_stream(world, stream),

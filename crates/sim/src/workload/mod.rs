@@ -90,6 +90,8 @@ enum Chore {
     SpendOnward(Transfer),
     Close(WalletId),
     Cancel(Transfer),
+    /// Redeems all that the payer has, so that the resend is likely to be rejected.
+    EmptyAndResend(Transfer),
     /// Asks again about an acknowledged transfer, for a client that has restarted.
     FollowUp(Tag),
     WakeStreams,
@@ -243,6 +245,12 @@ impl Workload {
                 after.extend(self.dice.chance(self.mix.naming).then_some(funding.id));
                 let transfer = self.new_transfer(world, payer, Kind::Payment(payee), amount);
                 self.send(world, transfer, tier, after);
+            }
+            Chore::EmptyAndResend(transfer) => {
+                let payer = transfer.id.wallet;
+                let all = balance(world, payer).max(1);
+                self.send_new(world, payer, Kind::Redemption, all, Tier::Fast);
+                self.send(world, transfer, Tier::Fast, Vec::new());
             }
             Chore::Cancel(transfer) => self.cancel(world, transfer),
             Chore::Close(id) => {
