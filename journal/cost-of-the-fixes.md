@@ -35,7 +35,7 @@ An earlier comparison with `8b3e903`, which had most fixes up to bug 104, found 
 | Most of a shard's folders are copies | It serves | It waits for `trust-disk` | [3](bug-03-old-copies.md) |
 | Most of a shard's machines have rebooted, and another shard is away or has mostly doubted disks | It serves | It waits for that shard, or for `tollgate vouch` | [102](bug-102-long-election-timeout-eats-the-grace.md), [181](bug-181-witness-without-its-disks.md) |
 | After a power cut of the whole cluster, two replicas of a shard cannot reach each other | It serves | Every shard waits for the path, or for `tollgate vouch` | [165](bug-165-witness-had-not-met-its-leader.md), [182](bug-182-returning-disk-brings-a-credit-back.md), [182](bug-182-returning-disk-brings-a-credit-back.md), [184](bug-184-one-broken-path-held-up-all-shards.md) |
-| A seat is moved while another shard is away | It moves | Each shard keeps one seat that the absent one knows | [43](bug-43-same-port.md) |
+| A seat is moved while another shard is away | It moves | Each shard keeps a majority of the seats that the absent one knows, or one if the others are down | [43](bug-43-shards-lose-each-other.md) |
 | More than 1,024 connections to a gateway have shown no token | All are read | Some wait, or are closed | [122](bug-122-gateway-memory-without-a-token.md), [163](bug-163-header-table-keeps-buffers.md) |
 
 The slower failover is probably why a cascade on shared servers, where other leaders die too, now takes unrelated traffic's p99 to 627 ms. It was 157 ms in an earlier run on another day. We have not measured the two side by side.

@@ -66,6 +66,9 @@ The answer promises no more than any `tentative`: its ticket ends `reverted`, an
 **A retention that begins while the clocks are far ahead refuses right keys.** The first horizon is set when a client's key and most of the shard's clocks agree. If they agree on a wrong date, every message and every disk
 is what it would be on that date, when the horizon has to move. The shard then tells clients that earlier keys will never be paid, and later forgets which were. So the horizon cannot go back once the clocks are put right.
 
+**Events are misdated while most of a shard's clocks are wrong.** Let two clocks of three say one date, and the third another. The messages and the disks are the same whether the two are wrong or the third is,
+and the shard must date its events in both cases. Asking other shards only takes more wrong clocks. This is [bug 213](bug-213-most-clocks-wrong.md).
+
 ## Backups
 
 **A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,

@@ -104,6 +104,13 @@ mod tests {
         }
     }
 
+    /// Bug 213, which has no fix.
+    #[test]
+    #[should_panic(expected = "the shard's time is wrong")]
+    fn the_time_is_right_although_most_clocks_are_wrong() {
+        assert_eq!(time(NOW + YEAR, &[NOW + YEAR, NOW]), NOW, "the shard's time is wrong");
+    }
+
     #[test]
     fn messages_that_waited_out_a_pause_do_not_set_the_time_back() {
         let (mut clocks, start) = (Clocks::default(), Instant::now());

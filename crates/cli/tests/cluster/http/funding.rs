@@ -150,6 +150,32 @@ async fn a_row_goes_once_its_funding_is_decided_and_is_not_overtaken_by_its_paye
     assert_eq!(words, ["completed", "rejected", "completed", "rejected"]);
 }
 
+/// Bug 211, which is open.
+#[tokio::test]
+#[should_panic(expected = "the later row took the money")]
+async fn nor_is_a_row_overtaken_that_was_not_sent_because_its_funding_is_undecided() {
+    let dev = Dev::start(2, 1).await;
+    let (http, employer) = (Http::new(&dev), dev.wallet(0, 5).await);
+    let (bob, shop) = (dev.wallet(1, 10).await, dev.wallet(1, 0).await);
+    dev.fault(Action::LoseMajority, 0).await.unwrap();
+    let rows = [
+        payment("salary", employer, bob, 5, &[]),
+        payment("rent", bob, shop, 15, &[format!("{employer}:salary")]),
+        payment("coffee", bob, shop, 10, &[]),
+    ];
+    // Once the gateway has given up on that shard, the whole batch does not run out of time.
+    assert_eq!(send_batch(&http, &rows[..1]).await, ["unavailable"]);
+    let is_through = |words: &Vec<String>| words[2] != "unavailable";
+    let words = until(async || send_batch(&http, &rows).await, is_through).await;
+    assert_eq!(words[..2], ["unavailable", "funds_pending"]);
+
+    dev.fault(Action::Heal, 0).await.unwrap();
+    let is_decided = |word: &String| word == "completed" || word == "rejected";
+    let words =
+        until(async || send_batch(&http, &rows).await, |words| words.iter().all(is_decided)).await;
+    assert_eq!(words, ["completed", "completed", "rejected"], "the later row took the money");
+}
+
 /// Each shard commits a revocation by itself, and one that is down misses it.
 #[tokio::test]
 async fn a_row_keeps_its_key_if_only_its_fundings_shard_has_revoked_the_token() {

@@ -1,6 +1,11 @@
 //! A retention of a few seconds, from outside.
 
-use std::{collections::BTreeMap, fs, process::Command, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs,
+    process::Command,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -103,6 +108,38 @@ async fn what_is_forgotten_is_refused_also_after_a_repair_and_a_restore() {
     assert_eq!(dev.finals([alice, bob]).await, finals);
     dev.pay(alice, bob, 1, Tier::Safe).await;
     dev.assert_balanced().await;
+}
+
+/// Bug 212, which is open.
+#[tokio::test]
+#[should_panic(expected = "a key from the future was taken")]
+async fn a_key_that_is_dated_a_day_ahead_is_refused_also_after_the_retention_was_raised() {
+    let kept = TempDir::new().unwrap();
+    let start = async |hours| {
+        Dev::start_with(1, 1, |config| {
+            (config.dir, config.settings.retention_hours) = (kept.path().into(), Some(hours));
+        })
+        .await
+    };
+    let pay = async |dev: &Dev, [from, to]: [WalletId; 2], at: SystemTime| {
+        let at_ms = at.duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+        let key = Builder::from_unix_timestamp_millis(at_ms, &[0; 10]).into_uuid().to_string();
+        let body = json!({"key": key, "from": from, "to": to, "amount": 1});
+        let send = async || Http::new(dev).post("/v1/transfers", &body).await;
+        until(send, |answer| answer.status != 503).await
+    };
+    let (dev, day) = (start(24.0).await, Duration::from_secs(86_400));
+    let wallets = [dev.wallet(0, 100).await, dev.wallet(0, 0).await];
+    // Only a horizon that has a date bars this key. Until then it is paid, and is then remembered.
+    let old = async || pay(&dev, wallets, SystemTime::now() - 2 * day).await;
+    until(old, |answer| answer.status == 410).await;
+    pay(&dev, wallets, SystemTime::now() + day).await.problem(422, "invalid_key");
+    dev.stop().await;
+
+    let dev = start(720.0).await;
+    let answer = pay(&dev, wallets, SystemTime::now() + day).await;
+    assert_ne!(answer.status, 200, "a key from the future was taken");
+    answer.problem(422, "invalid_key");
 }
 
 /// With no replica to ask, the stream starts at event 0, which has long been forgotten.
