@@ -1,12 +1,13 @@
 """Backups that are taken with money under way, and restored to another shape of cluster."""
 
 import csv
+import random
 import shutil
 import subprocess
 
 from testbed.cluster import Cluster
 
-from .caller import SHARDS, alone, expect, until
+from .caller import SHARDS, alone, expect, new_key, until
 
 
 def back_up_with_escrow(it, backup):
@@ -107,3 +108,39 @@ def a_retention_cannot_be_undone(it):
     cluster.restore(backup)
     it.heal()
     expect_refusals()
+
+
+@alone("D19 D25", replicas=1, is_slow=True)
+def what_came_after_the_cut_is_recovered_in_order(it):
+    """Each payment depends on those before it. Each machine of the new cluster gets only its own shards' files."""
+    old, backup, rng, calls = it.cluster, it.cluster.folder / "backup", random.Random(1), []
+    wallets = [it.wallet(shard % SHARDS) for shard in range(8)]
+
+    def call(path, body):
+        calls.append((path, body, it.insist("POST", path, body)))
+
+    def outcomes():
+        return [it.insist("GET", f"/v1/wallets/{wallet}")["final"] for wallet in wallets]
+
+    for turn in range(200):
+        if turn == 80:
+            assert it.run("backup", backup) == 0
+        if turn % 40 == 0:
+            wallets.append(4000 + turn // 40)
+            call("/v1/wallets", {"id": wallets[-1]})
+            call("/v1/issues", {"key": new_key(), "to": wallets[-1], "amount": 100})
+        payer = rng.choice(wallets)
+        payee = rng.choice([wallet for wallet in (*wallets, 4004, 8001) if wallet != payer])
+        call("/v1/transfers", it.payment(payer, payee, rng.randint(1, 30)))
+    assert {answer.get("status") for *_, answer in calls} >= {"completed", "rejected"}
+    before = outcomes()
+    old.power_off()
+    it.cluster = new = Cluster(old.binary, old.folder / "new", SHARDS, 3, [], False, old.shared, 6)
+    try:
+        new.restore(backup, is_split=True)
+        it.heal()
+        for path, body, answer in calls[40:]:
+            expect(it.insist("POST", path, body), status=answer.get("status"), reason=answer.get("reason"))
+        assert outcomes() == before
+    finally:
+        new.power_off()

@@ -39,8 +39,12 @@ class Setup:
     retention_s: float | None = None
     may_cut: bool = False
     small_disks: bool = False
+    # It has shared servers whatever layout was asked for.
+    is_shared: bool = False
     needs_httpx: bool = False
     is_slow: bool = False
+    # An open bug's number, and the words with which the probe must fail for as long as that bug is there.
+    open_bug: tuple | None = None
 
 
 def probe(rows, retention=False):

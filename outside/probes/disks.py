@@ -230,6 +230,32 @@ def shards_that_disagree_halt_their_channel(it):
     assert it.run("audit") and it.run("status", "--check") and it.run("backup", it.cluster.folder / "backup")
 
 
+@alone("D55", is_slow=True)
+def a_lost_credit_halts_its_channel_at_both_ends(it):
+    servers, payer, payee, third = it.cluster.shards[1], it.wallet(0, 100), it.wallet(1, 100), it.wallet(2, 100)
+    for server in servers:
+        server.kill()
+    for server in servers:
+        disks.keep_copy(server)
+    it.heal()
+    expect(it.insist("POST", "/v1/transfers", it.payment(payer, payee, 7)), status="completed")
+    for server in servers:
+        server.kill()
+    for server in servers:
+        disks.put_back_copy(server, None)
+        server.start()
+    expect_no_commit(it, payee, third)
+    for server in servers:
+        it.run("trust-disk", f"--dir={server.folder}", "--yes")
+    until(lambda: len(re.findall(r"tollgate_channels_halted\S* [1-9]", it.metrics())) == 2, "both ends had halted")
+    for ends in ((payer, payee), (payee, payer)):
+        until(lambda: it.send("GET", f"/v1/wallets/{ends[0]}").status == 200, "the gateway had found the leader")
+        expect(it.pay(*ends, 1, "fast"), code="window_full", effect="none")
+    for ends in ((payer, third), (third, payee)):
+        expect(it.insist("POST", "/v1/transfers", it.payment(*ends, 1)), status="completed")
+    assert it.run("audit") and it.run("status", "--check")
+
+
 @alone("D63", replicas=1)
 def a_shard_of_one_never_starts_from_a_lost_disk(it):
     payer, payee, (server,) = it.wallet(1, 5), it.wallet(1), it.cluster.shards[1]
@@ -256,6 +282,35 @@ def an_idle_replica_does_not_keep_the_log(it):
     it.cluster.stop()
     it.heal()
     expect(it.ask("GET", f"/v1/wallets/{quiet}"), final=5)
+
+
+@alone("D65", settings=["snapshot_bytes=1048576"], may_cut=True, is_shared=True, is_slow=True)
+def a_stopped_replica_does_not_keep_the_log(it):
+    """Its own folder is full, so it can neither take a snapshot nor go on."""
+    server, stuck = it.cluster.shards[0][2], max(set(range(SHARDS)).difference(it.cluster.apart_from(0)))
+    seat = it.cluster.shards[stuck].index(server)
+    server.kill()
+    folder = server.folder / f"{stuck}.{seat}"
+    kept = shutil.copytree(folder, it.cluster.folder / "kept")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", folder], check=True)
+    shutil.copytree(kept, folder, dirs_exist_ok=True)
+    it.heal()
+    subprocess.run(["dd", "if=/dev/zero", f"of={folder}/ballast", "bs=4096"], capture_output=True)
+    pairs, sizes = [(it.wallet(shard, 10**9), it.wallet(shard)) for shard in (0, stuck)], []
+    # The log takes over 120 MiB in all, and a twentieth of that is the stopped replica's.
+    for batch in range(800):
+        keys = (hashlib.sha256(f"{batch} {row}".encode()).hexdigest() for row in range(5000))
+        payer, payee = pairs[batch % 20 == 0]
+        rows = [{"key": key, "from": payer, "to": payee, "amount": 1, "tier": "fast"} for key in keys]
+        it.ask("POST", "/v1/transfers/batch", rows)
+        sizes.append(size_of(server.folder, "log-*"))
+    assert "No space left" in server.log.read_text()
+    assert max(sizes) < 90 * MIB, sizes
+    subprocess.run(["mount", "-o", "remount,size=256m", folder], check=True)
+    it.heal()
+    expect(it.insist("POST", "/v1/checkpoints"), balanced=True)
+    it.cluster.stop()
+    subprocess.run(["umount", folder], check=True)
 
 
 @alone("D33", shards=1, replicas=1, retention_s=5, is_slow=True)

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from testbed import native
 
-from .caller import PATIENT, REPOSITORY, SHARDS, STEADY, alone, events, expect, until
+from .caller import PATIENT, RECOVERY_LIMIT_S, REPOSITORY, SHARDS, STEADY, alone, events, expect, until
 from .traffic import Traffic
 
 HEADERS, DATA, RST_STREAM, SETTINGS, GOAWAY = 1, 0, 3, 4, 7
@@ -78,6 +78,41 @@ def requests_beyond_a_limit_are_refused(it):
     assert [stream.status for stream in streams] == [200] * (2048 // SHARDS) + [429]
     expect(it.pay(payer, payee, 1), status="completed")
     expect(it.ask("GET", f"/v1/wallets/{payer}"), final=10**6 - 1)
+
+
+@alone("F19", is_slow=True)
+def large_slow_and_idle_callers_are_cut_off(it):
+    gateway, payer, payee = it.cluster.gateways[0], it.wallet(0, 100), it.wallet(1)
+
+    def begin(text):
+        connection = native.connect((gateway.host, gateway.ports[0]), native.unchecked_tls())
+        connection.sendall(text.encode())
+        connection.settimeout(RECOVERY_LIMIT_S + 30)
+        return connection
+
+    def head(line, size=0):
+        return (
+            f"{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {it.cluster.token}\r\nContent-Length: {size}\r\n\r\n"
+        )
+
+    def send_all_but_a_byte(_):
+        connection = begin(head("POST /v1/transfers/batch", 4 * 2**20))
+        with contextlib.suppress(OSError):
+            connection.sendall(b" " * (4 * 2**20 - 1))
+        return connection.recv(12)[-3:]
+
+    body = json.dumps([it.payment(payer, payee, 1)])
+    idle, unfinished = begin(head("GET /v1/status")), begin(head("POST /v1/transfers/batch", len(body) + 1) + body)
+    padded = body.ljust(4 * 2**20 + 1)
+    assert b"body_too_large" in begin(head("POST /v1/transfers/batch", len(padded)) + padded).makefile("rb").read()
+    # None of these ends, and the budget of 64 MiB has room for only 16.
+    with ThreadPoolExecutor(20) as pool:
+        codes = pool.map(send_all_but_a_byte, range(20))
+        expect(it.insist("POST", "/v1/transfers", it.payment(payer, payee, 2)), status="completed")
+        assert set(codes := list(codes)) == {b"400", b"429"} and codes.count(b"400") <= 16, codes
+    assert b"body_incomplete" in unfinished.makefile("rb").read()
+    assert idle.makefile("rb").read().startswith(b"HTTP/1.1 200")
+    expect(it.insist("GET", f"/v1/wallets/{payer}"), final=98)
 
 
 @alone("D2 P11", settings=["wallets_max=10"])

@@ -254,6 +254,24 @@ def moves_revert_nothing_and_leave_nothing(it):
     assert not re.search(r"tollgate_replica_up.* 0", it.metrics())
 
 
+@alone("D48", machines=4, settings=["snapshot_bytes=1048576"], is_slow=True)
+def a_moved_shard_has_all_of_a_long_history(it):
+    """Each replica in turn is replaced by a copy, and must serve as soon as the command has returned."""
+    cluster, payer, payee, paid = it.cluster, it.wallet(0, 10**9), it.wallet(0), set()
+    for _ in range(40):
+        rows = [it.payment(payer, payee, 1) for _ in range(5000)]
+        results = it.ask("POST", "/v1/transfers/batch", rows)["results"]
+        paid |= {result["key"] for result in results if result["status"] == "completed"}
+    assert len(paid) > 100_000
+    for seat in range(3):
+        (target,) = without_seat(it, 0)
+        assert it.run("move", f"0.{seat}", f"--to={target.machine}") == 0
+        expect(it.status()["shards"][0]["replicas"][seat], machine=target.machine, up=True, trouble=None)
+    cluster.stop()
+    it.heal()
+    assert paid <= {event["key"] for event in it.history(payer)}
+
+
 @alone("D47 D48 D50", machines=5)
 def a_move_waits_for_the_third_seat(it):
     cluster, before = it.cluster, holders(it)

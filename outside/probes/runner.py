@@ -10,7 +10,7 @@ from pathlib import Path
 from testbed.cluster import LIBC, Cluster
 from testbed.moves import SupervisedCluster
 
-from . import backups, client, disks, limits, machines, readme  # noqa: F401
+from . import access, backups, client, disks, limits, machines, payments, readme, retention  # noqa: F401
 from .caller import LONE_PROBES, Caller
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
@@ -25,6 +25,17 @@ def enter_namespaces():
     return True
 
 
+def judge(test, caller, open_bug):
+    try:
+        test(caller)
+    except AssertionError as error:
+        if open_bug and open_bug[1] in str(error):
+            return f"bug {open_bug[0]}"
+        raise
+    assert not open_bug, f"it was expected to fail, for bug {open_bug[0]}"
+    return "held"
+
+
 def run_alone(options, name):
     """Returns whether it saw no breach."""
     rows, setup, test = LONE_PROBES[name]
@@ -34,28 +45,35 @@ def run_alone(options, name):
         return True
     os.environ |= setup.environment
     folder, kind = Path(tempfile.mkdtemp(prefix="tollgate-probe-")), SupervisedCluster if setup.machines else Cluster
-    shape = (setup.shards, setup.replicas, setup.settings, setup.may_cut, options.shared, setup.machines)
+    shape = (
+        setup.shards,
+        setup.replicas,
+        setup.settings,
+        setup.may_cut,
+        options.shared or setup.is_shared,
+        setup.machines,
+    )
     cluster = kind(options.binary.resolve(), folder, *shape)
     mounts = [folder / machine["name"] for machine in cluster.file["machines"] if setup.small_disks]
     for mount in mounts:
         subprocess.run(["mount", "--mkdir", "-t", "tmpfs", "-o", "size=32m", "tmpfs", mount], check=True)
     try:
-        if setup.retention_s:
+        if setup.retention_s is not None:
             cluster.found_with_retention(setup.retention_s)
         else:
             cluster.found()
         caller = Caller(cluster)
         caller.heal()
         # A retention makes it a dev cluster, whose gateways all show the first machine's certificate.
-        for via in range(1, 1 if setup.retention_s else len(cluster.gateways)):
+        for via in range(1, len(cluster.gateways) if setup.retention_s is None else 1):
             caller.wait_for_gateway(via)
-        test(caller)
+        verdict = judge(test, caller, setup.open_bug)
     except Exception:
         print(f"BREACH  {name}: {rows}\n{traceback.format_exc()}The logs are in {folder}", flush=True)
         return False
     finally:
         cluster.power_off()
-    print(f"held    {name}: {rows}", flush=True)
+    print(f"{verdict:7} {name}: {rows}", flush=True)
     for mount in mounts:
         subprocess.run(["umount", "--lazy", mount], check=True)
     # The processes of an `up` that was killed may still be writing.

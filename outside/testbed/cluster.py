@@ -5,6 +5,7 @@ import ctypes
 import errno
 import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -83,10 +84,14 @@ class Cluster:
         self.network = Network(self.processes) if may_cut else None
 
     def found_with_retention(self, seconds):
-        """Only a dev cluster may have a retention of less than a day. `up` runs none, so this does without it."""
+        """Only a dev cluster may have a retention of less than a day. `up` runs none, so this does without it.
+
+        With 0, the cluster has no retention yet.
+        """
         path = self.folder / "cluster.toml"
         text = path.read_text().replace("dev = false", "dev = true")
-        path.write_text(text.replace("[settings]\n", f"[settings]\nretention_hours = {seconds / 3600}\n"))
+        retention = f"retention_hours = {seconds / 3600}\n" if seconds else ""
+        path.write_text(text.replace("[settings]\n", f"[settings]\n{retention}"))
         for machine in self.file["machines"]:
             self._on_machine(machine["name"], self.folder / machine["name"], "found")
         # A dev cluster keeps the shared servers of all its machines side by side in one folder.
@@ -116,15 +121,19 @@ class Cluster:
         (blank / server.folder.relative_to(self.folder / server.machine)).rename(server.folder)
         shutil.rmtree(blank)
 
-    def restore(self, backup):
-        """Makes a new cluster at the same addresses. The old one must be stopped."""
+    def restore(self, backup, is_split=False):
+        """Makes a new cluster at the same addresses. The old one must be stopped.
+
+        With `is_split`, each machine is given only the manifest and the files of its own shards.
+        """
         names = [machine["name"] for machine in self.file["machines"]]
         for name in ["secrets", *names]:
-            shutil.rmtree(self.folder / name)
+            shutil.rmtree(self.folder / name, ignore_errors=True)
         (self.folder / "cluster.toml").unlink()
         self._init(f"--restore={backup}")
         for name in names:
-            self._on_machine(name, self.folder / name, "restore", backup)
+            part = self._part_of(backup, name) if is_split else backup
+            self._on_machine(name, self.folder / name, "restore", part)
 
     def override(self, shard, seat):
         """Builds before the mark took the command over the network, and they are worth checking too."""
@@ -171,6 +180,15 @@ class Cluster:
                     record.write("exit", process=process.name, code=code, damaged=process.damaged, words=words)
                     process.child = None
                     process.start()
+
+    def _part_of(self, backup, name):
+        part = shutil.copytree(backup, self.folder / f"backup-for-{name}")
+        for path in part.glob("*[0-9]*"):
+            if all(
+                seat["machine"] != name for seat in self.file["shards"][int(re.search(r"\d+", path.name)[0])]["seats"]
+            ):
+                path.unlink()
+        return part
 
     def _init(self, *options):
         subprocess.run([self.binary, "init", *options, *self.init_options], check=True, stdout=subprocess.DEVNULL)
