@@ -8,7 +8,8 @@
 //!
 //! That holds unless a shard has lost commits, and one side still has them. Joining two histories
 //! would give right books and a wrong archive, which no digest shows and which pays resends twice.
-//! So each piece comes with a *seam*, the last event that both sides should have. That does not help
+//! So each piece comes with a *seam*, the last event that both sides should have. If the donor has
+//! forgotten that one, the asker gives up all its own, so an archive holds one history. A seam does not help
 //! an asker whose archive ends before the histories part, and which would give up its log for the wrong
 //! books. So each side also names its last commit, and the other checks that against its own history.
 //!
@@ -275,7 +276,8 @@ impl Fetch {
                 }
                 let events = slices.iter().map(|slice| postcard::from_bytes::<Vec<Event>>(slice));
                 let events = events.collect::<Result<Vec<_>, _>>().map_err(|_| GiveUp)?;
-                if first > next && events.iter().any(|slice| !slice.is_empty()) {
+                // Even if they follow our last event, the donor may have no seam to compare that with.
+                if oldest && first > 1 && events.iter().any(|slice| !slice.is_empty()) {
                     archive.skip_to(first);
                 }
                 events.into_iter().flatten().for_each(|event| archive.append(event));
@@ -292,5 +294,70 @@ impl Fetch {
             Content::Reading => {}
         }
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_ledger::{Amount, Books, Kind, MemoryArchive, Op, Reason, Transfer};
+
+    use super::*;
+    use crate::loans::{Loans, PIECE_BYTES};
+
+    type State = (Books, MemoryArchive);
+
+    /// Decides a key that is dated `date_ms`.
+    fn decide(date_ms: u64) -> Op {
+        let id = format!("1:00000000-{date_ms:04x}-7000-8000-000000000000").parse().unwrap();
+        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        Op::Reject(transfer, Reason::InsufficientFunds, None)
+    }
+
+    fn state_after(ops: &[(u64, Op)]) -> State {
+        let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
+        ops.iter().for_each(|(at_ms, op)| books.apply(op, *at_ms, &mut archive).unwrap());
+        archive.forget(books.horizon());
+        (books, archive)
+    }
+
+    fn fetch((books, theirs): &State, archive: &mut MemoryArchive) -> Snapshot {
+        let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
+        let (mut fetch, mut loans) = (Fetch::new(0, now, 0), Loans::new(PIECE_BYTES));
+        let Ok(Some(CatchUp::Ask(ask))) = fetch.poll(now, 1, archive) else { panic!("no ask") };
+        loans.lend(now, (1, ask), Some((position, books)));
+        let mut pieces = Vec::new();
+        while loans.next_wake().is_some() {
+            loans.poll(now, Some((position, books)), theirs, |_, piece| pieces.push(piece));
+        }
+        let take = |message| {
+            let CatchUp::Piece(piece) = message else { panic!("{message:?}") };
+            assert!(!piece.seam.contradicts(archive));
+            fetch.take(now, piece, archive).ok().flatten()
+        };
+        pieces.into_iter().find_map(take).expect("it fits in one window")
+    }
+
+    /// The first donor has forgotten exactly as many events as the asker has, so it shows no seam.
+    /// Its books are never saved. The second is a little behind it, and still remembers them all.
+    #[test]
+    fn the_shards_events_are_not_joined_to_lost_ones_where_the_donor_has_forgotten_the_seam() {
+        let resent = decide(50);
+        let (_, mut archive) = state_after(&[(10, decide(10)), (20, resent.clone())]);
+        let history = [
+            (10, decide(10)),
+            (30, decide(30)),
+            (30, Op::Forget(1)),
+            (40, decide(40)),
+            (50, resent.clone()),
+            (60, Op::Forget(31)),
+        ];
+        let ahead = state_after(&history);
+        assert_eq!(ahead.1.dropped(), archive.last());
+        fetch(&ahead, &mut archive);
+        // A power cut takes the newest event.
+        archive.cut_back(3);
+
+        let Snapshot { mut books, .. } = fetch(&state_after(&history[..4]), &mut archive);
+        assert_eq!(books.apply(&resent, 50, &mut archive), Ok(()));
     }
 }

@@ -155,6 +155,23 @@ fn a_snapshot_of_books_within_a_skipped_stretch_survives_a_crash() {
     assert_eq!(reopened(root.path()), (None, 90));
 }
 
+/// A copy does that if its donor has forgotten exactly the events that the archive has.
+#[test]
+fn a_skip_to_the_very_next_event_gives_up_the_earlier_ones_for_good() {
+    for last in [70, 256, 500] {
+        let root = ahead(70, last);
+        let (mut opened, event) = (open(root.path()), Event { at_ms: 1, fact: Fact::Term(1) });
+        opened.archive.skip_to(last + 1);
+        opened.archive.append(event.clone());
+        opened.snapshots.save(position(2), &opened.books).unwrap();
+        drop(opened);
+        let Single { archive, damage, books, .. } = open(root.path());
+        assert_eq!((damage, archive.read(last, 1)), (None, vec![]));
+        assert_eq!(archive.read(last + 1, 2), [event]);
+        assert!(archive.has_dropped_beyond(books.horizon()));
+    }
+}
+
 /// What was found damaged, and the last event of the books.
 fn reopened(root: &Path) -> (Option<String>, u64) {
     let opened = open(root);

@@ -1,0 +1,16 @@
+# Bug 223: a copy joined two histories in one archive if the donor had just forgotten the seam
+
+**How it showed.** By reading, and then in a test. It needs a shard that has lost commits, and a retention. A replica's archive ended with lost events that its books had not applied, as after a broken copy from a stale donor.
+Its next donor had forgotten exactly as many events as it had, and that copy broke off too. A third donor was a little behind, and its books still remembered the events that the second had forgotten.
+The replica took those books beside the lost events. When the log then decided a key that the lost history had decided too, it skipped that payment as a repeat, and so had wrong books.
+
+**Cause.** The invariant of a copy is that an archive holds one history, which is why one event can serve as the seam. A donor that has forgotten the seam sends none. The asker then gave up its own events only if there was a gap.
+Without a gap it appended the shard's events to the lost ones, and every later seam fitted.
+
+**Fix.** An asker gives up its events whenever the donor has forgotten them all, gap or no gap. So it appends only behind a seam that it has compared, or to an empty archive.
+
+**Why it is safe.** An asker with one event fewer always did the same. Books that remember what their archive has dropped neither lead nor lend until they have caught up (bugs [8](bug-08-op-depended-on-archive.md) and [70](bug-70-follower-with-a-gap.md)).
+
+**Tests.** `the_shards_events_are_not_joined_to_lost_ones_where_the_donor_has_forgotten_the_seam` in `replica`, which fails without the fix. `a_skip_to_the_very_next_event_gives_up_the_earlier_ones_for_good` in `storage` shows that the archive on disk can do this.
+
+**Cost.** None. No format changes.
