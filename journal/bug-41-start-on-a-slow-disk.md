@@ -48,3 +48,16 @@ took under 6 s in the simulator, so that case was not reproduced, and nothing wa
 
 **Cost.** Snapshots are written up to twice as often, which is about 27 MiB a second for a server at 150,000 transfers a second, by calculation. The effect on latency was not measured.
 A server that never runs for 30 s does not scrub.
+
+## How much of the rest any design could avoid
+
+This is by calculation, for the server of the first table.
+
+- **Below 58 MiB a second, none that carries the load.** Books that are paged from the disk could answer their first payment early. But the target's 50,000 transfers a second have payers all over the books, and each wallet that is not yet in memory costs a read.
+  A disk of 500 to 3,000 operations a second keeps up with that only once 94 to 99% of the wallets are in memory, and reading those takes as long as reading the snapshots does now. At 14 bytes for each wallet, there is little to compress.
+  So paging would keep the promise only for a server that is nearly idle.
+- **From there to about 77 MiB a second, none that saves whole snapshots.** Whatever has changed since the last snapshot must be read as well. That is about 450 MiB while snapshots take 27 MiB a second of the disk, and it shrinks in proportion as they take more.
+  If they took all of a disk of 77 MiB a second, a start would read 534 + 158 MiB, in exactly the 9 s. Saving only the changes is what the log already does.
+- **From 77 to 120 MiB a second it is a choice.** More frequent snapshots would keep the promise after a reboot, and would keep the same disk busy at all other times, when every commit waits for it. That was weighed above, and not built.
+- **Slow syncs and few operations.** After a reboot a vote, the term's first entry, the credit and the settlement must each be synced before the next can begin. On a shared log each may first wait for a sync that is under way.
+  With syncs of a second that is up to 8 s before any read, any grace or any second election. So every design has a disk that is too slow, and syncs of a second are close to it. It has not been shown that the 11 to 14 s which were seen are the least possible.

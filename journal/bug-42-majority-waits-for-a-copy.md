@@ -36,12 +36,12 @@ The tests are `a_majority_goes_on_committing_however_long_its_log_only_replica_c
 With real processes, three servers with 1 GiB each ran four shards at 60,000 transfers a second, while one server was down and another could save no snapshot. Before the fix the load stopped in its second 15 s, and had not ended two minutes later.
 After it the load ran on, the log grew to 200 MiB on each disk, and memory levelled off. Escrow was empty 4.1 s after both servers were killed and started, and 4.8 s after the leaders' server was exchanged for the one that had been down. The audit balanced.
 
-**What remains.** Both are expected failures.
+**What remains.** All of it has expected failures.
 - A replica evicts at most 1,048,576 entries, which is 28 minutes at the 625 a second that `round_gap_us` allows a busy shard. Beyond that the shard stalls as before, and may wait behind four others
   (`and_even_once_it_has_evicted_as_many_entries_as_it_may`, `nor_for_the_copies_of_other_shards_that_have_stalled`). Some limit is needed. Storage takes 24 bytes of memory for each write that is live,
   a log that fills the disk stops every shard of its server, and a copy that is slower than the load ends only once the load stops. An index with one item for each segment would allow a higher limit, and was not built.
 - If the leader dies meanwhile, its successor must copy and apply all of that log. At 4 MiB for each round trip of 30 ms, 10 s carry 1.3 GiB (`a_successor_commits_within_10_s_however_much_has_been_evicted`).
-  Without eviction such a shard would have stopped much earlier, and for longer. For the same reason a leader copies no more than 256 MiB to put before a fetched snapshot.
+  Without eviction such a shard would have stopped much earlier, and for longer. For the same reason a leader copies no more than 256 MiB to put before a fetched snapshot (`a_copy_ends_however_long_it_is`).
 
 **Cost.** A replica keeps some more log on disk between a fetch and the next rise of the complete index. A donor may send four more snapshots at a time. The protocol has a third urgency, within version 13.
 While a shard depends on a log-only replica, its log grows on every disk. A start reads all of a server's log, so it then takes longer for every shard of that server.
@@ -54,5 +54,35 @@ A start lowers that index no further than to the snapshot, so the point from whi
 A read that failed or hung stopped the shard, which is [bug 130](bug-130-log-cannot-be-read-back.md). Nothing limits the evicted log by the room on the disk.
 A later reading followed a disk that fills meanwhile, without staging one. Only synced entries are evicted, so the failed write stops the server as it always did, and loses nothing. But the disk fills up to twice as fast as by the history alone.
 
-**Seed 951002049** shows the first of the remaining limits. Its plan lets a replica evict nothing, so the log-only member of the majority was full at 852 bytes. It then copied 152 events, 16 at a time, from a disk that took 690 ms for each read, and the first commit came 0.5 s late.
-The copy also lost its turn to another shard's for a second, because a replica does not count its copy as needed for 250 ms after an election. A change that closed that gap did not make the seed pass, and was not kept.
+## Seed 951002049
+
+It shows the first of the remaining limits, under a plan that lets a replica evict nothing and hold 852 bytes of log, and lets a server copy one snapshot at a time.
+After a power cut all three shards needed their replica on one server, and each of those was log-only and full. That server's syncs took a second, and each read of the donor took 690 ms.
+
+| seconds after the power cut | |
+|--:|---|
+| 2.0 | The donor has waited out its grace, and may lend |
+| 2.2 to 7.6 | The first shard copies 152 events, 16 in each read. The donor is reading all the time |
+| 8.6 | Its snapshot is saved, and the next shard has its turn |
+| 10 | The deadline passes before the third shard has begun to copy |
+
+This entry used to say that the first commit came 0.5 s late. That was too kind: the simulator ends all faults at the deadline, and the rest then took 0.5 s.
+Three changes were tried. Each was switched on only at the power cut, so that the run was the same until then.
+
+| change | the seed | why it was not kept |
+|---|---|---|
+| A full replica always counts as stalled, so that it keeps its turn for the 250 ms after an election | still fails | It does not help |
+| Four copies at a time | passes | A real server has four already |
+| The donor reads eight pieces at once | passes | It helps only because a simulated read takes the same time at any size. The real archive reads one block after another, and a real piece has 8,192 events. A loan would hold eight times as many, and gain nothing |
+
+## Why no design avoids the rest
+
+Each number below could be changed. None of the limits could be removed.
+
+- **The evicted entries.** A commit must be on a majority of disks. A replica that has no books yet can hold it only as a log entry, and must keep that until it has books from after it. The copy of those books can take any time, since they can be of any size and the disks of any speed.
+  So a finite disk fills, and then the shard must either stop or commit on a minority. A smaller index would move the limit from memory to the disk, where it would stop every shard of the server. It would also lengthen the next wait.
+- **The successor.** When the leader has died, the books are on one replica and the later commits on another. Nobody can answer a payment before both are in one place, since any of those commits may have spent the money.
+  So the log must cross to the books or the books to the log, and be applied, in a time that grows with its size. To bound that time is to bound the log, which is the first limit again, and sooner.
+  The same holds for the entries before a fetched snapshot. They are on the leader's disk nowhere, and its memory is bounded. To write them there first would still take a time that grows with their size.
+- **The queue.** Each copy holds a second set of books in memory until it is saved, so bounded memory bounds the copies. They also share one disk and one link, so the last of them ends no sooner if all run at once, and the first ends later.
+  A limit in bytes would admit more than four small copies. But a shard stalls only after a million entries, so the copies that hold it up have not been small.

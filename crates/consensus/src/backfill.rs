@@ -156,4 +156,24 @@ mod tests {
         assert!(answer(1, 2).is_none());
         assert_eq!(answer(8, 9).map(|copy| copy.base()), Some(at(8)));
     }
+
+    /// What is left of bug 42. Each entry counts for 1 MiB, although they all share one buffer.
+    #[test]
+    #[should_panic(expected = "the copy has stopped")]
+    fn a_copy_ends_however_long_it_is() {
+        let (config, mut now) = (Config::new(0, 5), Instant::now());
+        let mut backfill = Backfill::new(now, &config, u64::MAX);
+        let (data, at) = (bytes::Bytes::from(vec![0; 1 << 20]), |index| Position { index, ..BASE });
+        let (base, complete) = (at(300), 1);
+        let copy = (complete..base.index).find_map(|index| {
+            now += config.election_timeout;
+            let (peer, after) = backfill.poll(now, complete, base).unwrap();
+            assert!(index > 256 || after == at(index));
+            let next = Entry { position: at(after.index + 1), data: data.clone() };
+            let entries = Vec::from_iter((after != base).then_some(next));
+            let chunk = LogChunk { after, previous: after, entries, last: base, complete };
+            backfill.accept(peer, chunk, base)
+        });
+        assert!(copy.is_some(), "the copy has stopped");
+    }
 }
