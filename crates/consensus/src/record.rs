@@ -34,7 +34,8 @@ pub struct Position {
 }
 
 impl Position {
-    pub(crate) fn has_leader_of(self, other: Self) -> bool {
+    /// Whether one leader proposed both entries. A log that has the later one then has the earlier too.
+    pub fn has_leader_of(self, other: Self) -> bool {
         (self.term, self.nonce) == (other.term, other.nonce)
     }
 

@@ -100,8 +100,9 @@ pub struct SnapshotOrder {
 pub enum Stop {
     /// The cluster file gives its seat to another holder, or to another address.
     Moved,
-    /// The cluster file gives its seat to the joiner that its own log has named.
-    Replaced,
+    /// The cluster file gives its seat to the joiner that its own log has named. Its folder holds
+    /// nothing beyond the log that ends here.
+    Replaced(tollgate_wire::LogEnd),
     /// Its books differ from its shard's. Mark its folder as damaged before it is started again.
     Diverged,
     /// Another disk has claimed its seat, and that disk's process may be dead. Start it again, so that

@@ -1,62 +1,84 @@
 //! Removing the folders that moved seats have left behind.
 //!
 //! Such a folder never serves again, but it may be the last place that has some commit. So it goes
-//! only if its replica was running, and saw the joiner that its log had named take its seat, and if
-//! that seat's present holder says that it has caught up. The folder of a replica that was down or cut off stays.
-//! So does one with a file of lost events, which no peer need have, until an operator deletes that.
+//! only on proof that it is not. Its replica must have seen the joiner that its log had named take
+//! its seat, and have left a mark that says where that log ends. The seat's present holder must say
+//! that it has caught up, and has applied that very entry. And the folder must have no lost events and
+//! no files that were set aside, which no peer need have. Any other stays, and the operator is told.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
     time::Duration,
 };
 
+use anyhow::{Context, Result, ensure};
 use tokio::{task::spawn_blocking, time::sleep};
 use tollgate_client::Client;
-use tollgate_wire::{LOST_EVENTS, Node, REPLACED_MARK, Request};
+use tollgate_wire::{ASIDE, LOST_EVENTS, LogEnd, Node, REPLACED_MARK, Request};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
+/// After so many sweeps the operator is told of a folder that stays. Most go in the first or second.
+const SWEEPS_BEFORE_WARNING: u64 = 5;
 
 /// Keeps removing the leftovers among the replicas' folders in `data`.
 pub(crate) async fn sweep(data: PathBuf, client: Client) {
+    let mut failures = BTreeMap::<PathBuf, u64>::new();
     loop {
-        let marked = marked(&data);
+        let cluster = client.cluster();
+        let with_mark = |(path, node, generation): (PathBuf, Node, u32)| {
+            let present = cluster.generation(node).filter(|&it| it > generation)?;
+            Some((log_end(&path), path, node, present))
+        };
+        let leftovers: Vec<_> = folders(&data).filter_map(with_mark).collect();
         // The server closes a folder just after it has marked it.
         sleep(SWEEP_INTERVAL).await;
-        for (path, node, generation) in marked {
-            let Some(present) = client.cluster().generation(node).filter(|&it| it > generation)
-            else {
+        for (end, path, node, present) in leftovers {
+            let removed = async {
+                let end = end?;
+                let answer = client.ask_node(node, Request::Serves(present, end)).await;
+                answer
+                    .with_context(|| format!("replica {node} does not say that it has its log"))?;
+                ensure!(log_end(&path)? == end, "its replica has run again");
+                let path = path.clone();
+                spawn_blocking(|| remove(path)).await?.context("it cannot be removed")
+            };
+            let shown = path.display();
+            let Err(why) = removed.await else {
+                tracing::info!("replica {node} serves elsewhere; removed {shown}");
                 continue;
             };
-            if client.ask_node(node, Request::Serves(present)).await.is_ok() {
-                let shown = path.display().to_string();
-                match spawn_blocking(|| remove(path)).await.expect("removing does not panic") {
-                    Ok(()) => tracing::info!("replica {node} serves elsewhere; removed {shown}"),
-                    Err(error) => tracing::warn!(%error, "cannot remove {shown}"),
-                }
+            let count = failures.entry(path.clone()).or_default();
+            *count += 1;
+            if *count == SWEEPS_BEFORE_WARNING {
+                tracing::warn!(
+                    "{shown} stays although its seat has moved, since {why:#}; after the override \
+                     it may be the last copy of some commits"
+                );
             }
         }
     }
 }
 
-/// The folders that have the mark and no lost events, with their seats and generations.
-fn marked(data: &PathBuf) -> Vec<(PathBuf, Node, u32)> {
-    let entries = fs::read_dir(data).into_iter().flatten().flatten();
-    let parse = |entry: fs::DirEntry| {
+/// The replicas' folders, with their seats and generations.
+fn folders(data: &Path) -> impl Iterator<Item = (PathBuf, Node, u32)> {
+    fs::read_dir(data).into_iter().flatten().flatten().filter_map(|entry| {
         let name = entry.file_name().into_string().ok()?;
         let (node, generation) = name.split_once("-g").unwrap_or((&name, "0"));
         Some((entry.path(), node.parse().ok()?, generation.parse().ok()?))
-    };
-    let is_needless = |folder: &Path| {
-        folder.join(REPLACED_MARK).exists() && has_lost_events(folder).is_ok_and(|has| !has)
-    };
-    entries.filter(|entry| is_needless(&entry.path())).filter_map(parse).collect()
+    })
 }
 
-fn has_lost_events(folder: &Path) -> std::io::Result<bool> {
-    fs::read_dir(folder)?.try_fold(false, |has, entry| {
-        Ok(has || entry?.file_name().to_string_lossy().starts_with(LOST_EVENTS))
-    })
+/// Where the folder's log ends, if it has a mark and holds nothing beyond that log.
+fn log_end(folder: &Path) -> Result<LogEnd> {
+    for entry in fs::read_dir(folder)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        ensure!(!name.starts_with(LOST_EVENTS) && name != ASIDE, "it holds {name}");
+    }
+    let mark = fs::read_to_string(folder.join(REPLACED_MARK)).unwrap_or_default();
+    LogEnd::from_mark(&mark)
+        .context("its replica did not hand the seat over to a joiner in good order")
 }
 
 /// The mark goes last, so a removal that is interrupted is taken up again.
@@ -76,17 +98,38 @@ fn remove(folder: PathBuf) -> std::io::Result<()> {
 mod tests {
     use super::*;
 
+    const END: LogEnd = LogEnd { term: 3, index: 1_234, nonce: u64::MAX };
+
+    fn marked_folder() -> tempfile::TempDir {
+        let folder = tempfile::TempDir::new().unwrap();
+        fs::write(folder.path().join(REPLACED_MARK), END.to_mark()).unwrap();
+        folder
+    }
+
     #[test]
     fn a_folder_stays_for_as_long_as_it_holds_events_that_its_shard_has_lost() {
-        let data = tempfile::TempDir::new().unwrap();
-        let (folder, leftovers) = (data.path().join("2.0"), || marked(&data.path().into()).len());
-        let lost_events = folder.join("lost-events-7-1800000000000.txt");
-        fs::create_dir(&folder).unwrap();
-        fs::write(folder.join(REPLACED_MARK), "").unwrap();
+        let folder = marked_folder();
+        let lost_events = folder.path().join("lost-events-7-1800000000000.txt");
         fs::write(&lost_events, "a payment that was acknowledged").unwrap();
-        assert_eq!(leftovers(), 0);
+        assert!(log_end(folder.path()).is_err());
 
         fs::remove_file(lost_events).unwrap();
-        assert_eq!(leftovers(), 1);
+        assert_eq!(log_end(folder.path()).unwrap(), END);
+    }
+
+    #[test]
+    fn or_files_that_were_set_aside() {
+        let folder = marked_folder();
+        fs::create_dir(folder.path().join(ASIDE)).unwrap();
+        assert!(log_end(folder.path()).is_err());
+    }
+
+    #[test]
+    fn a_mark_that_was_cut_short_frees_no_folder() {
+        let (folder, mark) = (marked_folder(), END.to_mark());
+        for length in 0..mark.len() {
+            fs::write(folder.path().join(REPLACED_MARK), &mark[..length]).unwrap();
+            assert!(log_end(folder.path()).is_err());
+        }
     }
 }

@@ -181,7 +181,7 @@ impl Shard {
 fn is_harmless(request: &Request) -> bool {
     match request {
         // Anybody may ask these.
-        Request::Ping | Request::Describe | Request::Serves(_) => true,
+        Request::Ping | Request::Describe | Request::Serves(..) => true,
         // It holds no balance and no secret, and is most needed from a replica that is cut off.
         Request::Status => true,
         Request::Submit { .. }
@@ -238,7 +238,7 @@ fn requests() -> Vec<Request> {
         Request::Authorize(Scope::Admin),
         Request::CopyAndMove(order.clone()),
         Request::Move(order),
-        Request::Serves(0),
+        Request::Serves(0, Default::default()),
         Request::HandOver(None),
     ]
 }

@@ -181,12 +181,12 @@ impl Lifecycle {
             seat.failures = 0;
         }
         let error = match stop {
-            Stop::Moved | Stop::Replaced => {
+            Stop::Moved | Stop::Replaced(_) => {
                 let before = seat.cluster.as_ref().expect("it was loaded");
                 log_departure(before, &view, node);
-                if stop == Stop::Replaced {
+                if let Stop::Replaced(end) = stop {
                     // Without the mark the folder is merely kept.
-                    folder.mark_replaced().ok();
+                    folder.mark_replaced(end).ok();
                 }
                 return Ok(());
             }
@@ -329,6 +329,7 @@ pub fn log_departure(old: &Cluster, new: &Cluster, node: Node) {
         // It may be restarted there, with this very folder.
         info!(%node, "this replica now belongs at {host}:{port}");
     } else {
-        info!(%node, "this seat has moved to {host}:{port}; keep this data folder until that replica serves");
+        info!(%node, "this seat has moved to {host}:{port}; keep this data folder until that replica serves, \
+            and for longer if the override has given up commits that it holds");
     }
 }

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_ledger::{ShardId, TokenHash};
 
 pub use self::{
-    joining::{Joining, LOST_EVENTS, REPLACED_MARK},
+    joining::{ASIDE, Joining, LOST_EVENTS, LogEnd, REPLACED_MARK},
     seats::{Introduction, Recognition},
     server_id::{ProcessId, ServerId, ServerInfo},
 };

@@ -20,8 +20,8 @@ mod trouble;
 
 pub use buffer::Buffer;
 pub use cluster::{
-    BadCluster, Cluster, Introduction, Joining, LOST_EVENTS, Machine, Node, Placement, ProcessId,
-    REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
+    ASIDE, BadCluster, Cluster, Introduction, Joining, LOST_EVENTS, LogEnd, Machine, Node,
+    Placement, ProcessId, REPLACED_MARK, Recognition, Seat, ServerId, ServerInfo, Shard,
 };
 pub use hint::Hint;
 pub use reply::{

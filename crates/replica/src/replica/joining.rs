@@ -1,10 +1,10 @@
 //! Both sides of a replacement that copies first: the joiner's, and that of the shard's replicas.
 
-use std::time::Instant;
+use std::{collections::VecDeque, time::Instant};
 
-use tollgate_consensus::{Evidence, Mute};
+use tollgate_consensus::{Evidence, Mute, Position};
 use tollgate_ledger::Archive;
-use tollgate_wire::{CopyProgress, Node, Seat};
+use tollgate_wire::{CopyProgress, LogEnd, Node, Seat};
 
 use super::{Replica, State};
 use crate::{
@@ -14,6 +14,24 @@ use crate::{
     message::Body,
     moves::{self, Verdict},
 };
+
+/// A replaced replica's folder is asked about within seconds, so few terms can have ended since.
+const EARLIER_TERMS_MAX: usize = 32;
+
+/// The last entry that a replica has applied of each recent leader but the latest. The log and the
+/// lineage forget those too soon.
+#[derive(Default)]
+pub(super) struct EarlierTerms(VecDeque<Position>);
+
+impl EarlierTerms {
+    /// The entry at `next` is applied right after the one at `last`.
+    pub fn note_step(&mut self, last: Position, next: Position) {
+        if !next.has_leader_of(last) {
+            self.0.push_front(last);
+            self.0.truncate(EARLIER_TERMS_MAX);
+        }
+    }
+}
 
 impl<A: Archive> Replica<A> {
     /// Whether it is still copying its shard, or waiting for its seat.
@@ -28,6 +46,22 @@ impl<A: Archive> Replica<A> {
         self.logged_joiner.as_ref().is_some_and(|joiner| {
             (holder.generation, &holder.machine) == (joiner.generation, &joiner.machine)
         })
+    }
+
+    /// Where its log ends, unless its folder may hold anything that does not follow from that log.
+    /// Its last commit would not do, since a follower is the last to hear that an entry has committed.
+    pub fn log_end(&self) -> Option<LogEnd> {
+        let Position { term, index, nonce } = self.consensus.last_position();
+        let has_more = self.is_log_only() || self.archive().last() > self.books().last_event();
+        (!has_more).then_some(LogEnd { term, index, nonce })
+    }
+
+    /// Whether it is sure to have applied every entry of another replica's log. That takes an entry
+    /// of the same leader at or after its end, since a leader only ever appends.
+    pub(crate) fn has_applied(&self, LogEnd { term, index, nonce }: LogEnd) -> bool {
+        let end = Position { term, index, nonce };
+        let mut applied = self.earlier_terms.0.iter().chain([&self.applied]);
+        applied.any(|ours| ours.has_leader_of(end) && ours.index >= index)
     }
 
     /// No joiner copies commits that the shard has lost. Call this before consensus may hear of a

@@ -306,12 +306,47 @@ fn nor_if_consensus_tells_it_of_the_move_before_the_cluster_file_does() {
     assert!(!replica.is_replaced_by_joiner());
 }
 
-/// Bug 205. This replica hears no peer, so it cannot tell whether its shard still has its commits.
+/// A follower that hears no peer. Its log has an entry for each term and nonce in `leaders`.
+fn with_log(leaders: &[(u64, u64)], commit: u64) -> Replica<MemoryArchive> {
+    let (node, snapshot) = (Node { shard: 0, seat: 2 }, Position::default());
+    let mut recovered = Recovered::new(Disk::Founding, snapshot);
+    for (index, &(term, nonce)) in (1..).zip(leaders) {
+        let (position, data) = (Position { term, index, nonce }, open(&index.to_string()).into());
+        recovered.replay(Record::Entry(Entry { position, data }));
+    }
+    recovered.replay(Record::Commit(commit));
+    let (cluster, books) = (cluster(3).into(), Books::new(0, 1));
+    let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+    Replica::new(boot, MemoryArchive::default(), Instant::now())
+}
+
+/// It cannot tell whether its shard still has its commits, and nor can one that has diverged and
+/// then restarted, or that is still replaying its log. So the seat's new holder is asked.
 #[test]
-#[should_panic(expected = "may be the last copy")]
 fn nor_is_that_of_a_replica_which_hears_of_the_move_first() {
-    let is_removed = is_removed_after_a_move(run(3, vec![open("1")]));
-    assert!(!is_removed, "its folder may be the last copy of a commit");
+    let (first, second, namesake) = ((1, 10), (2, 20), (1, 11));
+    // It has not heard that its last entry has committed.
+    let end = with_log(&[first; 3], 2).log_end().unwrap();
+    let is_removed = |leaders: &[_], commit| {
+        let [mut replayed, mut polled] = [(); 2].map(|()| with_log(leaders, commit));
+        replayed.replay();
+        polled.poll(polled.now, 0, &mut Output::default());
+        assert_eq!(replayed.has_applied(end), polled.has_applied(end));
+        polled.has_applied(end)
+    };
+    assert!(is_removed(&[first; 3], 3));
+    assert!(is_removed(&[first, first, first, second], 4));
+    assert!(!is_removed(&[first; 3], 2));
+    assert!(!is_removed(&[first, first, second, second], 4));
+    assert!(!is_removed(&[namesake; 4], 4));
+}
+
+#[test]
+fn nor_is_a_folder_whose_history_reaches_further_than_its_books() {
+    let mut replica = with_log(&[(1, 10)], 1);
+    assert!(replica.log_end().is_some());
+    replica.archive_mut().skip_to(100);
+    assert_eq!(replica.log_end(), None);
 }
 
 #[test]

@@ -12,6 +12,7 @@ use std::{io, ops::RangeInclusive, sync::Arc};
 pub use memory::MemoryDisk;
 pub(crate) use real::RealFiles;
 use serde::{Deserialize, Serialize};
+pub(crate) use tollgate_wire::ASIDE;
 
 use crate::background::Pace;
 
@@ -20,9 +21,6 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 /// The most that background work writes between two syncs. Every log on the same disk may have to
 /// wait behind that much.
 pub(crate) const GULP_BYTES: usize = 256 << 10;
-
-/// Where damaged files go.
-pub(crate) const ASIDE: &str = "aside";
 
 /// One folder's files.
 pub(crate) trait Files: Send + Sync {

@@ -82,6 +82,16 @@ fn a_folder_serves_one_replica_at_a_time_and_no_other() {
     assert_eq!(open(&dir).disk, Disk::Intact);
 }
 
+/// The mark says where the log ended, and the replica may now add to that.
+#[test]
+fn a_replaced_replica_that_runs_again_loses_its_mark() {
+    let (_root, dir) = used_folder();
+    open(&dir).folder.mark_replaced(Default::default()).unwrap();
+    assert!(dir.join(tollgate_wire::REPLACED_MARK).exists());
+    assert_eq!(open(&dir).disk, Disk::Intact);
+    assert!(!dir.join(tollgate_wire::REPLACED_MARK).exists());
+}
+
 #[test]
 fn a_missing_folder_is_lost_and_never_founds() {
     let root = TempDir::new().unwrap();

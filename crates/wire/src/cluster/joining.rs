@@ -12,10 +12,37 @@ use tollgate_ledger::ShardId;
 
 use super::{Cluster, Machine, Node, Placement, Seat};
 
-/// The file that a replica leaves in its folder when a joiner has taken its seat.
+/// The file that a replica leaves in its folder when a joiner has taken its seat. It holds a [`LogEnd`].
 pub const REPLACED_MARK: &str = "replaced";
+/// The folder where damaged files go.
+pub const ASIDE: &str = "aside";
 /// Begins the name of each file in which a replica keeps events that its shard has lost.
 pub const LOST_EVENTS: &str = "lost-events-";
+
+/// The position of the last entry in a replaced replica's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEnd {
+    /// The term of the leader that proposed the entry.
+    pub term: u64,
+    /// The entry's number.
+    pub index: u64,
+    /// The random number that names that leader's process.
+    pub nonce: u64,
+}
+
+impl LogEnd {
+    /// The text of the [mark](REPLACED_MARK).
+    pub fn to_mark(self) -> String {
+        format!("{} {} {}\n", self.term, self.index, self.nonce)
+    }
+
+    /// Reads a mark, unless it has been cut short.
+    pub fn from_mark(text: &str) -> Option<Self> {
+        let mut numbers = text.strip_suffix('\n')?.splitn(3, ' ');
+        let mut next = || numbers.next()?.parse().ok();
+        Some(Self { term: next()?, index: next()?, nonce: next()? })
+    }
+}
 
 /// Where the next holder of a seat is copying the shard.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::timeout;
 use tollgate_client::Client;
 use tollgate_ledger::{Kind, Tier, Transfer, WalletId};
@@ -17,7 +17,7 @@ use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role, Trouble}
 
 use super::{MACHINES, NONE, Shared, Site};
 use crate::harness::{
-    Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, payment, until,
+    Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, payment, processes_in, until,
 };
 
 const NEW: [&str; 3] = ["d", "e", "f"];
@@ -184,6 +184,67 @@ impl Site {
     fn machine_of_seat(&self, seat: u8) -> String {
         self.cluster().placement(Node { shard: 0, seat }).unwrap().machine.clone()
     }
+}
+
+in_both_layouts!(a_move_leaves_the_last_copy_of_a_payment_that_the_override_gave_up, NONE, ALL);
+async fn a_move_leaves_the_last_copy_of_a_payment_that_the_override_gave_up(shared: Shared) {
+    let (mut site, load) = Site::init_with(shared, 1).await.start().await;
+    load.finish().await;
+    let (node, client) = (Node { shard: 0, seat: 2 }, site.client().with_deadline(PATIENCE));
+    let holder = |seat| MACHINES.into_iter().find(|it| *it == site.machine_of_seat(seat)).unwrap();
+    let [wiped, behind, paused] = [0, 1, 2].map(holder);
+    let wallet = WalletId::new(1).unwrap();
+    client.open([wallet]).await.unwrap();
+    let add = format!("move 9.0 --to {}", site.spec("d"));
+    site.run(&add).await.says(1, "there is no replica 9.0");
+    let order = Move { seat: node.seat, generation: 0, machine: "d".into(), port: 12_401 };
+    let begin = async || client.ask(0, Request::CopyAndMove(order.clone())).await;
+    until(begin, Result::is_ok).await.unwrap();
+    let status = async |seat| match client.ask_node(Node { seat, ..node }, Request::Status).await {
+        Ok(Reply::Status(status)) => Some((status.applied_index, status.last_event)),
+        _ => None,
+    };
+    let have_applied_the_same = async |seats: [u8; 2]| {
+        let both = async || (status(seats[0]).await, status(seats[1]).await);
+        until(both, |(one, other)| one.is_some() && one == other).await;
+    };
+    have_applied_the_same([0, 1]).await;
+
+    // Two seats commit a payment. One is then paused, and the other loses its disk.
+    site.stop(behind, Signal::TERM).await;
+    let issue = Transfer { kind: Kind::Issue, ..payment(wallet, wallet, 7) };
+    client.submit(issue, Tier::Safe, false).acknowledged().await.unwrap();
+    have_applied_the_same([0, 2]).await;
+    let own_file = format!("--cluster {paused}/cluster.toml");
+    let mut processes = processes_in(site.scratch.path());
+    processes.retain(|(_, line)| line.contains(&own_file));
+    let signal = |signal| {
+        let pids = processes.iter().map(|(pid, _)| Pid::from_raw(pid.cast_signed()).unwrap());
+        pids.for_each(|pid| kill_process(pid, signal).unwrap());
+    };
+    signal(Signal::STOP);
+    site.stop(wiped, Signal::KILL).await;
+    fs::remove_dir_all(site.scratch.path().join(wiped)).unwrap();
+    for name in [wiped, behind] {
+        site.up(name, "");
+    }
+    let override_both = async || {
+        for name in [wiped, behind] {
+            site.run(&format!("trust-disk --dir {name} --yes")).await;
+        }
+        site.client().with_deadline(Duration::from_secs(5)).ask(0, Request::Grants).await
+    };
+    until(override_both, Result::is_ok).await.unwrap();
+    site.up("d", "");
+    site.run(&format!("move {node} --to d")).await.says(0, "Done");
+
+    signal(Signal::CONT);
+    let (mut up, folder) = (site.machines.remove(paused).unwrap(), site.folders(paused).remove(0));
+    tokio::select! {
+        _ = up.prints("stays although its seat has moved") => {}
+        _ = until(async || folder.exists(), |&exists| !exists) => {}
+    }
+    assert!(folder.exists(), "the last copy of a payment was removed");
 }
 
 #[tokio::test]

@@ -125,7 +125,9 @@ impl Attack {
     async fn make(self, target: &Target) -> io::Result<Socket> {
         let request = |request| Raw::call(Call::Request(1, request));
         let (mut socket, bytes) = match self {
-            Self::IdleConnections => (target.client().await?, request(Request::Serves(0))),
+            Self::IdleConnections => {
+                (target.client().await?, request(Request::Serves(0, Default::default())))
+            }
             Self::MadeUpChain => (target.server(&target.made_up_chain).await?, Vec::new()),
             Self::LongGreeting => {
                 let cluster = Some("\x7f".repeat(900));
