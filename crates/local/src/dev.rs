@@ -99,7 +99,9 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts or resumes a cluster, and waits until it is [ready](Self::ready).
     pub async fn start(config: Config) -> Result<Self> {
-        let folder = Folder::new(std::path::absolute(&config.dir)?);
+        // The paths that are printed should work in any shell, if a whole path leads here at all.
+        let here = std::env::current_dir().ok().filter(|here| here.is_dir()).unwrap_or_default();
+        let folder = Folder::new(here.join(&config.dir).components().collect::<PathBuf>());
         let lock = folder.lock()?;
         let saved = folder.saved_cluster()?;
         let is_new = saved.is_none();

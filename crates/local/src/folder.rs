@@ -227,7 +227,7 @@ fn write_whole(path: &Path, text: &str) -> Result<()> {
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
         fs::rename(draft, path)?;
-        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
+        File::open(path.with_file_name("."))?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

@@ -146,3 +146,26 @@ async fn a_parent_that_cannot_be_read_is_no_error() {
     ran.says(0, "Wrote");
     disk.keeps_path(&parent);
 }
+
+/// A user may have no right to pass through the folders above. Root always has, but even root
+/// cannot name a working directory by a path that is longer than the system allows.
+#[tokio::test]
+async fn commands_work_in_a_directory_that_cannot_be_reached_from_the_root() {
+    let (scratch, dev) = (TempDir::new().unwrap(), Dev::start(1, 1).await);
+    let (mut deep, long) = (scratch.path().to_owned(), vec!["x".repeat(250); 10].join("/"));
+    for _ in 0..2 {
+        fs::create_dir_all(deep.join(&long)).unwrap();
+        std::os::unix::fs::symlink(&long, deep.join("down")).unwrap();
+        deep.push("down");
+    }
+    Ran::of(tollgate(&deep, "init a --replicas 1")).await.says(0, "Wrote");
+
+    dev.wallet(0, 5).await;
+    let backup = scratch.path().join("backup").display().to_string();
+    dev.run(&format!("backup {backup}")).await.says(0, "balanced");
+    let restore = format!("restore {backup} --dev --replicas 1 --dir data");
+    Ran::of(tollgate(&deep, &restore)).await.says(0, "Restored");
+    let mut restored = Daemon::start(tollgate(&deep, "dev --port 0 --dir data"));
+    restored.prints("TOLLGATE_URL=").await;
+    restored.stop(rustix::process::Signal::INT).await;
+}

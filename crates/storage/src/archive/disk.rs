@@ -213,7 +213,7 @@ pub(super) fn publish(path: &Path) -> Result<()> {
 /// made them and not got that far.
 pub(super) fn make_folder(dir: &Path, depth: usize) -> Result<()> {
     fs::create_dir_all(dir)?;
-    std::path::absolute(dir)?.ancestors().skip(1).take(depth).try_for_each(sync_folder)
+    dir.ancestors().skip(1).take(depth).try_for_each(sync_folder)
 }
 
 pub(super) fn sync_folder(dir: &Path) -> Result<()> {

@@ -30,7 +30,7 @@ struct Lock(fs::File);
 
 impl RealFiles {
     pub fn lock(path: &Path) -> Result<Self> {
-        create_durably(&std::path::absolute(path)?)?;
+        create_durably(path)?;
         let dir = fs::File::open(path)?;
         keep_private(&dir).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot close it to other users: {error}"))
@@ -63,7 +63,8 @@ fn create_durably(dir: &Path) -> io::Result<()> {
     let Some(parent) = dir.parent().filter(|_| !dir.exists()) else { return Ok(()) };
     create_durably(parent)?;
     fs::create_dir_all(dir)?;
-    fs::File::open(parent)?.sync_all()
+    // The parent of a relative path may be empty.
+    fs::File::open(parent.join("."))?.sync_all()
 }
 
 fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
@@ -90,7 +91,7 @@ impl Files for RealFiles {
 
     fn subfolder(&self, name: &str) -> io::Result<Arc<dyn Files>> {
         let path = self.path.join(name);
-        create_durably(&std::path::absolute(&path)?)?;
+        create_durably(&path)?;
         Ok(Arc::new(Self { path, lock: self.lock.clone() }))
     }
 
@@ -124,7 +125,7 @@ impl Files for RealFiles {
 
     fn set_aside(&self, names: &[String]) -> io::Result<()> {
         let aside = self.path.join(ASIDE);
-        create_durably(&std::path::absolute(&aside)?)?;
+        create_durably(&aside)?;
         for name in names {
             let to = aside.join(name);
             unless_absent(if to.is_dir() {
