@@ -12,4 +12,4 @@ If the folder later lost its `cluster.toml`, then `dev`, which has the same defa
 **Cost.** None.
 
 **A second reading**, with no new run, found no way to lose data that `up` or `dev` has run on, since both write `machine` before they start a server, and after the cluster file.
-Beside a stale `founding.toml` and with no `cluster.toml`, `dev` still deletes data that was restored and never run, or that only a `tollgate server` started by hand has used.
+Beside a stale `founding.toml` and with no `cluster.toml`, `dev` still deleted data that was restored and never run, or that only a `tollgate server` started by hand had used. That is [bug 216](bug-216-dev-deleted-unmarked-data.md).

@@ -378,16 +378,25 @@ fn check_resumable(config: &Config, saved: &Cluster) -> Result<()> {
     Ok(())
 }
 
-/// Removes what a first start that was interrupted has left, and nothing else.
+/// Moves away what a first start that was interrupted has left. It deletes nothing, since nothing
+/// proves that no other command has written here since.
 fn clear_failed_start(folder: &Folder) -> Result<()> {
     let mark = folder.founding_file();
     // The mark may be left from long ago, since `up` and `restore` do not remove it.
     let is_failed_start = mark.exists() && !folder.has_run();
     let data = [Layout::Shared, Layout::ProcessPerReplica].map(|layout| folder.data(layout));
+    let mut places = (1..).map(|number| folder.path().join(format!("failed-start-{number}")));
+    let aside = places.find(|place| !place.exists()).expect("the numbers do not end");
     for leftover in data.into_iter().chain([folder.secrets()]).filter(|path| path.exists()) {
         let (shown, file) = (leftover.display(), folder.cluster_file());
         ensure!(is_failed_start, "{shown} is there without {}; pass another --dir", file.display());
-        fs::remove_dir_all(&leftover).with_context(|| format!("cannot remove {shown}"))?;
+        let to = aside.join(leftover.file_name().expect("it was joined to the folder"));
+        let moved = fs::create_dir_all(&aside).and_then(|()| fs::rename(&leftover, &to));
+        moved.with_context(|| format!("cannot move {shown} away"))?;
+        tracing::warn!(
+            "{shown} seems to be left from a failed start; moved it to {}",
+            to.display()
+        );
     }
     Ok(fs::write(mark, "")?)
 }
@@ -411,5 +420,20 @@ mod tests {
         fs::create_dir(&data).unwrap();
         folder.save_machine("a").unwrap();
         assert!(clear_failed_start(&folder).is_err() && data.exists());
+    }
+
+    /// `restore`, `init` and a server that is started by hand leave no sign that they were here.
+    #[test]
+    fn what_looks_like_a_failed_start_is_set_aside_and_not_deleted() {
+        let dir = tempfile::TempDir::new().unwrap();
+        let folder = Folder::new(dir.path());
+        clear_failed_start(&folder).unwrap();
+        for key in ["first", "second"] {
+            fs::create_dir(folder.secrets()).unwrap();
+            fs::write(folder.secrets().join("ca.key"), key).unwrap();
+            clear_failed_start(&folder).unwrap();
+        }
+        let kept = |name| fs::read_to_string(dir.path().join(name).join("secrets/ca.key")).unwrap();
+        assert_eq!(["failed-start-1", "failed-start-2"].map(kept), ["first", "second"]);
     }
 }

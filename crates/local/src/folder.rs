@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.toml     all that this machine has learnt of the cluster file
+//! failed-start-1/  what `dev` has found of a first start that was interrupted
 //! lock             held by the supervisor that uses the folder
 //! logs/            one file for each process
 //! machine          the name of the machine that has run here
