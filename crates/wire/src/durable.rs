@@ -14,11 +14,13 @@ use std::{
 /// An empty folder counts as new. The operator may have just made it, or a process that was killed
 /// before its syncs.
 pub fn create_folder(dir: &Path, mode: u32) -> io::Result<()> {
+    let missing = dir.ancestors().take_while(|it| !it.join(".").exists()).count();
     DirBuilder::new().recursive(true).mode(mode).create(dir)?;
     if dir.read_dir()?.next().is_some() {
         return Ok(());
     }
     let (mut path, mut below) = (dir.to_owned(), fs::metadata(dir)?);
+    let mut height = 0;
     loop {
         // Unlike the path's own parent, this is right for a relative path and behind a symlink.
         path.push("..");
@@ -27,9 +29,28 @@ pub fn create_folder(dir: &Path, mode: u32) -> io::Result<()> {
             Err(error) if error.kind() != ErrorKind::PermissionDenied => return Err(error),
             _ => return Ok(()),
         };
+        let is_closed =
+            || File::open(&path).is_err_and(|it| it.kind() == ErrorKind::PermissionDenied);
+        if height < missing.max(1) && is_closed() {
+            // A new name is in a folder that we cannot open for a sync.
+            return sync_file_system(&File::open(dir)?);
+        }
         sync_folder(&path)?;
-        below = above;
+        (below, height) = (above, height + 1);
     }
+}
+
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "the standard library has no such call")]
+fn sync_file_system(file: &File) -> io::Result<()> {
+    // SAFETY: the descriptor is open, and the call takes nothing else.
+    let result = unsafe { libc::syncfs(std::os::fd::AsRawFd::as_raw_fd(file)) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn sync_file_system(_: &File) -> io::Result<()> {
+    Ok(())
 }
 
 /// Syncs the names in a folder, if that can be done. A folder that the user may not read cannot be

@@ -37,6 +37,11 @@ int fsync(int file) {
     }
     return syscall(SYS_fsync, file);
 }
+int syncfs(int file) {
+    int notes = openat(AT_FDCWD, getenv("SYNCED"), O_WRONLY | O_APPEND | O_CLOEXEC);
+    dprintf(notes, "the whole file system\n");
+    return close(notes);
+}
 int open64(const char *path, int flags, ...) {
     struct stat found;
     if (!stat(path, &found) && !(found.st_mode & S_IRUSR))
@@ -145,6 +150,35 @@ async fn a_parent_that_cannot_be_read_is_no_error() {
     fs::set_permissions(&parent, Permissions::from_mode(0o700)).unwrap();
     ran.says(0, "Wrote");
     disk.keeps_path(&parent);
+}
+
+#[tokio::test]
+async fn a_name_in_such_a_parent_is_synced_with_its_whole_file_system() {
+    let disk = Watched::new().await;
+    for (mode, is_needed) in [(0o700, false), (0o300, true)] {
+        let parent = disk.root.join(mode.to_string());
+        fs::create_dir(&parent).unwrap();
+        fs::set_permissions(&parent, Permissions::from_mode(mode)).unwrap();
+        disk.run(&format!("init a --replicas 1 --out {mode}/new")).await;
+        fs::set_permissions(&parent, Permissions::from_mode(0o700)).unwrap();
+        let synced = fs::read_to_string(disk.tools.path().join("synced")).unwrap();
+        assert_eq!(synced.contains("the whole file system"), is_needed);
+    }
+}
+
+#[tokio::test]
+async fn certify_syncs_the_name_of_a_gateways_new_certificate() {
+    let disk = Watched::new().await;
+    disk.run("init a=127.0.0.1 --replicas 1").await;
+    let file = disk.root.join("cluster.toml");
+    let mut cluster = tollgate_local::read_cluster(&file).unwrap();
+    cluster.machines[0].host = "127.0.0.2".into();
+    tollgate_local::write_cluster(&file, &cluster).unwrap();
+    disk.run("certify").await;
+    // The name was there before, so the sync that counts is one that no longer finds the draft.
+    let synced = fs::read_to_string(disk.tools.path().join("synced")).unwrap();
+    let count = |end| synced.lines().filter(|line| line.ends_with(end)).count();
+    assert!(count("/a/gateway.new") > 0 && count("/a/gateway.pem") > count("/a/gateway.new"));
 }
 
 /// A user may have no right to pass through the folders above. Root always has, but even root
