@@ -217,11 +217,13 @@ fn is_of_log(name: &str) -> bool {
     name == SERVER || log::segment_number(name).is_some()
 }
 
+/// Whether this is the name of a server's data. Its folder may hold other files too.
+pub(crate) fn is_data(name: &str) -> bool {
+    is_of_log(name) || name == DAMAGED_LOG || is_folder_name(name) || recovery::is_own(name)
+}
+
 fn is_empty(files: &dyn Files) -> Result<bool> {
-    let is_ours = |name: &String| {
-        is_of_log(name) || name == DAMAGED_LOG || is_folder_name(name) || recovery::is_own(name)
-    };
-    Ok(!files.list()?.iter().any(is_ours))
+    Ok(!files.list()?.iter().any(|name| is_data(name)))
 }
 
 fn read_log(files: &dyn Files, identity: &Identity) -> Result<Contents> {

@@ -73,8 +73,9 @@ pub fn run(args: Args) -> Result<Exit> {
 }
 
 fn found(dir: &Path, cluster: &Cluster, server: &ServerId) -> Result<()> {
-    if tollgate_storage::inspect(dir)? == FolderState::Unfounded {
-        fs::remove_dir_all(dir)?;
+    let saved_cluster = Folder::new(dir).cluster_file();
+    if tollgate_storage::clear_unfounded(dir)? && saved_cluster.exists() {
+        fs::remove_file(saved_cluster)?;
     }
     Ok(tollgate_storage::found(dir, cluster, server)?)
 }

@@ -498,6 +498,31 @@ async fn a_shared_server_is_founded_late_but_never_over_data_or_after_losing_it(
     load.finish().await;
 }
 
+/// A server's folder may be a link to another volume, which has other files too.
+#[tokio::test]
+async fn founding_late_deletes_only_what_a_server_has_written() {
+    let mut site = Site::init(ALL).await;
+    let [volume, machine] = ["volume", "a"].map(|name| site.scratch.path().join(name));
+    for folder in [&volume, &machine] {
+        fs::create_dir(folder).unwrap();
+    }
+    std::os::unix::fs::symlink(&volume, machine.join("server")).unwrap();
+    fs::write(volume.join("last-backup"), "").unwrap();
+    for name in MACHINES {
+        site.up(name, "");
+    }
+    until(async || site.run("status").await, |it| it.stdout.contains("9 of 9 replicas up")).await;
+    fs::write(site.scratch.path().join("b/server/last-backup"), "").unwrap();
+    for name in MACHINES {
+        site.stop(name, Signal::TERM).await;
+    }
+    let (site, load) = site.start().await;
+    load.finish().await;
+    for name in ["a", "b"] {
+        assert!(site.scratch.path().join(name).join("server/last-backup").exists());
+    }
+}
+
 #[tokio::test]
 async fn a_folder_keeps_its_layout() {
     let (mut site, load) = Site::found(&["a"]).await;

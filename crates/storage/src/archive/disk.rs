@@ -19,6 +19,7 @@ use super::gulps::Rests;
 use crate::{
     Error,
     error::{Result, damaged},
+    recovery::EVENTS_HEAD,
 };
 
 pub(super) const EVENT_TABLES: &str = "events/tables";
@@ -70,7 +71,7 @@ pub(super) struct Disk {
 impl Disk {
     pub fn path(&self, name: Name) -> PathBuf {
         self.dir.join(match name {
-            Name::Head => "events/current".into(),
+            Name::Head => EVENTS_HEAD.into(),
             Name::Events(number) => format!("{EVENT_TABLES}/{number}"),
             Name::Run(start, end) => format!("{RUN_TABLES}/{start}-{end}"),
             Name::Settled(number) => format!("{SETTLED_TABLES}/{number}"),

@@ -207,6 +207,19 @@ fn only_a_folder_that_has_never_seen_data_counts_as_unfounded() {
     assert_eq!(state(&started), FolderState::Used);
 }
 
+/// It has yet to take its first snapshot, so the archive is all that it has left.
+#[test]
+fn nor_does_a_folder_count_as_unfounded_that_has_lost_its_log_but_not_its_events() {
+    let root = TempDir::new().unwrap();
+    found(root.path(), &cluster(3), &SERVER).unwrap();
+    let mut opened = open(root.path());
+    fund(&mut opened.books, &mut opened.archive, 100);
+    opened.archive.handle().make_durable(100).unwrap();
+    drop(opened);
+    shell(root.path(), "rm log-*");
+    assert_eq!(crate::inspect(root.path()).unwrap(), FolderState::Used);
+}
+
 #[test]
 fn the_log_behind_a_fetched_snapshot_stays_until_the_complete_index_has_reached_that() {
     let dir = TempDir::new().unwrap();
