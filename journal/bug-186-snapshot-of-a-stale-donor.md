@@ -24,8 +24,10 @@ The cluster tests of disks, rollbacks and machines pass. Three limits remain. Ea
 - If wrong clocks have put the stale term above the new one, such a borrower first keeps the stale books unsaved and stays log-only, until the shard's commits or its term have passed theirs.
 - By reading, a joiner whose first copy was stale gets no second one, and has to be emptied. The seam refused it before too, unless the lost entries had made no event.
 
-**Why these three are not bugs.** This is by reading. Each follows a loss of commits through a trusted old disk or the override. The promises exempt that event, the README's known issues name it, and an operator must then empty the stale replica in any case.
+**Why these three are not bugs.** Each follows a loss of commits through a trusted old disk or the override. The promises exempt that event, the README's known issues name it, and an operator must then empty the stale replica in any case.
 
-- The first is what [the documents](../docs/disks.md#what-a-trusted-disk-can-hide) prescribe for a replica that holds a lost history. Its status says `diverged`, and the runbook has the remedy.
+- The first is what [the documents](../docs/disks.md#what-a-trusted-disk-can-hide) prescribe for a replica that holds a lost history. Its status says `diverged`, and the runbook has the remedy. `a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping` shows it.
 - In the second, the borrower still syncs, acknowledges and votes, so its shard commits. The wait ends by itself after at most as many entries as were lost. Only if its log fills first does the shard wait, as in [bug 42](bug-42-majority-waits-for-a-copy.md).
+  `books_whose_history_was_lost_before_it_could_save_them_are_dropped` shows that the shard commits, and that the wait ends.
 - In the third, the leader gives no seat to a copy whose position is not in its log, so the seat's old holder goes on serving and no answer changes. Only the move waits. But a joiner takes no part in consensus, and so never says `diverged`. The documents now say so.
+  A second copy would overwrite what may be the last of the lost commits, so that is left to the operator. `a_joiner_with_a_copy_of_a_lost_history_gets_no_seat` shows the refusal.

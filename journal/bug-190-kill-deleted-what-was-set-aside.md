@@ -15,3 +15,7 @@ and on a real disk `what_is_set_aside_replaces_only_the_files_of_the_same_names`
 
 **A second reading** stopped two starts in a row, at every pair of their first 80 steps, by a kill or by a power cut that lost all that was not synced. The log and the snapshot were always kept.
 This rests on a renaming being atomic. In a power cut that keeps the removal of the old name and loses the new one, as the simulated disk can, a segment is lost.
+
+**Why that is not a bug.** This is by argument. A file system with a journal, or one that copies on write, records a renaming in one transaction, so a power cut leaves one name or the other.
+One without either is checked after the cut, and the check puts a file that has lost its name in `lost+found`. Linking first would not help an archive, since a folder cannot be linked.
+Nor does any promise rest on these files: while a minority of a shard's disks is bad, its other disks have every commit.

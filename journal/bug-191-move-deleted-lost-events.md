@@ -11,6 +11,6 @@ If its seat was then moved, as `replace`, `shrink` and `expand` do, `up` removed
 
 **Cost.** Such a folder takes its room until the operator deletes the file.
 
-**A second reading**, with no new run, found no way to lose that file. The sweep does still remove a moved seat's `aside/` with its folder.
+**A second reading**, with no new run, found no way to lose that file. The sweep did still remove a moved seat's `aside/` with its folder, until bug 205 was fixed.
 
 **A third reading** found that a folder with lost commits need not have such a file, which is [bug 205](bug-205-move-deleted-lost-commits.md).

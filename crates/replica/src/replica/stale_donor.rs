@@ -4,7 +4,11 @@ use tollgate_consensus::{Disk, Limits, Record, Recovered};
 use tollgate_ledger::{MemoryArchive, Op};
 
 use super::{tests::cluster, *};
-use crate::{FetchTurn, PeerMessage};
+use crate::{
+    FetchTurn, PeerMessage,
+    joiner::CopyReport,
+    moves::{Verdict, judge_copy},
+};
 
 /// The leader, whose disk will go back in time.
 const LEADER: usize = 0;
@@ -231,6 +235,28 @@ fn and_its_next_start_disowns_those_books_even_if_their_term_is_higher() {
     let mut recovered = Recovered::new(Disk::Intact, snapshot);
     shard.records[LOG_ONLY].iter().for_each(|record| recovered.replay(record.clone()));
     assert!(recovered.disowns_snapshot());
+}
+
+/// The joiner keeps that copy, which may be the last of those commits, until an operator empties it.
+#[test]
+fn a_joiner_with_a_copy_of_a_lost_history_gets_no_seat() {
+    let mut shard = Shard::with_one_log_only();
+    let before = shard.commit_what_will_be_lost(false);
+    shard.roll_back_and_commit(&before, 3);
+    shard.run(|seats, _| seats == (LEADER, LOG_ONLY));
+    let sound = shard.commit(3, |seats, _| seats == (LEADER, LOG_ONLY));
+    let (mut file, [leader, stale, _]) = (cluster(3), &shard.replicas);
+    let [name, host, zone] = ["n"; 3].map(String::from);
+    file.add_machine(tollgate_wire::Machine { name, host, zone, gateway_port: 1 });
+    file.begin_joining(stale.node, "n", 2);
+    let is_refused = |copy| {
+        let (placement, progress) =
+            (file.joiner_of(stale.node).unwrap().clone(), Default::default());
+        let report = CopyReport { placement, progress, saved: Some(copy), is_recent: true };
+        let leading = (&leader.consensus, leader.leader.as_ref().unwrap());
+        matches!(judge_copy(&report, (&file, leader.node), leading, &[0; 32]), Verdict::TooOld(_))
+    };
+    assert!(is_refused(stale.applied) && !is_refused(sound));
 }
 
 /// Their donor may be dead, and this process may have named its successor to another shard.
