@@ -25,4 +25,11 @@ Giving up the second wait after some time would bring bug 94 back. That was wors
 | Count a late founder if its peer has never seen that seat start | By argument, this is the second form of bug 63 |
 | Use the number of its process as the disk's name, which needs no new format | By argument, bug 94 returns as soon as that process restarts |
 
+**A third attempt** built the random name, which needs no new format after all: it fits in the upper bits of the count of starts. A founded disk synced its name before it had heard anybody, and counted as sound beside a peer that had a leader's entries and knew that name.
+With `strict = false` the test below then passed, and so did those of bugs 5 and 63. Under `strict`, which is the default, it brought bug 94 back: the others began the shard, and the named disk could not count beside one of them.
+It has no mark, so it must claim its seat, and a bare majority cannot confirm a claim. Nor did the name help there if the replica failed as early as in the test, since the others' claims need its confirmation too.
+To go further, a first process would have to count as marked and make no claim. That undoes the fix of [bug 93](bug-93-clone-at-a-first-start.md), and lets founded disks pass for marked ones when other shards are asked. So the attempt was taken out.
+
+The liveness test still heals the other replicas if a majority waits for a first start. No design could do without that exception, as the argument above shows.
+
 **Test.** `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` in `crates/consensus`, which is expected to fail. Before the fix of bug 94, the majority committed in that staging.

@@ -21,4 +21,11 @@ A commit in a gap was never believed. A second reading failed to have one believ
 [Bug 129](bug-129-sound-replica-in-a-gap.md) and [bug 132](bug-132-gap-disowned-a-snapshot.md) were mended one by one. [Bug 141](bug-141-unheard-commit-in-a-gap.md) could not be, since there the peers see just what they see with a lost history.
 To ignore a sound disk can stop a good majority, which is worse than 17 bytes for each election. So the bound went, with all the code that only it needed. Its tests stay, and the next attempt must pass them.
 
-**What is left to try.** A replica whose last commit cannot be checked could set its books and its archive aside by itself, and copy the shard anew. It would have to keep its votes and its floor while it did so.
+**No bound can keep the verdict exact.** Let B and C restart as a bare majority *n* times while A seems to be away. Before each restart, C may have committed some entries with A, and then gone back without a trace.
+So for any of those *n* terms, A may return with a last commit in it. That commit is in the shard's history only if its index is below the one at which the next term began, and A cannot know that index.
+Take two histories that differ in one of those indexes. Some A is sound in the one and stale in the other, and sends the same messages in both. B and C must believe it in the first and stop it in the second, so their states must differ.
+They therefore need at least a bit for each restart. A hash or a filter does no better, unless it is sometimes wrong.
+A list of only those leaders that follow a restart would let the test pass, since that only hands over. It would still have no limit, so it is no fix.
+
+**What is left to try** must therefore do without the verdict. A replica whose last commit cannot be checked could set its books and its archive aside by itself, and copy the shard anew. It would have to keep its votes and its floor while it did so.
+A sound replica would then give up one of the copies of the history on which a [log-only](far-behind.md) peer relies, and lost commits would no longer show as `diverged`. That risks data to save 17 bytes for each election, and has not been built.

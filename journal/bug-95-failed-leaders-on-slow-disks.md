@@ -21,8 +21,12 @@ A winner cannot be given up before a good one would have committed, which is two
 A bound of 10 s would need fewer syncs in a change of leader, or an election during the grace.
 
 **A fourth attempt** sent votes without waiting for their sync. The expected failure then took 7.0 s. It was not kept, because it can lose a commit: a voter that restarts and trusts its disk may help the leader that it has voted out.
-A disk could promise a range of terms in advance, and skip that range when it is trusted. That changes the folder's format and the argument for safety, and has not been built.
+A disk could promise a range of terms in advance, and skip that range when it is trusted.
 
-Of the liveness seeds 1,000 to 12,999, only 12716 now shows this bug. A leader whose disk hangs lasts 3.5 s, a faulty replica wins the next term, and the third term is wasted too.
+**A fifth attempt** built that, with no new format. A voter answered at once for the eight terms after the one on its disk, a candidate still synced its own vote, and a trusted disk skipped eight terms.
+The expected failure took 9.2 s. But a faulty replica that kept restarting was trusted again and again, and each skip ended the good majority's term. Of about 3,600 liveness runs, from seeds 1,000 to 2,999, eight then missed the 10 s, where none had.
+The skip cannot be left out, since such a replica may have voted against that very leader. So the attempt made the bug more frequent, and was taken out.
+
+Of the liveness seeds 1,000 to 12,999, only 12716 showed this bug after the fourth attempt. A leader whose disk hung lasted 3.5 s, a faulty replica won the next term, and the third term was wasted too. That seed has since taken another course.
 
 **Test.** `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` in `crates/consensus`, which is expected to fail. It takes 10.2 s. The random tests make no exception for it.
