@@ -20,7 +20,21 @@ impl Client {
 
     /// Gives a token its rights on every shard. After an error some may have them: do it again.
     pub async fn grant(&self, grant: Grant) -> Result<(), Error> {
-        let replies = self.ask_all(Request::Grant(Box::new(grant))).await;
+        self.grant_all(&[grant]).await
+    }
+
+    /// The same for several tokens. Each shard takes them at its own pace, so one that is down keeps
+    /// none from the others.
+    pub async fn grant_all(&self, grants: &[Grant]) -> Result<(), Error> {
+        let tell = async |shard| {
+            for (done, grant) in grants.iter().enumerate() {
+                let reply = self.insist(shard, Request::Grant(grant.clone().into())).await;
+                reply
+                    .map_err(|error| if done == 0 { error } else { Error::unknown(error.kind) })?;
+            }
+            Ok(())
+        };
+        let replies = join_all((0..self.shard_count()).map(tell)).await;
         let untouched =
             replies.iter().all(|each| matches!(each, Err(Error { effect: Effect::None, .. })));
         let effect = if untouched { Effect::None } else { Effect::Unknown };

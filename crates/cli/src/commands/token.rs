@@ -115,11 +115,10 @@ async fn revoke(
         grants.iter().all(|grant| Some(grant.token) != own.map(Token::hash)),
         "a token cannot revoke itself, lest none be left; use another that has the admin scope"
     );
-    for grant in grants {
-        let revoked = client.revoke(grant.token, &grant.name).await;
-        revoked.context("it may still work on some shards; run this again")?;
-        let grant = Grant { scopes: Vec::new(), ..grant };
-        format.report(&to_json(&grant), describe(&grant));
+    grants.iter_mut().for_each(|grant| grant.scopes.clear());
+    client.grant_all(&grants).await.context("it may still work on some shards; run this again")?;
+    for grant in &grants {
+        format.report(&to_json(grant), describe(grant));
     }
     Ok(())
 }
