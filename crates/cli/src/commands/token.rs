@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
-use tollgate_client::Client;
+use tollgate_client::{Client, Effect, Error};
 use tollgate_ledger::{Grant, Scope, TokenHash};
 use tollgate_local::Remote;
 use tollgate_wire::{Reply, Request, Token};
@@ -106,9 +106,18 @@ async fn revoke(
 ) -> Result<()> {
     let is_meant = |grant: &Grant| grant.name == which || id(&grant.token) == which;
     // A thief can give its token another name on each shard, so any shard's name for it counts.
-    let named = grants_anywhere(client).await?.into_iter().filter(is_meant).collect();
-    let mut grants = with_root(root, named);
+    let (listed, failure) = grants_anywhere(client).await?;
+    let mut grants = with_root(root, listed.into_iter().filter(is_meant).collect());
     grants.retain(is_meant);
+    let check_lists = || {
+        let Some(error) = failure.clone() else { return Ok(()) };
+        let advice =
+            "a shard did not list its tokens, and may have one of that name; run this again";
+        Err(Error { effect: Effect::Unknown, ..error }).context(advice)
+    };
+    if grants.is_empty() {
+        check_lists()?;
+    }
     // The error does not repeat the word, since a leaked token is easily given in place of its name.
     ensure!(!grants.is_empty(), "no token has that name or ID; `tollgate token list` shows them");
     ensure!(
@@ -120,20 +129,22 @@ async fn revoke(
     for grant in &grants {
         format.report(&to_json(grant), describe(grant));
     }
-    Ok(())
+    check_lists()
 }
 
-/// The grants of whichever shards answer: one that is down must not delay a revocation elsewhere.
-async fn grants_anywhere(client: &Client) -> Result<Vec<Grant>> {
+/// The grants of whichever shards answer, since one that is down must not prevent a revocation
+/// elsewhere, and the error of a shard that does not.
+async fn grants_anywhere(client: &Client) -> Result<(Vec<Grant>, Option<Error>)> {
     let mut replies = client.ask_all(Request::Grants).await;
     if replies.iter().all(Result::is_err) {
         replies.swap_remove(0)?;
     }
+    let failure = replies.iter().find_map(|reply| reply.as_ref().err()).cloned();
     let grants = replies.into_iter().flat_map(|reply| match reply {
         Ok(Reply::Grants(grants)) => grants,
         _ => Vec::new(),
     });
-    Ok(grants.collect())
+    Ok((grants.collect(), failure))
 }
 
 /// Each token once, by name. The books know the root token only once its rights have changed.
