@@ -67,4 +67,4 @@ pub use handle::Handle;
 pub use http::{GatewayConnection, GatewayUrl, HttpAnswer, HttpVersion, ask_gateway};
 pub use outcome::{Outcome, Progress};
 pub use pending::PendingTracker;
-pub use wallets::History;
+pub use wallets::{History, furthest_event};

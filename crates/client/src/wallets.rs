@@ -2,9 +2,9 @@
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use tollgate_ledger::{Event, ShardId, WalletId};
-use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Node, Reply, Request};
+use tollgate_wire::{BATCH_MAX, Balance, Cursor, Feed, Node, ReplicaStatus, Reply, Request, Role};
 
-use crate::{Client, Effect, Error};
+use crate::{Client, Effect, Error, admin::into_status};
 
 /// How many batches of one bulk request may be under way for each shard, on average.
 const BATCHES_PER_SHARD_MAX: usize = 2;
@@ -113,14 +113,13 @@ impl Client {
         }
     }
 
-    /// A place in the feed of a shard without a leader that is not past its end: the furthest that any
-    /// replica has applied, or else the beginning. Starting early repeats events, and loses none.
+    /// A place in the feed of a shard without a leader: the [`furthest_event`] of the replicas that
+    /// answer.
     pub async fn furthest_event(&self, shard: ShardId) -> u64 {
-        let ask = async |seat| match self.ask_node(Node { shard, seat }, Request::Status).await {
-            Ok(Reply::Status(status)) => status.last_event,
-            _ => 0,
+        let ask = async |seat| {
+            self.ask_node(Node { shard, seat }, Request::Status).await.and_then(into_status)
         };
-        join_all((0..self.cluster().seat_count()).map(ask)).await.into_iter().max().unwrap_or(0)
+        furthest_event(join_all((0..self.cluster().seat_count()).map(ask)).await.iter().flatten())
     }
 
     /// Splits wallets by shard and by size, in an order that keeps all shards busy.
@@ -158,4 +157,17 @@ impl Client {
         }
         Ok(())
     }
+}
+
+/// A place in a shard's feed that is not past its end: the furthest that these replicas of it have
+/// applied, or else the beginning. Starting early repeats events, and loses none.
+///
+/// A replica with commits that its shard has lost may be past the end. Until it knows that it has
+/// diverged, it is in an earlier term than those that have gone on, or is still rejoining.
+pub fn furthest_event<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> u64 {
+    let serves = |status: &ReplicaStatus| status.role != Role::Rejoining;
+    let sound = statuses.filter(|status| serves(status) || !status.diverged);
+    let best =
+        sound.max_by_key(|status| (status.leadership.term, serves(status), status.last_event));
+    best.map_or(0, |status| status.last_event)
 }

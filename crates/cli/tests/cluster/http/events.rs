@@ -1,7 +1,9 @@
 //! The event stream.
 
+use std::fs;
+
 use serde_json::{Value, json};
-use tollgate_ledger::Tier;
+use tollgate_ledger::{Tier, WalletId};
 use tollgate_local::Action;
 use tollgate_wire::{Node, ReplicaStatus};
 
@@ -258,4 +260,87 @@ async fn small_pages_have_the_same_events_and_notices_in_the_same_order() {
             assert_eq!(items[..whole.len()], whole);
         }
     }
+}
+
+/// Shard 0 has lost commits by the override. Gives the replica that still has them, which is up and
+/// has far more events than its shard, and two wallets of that shard.
+async fn lose_commits() -> (Dev, Node, [WalletId; 2]) {
+    let dev = Dev::start_with(2, 3, |config| {
+        (config.settings.snapshot_bytes, config.settings.rejoin_grace_ms) = (1_024, 200);
+    })
+    .await;
+    let [holder, wiped, behind] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    let (alice, bob) = (dev.wallet(0, 1_000_000).await, dev.wallet(0, 0).await);
+    dev.caught_up(behind).await;
+    dev.kill(behind).await;
+    let pay = async || _ = dev.pay(alice, bob, 1, Tier::Safe).await;
+    for _ in 0..100 {
+        pay().await;
+    }
+    // A replica starts from its snapshot, and the first of these may have been begun much earlier.
+    dev.caught_up(holder).await;
+    let snapshot = || fs::read(dev.dir_of(holder).join("snapshot")).unwrap();
+    for _ in 0..2 {
+        let before = snapshot();
+        until(pay, |()| snapshot() != before).await;
+    }
+    dev.kill(holder).await;
+    dev.wipe(wiped).await.unwrap();
+    for node in [wiped, behind] {
+        dev.resume(node).await;
+    }
+    until(async || dev.status(wiped).await, Option::is_some).await;
+    dev.run("trust-disk 0.1 --yes --dir .").await.says(0, "go by its disk");
+    assert_eq!(dev.finals([bob]).await, [0]);
+    dev.resume(holder).await;
+    until(async || dev.status(holder).await, |it| it.as_ref().is_some_and(|it| it.diverged)).await;
+    (dev, holder, [alice, bob])
+}
+
+/// Asserts that the stream has a payment that is made now. Later ones follow, so that this ends.
+async fn assert_tells_the_next_payment(dev: &Dev, mut events: Events, [from, to]: [WalletId; 2]) {
+    let id = dev.pay(from, to, 1, Tier::Safe).await.0.transfer.id;
+    let keep_paying = async {
+        loop {
+            dev.pay(from, to, 1, Tier::Safe).await;
+        }
+    };
+    // A stream that starts early repeats the issue.
+    let first_payment = async {
+        loop {
+            let event = events.next("completed").await;
+            if event["kind"] == "payment" {
+                return event;
+            }
+        }
+    };
+    let first = tokio::select! { first = first_payment => first, never = keep_paying => never };
+    assert_eq!(first["id"], id.to_string());
+}
+
+#[tokio::test]
+async fn a_cursor_is_not_taken_from_a_replica_with_commits_that_its_shard_has_lost() {
+    let (dev, holder, wallets @ [alice, _]) = lose_commits().await;
+    let http = Http::new(&dev);
+    let shows_all = |status: &Value| {
+        let shard = &status["shards"][0];
+        shard["leader"].is_u64() && shard["replicas"][usize::from(holder.seat)]["diverged"] == true
+    };
+    let status = until(async || http.get("/v1/status").await.ok(), shows_all).await;
+    let query = format!("wallet={alice}&cursor={}", status["cursor"].as_str().unwrap());
+    assert_tells_the_next_payment(&dev, http.events(&query).await, wallets).await;
+}
+
+#[tokio::test]
+async fn nor_is_the_start_of_a_stream_while_that_shard_has_no_leader() {
+    let (dev, _, wallets) = lose_commits().await;
+    let others = [1, 2].map(|seat| Node { shard: 0, seat });
+    for node in others {
+        dev.kill(node).await;
+    }
+    let events = Http::new(&dev).events("").await;
+    for node in others {
+        dev.resume(node).await;
+    }
+    assert_tells_the_next_payment(&dev, events, wallets).await;
 }
