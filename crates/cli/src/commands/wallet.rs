@@ -7,7 +7,7 @@ use tollgate_client::Client;
 use tollgate_gateway::api::{self, Place};
 use tollgate_ledger::{Fact, WalletId};
 use tollgate_local::Remote;
-use tollgate_wire::Balance;
+use tollgate_wire::{Balance, Request};
 
 use crate::{
     exit::Exit,
@@ -134,7 +134,9 @@ fn describe(wallet: WalletId, balance: &Balance) -> String {
 
 async fn close(client: &Client, wallets: Wallets, format: Format) -> Result<Exit> {
     for wallet in wallets.chunks().flatten() {
-        client.close(wallet).await.with_context(|| format!("cannot close wallet {wallet}"))?;
+        // To be refused as overloaded would tell a script that no wallet at all has been closed.
+        let reply = client.insist(client.shard_of(wallet), Request::Close(wallet)).await;
+        reply.with_context(|| format!("cannot close wallet {wallet}"))?;
         let closed = api::Closed { id: wallet.into(), closed: true };
         format.report(&closed, format_args!("wallet {wallet}  closed"));
     }

@@ -8,9 +8,9 @@ use tokio::time::sleep;
 use tollgate_client::Error;
 use tollgate_ledger::{Amount, Tier};
 use tollgate_local::Action;
-use tollgate_wire::{Cluster, Node, Refusal, Request};
+use tollgate_wire::{BATCH_MAX, Call, Cluster, Node, Refusal, Request};
 
-use crate::harness::{Daemon, Dev, patiently, payment, tollgate, until};
+use crate::harness::{Daemon, Dev, Raw, patiently, payment, tollgate, until};
 
 #[tokio::test]
 async fn a_wallets_life_with_tls_and_a_token() {
@@ -119,6 +119,28 @@ async fn the_exit_code_tells_the_outcome_whatever_becomes_of_the_output() {
         assert_eq!(run(format!("wallet close {} {}", wallets[0], wallets[1])).await, Some(0));
         assert!(dev.balance(wallets[1]).await.closed);
     }
+}
+
+#[tokio::test]
+async fn a_command_that_has_closed_a_wallet_does_not_exit_as_if_nothing_was_done() {
+    let dev = Dev::start(2, 3).await;
+    let (alice, bob) = (dev.wallet(0, 0).await, dev.wallet(1, 0).await);
+
+    // Openings that cannot commit take all of the room that Bob's shard has for such requests.
+    dev.strand_leader(1).await;
+    let (leader, mut connections) = (dev.leader(1).await.unwrap(), Vec::new());
+    for _ in 0..8 {
+        let mut raw = Raw::client(dev.cluster(), leader, None).await;
+        let wallets = Vec::from_iter((0..BATCH_MAX).map(|_| dev.unopened(1)));
+        raw.write(&Raw::call(Call::Request(0, Request::Open(wallets)))).await.unwrap();
+        raw.ask(Request::Ping).await.unwrap();
+        connections.push(raw);
+    }
+    assert_eq!(connections[7].ask(Request::Close(bob)).await, Err(Refusal::Overloaded));
+
+    let ran = dev.run(&format!("wallet close {alice} {bob}")).await;
+    assert!(dev.balance(alice).await.closed);
+    ran.says(4, &format!("cannot close wallet {bob}"));
 }
 
 #[tokio::test]
