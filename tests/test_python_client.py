@@ -116,6 +116,15 @@ def test_a_wallets_life_keeps_every_digit(dev):
     assert [event.type for event in ledger.history(wallet)] == ["completed", "rejected", "credited"]
 
 
+def test_a_closed_wallet_keeps_no_other_from_opening(dev):
+    ledger, closed, last = dev.client(), dev.wallet(0), 2**64 - 2
+    ledger.close_wallet(closed)
+    # The last wallet is the first of a second request.
+    with pytest.raises(TollgateError, match="wallet_closed"):
+        ledger.open_wallets([closed] * 100_000 + [last])
+    assert ledger.wallet(last).final == 0
+
+
 def test_every_tier_settles_even_if_the_first_gateway_is_dead(dev):
     ledger, alice, bob = Client([DEAD_GATEWAY, dev.url]), dev.wallet(0, 100), dev.wallet(1)
     for tier, status in [("instant", "tentative"), ("fast", "debited"), ("safe", "completed")]:

@@ -89,10 +89,17 @@ class Client:
         self._gateways.close()
 
     def open_wallets(self, ids: Iterable[int]) -> None:
-        """Opens those that are not open yet."""
-        ids = list(ids)
+        """Opens those that are not open yet. After `wallet_closed`, all the others are open."""
+        ids, closed = list(ids), None
         for at in range(0, len(ids), _OPEN_SIZE):
-            self._call("POST", "wallets", json={"ids": ids[at : at + _OPEN_SIZE]})
+            try:
+                self._call("POST", "wallets", json={"ids": ids[at : at + _OPEN_SIZE]})
+            except TollgateError as error:
+                if error.code != "wallet_closed":
+                    raise
+                closed = closed or error
+        if closed:
+            raise closed
 
     def close_wallet(self, id: int) -> None:
         """Closes an empty wallet, for good."""
