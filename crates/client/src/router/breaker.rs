@@ -5,7 +5,7 @@
 //! round of pings of the shard's return.
 //!
 //! Only time spent probing counts toward opening. A client that was itself paused has asked nobody,
-//! and so does not blame the shard.
+//! or has yet to read the answer, and so does not blame the shard.
 
 use std::time::{Duration, Instant};
 
@@ -69,7 +69,12 @@ impl Breaker {
         if now < self.next_probe {
             return None;
         }
-        self.next_probe = now + PROBE_GAP;
+        let late_by = now - std::mem::replace(&mut self.next_probe, now + PROBE_GAP);
+        if let State::Probing { since } = &mut self.state
+            && late_by > PROBE_GAP
+        {
+            *since += late_by;
+        }
         match self.state {
             State::Closed => {
                 self.state = State::Probing { since: now };

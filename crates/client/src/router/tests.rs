@@ -610,6 +610,22 @@ mod circuit_breaker {
     }
 
     #[test]
+    fn nor_if_it_was_paused_before_it_could_read_the_answer_to_a_ping() {
+        let mut stage = stage();
+        stage.wait(1_000);
+        stage.give(patient(Request::Lots));
+        stage.opinions = [None; 5];
+        stage.wait(500);
+        stage.now += Duration::from_millis(2_500);
+        stage.run();
+        assert_eq!((stage.router.is_reachable(), &stage.replies), (true, &vec![]));
+
+        // A shard that is in fact dead gets only the rest of its time.
+        stage.wait(1_500);
+        assert!(!stage.router.is_reachable());
+    }
+
+    #[test]
     fn it_costs_a_busy_shard_nothing_and_a_quiet_one_two_pings_a_second() {
         let mut stage = stage();
         for key in 0..100 {
