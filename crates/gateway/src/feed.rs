@@ -4,7 +4,7 @@
 //! page a shard and falls behind in the shard's archive instead of in the gateway's memory. Every
 //! page is asked for by event number, which is the same under any leader, so none is skipped.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -47,9 +47,18 @@ pub struct Start {
     pub guessed_at_ms: Option<u64>,
 }
 
-/// Where a shard's feed ends now. Asking also checks the reader's token.
-pub async fn end(client: &Client, shard: ShardId) -> Result<Cursor, Problem> {
-    Ok(client.with_deadline(LEADER_WAIT).feed(shard, None, None).await?.cursor)
+/// Where the shards' feeds end now. Asking also checks the reader's token. A stream can start without
+/// a slow shard but not without all, and then they get as long as for any request.
+pub async fn ends(client: &Client, shards: Range<ShardId>) -> Vec<Result<Cursor, Problem>> {
+    let ask_all = async |client: &Client| {
+        let ask = async |shard| Ok(client.feed(shard, None, None).await?.cursor);
+        join_all(shards.clone().map(ask)).await
+    };
+    let ends: Vec<Result<_, Problem>> = ask_all(&client.with_deadline(LEADER_WAIT)).await;
+    if ends.iter().all(|end| end.as_ref().is_err_and(|problem| problem.code == Code::Unavailable)) {
+        return ask_all(client).await;
+    }
+    ends
 }
 
 /// Where to begin in the feed of a shard without a leader.
@@ -61,7 +70,6 @@ pub async fn before_end(client: &Client, shard: ShardId) -> u64 {
 /// reader skip events in silence, so it takes the earliest of their times and this machine's.
 /// Without a date the stream might expire although it has missed nothing, so it must not open.
 pub async fn date_of_guess(client: &Client, shards: &[ShardId]) -> Result<u64, Problem> {
-    let client = client.with_deadline(LEADER_WAIT);
     let ask = async |shard| match client.ask(shard, Request::Status).await {
         Ok(Reply::Status(status)) => status.leader.map(|leader| leader.wall_ms),
         _ => None,

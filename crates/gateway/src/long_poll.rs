@@ -21,8 +21,6 @@ use crate::{DEADLINE, api::Problem, tokens};
 const SHORT_WAIT: Duration = Duration::from_secs(1);
 /// Between two slices. The gateway may reach a shard that the payer's leader cannot.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// For the present status, once a wait has run out.
-const LAST_LOOK: Duration = Duration::from_secs(1);
 
 pub struct LongPoll<'a> {
     pub client: &'a Client,
@@ -76,7 +74,7 @@ impl LongPoll<'_> {
             };
             _ = timeout_at(end.into(), pause).await;
         }
-        Ok(self.ask(Tier::Instant, LAST_LOOK).await?)
+        Ok(self.ask(Tier::Instant, DEADLINE).await?)
     }
 
     async fn slice(&self, wait: Tier, deadline: Duration) -> Slice {

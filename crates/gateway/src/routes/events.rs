@@ -147,7 +147,7 @@ async fn starts(
     resumed: Option<&StreamCursor>,
     from_start: bool,
 ) -> Result<Vec<Start>, Problem> {
-    let ends = join_all(shards.clone().map(|shard| feed::end(client, shard))).await;
+    let ends = feed::ends(client, shards.clone()).await;
     let mut problems = ends.iter().filter_map(|end| end.as_ref().err());
     let none_answered = ends.iter().all(Result::is_err);
     if let Some(problem) = problems.find(|problem| none_answered || !problem.is_transient()) {

@@ -1,0 +1,14 @@
+# Bug 224: a lookup with a short wait, or a new stream, got a 503 from a shard that was merely slow
+
+**How it showed.** On an overloaded machine, the probe `a_dead_shard_is_answered_for` once got a 503 for a lookup with `timeout_ms=300`, because the payer's shard had not answered within a second. Its logs were not kept.
+That was put down to a change of leader, and the probe passed again with no fix. But [the API](../docs/api.md#errors) gives a shard 5 s unless it is down, and promises the present status when a wait runs out.
+A leader that answers pings but cannot confirm reads brings that 503 every time, with no change of leader.
+
+**Cause.** Once a lookup's wait had run out, the gateway asked for the present status with a deadline of only 1 s. Likewise, a new stream gave its shards only 1.5 s, even if it could not start without one of them.
+
+**Fix.** The last question of a lookup has the usual 5 s. If none of a stream's shards has answered within 1.5 s, they are asked again with the usual 5 s, which the question about their time now has too.
+A shard that is down still ends either wait, through the circuit breaker.
+
+**Test.** `a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait_and_for_a_new_stream` was seen to fail without the fix, for both requests.
+
+**Cost.** On a slow shard, a lookup can outlast its `timeout_ms` by 5 s where it was 1 s, and a stream can take 6.5 s to get its 503.
