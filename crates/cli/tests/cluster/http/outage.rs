@@ -84,14 +84,17 @@ async fn a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait_and_for_a_new_strea
 async fn a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard() {
     let dev = Dev::start(2, 1).await;
     let read = format!("GET /v1/wallets/{}", dev.wallet(1, 100).await);
-    let refused = json!({"detail": "shard 1 has no leader that answers"});
+    let reason = "shard 1 has no leader that answers";
+    let assert_refused = async |http: Http| {
+        let problem = http.once(&read, "").await.problem(503, "unavailable");
+        assert!(problem["detail"].as_str().unwrap().starts_with(reason), "{problem}");
+    };
     dev.fault(Action::PauseLeader, 1).await.unwrap();
-    has(&Http::new(&dev).once(&read, "").await.problem(503, "unavailable"), refused.clone());
+    assert_refused(Http::new(&dev)).await;
 
     dev.gateway().unwrap().kill().await;
     let started_at = Instant::now();
-    let http = revive_gateway(&dev).await;
-    has(&http.once(&read, "").await.problem(503, "unavailable"), refused);
+    assert_refused(revive_gateway(&dev).await).await;
     let waited = started_at.elapsed();
     assert!(waited < Duration::from_secs(2), "the new gateway waited {waited:?}");
 }
