@@ -61,6 +61,16 @@ The client therefore holds the record, as a ticket, and is told whenever it show
 A firewall could once do the same, and [that had a fix](bug-59-refusal-ended-the-lease.md). Nothing final [rests on the lease](bug-58-roll-call-trusted-the-lease.md).
 The answer promises no more than any `tentative`: its ticket ends `reverted`, and no money moves twice.
 
+## Gateways
+
+**A gateway that has just started waits 2 s for a shard whose replicas are silent.** Let it start now, and get a request for shard S. In the first history all of S has been paused for a minute, and the request must get a 503 at once.
+In the second, S has a leader and serves its clients, but has been cut off from the other shards for a minute, and its packets take a second to reach this gateway. It is merely slow, so the request must be answered.
+For that second the gateway gets the same messages in both, and the other shards say the same: that they have not heard from S for a minute. So it either waits in the first history or refuses in the second.
+The same holds for any time short of 2 s, and for a minority of S that answers, since that may be what was cut off. A note from the gateway's previous process would not help, since S may have returned since it was written.
+Refused connections show that nothing listens now, but not for how long: a majority may have been restarted a moment ago, and a request must wait through that.
+Nor is it a fix to accept no connection for the first 2 s. The caller would wait as long, and so would those of every healthy shard.
+What can be known is used: a majority that is up says how long it has had no leader ([bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md)). `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` is expected to fail.
+
 ## Clocks
 
 **A retention that begins while the clocks are far ahead refuses right keys.** The first horizon is set when a client's key and most of the shard's clocks agree. If they agree on a wrong date, every message and every disk

@@ -32,7 +32,9 @@ async fn replica(
 ) -> u16 {
     let welcome = epoch.map(|epoch| Accepted { epoch, is_shared: false });
     let script: Script = Arc::new(move |request| match request {
-        Request::Ping => Ok(Reply::Leadership(Leadership { term: 1, leader: Some(leader) })),
+        Request::Ping => {
+            Ok(Reply::Leadership(Leadership { term: 1, leader: Some(leader), leaderless_ms: 0 }))
+        }
         request => script(request),
     });
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

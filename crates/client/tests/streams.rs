@@ -134,7 +134,7 @@ async fn serve(
                         if state.stopped.contains(&shard) {
                             frame::encode(&<ServerFrame>::Closed(stream), &mut output);
                         } else if !state.silent.contains(&shard) {
-                            let leads = Leadership { term: 1, leader: Some(0) };
+                            let leads = Leadership { term: 1, leader: Some(0), leaderless_ms: 0 };
                             let response =
                                 Response { request, result: Ok(Reply::Leadership(leads)) };
                             frame::encode(&ServerFrame::Response(stream, response), &mut output);

@@ -174,6 +174,8 @@ pub struct Leadership {
     pub term: Term,
     /// The leader, if it knows of one.
     pub leader: Option<Seat>,
+    /// For at least how long it has known of none.
+    pub leaderless_ms: u32,
 }
 
 /// Why a request was not answered.

@@ -6,11 +6,14 @@
 //!
 //! Only time spent probing counts toward opening. A client that was itself paused has asked nobody,
 //! or has yet to read the answer, and so does not blame the shard.
+//!
+//! A client that has just started has not seen the beginning of an outage. It opens sooner only on the
+//! word of the shard's replicas, since silence alone looks the same from a shard that is slow.
 
 use std::time::{Duration, Instant};
 
 /// How long a shard may go without a leader that answers. It outlasts a failover several times over.
-const OPEN_AFTER: Duration = Duration::from_secs(2);
+pub(super) const OPEN_AFTER: Duration = Duration::from_secs(2);
 /// How long a leader may be quiet before it is pinged.
 const PROBE_AFTER: Duration = Duration::from_millis(500);
 /// That ping leaves on the last tick before, so that the pings of a client's shards share packets.
@@ -31,6 +34,7 @@ pub(super) struct Breaker {
     next_probe: Instant,
     /// When the ticks began, which is the same for all of a client's shards.
     origin: Instant,
+    has_heard_leader: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +46,12 @@ enum State {
 
 impl Breaker {
     pub fn new(now: Instant) -> Self {
-        Self { state: State::Closed, next_probe: now + PROBE_AFTER, origin: now }
+        Self {
+            state: State::Closed,
+            next_probe: now + PROBE_AFTER,
+            origin: now,
+            has_heard_leader: false,
+        }
     }
 
     pub fn is_open(&self) -> bool {
@@ -62,6 +71,7 @@ impl Breaker {
         let since_tick = (now - self.origin).as_micros() as u64 % TICK.as_micros() as u64;
         self.next_probe = now + PROBE_AFTER - Duration::from_micros(since_tick);
         self.state = State::Closed;
+        self.has_heard_leader = true;
     }
 
     /// Whom to ping now, if anyone.
@@ -84,9 +94,17 @@ impl Breaker {
         }
     }
 
-    /// Opens if it is time to, and says whether this call did that.
-    pub fn poll_open(&mut self, now: Instant) -> bool {
+    /// Opens if it is time to, and says whether this call did that. The replicas' word counts only
+    /// before the first leader, since it may later be that of an earlier outage.
+    pub fn poll_open(&mut self, now: Instant, is_reported_down: impl Fn() -> bool) -> bool {
         match self.state {
+            State::Closed | State::Probing { .. }
+                if !self.has_heard_leader && is_reported_down() =>
+            {
+                self.state = State::Open { since: now };
+                self.next_probe = self.next_probe.min(now + PROBE_GAP);
+                true
+            }
             State::Probing { since } if now >= opens_at(since) => {
                 self.state = State::Open { since };
                 true

@@ -39,7 +39,7 @@ use tollgate_wire::{
 };
 
 use self::{
-    breaker::{Breaker, Probe},
+    breaker::{Breaker, OPEN_AFTER, Probe},
     job::Job,
     jobs::{Jobs, Slot},
     scout::{Awaited, Scout},
@@ -96,6 +96,8 @@ struct Line {
     silent_since: Option<Instant>,
     /// How the last connection ended, until another is heard from.
     loss: Option<Loss>,
+    /// For how long this seat has been without a leader, if that is its last word.
+    leaderless_for: Option<Duration>,
     /// When this seat was last asked for its leader's address, and which leader it had named.
     asked_to_locate: Option<(Instant, Seat)>,
 }
@@ -332,6 +334,8 @@ impl Router {
 
     fn hear(&mut self, now: Instant, seat: Seat, opinion: Leadership) {
         let leader = opinion.leader.filter(|&leader| usize::from(leader) < self.lines.len());
+        self.lines[usize::from(seat)].leaderless_for =
+            opinion.leader.is_none().then(|| Duration::from_millis(opinion.leaderless_ms.into()));
         let before = self.scout.leader();
         if let Some(named) = self.scout.hear(now, seat, Leadership { leader, ..opinion }) {
             self.ping(now, named);
@@ -396,7 +400,8 @@ impl Router {
 
     fn poll_breaker(&mut self, now: Instant) {
         let Some(breaker) = &mut self.breaker else { return };
-        let (probe, has_opened) = (breaker.poll_probe(now), breaker.poll_open(now));
+        let probe = breaker.poll_probe(now);
+        let has_opened = breaker.poll_open(now, || is_reported_down(&self.lines));
         match (probe, self.scout.leader()) {
             (None, _) => {}
             (Some(Probe::Leader), Some(leader)) => self.ping(now, leader),
@@ -478,6 +483,14 @@ impl Router {
     fn seats(&self) -> std::ops::Range<Seat> {
         0..self.lines.len() as Seat
     }
+}
+
+/// Whether a majority says that it has had no leader for as long as the circuit breaker waits. Every
+/// other seat must have none either, or be lost: those of that majority may have been replaced.
+fn is_reported_down(lines: &[Line]) -> bool {
+    let has_waited = |line: &&Line| line.leaderless_for.is_some_and(|time| time >= OPEN_AFTER);
+    lines.iter().filter(has_waited).count() > lines.len() / 2
+        && lines.iter().all(|line| line.leaderless_for.is_some() || line.loss.is_some())
 }
 
 /// Whether a leader that is cut off from its followers would be unlikely to give this reply.

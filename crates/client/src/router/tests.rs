@@ -31,7 +31,7 @@ struct Stage {
 }
 
 fn led_by(leader: Seat, term: Term) -> Leadership {
-    Leadership { term, leader: Some(leader) }
+    Leadership { term, leader: Some(leader), leaderless_ms: 0 }
 }
 
 fn transfer(key: u64) -> Transfer {
@@ -240,7 +240,7 @@ fn news_that_takes_no_majority_does_not_keep_a_client_with_its_leader() {
 #[test]
 fn a_higher_term_without_a_leader_does_not_fence_out_the_real_one() {
     let mut stage = Stage::new(10);
-    stage.opinions[4] = Some(Leadership { term: 9, leader: None });
+    stage.opinions[4] = Some(Leadership { term: 9, leader: None, leaderless_ms: 0 });
     stage.pay(1, Tier::Safe);
     stage.wait(300);
     stage.pay(2, Tier::Safe);
@@ -356,7 +356,7 @@ fn after_a_sending_in_doubt_no_refusal_proves_anything() {
 #[test]
 fn with_no_leader_the_deadline_is_kept_and_the_effect_unknown() {
     let mut stage = Stage::new(10);
-    stage.opinions = [Some(Leadership { term: 1, leader: None }); 5];
+    stage.opinions = [Some(Leadership { term: 1, leader: None, leaderless_ms: 0 }); 5];
     stage.pay(1, Tier::Safe);
     stage.wait(DEADLINE_MS - 1);
     assert!(stage.progress.is_empty() && stage.sent.is_empty());
@@ -512,7 +512,8 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
 mod circuit_breaker {
     use super::*;
 
-    const LEADERLESS: Option<Leadership> = Some(Leadership { term: 1, leader: None });
+    const LEADERLESS: Option<Leadership> =
+        Some(Leadership { term: 1, leader: None, leaderless_ms: 0 });
 
     fn stage() -> Stage {
         let stage = Stage::new(10);
@@ -585,6 +586,52 @@ mod circuit_breaker {
         let lookup = stage.only_sent();
         stage.answer(&lookup, Status::Reverted { reason: Reason::LeaderLost, cause: None });
         assert_eq!(stage.told(), ["tentative", "reverted"]);
+    }
+
+    fn leaderless_for(leaderless_ms: u32) -> Option<Leadership> {
+        Some(Leadership { term: 1, leader: None, leaderless_ms })
+    }
+
+    #[test]
+    fn a_new_router_does_not_wait_for_a_shard_whose_replicas_have_long_had_no_leader() {
+        let mut stage = stage();
+        stage.opinions = [2_000, 60_000, 2_000, 0, 0].map(leaderless_for);
+        stage.kill(4);
+        stage.give(patient(Request::Lots));
+        stage.wait(100);
+        assert_unreachable(stage.replies[0].as_ref().unwrap_err());
+
+        stage.elect(1, 2);
+        stage.wait(100);
+        stage.pay(1, Tier::Instant);
+        assert_eq!(stage.only_sent().seat, 1);
+    }
+
+    #[test]
+    fn but_it_waits_while_there_may_be_a_leader_or_a_failover() {
+        let (long, short, follows) = (leaderless_for(60_000), LEADERLESS, Some(led_by(0, 1)));
+        for opinions in [
+            [None, long, long, long, long],
+            [short, follows, long, long, long],
+            [short, short, short, long, long],
+            [leaderless_for(1_999); 5],
+        ] {
+            let mut stage = Stage { opinions, ..stage() };
+            stage.give(patient(Request::Lots));
+            stage.wait(1_999);
+            assert_eq!(stage.replies, [], "{opinions:?}");
+        }
+    }
+
+    #[test]
+    fn what_the_replicas_said_of_one_outage_does_not_open_it_in_a_later_failover() {
+        let mut stage = Stage { opinions: [leaderless_for(60_000); 5], ..stage() };
+        stage.wait(1_000);
+        stage.opinions = [Some(led_by(0, 2)), None, None, None, None];
+        stage.wait(200);
+        stage.kill(0);
+        stage.wait(1_000);
+        assert!(stage.router.is_reachable());
     }
 
     #[test]

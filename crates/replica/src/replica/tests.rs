@@ -70,6 +70,13 @@ fn a_replica_stops_at_a_committed_entry_that_it_cannot_decode() {
 }
 
 #[test]
+fn a_replica_says_for_how_long_it_has_had_no_leader() {
+    let [leader, alone] = [1, 3].map(|seats| run(seats, Vec::new()).leadership());
+    assert_eq!((leader.leader, leader.leaderless_ms), (Some(0), 0));
+    assert_eq!((alone.leader, alone.leaderless_ms), (None, 9_990));
+}
+
+#[test]
 fn a_replica_whose_archive_followed_the_horizon_of_a_lost_history_does_not_lead() {
     let mut archive = MemoryArchive::default();
     archive.skip_to(100);

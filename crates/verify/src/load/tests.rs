@@ -56,7 +56,7 @@ impl Toy {
                 Reply::Balances(wallets.iter().map(balance).collect())
             }
             Request::Submit { transfer, .. } => Reply::Answer(self.decide(&transfer).into()),
-            _ => Reply::Leadership(Leadership { term: 1, leader: Some(0) }),
+            _ => Reply::Leadership(Leadership { term: 1, leader: Some(0), leaderless_ms: 0 }),
         }
     }
 

@@ -78,7 +78,7 @@ async fn a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait_and_for_a_new_strea
     assert_eq!(hasty.await, [None, None]);
 }
 
-/// Bug 208. The time runs from before the gateway starts, so a slow machine cannot make this pass.
+/// The part of bug 208 that has no fix. The time runs from before the gateway starts, so a slow machine cannot make this pass.
 #[tokio::test]
 #[should_panic(expected = "the new gateway waited")]
 async fn a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard() {
