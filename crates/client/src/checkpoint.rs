@@ -90,7 +90,8 @@ impl Client {
                 return Ok((checkpoint, backing));
             }
         }
-        let error = Error::unknown(ErrorKind::Unreachable("its leader keeps changing".into()));
+        // Every shard has answered each time. Later checkpoints, too, make a leader forget its part.
+        let error = Error::unknown(ErrorKind::Refused(Refusal::Overloaded));
         Err(Missing(changed.into_iter().map(|shard| (shard, error.clone())).collect()))
     }
 

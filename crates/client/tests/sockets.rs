@@ -288,6 +288,15 @@ impl Books {
     }
 }
 
+#[tokio::test]
+async fn a_leader_that_keeps_forgetting_its_part_of_a_cut_is_overloaded_and_not_unreachable() {
+    let audit = Books { has_cut: false, ..Books::sound() }.audit().await;
+    assert_eq!(
+        (audit.balanced, audit.unreachable[0].1.refusal()),
+        (false, Some(&Refusal::Overloaded))
+    );
+}
+
 /// Each of two shards has the other's lot, and its debit in the part for that shard. Unless
 /// `keeps_leader`, the later part comes from a successor, which knows of no debits.
 #[tokio::test]

@@ -219,9 +219,8 @@ impl From<Refusal> for Problem {
             Refusal::NotLeader(_)
             | Refusal::Deposed(_)
             | Refusal::Undecided
-            | Refusal::PayeeUnreachable(_)
-            | Refusal::CheckpointGone(_) => Code::Unavailable,
-            Refusal::Overloaded => Code::Overloaded,
+            | Refusal::PayeeUnreachable(_) => Code::Unavailable,
+            Refusal::Overloaded | Refusal::CheckpointGone(_) => Code::Overloaded,
             Refusal::WindowFull => Code::WindowFull,
             Refusal::FundsReserved => Code::FundsReserved,
             Refusal::Conflict => Code::Conflict,
@@ -267,6 +266,11 @@ impl IntoResponse for Problem {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_audit_that_others_keep_overtaking_is_told_to_back_off() {
+        assert_eq!(Problem::from(Refusal::CheckpointGone(9)).code, Code::Overloaded);
+    }
 
     /// A sending whose answer was lost leaves the effect unknown, whatever refusal follows.
     #[test]
