@@ -9,6 +9,6 @@ A leader that answers pings but cannot confirm reads brings that 503 every time,
 **Fix.** The last question of a lookup has the usual 5 s. If none of a stream's shards has answered within 1.5 s, they are asked again with the usual 5 s, which the question about their time now has too.
 A shard that is down still ends either wait, through the circuit breaker.
 
-**Test.** `a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait_and_for_a_new_stream` was seen to fail without the fix, for both requests.
+**Tests.** `a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait` and `a_stream_that_has_no_other_shard_gives_a_slow_one_the_whole_deadline` were seen to fail without the fix.
 
 **Cost.** On a slow shard, a lookup can outlast its `timeout_ms` by 5 s where it was 1 s, and a stream can take 6.5 s to get its 503.

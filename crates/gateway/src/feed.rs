@@ -212,3 +212,24 @@ impl Follower {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_stream_that_has_no_other_shard_gives_a_slow_one_the_whole_deadline() {
+        let file = r#"
+            id = "ours"
+            revision = 1
+            machines = [{ name = "a", host = "127.0.0.1", zone = "z", gateway_port = 1 }]
+            shards = [{ seats = [{ machine = "a", port = 2 }] }]
+        "#;
+        let client = Client::new(file.parse().unwrap(), Default::default()).unwrap();
+        let (deadline, asked_at) = (2 * LEADER_WAIT, Instant::now());
+        assert!(ends(&client.with_deadline(deadline), 0..1).await[0].is_err());
+        assert!(asked_at.elapsed() >= deadline);
+    }
+}

@@ -61,21 +61,16 @@ async fn a_dead_shard_is_not_waited_for_and_payments_to_it_enter_escrow() {
 
 /// Bug 224. A leader that is cut off answers pings, and so is slow and not down.
 #[tokio::test]
-async fn a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait_and_for_a_new_stream() {
-    // With tokens, a stream too must wait until the leader has heard from a majority.
-    let dev = Dev::start_with(1, 3, |config| config.secure = true).await;
-    let (token, alice) = (dev.root_token().unwrap().expose(), dev.wallet(0, 100).await);
-    let http = Http::new(&dev).with("authorization", format!("Bearer {token}"));
+async fn a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait() {
+    let dev = Dev::start(1, 3).await;
+    let (http, alice) = (Http::new(&dev), dev.wallet(0, 100).await);
     http.get(&format!("/v1/wallets/{alice}")).await.ok();
     dev.strand_leader(0).await;
     let lookup = format!("GET /v1/transfers/{alice}:k?wait=safe&timeout_ms=1");
-    let hasty = join_all([&lookup, "GET /v1/events"].map(async |line| {
-        let asked_at = Instant::now();
-        let problem = http.once(line, "").await.problem(503, "unavailable");
-        let is_down = problem["detail"].as_str().unwrap().contains("no leader that answers");
-        Some(asked_at.elapsed()).filter(|&waited| !is_down && waited < Duration::from_secs(5))
-    }));
-    assert_eq!(hasty.await, [None, None]);
+    let asked_at = Instant::now();
+    let problem = http.once(&lookup, "").await.problem(503, "unavailable");
+    let is_down = problem["detail"].as_str().unwrap().contains("no leader that answers");
+    assert!(is_down || asked_at.elapsed() >= Duration::from_secs(5), "{problem}");
 }
 
 /// The part of bug 208 that has no fix. The time runs from before the gateway starts, so a slow machine cannot make this pass.
