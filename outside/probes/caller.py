@@ -152,13 +152,14 @@ class Caller:
             return False
 
     def under_one_leader(self, shard, attempt):
-        """Returns the answer that `attempt` gets. It is made again only for a 503 across a change of the shard's term.
+        """Returns the answer that `attempt` gets. It is made again only for one kind of 503, across a change of the shard's term.
 
         A later leader cannot tell if a payment to a dead shard was credited, and a lookup then rightly gets a 503.
         """
         for _ in range(LEADER_CHANGES_MAX):
             term, answer = self.status()["shards"][shard]["term"], attempt()
-            if answer.get("code") != "unavailable" or self.status()["shards"][shard]["term"] == term:
+            is_about_payee = answer.get("code") == "unavailable" and answer["detail"].startswith("the payee's shard")
+            if not is_about_payee or self.status()["shards"][shard]["term"] == term:
                 return answer
         raise AssertionError(f"shard {shard} did not keep a leader")
 
