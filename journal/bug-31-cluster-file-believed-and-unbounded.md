@@ -105,3 +105,32 @@ The reading also found [bug 172](bug-172-supervisor-asked-only-the-removed.md).
 
 **The first cases, run again.** The returning machine and the long zone were rewritten for the present encoding of the file. Each first proves that encoding, and the former demands that the wiped machine ran and the removed one was asked.
 With the old encoding both still show the bug on the build that had it, and neither shows it now.
+
+**A third attempt asked for a majority.** A replica took a shard's new seat, or the removal of a machine with a seat, only from that shard's log or from a majority of the seats that it knew there. It was built, and taken out again.
+Three replicas ran in memory. A knew that C was removed, B heard only C, and then A and B had to serve together. Each column adds a rule to the one before it. The honest cases are 35 stories about moves and joiners.
+
+| what C gave B | no rule | a file needs a majority | consensus may name no unknown holder | a caller's seal is not believed |
+|---|---|---|---|---|
+| A file in which A's seat has moved, and so a forged holder | no leader | no leader | contained | contained |
+| A call for A's seat, sealed with the shard's key | no leader | no leader | no leader | contained |
+| **An uncommitted entry that moves A's seat** | no leader | no leader | no leader | **no leader** |
+| An entry that issues 1,000 | money created | money created | money created | **money created** |
+| Nobody lies: the stories that fail | 0 | 3 | 9 | 18 |
+
+In the third row B has the longer log, so it is elected and commits the move with A's help. The log then backs the lie. Even the weakest rule strands honest replicas, as in `a_shard_believes_the_newcomers_of_another_when_nobody_is_left_to_tell_it_of_them`.
+It was not run with real processes, since it had already failed on both counts. [The argument](no-fix.md#the-lies-of-a-removed-machine) now covers every rule of this kind.
+
+**A fourth attempt made a returning server wait.** After 2 s without a message from another machine, a server held all messages and asked every machine for its file. It went on when all had answered or after a second, and left out any machine that another had removed.
+It ran with real processes: one of five machines was paused while another was replaced, and the removed one then lied. Each case ran once.
+
+| when the others answer the paused machine | today | with the wait |
+|---|---|---|
+| At once, or after 0.7 s | It is deceived, and passes the lie on | It is not deceived |
+| After 4 s | It was not deceived in this run, and we did not find out why | It is deceived, and passes the lie on |
+
+So the wait closes a real way in, but contains nothing: the expected failure stays, and so does every case in the table of the second attempt. It does not help a machine that was cut off together with the removed one, nor its gateway.
+It costs up to a second after each silence while any machine is down. All stories passed with it, but 2 of 5,400 seeds missed a deadline, and both pass without it. Seed 4137 left a client waiting and was not traced. In seed 905 a shard stayed in `superseded_log` for a disk that had been empty.
+**So it has not been merged, though it is not shown to be wrong.** It still needs those seeds explained, a bound on the messages that it holds, and runs of the drills, of slow disks and of a process for each replica, where each process would dial every machine.
+
+**What is left to try.** One thing bears on lost data and wrong answers, and only makes them rarer: to finish that wait. One bears on forged moves and removals alone: the operator could sign each with a key that no machine has.
+That would pass the expected failure, but it was not built. Each move would need that key as well as a token, the moves in existing files have no signature, and the same machine could still create money by the fourth row above.

@@ -126,4 +126,7 @@ They must keep the receipt in the first history, or money is lost, and drop it i
 They could wait for S or for E, but then an honest shard with a good majority cannot even give the payee's balance. Or B could sync each commit a second time before it reports it, which tells the two histories apart.
 
 So no design prevents lost data and wrong answers here, and none contains every lie without stopping an honest shard. This does not rule out a design that contains one deceived machine, at one of those three prices.
-Nor does any of these arguments cover the forged move in `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard`, which is why the bug counts as open.
+
+**No count of who says so can contain a forged move.** Let a shard be on A, B and C, and let A be cut off. In the first history C is a member and leads. It moves A's seat to D, which B syncs, and C and D then commit payments without B. Then C is removed.
+In the second C has been removed, and sends B the same messages. Now A meets B, while C and D are away. They must not serve in the first history, since they lack those payments, and must in the second, where they are a good majority.
+Only a proof that C cannot make, such as an operator's signature on each move, tells the two apart without one of those three prices. So `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is not shown to be impossible, and the bug counts as open.
