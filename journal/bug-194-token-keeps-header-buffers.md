@@ -23,6 +23,8 @@ A budget for the worst case would close busy honest connections, since the gatew
 **Attacks on the fix.** The library must never decode a block that the rewriter has not seen, or read one differently. Two ways were found in its source, and both now end the connection.
 It decodes the block of a `PUSH_PROMISE` before it refuses that frame. And after an empty name it can resume in the middle of a field.
 One byte can now stand for kilobytes, so the rewritten bytes are the ones that count toward a newcomer's places, and the task yields after 16 KiB of them have been added.
+Four variants of the attack, with Huffman codes, names from the table or malformed heads, kept up to 2,909 KiB for each connection before, and keep under 200 now.
+The most that we could make one keep without an open stream was 369 KiB, with a head that is never finished. That was 337 before. Python's, Node's and curl's clients were tried against the rewriter too.
 
 **Tests.** `a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection`, `nor_with_small_frames_of_a_body_while_its_token_is_being_checked` and `while_a_body_waits_for_the_check_of_its_token_little_more_is_read` were seen to fail without the fix.
 `the_library_sees_the_requests_however_they_were_encoded` and the tests beside it hold the rewriter to an encoder with an exact table, and to the library's own.
