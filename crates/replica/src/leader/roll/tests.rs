@@ -195,6 +195,20 @@ fn a_hub_waits_only_once_for_a_shard_that_does_not_reply() {
     assert_eq!(finish(&mut hub, now + 2 * REPLY_TIMEOUT), []);
 }
 
+#[test]
+fn a_hub_waits_again_for_a_shard_that_has_a_new_leader() {
+    let start = Instant::now();
+    let (mut hub, now) = (Hub::new(start, 3), start + REPLY_TIMEOUT);
+    for at in [start, now] {
+        hub.request(0, request(2));
+        let poll = hub.begin(at, |_| true).unwrap();
+        reply(&mut hub, 1, &poll, &[]);
+        assert_eq!(finish(&mut hub, at), []);
+        assert_eq!(finish(&mut hub, at + REPLY_TIMEOUT), [(0, vec![1])]);
+        hub.expect_back(2);
+    }
+}
+
 /// Shard 3 never answers directly, and only the hub of shard 2 can reach it.
 #[test]
 fn a_hub_brings_the_word_of_an_absent_shard_for_more_wallets_than_there_are_shards() {
