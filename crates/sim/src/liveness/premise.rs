@@ -62,10 +62,11 @@ impl Core {
 }
 
 /// Whether a shard may wait for another that is away. Under `strict` it does if no majority of its
-/// replicas has marks or has rejoined, and none can both ask that shard and be answered.
+/// replicas has marks or has rejoined and been reconciled, and none can both ask that shard and be answered.
 pub fn lacks_a_witness(world: &World, cores: &[Core], shard: ShardId) -> bool {
     let seated = world.seated(shard);
-    let is_sure = |&&id: &&HolderId| world.is_trusted(id) || world.is_well(id);
+    let is_back = |id| world.is_well(id) && world.replica(id).is_some_and(|it| it.is_vouched_for());
+    let is_sure = |&&id: &&HolderId| world.is_trusted(id) || is_back(id);
     let can_ask = |other: &Core| {
         let is_two_way = |&one: &HolderId| {
             other.members.iter().any(|&it| world.reaches(one, it) && world.reaches(it, one))

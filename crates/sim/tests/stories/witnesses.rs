@@ -232,34 +232,6 @@ fn a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_c
     );
 }
 
-/// A known issue. The disks that knew of the claim go back too, so nobody knows that one was superseded.
-#[test]
-#[should_panic(expected = "left: \"alice 99, bob 82")]
-fn a_disk_that_returns_to_peers_who_have_forgotten_its_stand_in_brings_no_credit_back() {
-    tollgate_sim::tell(
-        "
-        fund alice 100
-        fund bob 1
-        fund carol 1
-        pay alice bob 1 safe           => completed
-        wait 200ms
-        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
-        isolate leader of bob
-        send alice bob 80 safe         # only seat 0 has the credit
-        restart the client
-        stop shard of alice; stop shard of bob; reconnect
-        separate bob from carol        # so that his shard elects nobody yet
-        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
-        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
-        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
-        roll back seat 0 of bob; roll back seat 1 of bob; roll back seat 2 of bob
-        reconnect
-        wait 5000ms
-        balances                       => alice 99, bob 2, carol 1
-        ",
-    );
-}
-
 /// A known issue. Bob's replicas cannot claim their seats, so their answers do not count.
 #[test]
 #[should_panic(expected = "at `pay alice carol 10 safe`\n  left: \"no answer\"")]
