@@ -1,4 +1,4 @@
-# Bug 182: a disk that returns after its seat has answered can bring a credit back (open in part)
+# Bug 182: a disk that returns after its seat has answered can bring a credit back
 
 **How it showed.** It was left over from [bug 165](bug-165-witness-had-not-met-its-leader.md). Only the disk of Bob's leader had a credit of 80. After a power cut that replica started on an empty disk, and every volume of Alice's shard had gone back.
 All three of Bob's replicas answered, and her shard went on without the debit. The true disk returned before his shard had elected a leader. Its log was the longest, so the credit committed. Alice kept her 80, and Bob got 80 too.
@@ -7,7 +7,7 @@ All three of Bob's replicas answered, and her shard went on without the debit. T
 
 **What cannot be fixed.** The debit is [lost in any design](no-fix.md#disks) that returns from a power cut with one bad disk.
 
-**Fix.** A shard that knows most of its disks to be bad had already stopped answering ([bug 181](bug-181-witness-without-its-disks.md)). Two more rules cover a minority.
+**First fixes.** A shard that knows most of its disks to be bad had already stopped answering ([bug 181](bug-181-witness-without-its-disks.md)). Two more rules cover a minority.
 
 - The answer of a disk that is doubted or has no mark counts only once its peers have synced its claim. So they know the earlier disk for a superseded one when it returns, even after another power cut. A first start is exempt, since there the claim waits for the answers.
   So is a sound disk with a mark, which never claims, and would hold the others up until its grace was over.
@@ -24,19 +24,6 @@ The other rebooted shards wait as long as a disk that is doubted or has no mark 
 After a power cut no disk has a mark, so this opens [bug 184](bug-184-one-broken-path-held-up-all-shards.md) again. We chose that, since `vouch` ends the outage, and nothing takes created money back.
 An ordinary return from a power cut also has its answers after the claims, where the two used to overlap. The first answers mostly come too early, so the inquiry is repeated after its pause of 100 ms and 10 ms for each shard.
 Four simulated shards return 60 to 140 ms later for that. By that formula it is 0.74 s for 64 shards and 2.7 s for 256, which we have not measured.
-
-**What is open.** The peers do not always know that a disk was superseded.
-
-1. The true disk synced a claim of its own that no peer heard of, and that outranks its stand-in's. This was found by reading.
-2. The peers' disks go back too, or are exchanged too, and so forget the claim.
-   `a_disk_that_returns_to_peers_who_have_forgotten_its_stand_in_brings_no_credit_back` shows it, and is expected to fail.
-
-**What is left to try.**
-
-- *Ask twice.* A shard would elect a leader after the first answers, but serve only once every other shard has answered again through a leader and a majority. No returning disk can add to the log of such a leader.
-  But the wait would have to be in the log, to outlast the leader. It was not built.
-- *Ask the other way.* A rebooted shard would tell each other shard what its logs rest on, and wait if that shard has gone on without it. This would cover both cases, since it needs no memory of the swap.
-  But a frame names its sender's commit by term and index alone, and a shard that has gone back can use both again. So frames, entries and books would need the nonce as well. It was not built.
 
 **Second reading.** Can leaving out a superseded disk's log lose a confirmed commit? This was answered by reading.
 
@@ -55,3 +42,36 @@ A real first start may ask once more for it. It waits longer only while a path w
 **Can the wait for claims last for good?** Not with sound disks and paths. A claim waits for the other shards only at a first start, which is exempt, and a shard of one replica or with `strict = false` claims no more than before.
 That was read, and 779 random stories of overlapping power cuts and restarts all came back, with three and five seats, shared servers, slow disks and either setting. They had no first start, restore or shard of one.
 The changed stories keep their faults. The one that no longer checks the balances now demands that no replica rejoin without the debit, which is stricter. The planted bug `no-claim` is still caught at seed 20.
+
+## The fix at the cause
+
+**What those rules left.** They rest on the peers' memory of a claim, and the peers do not always have it.
+
+1. The true disk synced a claim of its own that no peer heard of, and that outranks its stand-in's.
+2. The peers' disks go back too, or are exchanged too, and so forget the claim.
+3. The whole shard serves on old disks, and its true ones return later with a higher term. This was found while the fix was designed.
+
+In the last two, Bob's disks equal a true state after a power cut. So only Alice's shard can know better, and his must ask it before it serves. Terms and indexes cannot settle that, since both histories may have used them.
+
+**Fix.** A leader that is elected after a reboot of most of its shard compares its channels with those of every other shard, by the hashes of their receipts, before it serves.
+[`docs/disks.md`](../docs/disks.md#reconciliation) has the rule and the argument. It joins the two designs that this entry used to list:
+
+- *Ask the other way.* The rebooted shard asks whether its books fit. The receipts already bear a hash, so no frame, entry or book needs a nonce.
+- *Ask twice.* A shard whose marks spare it that question must answer through a leader, after which no returning disk can add to its log. The wait need not be in the log, since a replica gets no mark until it is over.
+
+**What it does not do.** The debit is [still lost](no-fix.md#disks). The credit commits before the books can be compared, so Bob's shard stays out of service until an operator acts. It gives no wrong answer, and pays nothing on.
+The first fixes therefore stay. Where they apply, the shard stops before the credit commits, and an empty disk mends it.
+
+**What was tried.** At first only a leader could answer. One shard that could not reach a second then held up all the rest, and the simulator missed its deadlines in 5 of 1,000 seeds.
+A shard without a leader now answers from its logs, if it is bound to compare its own books later.
+
+**Tests.** The stories in `reconciliation.rs`. The first three stage the three cases, and without the fix Bob has 82, or redeems them. The fourth has the payer's shard without a leader, and another receipt under the same number.
+`a_shard_with_marks_is_a_witness_only_once_it_has_a_leader` fails without the fix too. `shards_that_reboot_together_compare_what_their_logs_would_commit` guards against the wait that was tried.
+
+**Changed tests.** The story of case 2 was expected to fail, and demanded that Bob's shard serve with a balance of 2. It has the same faults, and now demands that his shard serve nothing.
+The simulator excuses a rebooted shard that has no path to some other one. That excuse ended when its replicas rejoined, and now ends when they are reconciled. Its model also no longer expects a mark that a rollback has voided.
+
+**Cost.** Protocol 15, and the status code `books_disagree`. No format on disk changes.
+After a reboot of a majority, a shard serves one round of questions later, and writes one more empty entry. A path to another shard that breaks between the two rounds now holds it up, as one that broke before the first did.
+It waits for another shard's election if most of that one's disks have marks, or if its logs cannot be compared unapplied. A process that is killed before it is reconciled starts as after a reboot.
+A shard with a halted channel needs `vouch` after each reboot of its majority.

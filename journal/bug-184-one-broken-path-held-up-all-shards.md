@@ -4,6 +4,10 @@
 which is worse than an outage that `vouch` ends. So it no longer counts, and the two stories below are expected to fail. `vouching_ends_the_wait_for_a_shard_with_a_broken_path` shows the way out.
 The naming of processes remains, but now helps only where the replicas at the ends of the broken path have marks. What is left to try is a claim that needs no direct path.
 
+**Since reconciliation.** Such an answer could no longer make a shard serve created money. But without the claim, the disk that is put back is not known for a superseded one. Its credit commits, and its shard stops with `books_disagree`, which takes a restore.
+With the claim it stops before that, and an empty disk mends it. The stories `an_empty_disk_is_no_witness_until_it_has_claimed_its_seat` and `a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back` also keep the debit by this very wait.
+Until the true disk returns, the second has the same disks and messages as this bug's stories. So the wait stays.
+
 **How it showed.** The fix of [bug 165](bug-165-witness-had-not-met-its-leader.md) caused it. After a power cut of the whole cluster, two replicas of Bob's shard could not reach each other. A fault in one direction was enough.
 His shard could elect no leader, and its answers did not name the same processes. So every other shard waited for it, until an operator vouched.
 

@@ -17,7 +17,7 @@ Disks that are all lost and founded again are the same case, with the first star
 
 **The only disk that knows better is set aside, and another answers in its place.** Let every volume of shard S go back in a power cut, past a debit whose credit is on one disk of shard T. That replica starts on an empty or an old disk.
 All disks and messages are then the same as after a power cut before that debit, in which one disk of T was destroyed or restored. Both shards must return from that, and the true disk may never come back. So S goes on, and the debit is lost.
-This does not show that the credit must commit if the disk does come back. That part is open, as [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
+If the disk does come back, the credit need not be served, and [it no longer is](bug-182-returning-disk-brings-a-credit-back.md).
 
 **After a reboot of a majority, a shard waits while another is away.** The absent shard may hold a credit whose debit has gone back with these volumes, or it may not. Until it answers, the disks and the messages are the same.
 So `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to fail. An operator who vouches, or `strict = false`, chooses time instead.

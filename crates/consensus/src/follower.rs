@@ -47,6 +47,7 @@ pub(crate) struct Follower {
     pub followed_at: Option<Instant>,
     /// Whether it says that much of what we send is lost.
     pub is_lossy: bool,
+    pub is_reconciled: bool,
     willing: bool,
     /// Whether it is log-only, and has no room for more entries.
     is_full: bool,
@@ -94,6 +95,7 @@ impl Follower {
             heard_round: 0,
             followed_at: None,
             is_lossy: false,
+            is_reconciled: false,
             willing: false,
             is_full: false,
             complete_through: 0,
@@ -262,6 +264,7 @@ impl Follower {
             complete: None,
             recalls: 0,
             stall: None,
+            reconciled_at: None,
             known: None,
             lineage: None,
         }

@@ -520,6 +520,7 @@ mod tests {
             complete: None,
             recalls: 0,
             stall: None,
+            reconciled_at: None,
             known: None,
             lineage: None,
         };

@@ -124,6 +124,13 @@ impl Channel {
         self.slot(head.sequence).is_some_and(|slot| self.outbox[slot].receipt.head == head)
     }
 
+    /// Whether the peer can have applied exactly the receipts up to `head`: all that are settled, and
+    /// no other than were written for it.
+    pub fn may_have_delivered(&self, head: Head) -> bool {
+        let is_last_settled = self.outbox.front().is_some_and(|it| it.receipt.follows(head));
+        head == self.sent || is_last_settled || self.holds(head)
+    }
+
     /// What to tell the peer.
     pub fn report(&self) -> Report {
         Report { through: self.received, last_refund: self.last_refund }

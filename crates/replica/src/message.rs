@@ -11,7 +11,7 @@ use crate::{
     joiner::CopyReport,
     leader::LinkMessage,
     routing::RoutingMessage,
-    witnesses::{Progress, Testimony},
+    witnesses::{Progress, Question, Testimony},
 };
 
 /// A message from one replica to another.
@@ -34,7 +34,7 @@ pub(crate) enum Body {
     Routing(RoutingMessage),
     /// From a replica that is rejoining, to another shard: how far had mine got? If that is part of an
     /// inquiry, the receiver passes it on to its peers. They pass it on to their leader, and name it in `via`.
-    Summons { asker: Node, inquiry: Option<u64>, via: Option<Seat> },
+    Summons { asker: Node, inquiry: Option<Question>, via: Option<Seat> },
     /// The answer, which goes back the same way.
     Testimony(Testimony),
     /// Within a shard: which other shards have answered.

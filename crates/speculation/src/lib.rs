@@ -258,6 +258,11 @@ impl Speculation {
         closable
     }
 
+    /// The last receipt that it has taken from `source`, committed or not.
+    pub fn received(&self, source: ShardId) -> Head {
+        self.received[usize::from(source)]
+    }
+
     /// Takes a receipt from `source`: proposes its credit, and promotes its lot.
     pub fn receive(
         &mut self,

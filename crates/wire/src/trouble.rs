@@ -68,6 +68,8 @@ pub enum Trouble {
     Unheard { by: Vec<Node> },
     /// Most of its shard's replicas have no mark, and these other shards have not said what they know of it.
     AwaitsShards { shards: Vec<ShardId> },
+    /// Most of its shard's replicas have no mark, and these other shards disagree with it on their receipts.
+    BooksDisagree { shards: Vec<ShardId> },
 }
 
 /// Why a disk is doubted.
@@ -112,6 +114,7 @@ impl Trouble {
             Self::MissingHistory => "missing_history",
             Self::Unheard { .. } => "unheard",
             Self::AwaitsShards { .. } => "awaits_shards",
+            Self::BooksDisagree { .. } => "books_disagree",
         }
     }
 
@@ -136,10 +139,16 @@ impl Trouble {
                  machine."
             }
             Self::AwaitsShards { .. } => {
-                "Bring those shards back within reach, each with a leader or with all its replicas. \
+                "Bring those shards back within reach, so that each can elect a leader. \
                  Their own status says how. Or, if this shard's machines have only rebooted and no \
                  volume was restored, cloned or rolled back, run `tollgate vouch --dir DIR` on a \
                  majority of them."
+            }
+            Self::BooksDisagree { .. } => {
+                "Start the shard whose disks were exchanged or went back on the disks that it had \
+                 before, or restore the cluster from a backup. `tollgate trust-disk` on a majority of \
+                 this shard's machines serves all the same, with the channel halted and money created \
+                 or lost."
             }
             Self::DoubtedDisk { .. } | Self::MissingCommit { .. } => {
                 "Bring the silent replicas back. If they are lost for good, `tollgate trust-disk` \
@@ -280,12 +289,19 @@ impl fmt::Display for Trouble {
             }
             Self::Unheard { by } => return write!(f, "It does not reach {}.", names(by)),
             Self::AwaitsShards { shards } => {
-                let shards = Vec::from_iter(shards.iter().map(|shard| format!("shard {shard}")));
                 return write!(
                     f,
                     "Most of its shard's replicas have started without a mark, as after a reboot, \
                      so only another shard could tell if their disks are old. It waits for {}.",
-                    shards.join(", ")
+                    shard_names(shards)
+                );
+            }
+            Self::BooksDisagree { shards } => {
+                return write!(
+                    f,
+                    "Most of its shard's replicas have started without a mark, as after a reboot, \
+                     and its books disagree with those of {} on the payments between them.",
+                    shard_names(shards)
                 );
             }
             Self::Replaced => ("Its seat has been given to another replica.", &[]),
@@ -309,4 +325,8 @@ impl fmt::Display for Trouble {
 
 fn names(nodes: &[Node]) -> String {
     Vec::from_iter(nodes.iter().map(Node::to_string)).join(", ")
+}
+
+fn shard_names(shards: &[ShardId]) -> String {
+    Vec::from_iter(shards.iter().map(|shard| format!("shard {shard}"))).join(", ")
 }

@@ -292,7 +292,8 @@ fn it_names_a_process_that_only_a_peer_has_met_unless_it_has_asked_for_a_snapsho
         file.shards.push(file.shards[0].clone());
         (witness.gossip.cluster, witness.state.books) = (file.into(), Books::new(0, 2));
         let asker = Node { shard: 1, seat: 0 };
-        let summons = Body::Summons { asker, inquiry: Some(1), via: None };
+        let inquiry = Some(crate::witnesses::Question { name: 1, received: None });
+        let summons = Body::Summons { asker, inquiry, via: None };
         witness.handle_peer(shard.now, asker, summons.into());
         let name = witness.state.out.peers.iter().find_map(|(_, message)| match &message.0 {
             Body::Testimony(testimony) => Some(testimony.incarnations[LEADER]),

@@ -1,0 +1,107 @@
+//! What a replica can say of its channel with a shard that is reconciling (see `witnesses`).
+//!
+//! Two shards' books fit if, in each direction, the receiver has applied only receipts that the sender has
+//! written, and at least all that the sender has settled. Each receipt bears the hash of all before it, so
+//! this compares the payments themselves, and no term or index that a second history could use again.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tollgate_consensus::{Consensus, Position};
+use tollgate_ledger::{Batch, Books, Channel, Head, Op, ShardId};
+
+/// One replica's side of a channel, with all that it holds, committed or not.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Account {
+    /// The last receipt that it has taken from the asker's shard.
+    received: Head,
+    /// The number of the last of its own that the asker's shard has reported.
+    reported: u64,
+    /// It has written the last receipt that the asker's shard has applied.
+    has_written: bool,
+}
+
+impl Account {
+    /// That of a leader which serves. It has sent only what is in its `channel`.
+    pub fn of_leader(channel: &Channel, (received, reported): (Head, u64), theirs: Head) -> Self {
+        Self { received, reported, has_written: channel.may_have_delivered(theirs) }
+    }
+
+    /// Whether it fits the asker's end of the channel.
+    pub fn fits(&self, ours: &Channel) -> bool {
+        self.has_written && self.received.sequence >= ours.settled() && self.fits_or_lags(ours)
+    }
+
+    /// Whether it rests on nothing that the asker lacks.
+    pub fn fits_or_lags(&self, ours: &Channel) -> bool {
+        let lags = self.received.sequence < ours.settled();
+        self.reported <= ours.received.sequence && (lags || ours.may_have_delivered(self.received))
+    }
+}
+
+/// What the entries that are not known to be committed would add to each channel.
+#[derive(Default)]
+pub(crate) struct Tail {
+    /// The entries that it was read from and to. Many shards may ask at once, so it is kept.
+    span: (Position, Position),
+    channels: BTreeMap<ShardId, Additions>,
+}
+
+#[derive(Default)]
+struct Additions {
+    received: Option<Head>,
+    reported: u64,
+    /// Refunds are left out, since only applying shows them. The heads after one then match none of
+    /// the peer's, which waits for a leader.
+    written: Vec<Head>,
+}
+
+impl Tail {
+    /// The account of a replica that does not serve, for a `peer` which has applied our receipts up to
+    /// `theirs`. There is none until the replica has applied all that it knows to be committed.
+    pub fn account(
+        &mut self,
+        (applied, books): (Position, &Books),
+        consensus: &Consensus,
+        (peer, theirs): (ShardId, Head),
+    ) -> Option<Account> {
+        let span = (applied, consensus.last_position());
+        if consensus.commit_index() > applied.index {
+            return None;
+        } else if self.span != span {
+            *self = Self::read(span, books, consensus)?;
+        }
+        let (channel, nothing) = (books.channel(peer), Additions::default());
+        let added = self.channels.get(&peer).unwrap_or(&nothing);
+        Some(Account {
+            received: added.received.unwrap_or(channel.received),
+            reported: added.reported.max(channel.settled()),
+            has_written: channel.may_have_delivered(theirs) || added.written.contains(&theirs),
+        })
+    }
+
+    /// Gives none unless all those entries are in memory.
+    fn read(span: (Position, Position), books: &Books, consensus: &Consensus) -> Option<Self> {
+        let (mut channels, mut index) = (BTreeMap::<_, Additions>::new(), span.0.index);
+        for entry in consensus.unapplied_after(span.0) {
+            index += 1;
+            if entry.position.index != index {
+                return None;
+            }
+            for op in Batch::decode(&entry.data).into_iter().flat_map(|batch| batch.ops) {
+                if let Op::Credit { source, receipt, .. } = op {
+                    channels.entry(source).or_default().received = Some(receipt.head);
+                } else if let Op::Settle(peer, report) = op {
+                    channels.entry(peer).or_default().reported = report.through.sequence;
+                } else if let Op::Post(transfer, _) = op
+                    && let Some(peer) = transfer.payee().and_then(|payee| books.remote(payee))
+                {
+                    let written = &mut channels.entry(peer).or_default().written;
+                    let last = written.last().unwrap_or(&books.channel(peer).sent);
+                    written.push(last.then(&transfer, None));
+                }
+            }
+        }
+        (index == span.1.index).then_some(Self { span, channels })
+    }
+}

@@ -1,0 +1,169 @@
+//! Disks are exchanged after they have answered another shard, so that two shards' books do not fit.
+
+stories! {
+    a_disk_that_returns_to_peers_who_have_forgotten_its_stand_in_brings_no_credit_back: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        separate bob from carol        # so that his shard elects nobody yet
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        wipe seat 0 of bob; start seat 1 of bob; start seat 2 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        roll back seat 0 of bob; roll back seat 1 of bob; roll back seat 2 of bob
+        reconnect
+        wait 5000ms
+        balance alice                  => final 99
+        balance bob                    => no answer
+        redeem bob 82                  => no answer
+        trouble of seat 0 of bob       => books_disagree
+        trouble of seat 1 of bob       => books_disagree
+        pay alice carol 10 safe        => completed
+        wait 20000ms
+        balance bob                    => no answer
+        trust seat 1 of bob
+        wait 1000ms
+        balance bob                    => no answer
+        trust seat 2 of bob            # a majority has the override, and its operator the loss
+        balance bob                    => final 82
+    "
+    a_disk_that_returns_with_a_claim_that_nobody_has_heard_of_brings_no_credit_back: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        isolate leader of bob
+        send alice bob 80 safe         # only seat 0 has the credit
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        separate bob from carol        # so that his shard elects nobody yet
+        slow disks 0 of bob by 200ms
+        restart shard of bob
+        wait 300ms
+        cut 0 of bob towards 1,2 of bob   # it is syncing its claim
+        wait 500ms
+        stop seat 0 of bob; slow disks 0 of bob by 0ms; save seat 0 of bob
+        reconnect; separate bob from carol
+        wipe seat 0 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        roll back seat 0 of bob        # the true disk returns
+        reconnect
+        wait 5000ms
+        balance bob                    => no answer
+        balance alice                  => final 99
+        trouble of seat 1 of bob       => books_disagree
+    "
+    nor_does_a_whole_shard_that_returns_after_its_old_disks_have_served: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        pay alice bob 80 safe          => completed
+        hand over leader of bob to seat 1
+        wait 500ms
+        hand over leader of bob to seat 2  # so that the true disks have the later term
+        wait 500ms
+        stop shard of alice; stop shard of bob
+        restart shard of carol; restart shard of dave   # which forget those terms
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        redeem alice 99                => completed
+        balance bob                    => final 2
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        redeem bob 82                  => no answer
+        trouble of seat 0 of bob       => books_disagree
+        kill seat 0 of bob; kill seat 1 of bob; kill seat 2 of bob
+        launch seat 0 of bob; launch seat 1 of bob; launch seat 2 of bob
+        wait 5000ms                    # no mark vouches for them
+        balance bob                    => no answer
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms                    # the disks that fit are put in again
+        restart the client             # which has seen a later term
+        balances                       => alice 0, bob 2, carol 1, dave 1
+    "
+    nor_does_one_that_returns_while_the_payers_shard_has_no_leader: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        pay alice bob 80 safe          => completed
+        hand over leader of bob to seat 1
+        wait 500ms
+        hand over leader of bob to seat 2
+        wait 500ms
+        stop shard of alice; stop shard of bob
+        restart shard of carol; restart shard of dave   # which forget those terms
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        pay alice bob 7 safe           => completed   # another receipt with the same number
+        redeem alice 92                => completed
+        separate alice from carol      # so that her shard elects nobody yet
+        restart shard of alice; swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        trouble of seat 0 of alice     => awaits_shards
+        redeem bob 82                  => no answer
+        reconnect
+        wait 3000ms
+        redeem bob 82                  => no answer
+        trouble of seat 0 of bob       => books_disagree
+    "
+    a_shard_with_marks_is_a_witness_only_once_it_has_a_leader: "
+        fund alice 100
+        fund bob 1
+        slow disks of bob by 9000ms    # so that its election takes long
+        launch seat 0 of bob
+        wait 500ms
+        restart shard of alice
+        wait 3000ms
+        trouble of seat 0 of alice     => awaits_shards
+        balance alice                  => no answer
+        vouch for seat 1 of alice; vouch for seat 2 of alice
+        balance alice                  => final 100
+    "
+    so_is_one_whose_logs_cannot_be_compared_unapplied: "
+        keep a short log
+        fund alice 100
+        fund bob 100
+        fund carol 1
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 2000ms
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        trouble of seat 0 of alice     => awaits_shards
+        reconnect
+        wait 3000ms
+        pay alice bob 1 safe           => completed
+    "
+    shards_that_reboot_together_compare_what_their_logs_would_commit: "
+        fund alice 100
+        fund bob 100
+        fund carol 1
+        pay alice bob 10 safe          => completed
+        pay bob alice 5 fast           => debited
+        stop shard of alice; stop shard of bob
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 1000ms
+        trouble of seat 0 of bob       => awaits_shards
+        pay alice carol 1 safe         => completed
+    "
+}
