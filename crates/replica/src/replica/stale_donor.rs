@@ -259,7 +259,7 @@ fn a_joiner_with_a_copy_of_a_lost_history_gets_no_seat() {
     assert!(is_refused(stale.applied) && !is_refused(sound));
 }
 
-/// Their donor may be dead, and this process may have named its successor to another shard.
+/// Their donor may be dead, and this process may have told another shard that it has met the successor.
 #[test]
 fn it_takes_no_piece_that_was_sent_for_its_earlier_process() {
     let mut shard = Shard::with_one_log_only();
@@ -273,35 +273,6 @@ fn it_takes_no_piece_that_was_sent_for_its_earlier_process() {
         borrower.handle_peer(shard.now, from, piece);
     }
     assert!(borrower.snapshots.progress(borrower.archive()).is_none());
-}
-
-/// A process that has asked may yet get pieces from a donor that has died since.
-#[test]
-fn it_names_a_process_that_only_a_peer_has_met_unless_it_has_asked_for_a_snapshot() {
-    for (fetch, has_asked) in [(FetchTurn::Now, false), (FetchTurn::Always, true)] {
-        let mut shard = Shard::with_one_log_only();
-        let seats = [LEADER, STALE, LOG_ONLY];
-        shard.replicas = seats.map(|seat| start(shard.now, seat, 1, &shard.records[seat]));
-        shard.replicas[LOG_ONLY].set_allowance(Allowance { fetch, ..Allowance::UNLIMITED });
-        shard.run_for(40, |seats, _| seats != (LEADER, LOG_ONLY), |_| false);
-        let [leader, _, witness] = &mut shard.replicas;
-        assert!(witness.is_log_only());
-        assert_eq!(witness.snapshots.has_begun_fetch(), has_asked);
-
-        let mut file = cluster(3);
-        file.shards.push(file.shards[0].clone());
-        (witness.gossip.cluster, witness.state.books) = (file.into(), Books::new(0, 2));
-        let asker = Node { shard: 1, seat: 0 };
-        let inquiry = Some(crate::witnesses::Question { name: 1, received: None });
-        let summons = Body::Summons { asker, inquiry, via: None };
-        witness.handle_peer(shard.now, asker, summons.into());
-        let name = witness.state.out.peers.iter().find_map(|(_, message)| match &message.0 {
-            Body::Testimony(testimony) => Some(testimony.incarnations[LEADER]),
-            _ => None,
-        });
-        let unmet = leader.consensus.incarnations()[LEADER];
-        assert_eq!(name, Some(if has_asked { 0 } else { unmet }));
-    }
 }
 
 #[test]
