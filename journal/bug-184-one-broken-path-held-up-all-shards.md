@@ -2,7 +2,7 @@
 
 **Why it is open again.** The fix below let a disk answer before it had claimed its seat, and a claim needs every path within the shard. Such an answer could [create money](bug-182-returning-disk-brings-a-credit-back.md),
 which is worse than an outage that `vouch` ends. So it no longer counts, and the two stories below are expected to fail. `vouching_ends_the_wait_for_a_shard_with_a_broken_path` shows the way out.
-The naming of processes remains, but now helps only where the replicas at the ends of the broken path have marks. What is left to try is a claim that needs no direct path.
+The naming of processes below has been removed, with its three tests. It helped only a shard with a majority of marks, which must now [answer through a leader](../docs/disks.md#reconciliation). What is left to try is a claim that needs no direct path.
 
 **Since reconciliation.** Such an answer could no longer make a shard serve created money. But without the claim, the disk that is put back is not known for a superseded one. Its credit commits, and its shard stops with `books_disagree`, which takes a restore.
 With the claim it stops before that, and an empty disk mends it. The stories `an_empty_disk_is_no_witness_until_it_has_claimed_its_seat` and `a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back` also keep the debit by this very wait.

@@ -14,3 +14,5 @@ For that heartbeat the shard passed for a witness with most of its disks old, as
 
 **Second reading.** Nothing was found. A peer clears the flag when it reads the report, and greets again at each heartbeat, so the delay ends by itself.
 A power cut was simulated under all 64 sets of one-way cuts within a shard of three, and 24 sets within a shard of five. Another shard served in exactly the same cases with and without the fix.
+
+**Since then.** A replica again names only the processes that it has met, as [bug 184](bug-184-one-broken-path-held-up-all-shards.md) says. That removes the cause, and the tests of naming with it.

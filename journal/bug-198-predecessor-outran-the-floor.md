@@ -16,3 +16,5 @@ Either could bring in a credit that no answer had told of, as in [bug 165](bug-1
 
 **Second reading.** The relay's part holds, by reading: a request that is forgotten after a claim or a new incarnation is simply made again.
 The rule for a log-only replica cost more than is said above. That is [bug 206](bug-206-log-only-witness-named-nobody.md), whose fix replaces the rule and its test.
+
+**Since then.** A replica again names only the processes that it has met, as [bug 184](bug-184-one-broken-path-held-up-all-shards.md) says. That removes the cause, and the tests of naming with it.

@@ -20,3 +20,5 @@ It replaces `a_log_only_replica_names_only_the_processes_that_it_has_met`, which
 Both the asker and the donor compare the numbers of streams only for equality, and no number has a special meaning. A piece of another stream can still end a fetch by its seam or its position, as before, but adds nothing.
 The test that replaced the removed one covers only the random start. So `it_names_a_process_that_only_a_peer_has_met_unless_it_has_asked_for_a_snapshot` was added, which fails if the old rule returns, and also if a replica that has asked may name a process.
 `the_numbers_of_its_streams_may_wrap_around` fetches a snapshot in stream 0. The other edits to tests weaken nothing.
+
+**Since then.** A replica again names only the processes that it has met, as [bug 184](bug-184-one-broken-path-held-up-all-shards.md) says. That removes the cause, and the tests of naming with it.

@@ -25,9 +25,7 @@
 //! start that nothing vouches for makes a claim too. Otherwise a clone is taken for a restart, and only
 //! the server stands in its way, by hearing no process but the one that listens at the seat's address.
 
-use std::collections::BTreeSet;
-
-use crate::message::{Body, Incarnation, Message, Report, STRANGER};
+use crate::message::{Body, Incarnation, Message, STRANGER};
 use crate::record::{BySeat, Holder, Known};
 use crate::{Config, Disk, Position, Recovered, Seat};
 
@@ -38,8 +36,6 @@ pub(crate) struct Roster {
     /// Whether this very process made that claim. One that came with the disk may have been copied.
     has_claimed: bool,
     met: BySeat<Incarnation>,
-    /// The processes that we have named to another shard on a peer's word, with their seats.
-    named: BTreeSet<(usize, Incarnation)>,
     known: BySeat<Known>,
 }
 
@@ -58,8 +54,7 @@ impl Roster {
         let known = recovered.standing.as_ref().map(|standing| standing.seats).unwrap_or_default();
         let mut met = BySeat::default();
         met[own] = incarnation.max(STRANGER + 1);
-        let mut roster =
-            Self { own, holder, has_claimed: false, met, named: BTreeSet::new(), known };
+        let mut roster = Self { own, holder, has_claimed: false, met, known };
         for (seat, generation) in (0..config.seats).zip(&config.generations) {
             roster.raise(seat, Holder::first(*generation));
         }
@@ -156,33 +151,6 @@ impl Roster {
     /// a round trip: the living one answers a message that is misaddressed.
     pub fn meet(&mut self, seat: Seat, incarnation: Incarnation) -> bool {
         std::mem::replace(&mut self.met[usize::from(seat)], incarnation) != incarnation
-    }
-
-    /// The processes that we have met, and in each other seat the one that the first of `reports` has met.
-    /// That holds us to them, if we have no floor yet: see [`Self::shut_out_predecessors`].
-    pub fn name_processes(&mut self, reports: &[&Report]) -> BySeat<Incarnation> {
-        let mut names = self.met;
-        for (seat, name) in names.iter_mut().enumerate().filter(|(_, name)| **name == STRANGER) {
-            let holder = self.known[seat].holder;
-            // That process may be alone in knowing that our disk is old.
-            let has_met = |it: &&&Report| {
-                it.met[seat] != STRANGER && !it.unread[seat] && it.known[seat].holder >= holder
-            };
-            if let Some(report) = reports.iter().find(has_met) {
-                *name = report.met[seat];
-                self.named.insert((seat, *name));
-            }
-        }
-        names
-    }
-
-    /// We are about to take entries. Unless we have met the processes that we have named, those of their
-    /// dead predecessors may still be on their way. So we take a new incarnation, which they cannot have addressed.
-    pub fn shut_out_predecessors(&mut self) {
-        if std::mem::take(&mut self.named).into_iter().any(|(seat, name)| self.met[seat] != name) {
-            // The lower half is the tiebreak of our claim.
-            self.met[self.own] = self.met[self.own].wrapping_add(1 << 32).max(STRANGER + 1);
-        }
     }
 
     pub fn is_for_us(&self, message: &Message) -> bool {

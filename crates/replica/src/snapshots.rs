@@ -133,11 +133,6 @@ impl Snapshots {
         has_found || self.fetch.is_some() || self.fetched.is_some()
     }
 
-    /// Whether it has ever asked a peer for a snapshot.
-    pub fn has_begun_fetch(&self) -> bool {
-        self.fetch_begun_at.is_some()
-    }
-
     /// A peer's books that have yet to replace ours.
     pub fn fetched_books(&self) -> Option<&Books> {
         self.fetched.as_ref().map(|fetched| &fetched.books)

@@ -5,7 +5,7 @@ use tollgate_ledger::{MemoryArchive, Op};
 
 use super::{tests::cluster, *};
 use crate::{
-    FetchTurn, PeerMessage,
+    PeerMessage,
     joiner::CopyReport,
     moves::{Verdict, judge_copy},
 };

@@ -254,7 +254,7 @@ fn one_broken_path_within_a_shard_holds_up_only_that_shard_after_a_power_cut() {
     );
 }
 
-/// A known issue, as bug 184 is. The log-only replica names its peer, but cannot claim its seat.
+/// A known issue, as bug 184 is. The log-only replica cannot claim its seat.
 #[test]
 #[should_panic(expected = "left: \"awaits_shards\"")]
 fn a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers() {
