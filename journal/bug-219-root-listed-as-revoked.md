@@ -11,3 +11,6 @@ A thief who held the root token could stage the same.
 **Test.** `the_root_token_is_listed_as_revoked_only_once_every_shard_has_revoked_it`, which failed without the fix.
 
 **Cost.** None.
+
+**Second reading.** The test fails without the fix. With real processes, the list failed while a shard was down or could not commit, and showed a token as valid until the last shard had revoked it.
+It was also read for a root token with fewer scopes on one shard, for one that was renamed, and for a list that has been trimmed. Nothing was found.

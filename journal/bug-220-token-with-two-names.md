@@ -10,3 +10,6 @@
 **Test.** `nor_behind_another_name_on_another_shard`, which failed without the fix.
 
 **Cost.** None.
+
+**Second reading.** The test fails without the fix. Names that equal `root`, another token's ID or the operator's own were read, and the ID still reaches each token.
+With a shard away, the command had two older faults: [bug 227](bug-227-revocation-stopped-at-a-namesake.md) and [bug 228](bug-228-revocation-without-every-list.md).

@@ -10,3 +10,6 @@ A watch that falls behind the retention later still ends with the error.
 **Test.** `a_watch_from_the_start_begins_with_the_oldest_event_that_is_kept`, which failed without the fix.
 
 **Cost.** None.
+
+**Second reading.** The test fails without the fix. Each refusal moves the cursor forward, so the command cannot spin, and it never skips without a warning.
+Every page gives the cursor a term, so a watch that has begun on a shard skips nothing there. Nothing was found.
