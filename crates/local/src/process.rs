@@ -110,6 +110,12 @@ impl Process {
         self.order(Order::Terminate(grace)).await;
     }
 
+    /// Gives it as long to end by itself as it would have to drain.
+    pub(crate) async fn let_end(&self) {
+        let mut state = self.state.clone();
+        let _ = timeout(DRAIN_MAX, state.wait_for(|it| !matches!(it, State::Running(_)))).await;
+    }
+
     /// What it is doing.
     pub fn state(&self) -> State {
         self.state.borrow().clone()

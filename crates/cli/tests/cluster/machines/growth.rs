@@ -248,6 +248,42 @@ async fn a_move_leaves_the_last_copy_of_a_payment_that_the_override_gave_up(shar
 }
 
 #[tokio::test]
+async fn a_replica_marks_its_folder_although_up_hears_of_the_move_first() {
+    let (mut site, load) = Site::init_with(NONE, 1).await.start().await;
+    load.finish().await;
+    let (node, client) = (Node { shard: 0, seat: 2 }, site.client().with_deadline(PATIENCE));
+    let name = site.machine_of_seat(node.seat);
+    let folder = site.folders(&name).remove(0);
+    let add = format!("move 9.0 --to {}", site.spec("d"));
+    site.run(&add).await.says(1, "there is no replica 9.0");
+    let order = Move { seat: node.seat, generation: 0, machine: "d".into(), port: 12_401 };
+    let begin = async || client.ask(0, Request::CopyAndMove(order.clone())).await;
+    until(begin, Result::is_ok).await.unwrap();
+    let applied = async |seat| match client.ask_node(Node { seat, ..node }, Request::Status).await {
+        Ok(Reply::Status(status)) => status.applied_index,
+        _ => 0,
+    };
+    let named_by = applied(0).await.max(applied(1).await);
+    until(async || applied(node.seat).await, |&index| index >= named_by).await;
+
+    let own_file = format!("--cluster {name}/cluster.toml");
+    let is_it = |line: &str| line.contains("tollgate replica ") && line.contains(&own_file);
+    let (pid, _) = processes_in(site.scratch.path()).into_iter().find(|it| is_it(&it.1)).unwrap();
+    let pid = Pid::from_raw(pid.cast_signed()).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    site.up("d", "");
+    let its_file = || read_cluster(&site.scratch.path().join(&name).join("cluster.toml")).unwrap();
+    until(async || its_file().is_on(node, "d"), |&has_heard| has_heard).await;
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let stat =
+        fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).unwrap_or_default();
+    assert!(stat.contains(") T "), "it was ended before it could hear of the move");
+    kill_process(pid, Signal::CONT).unwrap();
+    let is_marked = async || folder.join(tollgate_wire::REPLACED_MARK).exists() || !folder.exists();
+    until(is_marked, |&is_marked| is_marked).await;
+}
+
+#[tokio::test]
 async fn shrink_takes_out_a_dead_machine_together_with_live_ones() {
     let (mut site, load) = Site::found_with_spares().await;
     site.stop(&site.machine_of_seat(2), Signal::KILL).await;
