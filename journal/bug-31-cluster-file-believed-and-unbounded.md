@@ -129,8 +129,8 @@ It ran with real processes: one of five machines was paused while another was re
 | After 4 s | It was not deceived in this run, and we did not find out why | It is deceived, and passes the lie on |
 
 So the wait closes a real way in, but contains nothing: the expected failure stays, and so does every case in the table of the second attempt. It does not help a machine that was cut off together with the removed one, nor its gateway.
-It costs up to a second after each silence while any machine is down. All stories passed with it, but 2 of 5,400 seeds missed a deadline, and both pass without it. Seed 4137 left a client waiting and was not traced. In seed 905 a shard stayed in `superseded_log` for a disk that had been empty.
-**So it has not been merged, though it is not shown to be wrong.** It still needs those seeds explained, a bound on the messages that it holds, and runs of the drills, of slow disks and of a process for each replica, where each process would dial every machine.
+It costs up to a second after each silence while any machine is down. All stories passed with it, but 2 of 5,400 seeds missed a deadline, and both pass without it. Seed 4137 left a client waiting and was not traced. Seed 905 ran into [bug 238](bug-238-empty-disk-taken-for-superseded.md), which the wait did not cause.
+**So it has not been merged, though it is not shown to be wrong.** It still needs the former explained, a bound on the messages that it holds, and runs of the drills, of slow disks and of a process for each replica, where each process would dial every machine.
 
 **What is left to try.** One thing bears on lost data and wrong answers, and only makes them rarer: to finish that wait. One bears on forged moves and removals alone: the operator could sign each with a key that no machine has.
 That would pass the expected failure, but it was not built. Each move would need that key as well as a token, the moves in existing files have no signature, and the same machine could still create money by the fourth row above.

@@ -279,3 +279,28 @@ fn a_broken_path_to_a_log_only_replica_holds_up_no_shard_on_other_servers() {
         ",
     );
 }
+
+/// Seat 3 starts on an empty disk. While it copies the history it takes an entry that only its leader
+/// has, and then that leader's disk is lost and the other three reboot.
+#[test]
+fn an_empty_disk_is_not_taken_for_a_superseded_one() {
+    tollgate_sim::tell(
+        "
+        five seats
+        keep a short log
+        fund alice 100
+        fund bob 1
+        wait 2000ms
+        keep busy alice for 40 payments
+        slow the snapshots of seat 3 of alice
+        wipe seat 3 of alice
+        wait 500ms
+        cut 1,2,4 of alice from 0 of alice; send alice bob 10 safe
+        wait 30ms
+        kill seat 3 of alice; wipe seat 0 of alice; stop seat 1 of alice; stop seat 2 of alice; stop seat 4 of alice
+        reconnect; start seat 1 of alice; start seat 2 of alice; launch seat 3 of alice; start seat 4 of alice
+        wait 15000ms
+        trouble of seat 1 of alice     => none
+        ",
+    );
+}
