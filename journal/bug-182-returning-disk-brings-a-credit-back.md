@@ -66,7 +66,8 @@ The first fixes therefore stay. Where they apply, the shard stops before the cre
 A shard without a leader now answers from its logs, if it is bound to compare its own books later.
 
 **Tests.** The stories in `reconciliation.rs`. The first three stage the three cases, and without the fix Bob has 82, or redeems them. The fourth has the payer's shard without a leader, and another receipt under the same number.
-`a_shard_with_marks_is_a_witness_only_once_it_has_a_leader` fails without the fix too. `shards_that_reboot_together_compare_what_their_logs_would_commit` guards against the wait that was tried.
+`a_shard_with_marks_is_a_witness_only_once_it_has_a_leader` fails without the fix too. `shards_that_reboot_together_compare_what_their_logs_would_commit` and the story after it guard against the wait that was tried.
+Three rules have no test of their own, and rest on the argument: the entry after a reconciliation, a serving leader's account of what it has yet to commit, and the doubt that outlasts the restart of a disk with a mark.
 
 **Changed tests.** The story of case 2 was expected to fail, and demanded that Bob's shard serve with a balance of 2. It has the same faults, and now demands that his shard serve nothing.
 The simulator excuses a rebooted shard that has no path to some other one. That excuse ended when its replicas rejoined, and now ends when they are reconciled. Its model also no longer expects a mark that a rollback has voided.

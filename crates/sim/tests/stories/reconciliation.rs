@@ -166,4 +166,18 @@ stories! {
         trouble of seat 0 of bob       => awaits_shards
         pay alice carol 1 safe         => completed
     "
+    and_a_receipt_counts_although_no_disk_has_recorded_its_commit: "
+        fund alice 100
+        fund bob 100
+        fund carol 1
+        wait 200ms
+        cut 0,1,2 of alice towards 0,1,2 of bob   # so that no later entry records it
+        pay bob alice 5 fast           => debited
+        stop shard of alice; stop shard of bob; reconnect
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 1000ms
+        trouble of seat 0 of bob       => awaits_shards
+        redeem alice 105               => completed
+    "
 }
