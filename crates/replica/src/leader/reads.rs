@@ -59,6 +59,10 @@ impl Reads {
         self.queue.push_back((self.asked + 1, now, read));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     /// Takes out the payments, in order, though their barriers have not passed.
     pub fn take_payments(&mut self) -> Vec<(Permit, Request)> {
         let mut payments = Vec::new();
