@@ -157,7 +157,8 @@ stories! {
         send alice bob 80 safe
         restart the client
         stop shard of alice
-        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice => breaks P12
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 300ms                     => breaks P12
         wait 3000ms
         balances                       => alice 99, bob 2
         pay alice bob 10 safe          => completed
