@@ -21,7 +21,8 @@ The simulator's oracle no longer makes an exception for twins.
 **What did not do.** At first the follower held back its whole report. Other replicas need that to name processes to another shard, and `a_replica_that_has_named_a_process_takes_no_late_entry_from_its_predecessor` failed.
 Ignoring the twin's messages would have hidden evidence from a disk during its grace.
 
-**Cost.** A leader that is back on an empty or unmarked disk within its lease rejoins only when that is over. If a shard restarts with some disks doubted, or only some marked, its election comes up to a lease later. No format changes.
+**Cost.** After a power cut no disk has a mark, and any might be a clone. So a shard then returns a lease after its replicas have started at the earliest, and up to a heartbeat later: about a quarter of a second by default. On slow disks the claims' syncs hide that.
+The same holds if a shard restarts with a doubted disk. A leader that is back on an empty or unmarked disk within its lease rejoins only when that is over. No format changes.
+The story of [bug 149](bug-149-late-frame-from-a-lost-history.md) now gives its shard 300 ms more to go on, which is still before the late frame arrives. It still fails without that bug's fix.
 
-**What it rests on.** After a power cut no disk has a mark, so a disk without one does not wait for another such disk. If the twin is a clone of a whole volume, the lease therefore assumes that its followers cannot all reboot within it.
-An operator's override, or a clone that [makes no claim](no-fix.md#disks), is not held back either.
+**What it does not cover.** An operator's override, and a clone that [makes no claim](no-fix.md#disks), waive the argument for seats, and this one with it.

@@ -9,9 +9,6 @@
 //! twin, and none of them takes part without that. Its reports still give all its evidence. A follower
 //! that has restarted does not know whom it followed. If it hears a possible twin, it is loyal until a
 //! lease has passed since its start.
-//!
-//! After a power cut no disk has a mark, and all would wait for each other. So a disk without a mark
-//! waits only for one that is doubted, and the lease assumes that a reboot outlasts it.
 
 use super::Consensus;
 use crate::Seat;
@@ -26,11 +23,10 @@ impl Consensus {
             *may_be_twin &= !matches!(body, Body::Append(_));
             return;
         };
-        let is_doubted = report.doubt != Doubt::None;
         let is_unmarked = self.config.strict && !report.is_vouched_for;
-        *may_be_twin = report.needs_floor && (is_doubted || is_unmarked);
+        *may_be_twin = report.needs_floor && (report.doubt != Doubt::None || is_unmarked);
         let has_restarted = self.rejoin.needs_floor() && self.roster.has_taken_part();
-        if *may_be_twin && has_restarted && (is_doubted || self.config.is_vouched_for) {
+        if *may_be_twin && has_restarted {
             self.election.resume_loyalty();
         }
     }

@@ -239,10 +239,12 @@ fn nor_does_a_follower_that_restarts_and_hears_the_twin_in_its_place() {
 }
 
 #[test]
-fn nor_does_one_that_reboots_within_the_lease_and_hears_a_doubted_twin() {
-    let_in_a_twin_of_the_leader(Drive::copied, |shard| {
-        shard.restart_with(1, shard.machines[1].drive.clone())
-    });
+fn nor_does_one_that_reboots_within_the_lease() {
+    for copy in TWINS {
+        let_in_a_twin_of_the_leader(copy, |shard| {
+            shard.restart_with(1, shard.machines[1].drive.clone())
+        });
+    }
 }
 
 #[test]
