@@ -165,13 +165,13 @@ stories! {
         pay bob alice 5 safe           => completed
     "
     nor_do_its_followers_answer_while_a_dead_leaders_entry_may_be_on_its_way_to_them: "
-        set election_timeout_ms 1000
         fund alice 100
         fund bob 1
         pay alice bob 1 safe           => completed
         wait 200ms
         save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
         slow disks 0 of bob by 200ms
+        isolate leader of bob; reconnect   # its followers elect nobody meanwhile
         stall 0 of bob towards 1,2 of bob for 900ms
         send alice bob 80 safe
         restart the client
