@@ -24,5 +24,6 @@ Ignoring the twin's messages would have hidden evidence from a disk during its g
 **Cost.** After a power cut no disk has a mark, and any might be a clone. So a shard then returns a lease after its replicas have started at the earliest, and up to a heartbeat later: about a quarter of a second by default. On slow disks the claims' syncs hide that.
 The same holds if a shard restarts with a doubted disk. A leader that is back on an empty or unmarked disk within its lease rejoins only when that is over. No format changes.
 The story of [bug 149](bug-149-late-frame-from-a-lost-history.md) now gives its shard 300 ms more to go on, which is still before the late frame arrives. It still fails without that bug's fix.
+That of [bug 160](bug-160-dead-leaders-entry-outruns-the-answers.md) had a long election timeout, and so a long lease, with which it passed whatever the witnesses said. It now holds its followers' elections instead.
 
 **What it does not cover.** An operator's override, and a clone that [makes no claim](no-fix.md#disks), waive the argument for seats, and this one with it.
