@@ -18,7 +18,7 @@ Any other floor rests on the twin's report. A new process on another disk then n
 **Tests.** `a_twin_of_the_leader_does_not_help_to_replace_it_within_its_lease` and the two after it in `crates/consensus`, with a clone, a copy and an empty disk. All three failed without the fix.
 The simulator's oracle no longer makes an exception for twins.
 
-**What did not do.** At first the follower held back its whole report. Other replicas need that to name processes to another shard, and `a_replica_that_has_named_a_process_takes_no_late_entry_from_its_predecessor` failed.
+**What did not do.** At first the follower held back its whole report. That hid evidence, and failed a test of what a replica then told other shards.
 Ignoring the twin's messages would have hidden evidence from a disk during its grace.
 
 **Cost.** After a power cut no disk has a mark, and any might be a clone. So a shard then returns a lease after its replicas have started at the earliest, and up to a heartbeat later: about a quarter of a second by default. On slow disks the claims' syncs hide that.
