@@ -39,8 +39,8 @@ class Setup:
     retention_s: float | None = None
     may_cut: bool = False
     small_disks: bool = False
-    # It has shared servers whatever layout was asked for.
-    is_shared: bool = False
+    # Whether it has shared servers, if it cannot run in the layout that was asked for.
+    is_shared: bool | None = None
     needs_httpx: bool = False
     is_slow: bool = False
     # An open bug's number, and the words with which the probe must fail for as long as that bug is there.

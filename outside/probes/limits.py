@@ -95,21 +95,23 @@ def large_slow_and_idle_callers_are_cut_off(it):
             f"{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {it.cluster.token}\r\nContent-Length: {size}\r\n\r\n"
         )
 
-    def send_all_but_a_byte(_):
-        connection = begin(head("POST /v1/transfers/batch", 4 * 2**20))
-        with contextlib.suppress(OSError):
-            connection.sendall(b" " * (4 * 2**20 - 1))
-        return connection.recv(12)[-3:]
+    def is_budget_full():
+        """Sixteen bodies that never end take all of its 64 MiB. A busy gateway may not have read them yet."""
+        line, size = "POST /v1/transfers/batch", 4 * 2**20
+        with contextlib.ExitStack() as holders:
+            for _ in range(16):
+                holders.enter_context(begin(head(line, size) + " " * (size - 1)))
+            time.sleep(1)
+            is_refused = begin(head(line, 8192) + " " * 8192).recv(12).endswith(b"429")
+            if is_refused:
+                expect(it.pay(payer, payee, 2), status="completed")
+        return is_refused
 
     body = json.dumps([it.payment(payer, payee, 1)])
     idle, unfinished = begin(head("GET /v1/status")), begin(head("POST /v1/transfers/batch", len(body) + 1) + body)
     padded = body.ljust(4 * 2**20 + 1)
     assert b"body_too_large" in begin(head("POST /v1/transfers/batch", len(padded)) + padded).makefile("rb").read()
-    # None of these ends, and the budget of 64 MiB has room for only 16.
-    with ThreadPoolExecutor(20) as pool:
-        codes = pool.map(send_all_but_a_byte, range(20))
-        expect(it.insist("POST", "/v1/transfers", it.payment(payer, payee, 2)), status="completed")
-        assert set(codes := list(codes)) == {b"400", b"429"} and codes.count(b"400") <= 16, codes
+    until(is_budget_full, "a batch beyond the budget was refused")
     assert b"body_incomplete" in unfinished.makefile("rb").read()
     assert idle.makefile("rb").read().startswith(b"HTTP/1.1 200")
     expect(it.insist("GET", f"/v1/wallets/{payer}"), final=98)

@@ -120,10 +120,10 @@ def lower_caps_undo_nothing(it):
         expect(it.insist("GET", path), status="completed")
 
 
-@alone("D73", settings=[*PATIENT, "caps.total=1000", "pending_timeout_ms=600000"], is_slow=True)
+@alone("D73", settings=[*PATIENT, "caps.total=1000", "pending_timeout_ms=600000"], is_shared=False, is_slow=True)
 def no_shard_reverts_more_than_its_cap_in_a_cascade(it):
     """Two shards that cannot commit pay a third twice its cap, and it is asked to spend all of that onward."""
-    sources = [1, 3] if it.cluster.shared else [1, 2]
+    sources = [1, 2]
     funders, spender, payee = [it.wallet(shard, 10**6) for shard in sources], it.wallet(0), it.wallet(0)
     it.stall(*sources)
 

@@ -45,14 +45,8 @@ def run_alone(options, name):
         return True
     os.environ |= setup.environment
     folder, kind = Path(tempfile.mkdtemp(prefix="tollgate-probe-")), SupervisedCluster if setup.machines else Cluster
-    shape = (
-        setup.shards,
-        setup.replicas,
-        setup.settings,
-        setup.may_cut,
-        options.shared or setup.is_shared,
-        setup.machines,
-    )
+    is_shared = options.shared if setup.is_shared is None else setup.is_shared
+    shape = (setup.shards, setup.replicas, setup.settings, setup.may_cut, is_shared, setup.machines)
     cluster = kind(options.binary.resolve(), folder, *shape)
     mounts = [folder / machine["name"] for machine in cluster.file["machines"] if setup.small_disks]
     for mount in mounts:
