@@ -230,7 +230,41 @@ mod tests {
         let last = Position { nonce: 8, ..at(8) };
         let chunk = LogChunk { after: at(1), previous: last, entries: vec![], last, complete: 8 };
         consensus.backfill_log(1, chunk);
-        assert!(consensus.commit_index() == 9 && consensus.skipping.complete() <= 5);
+        assert_eq!((consensus.commit_index(), consensus.skipping.complete()), (9, 0));
+
+        // It does take the word of a peer that has its own history, as far as the anchor and no further.
+        for index in [5, 8] {
+            let last = at(index);
+            let chunk =
+                LogChunk { after: at(1), previous: last, entries: vec![], last, complete: 8 };
+            consensus.backfill_log(2, chunk);
+            assert_eq!((consensus.commit_index(), consensus.skipping.complete()), (9, index));
+        }
+    }
+
+    /// A log that has parted answers first, and again in the middle of the copy.
+    #[test]
+    fn a_copy_is_whole_although_a_log_that_has_parted_answers_too() {
+        let at = |(index, term)| Position { term, index, nonce: term };
+        let entry = |place| Entry { position: at(place), data: [][..].into() };
+        let (base, parted) = (at((4, 3)), at((4, 2)));
+        let recovered = Recovered::new(Disk::Intact, base);
+        let mut leader = Consensus::new(Config::new(0, 5), recovered, 1, Instant::now());
+        leader.node.become_candidate();
+        leader.node.win();
+        leader.track_leadership();
+        let mut answer = |previous, terms: &[u64], last| {
+            let previous = at(previous);
+            let entries = (previous.index + 1..).zip(terms.iter().copied()).map(entry).collect();
+            let chunk = LogChunk { after: previous, previous, entries, last, complete: 0 };
+            leader.backfill_log(1, chunk);
+        };
+        answer((1, 1), &[2], parted);
+        answer((1, 1), &[1], base);
+        answer((2, 1), &[2], parted);
+        answer((2, 1), &[3, 3], base);
+        let copy = Vec::from_iter((1..=4).map(|index| leader.node.log().position(index)));
+        assert_eq!(copy, [(1, 1), (2, 1), (3, 3), (4, 3)].map(|it| Some(at(it))));
     }
 
     /// The histories part before our snapshot. The peer's log begins beyond that, and it has no lineage.
