@@ -1,17 +1,20 @@
 //! Snapshots that are lent and fetched among random faults, from a seed. `SEEDS=0..100000` runs more.
 //!
 //! Unlike the simulator's, these faults go beyond what is promised: disks go back without a trace and
-//! are trusted, so that the shard has several histories. A retention trims the archives meanwhile.
+//! are trusted, so that the shard has several histories. A retention trims the archives meanwhile,
+//! and seats move to joiners.
 //!
 //! **The invariant.** A replica's books are those of the position that it has applied. Its archive has
 //! exactly the events that those books remember, or it knows that it lacks some, and then it neither
-//! leads nor lends. Otherwise a key could pay twice.
+//! leads nor lends. Otherwise a key could pay twice. Whatever else its archive has is from one history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tollgate_consensus::{Disk, Limits, Record, Recovered};
-use tollgate_ledger::{Amount, Batch, Kind, MemoryArchive, Op, Reason, Transfer, TransferId};
+use tollgate_ledger::{
+    Amount, Batch, Event, Kind, MemoryArchive, Op, Reason, Transfer, TransferId,
+};
 
 use super::{tests::cluster, *};
 use crate::{PeerMessage, Snapshot};
@@ -51,6 +54,8 @@ struct Machine {
     /// Machines reach each other only if they are on one side, or one is on side 0.
     side: u8,
     checked: Option<Position>,
+    /// Where its archive ended when that was last checked.
+    checked_event: u64,
 }
 
 /// How often the rare things have happened.
@@ -59,6 +64,7 @@ struct Tally {
     installs: u64,
     gaps: u64,
     diverged: u64,
+    moves: u64,
 }
 
 struct Storm<'a> {
@@ -69,14 +75,24 @@ struct Storm<'a> {
     retention_ms: u64,
     crash_chance: f64,
     loss: f64,
+    has_joiners: bool,
     cluster: Arc<Cluster>,
+    /// One for each seat, and then the joiner, if there is one.
     machines: Vec<Machine>,
     late: Vec<(Node, usize, PeerMessage)>,
     /// The keys that clients may send again.
     keys: Vec<TransferId>,
     /// By index, what each entry that was ever proposed leads to, with an archive that drops nothing.
     truth: BTreeMap<u64, Vec<(Position, Books, MemoryArchive)>>,
+    /// Each two events that are neighbours in some history.
+    neighbours: HashSet<Vec<u8>>,
     tally: &'a mut Tally,
+}
+
+fn neighbours(archive: &MemoryArchive, after: u64) -> Vec<Vec<u8>> {
+    let first = after.max(archive.dropped() + 1);
+    let encode = |pair: (u64, &[Event])| postcard::to_stdvec(&pair).unwrap();
+    (first..).zip(archive.read(first, usize::MAX).windows(2)).map(encode).collect()
 }
 
 impl<'a> Storm<'a> {
@@ -100,31 +116,86 @@ impl<'a> Storm<'a> {
             retention_ms: *[300, 1_500, 5_000, 100_000].choose(&mut rng).unwrap(),
             crash_chance: *[0.0, 0.003, 0.02].choose(&mut rng).unwrap(),
             loss: *[0.0, 0.02, 0.2].choose(&mut rng).unwrap(),
+            has_joiners: false,
             rng,
             cluster: cluster.into(),
             machines: Vec::new(),
             late: Vec::new(),
             keys: Vec::new(),
             truth: [(0, vec![start])].into(),
+            neighbours: HashSet::new(),
             tally,
         };
-        for seat in 0..seats {
-            let drive = Drive::empty(Disk::Founding);
-            let (replica, backup) = (storm.boot(seat, &drive), drive.clone());
-            let (saving, clock_error_ms, side, checked) = Default::default();
-            let machine = Machine { replica, drive, backup, saving, clock_error_ms, side, checked };
-            storm.machines.push(machine);
-        }
+        (0..seats).for_each(|_| storm.add_machine(Drive::empty(Disk::Founding)));
         storm
+    }
+
+    fn seats(&self) -> usize {
+        self.cluster.seat_count().into()
+    }
+
+    fn add_machine(&mut self, drive: Drive) {
+        let (replica, backup) = (self.boot(self.machines.len(), &drive), drive.clone());
+        let (saving, clock_error_ms, side, checked, checked_event) = Default::default();
+        self.machines.push(Machine {
+            replica,
+            drive,
+            backup,
+            saving,
+            clock_error_ms,
+            side,
+            checked,
+            checked_event,
+        });
+    }
+
+    /// The test moves seats itself, and all hear of that at once.
+    fn change_cluster(&mut self, change: impl FnOnce(&mut Cluster)) {
+        change(Arc::make_mut(&mut self.cluster));
+        let digest = self.cluster.digest();
+        for Machine { replica, .. } in &mut self.machines {
+            replica.adopt_cluster(self.now, &self.cluster, digest);
+        }
+    }
+
+    /// Names a joiner, or gives it the seat if some leader could go on from its copy.
+    fn advance_move(&mut self, seat: usize) {
+        let Some((node, placement)) = self.cluster.joining(0).map(|(at, it)| (at, it.clone()))
+        else {
+            let (node, name) = (Node { shard: 0, seat: seat as u8 }, self.now_ms.to_string());
+            let [host, zone] = [name.clone(), name.clone()];
+            let machine =
+                tollgate_wire::Machine { name: name.clone(), host, zone, gateway_port: 2 };
+            self.change_cluster(|file| {
+                file.add_machine(machine);
+                file.begin_joining(node, &name, 1);
+            });
+            return self.add_machine(Drive::empty(Disk::Lost));
+        };
+        let copy = self.machines[self.seats()].replica.applied;
+        let mut all = self.machines.iter().map(|it| &it.replica.consensus);
+        if copy.index > 0
+            && all.any(|it| it.role() == consensus::Role::Leader && it.can_continue(copy))
+        {
+            self.machines.swap_remove(node.seat.into());
+            self.change_cluster(|file| file.move_seat(node, &placement.machine, 1, &[0; 32]));
+            self.tally.moves += 1;
+        } else {
+            let (to, from) = (self.seats(), Node { seat: (node.seat + 1) % 3, ..node });
+            self.machines[to].replica.handle_peer(self.now, from, Body::CopyAgain(copy).into());
+        }
     }
 
     fn boot(&mut self, seat: usize, drive: &Drive) -> Replica<MemoryArchive> {
         let Snapshot { position: snapshot, books } = drive.snapshot.clone();
-        let (cluster, node) = (self.cluster.clone(), Node { shard: 0, seat: seat as u8 });
+        let node = Node { shard: 0, seat: seat as u8 };
+        let holder = self.cluster.placement(node).map(|placement| (node, placement));
+        let (node, placement) = holder.or(self.cluster.joining(0)).unwrap();
+        let (cluster, machine) = (self.cluster.clone(), &placement.machine);
         let (recovered, entropy) = (drive.recover(), self.rng.random());
         let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
-        let mut replica =
-            Replica::new(boot, drive.archive.clone(), self.now).with_limits(self.limits);
+        let mut replica = Replica::on_machine(machine, boot, drive.archive.clone(), self.now)
+            .with_limits(self.limits);
         // It never takes office, since the test proposes the ops itself.
         replica.begun = Term::MAX;
         replica.replay();
@@ -138,7 +209,7 @@ impl<'a> Storm<'a> {
         let replica = self.boot(seat, &drive);
         let machine = &mut self.machines[seat];
         (machine.replica, machine.drive) = (replica, drive);
-        (machine.saving, machine.checked) = (None, None);
+        (machine.saving, machine.checked, machine.checked_event) = (None, None, 0);
     }
 
     /// Its drive as a power cut would leave it, which may take the newest events.
@@ -189,6 +260,7 @@ impl<'a> Storm<'a> {
                 }
                 self.machines[seat].side = 2;
             }
+            65..75 if self.has_joiners => self.advance_move(seat),
             _ => {}
         }
     }
@@ -225,7 +297,9 @@ impl<'a> Storm<'a> {
         }
         let (mut books, mut archive) = self.truth_at(seat, index - 1).expect("it has proposed it");
         let Batch { at_ms, ops } = Batch::decode(&entry.data).unwrap_or_default();
+        let last = archive.last();
         ops.iter().for_each(|op| books.apply(op, at_ms, &mut archive).unwrap());
+        self.neighbours.extend(neighbours(&archive, last));
         self.truth.entry(index).or_default().push((entry.position, books, archive));
     }
 
@@ -239,9 +313,13 @@ impl<'a> Storm<'a> {
             }
         }
         self.check(seat);
-        let from = self.machines[seat].replica.node;
+        let replica = &self.machines[seat].replica;
+        let from = if replica.is_joiner() { Node::joiner(0) } else { replica.node };
         for (to, message) in out.peers {
-            let to = usize::from(to.seat);
+            let to = if to.is_joiner() { self.seats() } else { usize::from(to.seat) };
+            if to >= self.machines.len() {
+                continue;
+            }
             let sides = [seat, to].map(|seat| self.machines[seat].side);
             if self.rng.random_bool(self.loss / 10.0) {
                 self.late.push((from, to, message));
@@ -279,7 +357,11 @@ impl<'a> Storm<'a> {
     }
 
     fn check(&mut self, seat: usize) {
-        let Machine { replica, checked, .. } = &mut self.machines[seat];
+        let Machine { replica, checked, checked_event, .. } = &mut self.machines[seat];
+        let after = std::mem::replace(checked_event, replica.archive().last());
+        let is_whole =
+            neighbours(replica.archive(), after).iter().all(|it| self.neighbours.contains(it));
+        assert!(is_whole, "seat {seat} has joined two histories after event {after}");
         let applied = replica.applied;
         if checked.replace(applied) == Some(applied) {
             return;
@@ -306,7 +388,9 @@ impl<'a> Storm<'a> {
         self.now_ms += STEP_MS;
         self.cause_trouble();
         for (from, to, message) in self.late.extract_if(.., |_| self.rng.random_bool(0.05)) {
-            self.machines[to].replica.handle_peer(self.now, from, message);
+            if let Some(machine) = self.machines.get_mut(to) {
+                machine.replica.handle_peer(self.now, from, message);
+            }
         }
         for seat in 0..self.machines.len() {
             let leads = self.machines[seat].replica.consensus.role() == consensus::Role::Leader;
@@ -329,11 +413,21 @@ impl<'a> Storm<'a> {
 
 #[test]
 fn no_replica_has_wrong_books_or_events_however_its_donors_differ() {
+    run_seeds(|_| {});
+}
+
+#[test]
+fn nor_does_a_joiner_before_or_after_it_takes_its_seat() {
+    run_seeds(|storm| storm.has_joiners = true);
+}
+
+fn run_seeds(prepare: fn(&mut Storm)) {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..60".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
     let mut tally = Tally::default();
     let fails = |&seed: &u64| {
         let mut storm = Storm::new(seed, &mut tally);
+        prepare(&mut storm);
         let run = std::panic::AssertUnwindSafe(|| (0..STEPS).for_each(|_| storm.step()));
         std::panic::catch_unwind(run).is_err()
     };
