@@ -320,7 +320,12 @@ mod tests {
         (books, archive)
     }
 
-    fn fetch((books, theirs): &State, archive: &mut MemoryArchive) -> Snapshot {
+    fn fetch(donor: &State, archive: &mut MemoryArchive) -> Snapshot {
+        try_fetch(donor, archive).expect("it fits in one window")
+    }
+
+    /// Gives nothing if the donor is of no use, or its seam does not fit.
+    fn try_fetch((books, theirs): &State, archive: &mut MemoryArchive) -> Option<Snapshot> {
         let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
         let (mut fetch, mut loans) = (Fetch::new(0, now, 0), Loans::new(PIECE_BYTES));
         let Ok(Some(CatchUp::Ask(ask))) = fetch.poll(now, 1, archive) else { panic!("no ask") };
@@ -331,10 +336,10 @@ mod tests {
         }
         let take = |message| {
             let CatchUp::Piece(piece) = message else { panic!("{message:?}") };
-            assert!(!piece.seam.contradicts(archive));
-            fetch.take(now, piece, archive).ok().flatten()
+            let fits = !piece.seam.contradicts(archive);
+            fits.then(|| fetch.take(now, piece, archive).ok())?
         };
-        pieces.into_iter().find_map(take).expect("it fits in one window")
+        pieces.into_iter().map_while(take).flatten().next()
     }
 
     /// The first donor has forgotten exactly as many events as the asker has, so it shows no seam.
