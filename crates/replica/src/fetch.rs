@@ -111,6 +111,10 @@ impl Seam {
         Self(event(archive, number).map(|event| (number, event)))
     }
 
+    pub fn is_missing(&self) -> bool {
+        self.0.is_none()
+    }
+
     /// Whether `archive` is from another history.
     pub fn contradicts(&self, archive: &dyn Archive) -> bool {
         let Self(Some((number, theirs))) = self else { return false };
@@ -364,5 +368,26 @@ mod tests {
 
         let Snapshot { mut books, .. } = fetch(&state_after(&history[..4]), &mut archive);
         assert_eq!(books.apply(&resent, 50, &mut archive), Ok(()));
+    }
+
+    /// Between the request and the first piece, the donor saves newer books that it has fetched itself.
+    #[test]
+    fn a_donor_that_has_dropped_the_seam_since_it_was_asked_lends_nothing() {
+        let resent = decide(50);
+        let history = [
+            (10, decide(10)),
+            (30, decide(30)),
+            (30, Op::Forget(1)),
+            (40, decide(40)),
+            (60, Op::Forget(31)),
+        ];
+        // It would send first pages, and then events.
+        for lent in [2, 4] {
+            let (_, mut archive) = state_after(&[(10, decide(10)), (20, resent.clone())]);
+            let donor = (state_after(&history[..lent]).0, state_after(&history).1);
+            if let Some(Snapshot { mut books, .. }) = try_fetch(&donor, &mut archive) {
+                assert_eq!(books.apply(&resent, 50, &mut archive), Ok(()), "after {lent} ops");
+            }
+        }
     }
 }

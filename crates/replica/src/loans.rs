@@ -271,10 +271,14 @@ impl Draft {
     /// The events that the asker lacks or, if it has them all, the pages.
     fn new(lent: &Snapshot, archive: &dyn Archive, rest: &Ask, number: u32) -> Self {
         let last_event = lent.books.last_event();
-        let seam = Seam::at(archive, rest.last_event.min(last_event));
+        let shared = rest.last_event.min(last_event);
+        let seam = Seam::at(archive, shared);
         let forgotten = lent.books.horizon().forgotten();
         let needless = rest.last_event.max(forgotten);
-        let (content, next) = if needless < last_event {
+        let (content, next) = if shared > forgotten && seam.is_missing() {
+            // The archive has followed newer books, and the asker would keep events that nobody compared.
+            (Content::Nothing, 0)
+        } else if needless < last_event {
             let (first, oldest) = (needless + 1, needless == forgotten);
             (Content::Events { first, oldest, slices: Vec::new() }, first)
         } else {
