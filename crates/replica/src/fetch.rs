@@ -363,8 +363,11 @@ mod tests {
         let ahead = state_after(&history);
         assert_eq!(ahead.1.dropped(), archive.last());
         fetch(&ahead, &mut archive);
-        // A power cut takes the newest event.
-        archive.cut_back(3);
+        // A power cut takes the newest event, which hid the lost one with the same key in the index.
+        let first = archive.dropped() + 1;
+        let kept = archive.read(first, (4 - first) as usize);
+        archive.skip_to(first);
+        kept.into_iter().for_each(|event| archive.append(event));
 
         let Snapshot { mut books, .. } = fetch(&state_after(&history[..4]), &mut archive);
         assert_eq!(books.apply(&resent, 50, &mut archive), Ok(()));
