@@ -13,6 +13,10 @@
 //! an asker whose archive ends before the histories part, and which would give up its log for the wrong
 //! books. So each side also names its last commit, and the other checks that against its own history.
 //!
+//! Two histories can have the same event at the seam, since a resent payment may get the same number
+//! and date. So events that lie ahead of our books are asked for again and compared one by one, unless
+//! this process has [already done that](Compared) with a donor of the same history.
+//!
 //! The donor runs a window of pieces ahead of what we have taken, so that a long path does not limit
 //! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
 //!
@@ -83,6 +87,38 @@ pub(crate) struct Piece {
     pub content: Content,
 }
 
+impl Piece {
+    /// Whether `archive` is from another history, by the seam or by any event that both have.
+    pub fn contradicts(&self, archive: &dyn Archive) -> bool {
+        let overlap_differs = || match &self.content {
+            Content::Events { first, slices, .. } if (1..=archive.last()).contains(first) => {
+                decode(slices).is_ok_and(|theirs| differ(archive, *first, &theirs))
+            }
+            _ => false,
+        };
+        self.seam.contradicts(archive) || overlap_differs()
+    }
+}
+
+fn decode(slices: &[Bytes]) -> Result<Vec<Event>, GiveUp> {
+    let slices = slices.iter().map(|slice| postcard::from_bytes::<Vec<Event>>(slice));
+    Ok(slices.collect::<Result<Vec<_>, _>>().map_err(|_| GiveUp)?.into_iter().flatten().collect())
+}
+
+/// Whether `archive` has another event in the place of any of these, which begin with number `from`.
+fn differ(archive: &dyn Archive, mut from: u64, mut theirs: &[Event]) -> bool {
+    while !theirs.is_empty() && from <= archive.last() {
+        let ours = archive.read(from, theirs.len());
+        if !theirs.starts_with(&ours) {
+            return true;
+        }
+        // It gives nothing for an event that it has dropped.
+        let count = ours.len().max(1);
+        (from, theirs) = (from + count as u64, &theirs[count..]);
+    }
+    false
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Content {
     Events {
@@ -129,12 +165,23 @@ fn event(archive: &dyn Archive, number: u64) -> Option<Event> {
 /// This donor is of no use.
 pub(crate) struct GiveUp;
 
+/// How far our events are known to be right: our books have made them, or a donor has sent them.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Compared {
+    pub last_event: u64,
+    /// The position of that donor's books. Any books with an entry of the same leader share their history.
+    source: Option<Position>,
+}
+
 /// A transfer from one donor.
 pub(crate) struct Fetch {
     donor: Seat,
     /// What the donor is told.
     pub urgency: Urgency,
     pub committed: Position,
+    pub compared: Compared,
+    /// Whether we keep events that this donor has forgotten, and so could not show.
+    keeps_uncompared: bool,
     stream: Option<Stream>,
     /// The number of the latest stream.
     streams: u32,
@@ -161,6 +208,8 @@ impl Fetch {
             donor,
             urgency: Urgency::Routine,
             committed: Position::default(),
+            compared: Compared::default(),
+            keeps_uncompared: false,
             stream: None,
             streams: stream_base,
             due: start,
@@ -175,14 +224,19 @@ impl Fetch {
         self.donor
     }
 
+    /// What a transfer from another donor may go on from.
+    pub fn compared_for_good(&self) -> Compared {
+        if self.keeps_uncompared { Compared::default() } else { self.compared }
+    }
+
     pub fn next_wake(&self) -> Instant {
         self.due
     }
 
-    /// Once the donor has answered: its last event, and how many pages have arrived.
+    /// Once the donor has answered: how many events are left, and how many pages have arrived.
     pub fn progress(&self) -> Option<(u64, usize)> {
         let pages = self.binder.as_ref().map_or(0, |(_, binder)| binder.next_page());
-        Some((self.donor_last_event?, pages))
+        Some((self.donor_last_event?.saturating_sub(self.compared.last_event), pages))
     }
 
     /// How long the next piece has been waiting for the donor's disk.
@@ -219,11 +273,11 @@ impl Fetch {
                 }))
             }
             Some(Stream { taken: 0, .. }) => Err(GiveUp),
-            Some(_) | None => Ok(Some(self.open_stream(least_index, archive))),
+            Some(_) | None => Ok(Some(self.open_stream(least_index))),
         }
     }
 
-    fn open_stream(&mut self, least_index: u64, archive: &dyn Archive) -> CatchUp {
+    fn open_stream(&mut self, least_index: u64) -> CatchUp {
         self.streams = self.streams.wrapping_add(1);
         self.stream = Some(Stream { least_index, taken: 0, owes_answer: false });
         let bound = self.binder.as_ref().map(|(at, binder)| (*at, binder.next_page() as u32));
@@ -231,13 +285,13 @@ impl Fetch {
             stream: self.streams,
             least_index,
             committed: self.committed,
-            last_event: archive.last(),
+            last_event: self.compared.last_event,
             bound,
             urgency: self.urgency,
         })
     }
 
-    /// Takes a piece whose seam fits. Gives the snapshot once it is whole.
+    /// Takes a piece that does not [contradict](Piece::contradicts) the archive. Gives the snapshot once it is whole.
     pub fn take(
         &mut self,
         now: Instant,
@@ -255,7 +309,14 @@ impl Fetch {
             self.reading_since = None;
         }
         self.due = now;
-        self.donor_last_event = Some(piece.last_event);
+        if !matches!(piece.content, Content::Nothing) {
+            let is_first = self.donor_last_event.replace(piece.last_event).is_none();
+            let earlier = self.compared.source.replace(piece.position);
+            if is_first && earlier.is_some_and(|it| !it.has_leader_of(piece.position)) {
+                (self.compared, self.stream) = Default::default();
+                return Ok(None);
+            }
+        }
         if !(is_next && self.add(piece, archive)?) {
             self.stream = None;
         }
@@ -269,23 +330,32 @@ impl Fetch {
 
     /// Says whether the content continues what we have.
     fn add(&mut self, piece: Piece, archive: &mut dyn Archive) -> Result<bool, GiveUp> {
-        let Piece { position, content, .. } = piece;
+        let Piece { position, last_event, content, .. } = piece;
         match content {
             // The rest of the donor's window is given up, and asked for again when there is room.
             Content::Events { .. } if archive.is_full() => return Ok(false),
             Content::Events { first, oldest, slices } => {
-                let next = archive.last() + 1;
+                let next = self.compared.last_event + 1;
                 if first < next || (first > next && !oldest) {
                     return Ok(false);
                 }
-                let events = slices.iter().map(|slice| postcard::from_bytes::<Vec<Event>>(slice));
-                let events = events.collect::<Result<Vec<_>, _>>().map_err(|_| GiveUp)?;
+                let events = decode(&slices)?;
                 // Even if they follow our last event, the donor may have no seam to compare that with.
-                if oldest && first > 1 && events.iter().any(|slice| !slice.is_empty()) {
+                if oldest && first > archive.last().max(1) && !events.is_empty() {
                     archive.skip_to(first);
+                    self.keeps_uncompared = false;
+                } else if first > next {
+                    self.keeps_uncompared = true;
                 }
-                events.into_iter().flatten().for_each(|event| archive.append(event));
+                for (number, event) in (first..).zip(events) {
+                    if number > archive.last() {
+                        archive.append(event);
+                    }
+                    self.compared.last_event = number;
+                }
             }
+            // A late piece, from an earlier transfer.
+            Content::Pages { .. } if last_event > self.compared.last_event => return Ok(false),
             Content::Pages { first, pages } => {
                 self.binder.take_if(|(bound, _)| *bound != position);
                 let (_, binder) = self.binder.get_or_insert_with(|| (position, Binder::default()));
@@ -325,25 +395,36 @@ mod tests {
     }
 
     fn fetch(donor: &State, archive: &mut MemoryArchive) -> Snapshot {
-        try_fetch(donor, archive).expect("it fits in one window")
+        try_fetch(donor, archive, &mut Compared::default()).expect("it fits in one window")
     }
 
-    /// Gives nothing if the donor is of no use, or its seam does not fit.
-    fn try_fetch((books, theirs): &State, archive: &mut MemoryArchive) -> Option<Snapshot> {
-        let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
+    /// Gives nothing if the donor is of no use, or contradicts the archive.
+    fn try_fetch(
+        (books, theirs): &State,
+        archive: &mut MemoryArchive,
+        compared: &mut Compared,
+    ) -> Option<Snapshot> {
+        // Books get a secret when a term begins, which in these tests only a second leader does.
+        let term = 1 + u64::from(books.secret().is_some());
+        let (now, position) = (Instant::now(), Position { term, index: 1, nonce: 0 });
         let (mut fetch, mut loans) = (Fetch::new(0, now, 0), Loans::new(PIECE_BYTES));
-        let Ok(Some(CatchUp::Ask(ask))) = fetch.poll(now, 1, archive) else { panic!("no ask") };
-        loans.lend(now, (1, ask), Some((position, books)));
-        let mut pieces = Vec::new();
-        while loans.next_wake().is_some() {
-            loans.poll(now, Some((position, books)), theirs, |_, piece| pieces.push(piece));
+        fetch.compared = *compared;
+        while let Ok(Some(CatchUp::Ask(ask))) = fetch.poll(now, 1, archive) {
+            loans.lend(now, (1, ask), Some((position, books)));
+            let mut pieces = Vec::new();
+            while loans.next_wake().is_some() {
+                loans.poll(now, Some((position, books)), theirs, |_, piece| pieces.push(piece));
+            }
+            for message in pieces {
+                let CatchUp::Piece(piece) = message else { panic!("{message:?}") };
+                let piece = Some(piece).filter(|piece| !piece.contradicts(archive))?;
+                if let Some(snapshot) = fetch.take(now, piece, archive).ok()? {
+                    *compared = fetch.compared_for_good();
+                    return Some(snapshot);
+                }
+            }
         }
-        let take = |message| {
-            let CatchUp::Piece(piece) = message else { panic!("{message:?}") };
-            let fits = !piece.seam.contradicts(archive);
-            fits.then(|| fetch.take(now, piece, archive).ok())?
-        };
-        pieces.into_iter().map_while(take).flatten().next()
+        None
     }
 
     /// The first donor has forgotten exactly as many events as the asker has, so it shows no seam.
@@ -388,9 +469,45 @@ mod tests {
         for lent in [2, 4] {
             let (_, mut archive) = state_after(&[(10, decide(10)), (20, resent.clone())]);
             let donor = (state_after(&history[..lent]).0, state_after(&history).1);
-            if let Some(Snapshot { mut books, .. }) = try_fetch(&donor, &mut archive) {
+            let applied = &mut Compared { last_event: archive.last(), source: None };
+            if let Some(Snapshot { mut books, .. }) = try_fetch(&donor, &mut archive, applied) {
                 assert_eq!(books.apply(&resent, 50, &mut archive), Ok(()), "after {lent} ops");
             }
         }
+    }
+
+    /// The new leader's clock is 2 s behind, so the books' clock stands still. Its first event takes the
+    /// place of a lost decision, and a client whose answer was still to come sends its key again.
+    #[test]
+    fn lost_events_are_found_although_both_histories_have_the_same_one_at_the_seam() {
+        let [shared, lost] = [1, 2].map(|date_ms| (9_000, decide(date_ms)));
+        let id = "2:00000000-0003-7000-8000-000000000000".parse().unwrap();
+        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
+        let stale = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);
+        let donor = state_after(&[shared, (7_000, Op::Begin(2, [0; 32])), (7_100, pending)]);
+        assert_eq!(stale.1.read(3, 1), donor.1.read(3, 1));
+
+        for has_restarted in [false, true] {
+            let (mut archive, mut compared) = Default::default();
+            try_fetch(&stale, &mut archive, &mut compared).unwrap();
+            let compared = &mut if has_restarted { Compared::default() } else { compared };
+            let taken = try_fetch(&donor, &mut archive, compared);
+            assert!(taken.is_none(), "a lost key counts as decided");
+        }
+    }
+
+    /// The second donor cannot give the first events, so it must not be asked for them.
+    #[test]
+    fn a_donor_with_the_same_leader_goes_on_where_the_last_one_ended() {
+        let history = [10, 20, 30, 40].map(|at_ms| (at_ms, decide(at_ms)));
+        let (mut archive, mut compared) = Default::default();
+        try_fetch(&state_after(&history[..3]), &mut archive, &mut compared).unwrap();
+        let (books, whole) = state_after(&history);
+        let mut tail = MemoryArchive::default();
+        tail.skip_to(3);
+        whole.read(3, 2).into_iter().for_each(|event| tail.append(event));
+        try_fetch(&(books, tail), &mut archive, &mut compared).unwrap();
+        assert_eq!(archive.read(1, 4), whole.read(1, 4));
     }
 }

@@ -12,7 +12,7 @@ use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 use self::{schedule::Schedule, search::Search};
 use crate::{
     FetchTurn, Output, Snapshot, Urgency,
-    fetch::{CatchUp, Fetch, GiveUp, PIECE_TIMEOUT, Piece},
+    fetch::{CatchUp, Compared, Fetch, GiveUp, PIECE_TIMEOUT, Piece},
     message::Body,
 };
 
@@ -34,6 +34,8 @@ pub(crate) struct Snapshots {
     pub is_joiner: bool,
     search: Option<Search>,
     fetch: Option<Fetch>,
+    /// Where the next fetch goes on from.
+    compared: Compared,
     /// How many were begun, and when the last was. Each goes to the next donor.
     fetches: usize,
     fetch_begun_at: Option<Instant>,
@@ -69,6 +71,7 @@ impl Snapshots {
             is_joiner: false,
             search: None,
             fetch: None,
+            compared: Compared::default(),
             fetches: 0,
             fetch_begun_at: None,
             stream_base,
@@ -80,7 +83,7 @@ impl Snapshots {
     /// An entry has been applied, so the log is feeding us and there is nothing to fetch.
     pub fn note_applied(&mut self, bytes: usize, ops: &[Op]) {
         self.schedule.note_applied(bytes, ops.iter().map(Op::work).sum());
-        (self.search, self.fetch) = (None, None);
+        (self.search, self.fetch, self.compared) = Default::default();
         self.disk_patience = PIECE_TIMEOUT;
     }
 
@@ -106,7 +109,8 @@ impl Snapshots {
         self.search = None;
         donors.sort_by_key(|&seat| Some(seat) == leader);
         let start = self.fetch_begun_at.map_or(now, |last| now.max(last + FETCH_GAP));
-        self.fetch = Some(Fetch::new(donors[self.fetches % donors.len()], start, self.stream_base));
+        let fetch = Fetch::new(donors[self.fetches % donors.len()], start, self.stream_base);
+        self.fetch.insert(fetch).compared = self.compared;
         self.fetches += 1;
         self.fetch_begun_at = Some(start);
     }
@@ -169,14 +173,16 @@ impl Snapshots {
         let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor() == from) else {
             return Ok(());
         };
-        if piece.seam.contradicts(archive) {
+        if piece.contradicts(archive) {
             self.fetch = None;
             return Err(Fork);
         } else if consensus.contradicts(piece.position) {
             self.fetch = None;
             return Ok(());
         }
-        match fetch.take(now, piece, archive) {
+        let outcome = fetch.take(now, piece, archive);
+        self.compared = fetch.compared_for_good();
+        match outcome {
             Ok(None) if fetch.disk_wait(now) > self.disk_patience => {
                 self.disk_patience *= 2;
                 self.fetch = None;
@@ -204,6 +210,9 @@ impl Snapshots {
         out: &mut Output,
     ) {
         let least_index = consensus.least_useful_snapshot();
+        if let Some(Fetch { compared, .. }) = &mut self.fetch {
+            compared.last_event = compared.last_event.max(books.last_event());
+        }
         if self.search.is_some() || self.fetch.is_some() {
             self.poll_search(now, least_index, urgency(consensus), out);
             self.poll_fetch(now, least_index, consensus, archive, out);
@@ -276,9 +285,9 @@ impl Snapshots {
 
     /// How far the fetch has got, once its donor has answered.
     pub fn progress(&self, archive: &dyn Archive) -> Option<CopyProgress> {
-        let fetched = self.fetched.as_ref().map(|it| (it.books.last_event(), PAGES));
-        let (last_event, pages) = fetched.or_else(|| self.fetch.as_ref()?.progress())?;
-        let events_left = last_event.saturating_sub(archive.last());
+        let lacking = |it: &Snapshot| it.books.last_event().saturating_sub(archive.last());
+        let fetched = self.fetched.as_ref().map(|it| (lacking(it), PAGES));
+        let (events_left, pages) = fetched.or_else(|| self.fetch.as_ref()?.progress())?;
         Some(CopyProgress { events_left, books_percent: (pages * 100 / PAGES) as u8 })
     }
 
