@@ -19,3 +19,6 @@ A copy is still used only if it connects and ends where the leader's log begins.
 They restart and are replaced, their answers are lost, late and repeated, and any of the five may crash at any write. It checks both halves of the invariant. Before the fix, 4 of its 500 seeds showed this bug, and 106 showed bug 210.
 
 **Cost.** A peer of a lost history is no longer believed about anything once its complete index has passed the place where the histories part. No format changes.
+
+**Second reading.** No fault was found in the fix. Without the check of the anchor, three unit tests and 40 of the 500 seeds fail. Late, relayed and garbled answers, and those that cross the end of a term, were followed by reading.
+Two older tests had been loosened for the fix. One demands an exact complete index again, both from a lost history and from the leader's own. The case that the other had lost is now `a_copy_is_whole_although_a_log_that_has_parted_answers_too`.

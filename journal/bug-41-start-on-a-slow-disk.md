@@ -61,3 +61,7 @@ This is by calculation, for the server of the first table.
 - **From 77 to 120 MiB a second it is a choice.** More frequent snapshots would keep the promise after a reboot, and would keep the same disk busy at all other times, when every commit waits for it. That was weighed above, and not built.
 - **Slow syncs and few operations.** After a reboot a vote, the term's first entry, the credit and the settlement must each be synced before the next can begin. On a shared log each may first wait for a sync that is under way.
   With syncs of a second that is up to 8 s before any read, any grace or any second election. So every design has a disk that is too slow, and syncs of a second are close to it. It has not been shown that the 11 to 14 s which were seen are the least possible.
+
+**A second reading** checked the sums, and ran nothing. They are right: 534 MiB in 9 s are 59 MiB a second, and 450 MiB at 27 MiB a second become 158 at 77. But they are estimates for two families of designs, and no proof.
+The first assumes that payers are spread evenly and that one read brings one wallet. A load with few busy wallets would be served early by paged books. The second assumes that the log is no more compact than it is.
+What holds for any design is that some disk is too slow. So this stays an open bug, and is not among those that no design can fix.

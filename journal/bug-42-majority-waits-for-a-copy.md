@@ -86,3 +86,7 @@ Each number below could be changed. None of the limits could be removed.
   The same holds for the entries before a fetched snapshot. They are on the leader's disk nowhere, and its memory is bounded. To write them there first would still take a time that grows with their size.
 - **The queue.** Each copy holds a second set of books in memory until it is saved, so bounded memory bounds the copies. They also share one disk and one link, so the last of them ends no sooner if all run at once, and the first ends later.
   A limit in bytes would admit more than four small copies. But a shard stalls only after a million entries, so the copies that hold it up have not been small.
+
+**A second reading** of these arguments ran nothing, and did not repeat the trace. The first holds: bounded disks and a copy of unbounded length leave only a stop. It does not show that the present limit is the highest possible, which is the disk.
+The second holds for a successor that must answer within 10 s whatever the size of the log. The 256 MiB before a fetched snapshot are a choice, since those entries could be passed on as they arrive. That would end the wait for a snapshot, but not in bounded time.
+The third shows only that some shard must wait. Four copies are a choice too.
