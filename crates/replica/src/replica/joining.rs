@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, time::Instant};
 
 use tollgate_consensus::{Evidence, Mute, Position};
-use tollgate_ledger::Archive;
-use tollgate_wire::{CopyProgress, LogEnd, Node, Seat};
+use tollgate_ledger::{Archive, Batch, Op};
+use tollgate_wire::{Cluster, CopyProgress, LogEnd, Node, Placement, Seat};
 
 use super::{Replica, State};
 use crate::{
@@ -17,6 +17,8 @@ use crate::{
 
 /// A replaced replica's folder is asked about within seconds, so few terms can have ended since.
 const EARLIER_TERMS_MAX: usize = 32;
+/// How far beyond its books a replaced replica looks for its joiner. Its neighbours wait meanwhile.
+const UNAPPLIED_ENTRIES_MAX: usize = 1_024;
 
 /// The last entry that a replica has applied of each recent leader but the latest. The log and the
 /// lineage forget those too soon.
@@ -39,13 +41,28 @@ impl<A: Archive> Replica<A> {
         self.joiner.is_some()
     }
 
-    /// Whether its seat has gone to a joiner that its shard has committed. A cluster file alone
+    /// Whether its seat has gone to the joiner that its own log names. A cluster file alone
     /// does not show that, since it may be forged.
     pub fn is_replaced_by_joiner(&self) -> bool {
         let holder = self.cluster().placement(self.node).expect("it has a seat");
-        self.logged_joiner.as_ref().is_some_and(|joiner| {
+        self.joiner_in_log().is_some_and(|joiner| {
             (holder.generation, &holder.machine) == (joiner.generation, &joiner.machine)
-        })
+        }) && !self.has_diverged
+    }
+
+    /// A small shard is copied so quickly that a follower may hear of the move before it has applied
+    /// the entry that named the joiner.
+    fn joiner_in_log(&self) -> Option<Placement> {
+        let entries = self.consensus.unapplied_after(self.applied).take(UNAPPLIED_ENTRIES_MAX);
+        let ops = entries.filter_map(|entry| Batch::decode(&entry.data)).flat_map(|it| it.ops);
+        let files = ops.filter_map(|op| match op {
+            Op::Move(file) => postcard::from_bytes::<Cluster>(&file).ok(),
+            _ => None,
+        });
+        match files.filter(|file| file.is_on(self.node, &self.machine)).last() {
+            Some(file) => file.joiner_of(self.node).cloned(),
+            None => self.logged_joiner.clone(),
+        }
     }
 
     /// Where its log ends, unless its folder may hold anything that does not follow from that log.
@@ -67,9 +84,7 @@ impl<A: Archive> Replica<A> {
     /// No joiner copies commits that the shard has lost. Call this before consensus may hear of a
     /// later holder of our seat, since it then says only that it has been replaced.
     pub(super) fn keep_folder_if_diverged(&mut self) {
-        if self.consensus.mute() == Some(Mute::Diverged) {
-            self.logged_joiner = None;
-        }
+        self.has_diverged |= self.consensus.mute() == Some(Mute::Diverged);
     }
 
     /// Ends its time as a joiner if the cluster file has given it the seat.
@@ -143,6 +158,11 @@ impl<A: Archive> Replica<A> {
             // It has the seat already, and has not heard.
             return self.gossip.tell(from, &mut self.state.out);
         }
+        // The seat's holder frees its folder only if its log names the joiner. One that is silent
+        // or behind is not waited for.
+        let is_holder_awaited = self
+            .leaving_seat()
+            .is_some_and(|seat| self.consensus.is_about_to_acknowledge(seat, self.last_move_index));
         let Some(leader) = &mut self.leader else { return };
         leader.copy_progress = Some(report.progress);
         if leader.is_leaving() || self.unsaved_move.is_some() {
@@ -152,6 +172,7 @@ impl<A: Archive> Replica<A> {
         let place = (&*self.gossip.cluster, self.node);
         match moves::judge_copy(report, place, (&self.consensus, leader), secret) {
             Verdict::Wait => {}
+            Verdict::Move(_) if is_holder_awaited => {}
             Verdict::TooOld(copy) => {
                 leader.keeps_log_for =
                     self.gossip.cluster.joining(self.node.shard).map(|it| it.0.seat);

@@ -284,3 +284,42 @@ fn the_numbers_of_its_streams_may_wrap_around() {
     shard.run(|_, _| true);
     assert_eq!(shard.replicas[LOG_ONLY].applied, shard.replicas[LEADER].applied);
 }
+
+/// A shard that has just named a joiner for the third seat, whose holder has missed that.
+fn with_joiner_named() -> Shard {
+    let mut shard = Shard::with_one_log_only();
+    shard.run(|_, _| true);
+    let mut file = Cluster::clone(shard.replicas[LEADER].cluster());
+    let [name, host, zone] = ["n"; 3].map(String::from);
+    file.add_machine(tollgate_wire::Machine { name, host, zone, gateway_port: 1 });
+    file.begin_joining(shard.replicas[LOG_ONLY].node, "n", 2);
+    shard.replicas[LEADER].leader.as_mut().unwrap().propose_move(None, &file).unwrap();
+    shard.run_for(10, |seats, _| seats == (LEADER, STALE), |_| false);
+    let digest = file.digest();
+    shard.replicas[LEADER].adopt_cluster(shard.now, &file.into(), digest);
+    shard.replicas[LEADER].unsaved_move = None;
+    shard
+}
+
+/// Whether the leader gives the seat to the joiner, when that reports a fresh copy.
+fn is_seat_given(shard: &mut Shard) -> bool {
+    let leader = &mut shard.replicas[LEADER];
+    let placement = leader.cluster().joining(0).unwrap().1.clone();
+    let (progress, saved, named_at) =
+        (Default::default(), Some(leader.applied), leader.last_move_index);
+    let report = CopyReport { placement, progress, saved, is_recent: true };
+    leader.handle_copy_report(Node::joiner(0), &report);
+    shard.run_for(10, |seats, _| seats == (LEADER, STALE), |_| false);
+    shard.replicas[LEADER].last_move_index > named_at
+}
+
+#[test]
+fn a_seat_moves_only_once_its_holder_has_logged_the_joiner_or_has_fallen_silent() {
+    let networks: [Network; 2] = [|_, _| true, |seats, _| seats == (LEADER, STALE)];
+    for network in networks {
+        let mut shard = with_joiner_named();
+        assert!(!is_seat_given(&mut shard));
+        shard.run(network);
+        assert!(is_seat_given(&mut shard));
+    }
+}

@@ -349,6 +349,33 @@ fn nor_is_that_of_a_replica_which_hears_of_the_move_first() {
 }
 
 #[test]
+fn a_joiner_counts_once_it_is_in_the_log_and_until_it_is_called_off_there() {
+    let (node, snapshot, mut named) = (Node { shard: 0, seat: 2 }, Position::default(), cluster(3));
+    let [name, host, zone] = ["n"; 3].map(String::from);
+    named.add_machine(tollgate_wire::Machine { name, host, zone, gateway_port: 1 });
+    named.begin_joining(node, "n", 2);
+    let (mut called_off, mut moved) = (named.clone(), named.clone());
+    called_off.end_joining(0);
+    moved.move_seat(node, "n", 2, &[0; 32]);
+    let is_replaced = |files: &[&Cluster]| {
+        let mut recovered = Recovered::new(Disk::Founding, snapshot);
+        for (index, file) in (1..).zip(files) {
+            let ops = vec![Op::Move(postcard::to_stdvec(file).unwrap().into())];
+            let data = Batch { at_ms: 0, ops }.encode().into();
+            let position = Position { term: 1, index, nonce: 10 };
+            recovered.replay(Record::Entry(Entry { position, data }));
+        }
+        let (cluster, books) = (cluster(3).into(), Books::new(0, 1));
+        let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [0; 32] };
+        let mut replica = Replica::new(boot, MemoryArchive::default(), Instant::now());
+        replica.adopt_cluster(replica.now, &moved.clone().into(), moved.digest());
+        replica.is_replaced_by_joiner()
+    };
+    assert!(is_replaced(&[&named]) && is_replaced(&[&named, &moved]));
+    assert!(!is_replaced(&[]) && !is_replaced(&[&named, &called_off]));
+}
+
+#[test]
 fn nor_is_a_folder_whose_history_reaches_further_than_its_books() {
     let mut replica = with_log(&[(1, 10)], 1);
     assert!(replica.log_end().is_some());
