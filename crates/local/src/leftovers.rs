@@ -3,8 +3,8 @@
 //! Such a folder never serves again, but it may be the last place that has some commit. So it goes
 //! only on proof that it is not. Its replica must have seen the joiner that its log had named take
 //! its seat, and have left a mark that says where that log ends. The seat's present holder must say
-//! that it has caught up, and has applied that very entry. And the folder must have no lost events and
-//! no files that were set aside, which no peer need have. Any other stays, and the operator is told.
+//! that it has caught up, and has applied that very entry. And the folder must have no files but a
+//! sound replica's, since no peer need have those. Any other stays, and the operator is told.
 
 use std::{
     collections::BTreeMap,
@@ -16,7 +16,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tokio::{task::spawn_blocking, time::sleep};
 use tollgate_client::Client;
-use tollgate_wire::{ASIDE, LOST_EVENTS, LogEnd, Node, REPLACED_MARK, Request};
+use tollgate_wire::{LogEnd, Node, REPLACED_MARK, Request};
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// After so many sweeps the operator is told of a folder that stays. Most go in the first or second.
@@ -74,11 +74,22 @@ fn folders(data: &Path) -> impl Iterator<Item = (PathBuf, Node, u32)> {
 fn log_end(folder: &Path) -> Result<LogEnd> {
     for entry in fs::read_dir(folder)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        ensure!(!name.starts_with(LOST_EVENTS) && name != ASIDE, "it holds {name}");
+        ensure!(is_of_sound_replica(&name), "it holds {name}");
     }
     let mark = fs::read_to_string(folder.join(REPLACED_MARK)).unwrap_or_default();
     LogEnd::from_mark(&mark)
         .context("its replica did not hand the seat over to a joiner in good order")
+}
+
+/// Whether a sound replica, or its own server, writes a file of this name. Lost events and files that
+/// were set aside do not count. Nor do an operator's, since the folder may be a volume with other uses.
+fn is_of_sound_replica(name: &str) -> bool {
+    const OF_REPLICA: [&str; 4] = ["identity", "snapshot", "archive", REPLACED_MARK];
+    const OF_SERVER: [&str; 6] =
+        ["server", "copied-log", "cluster.toml", "cluster.toml.new", "order", "order-answer"];
+    let name = name.strip_suffix(".draft").unwrap_or(name);
+    let is_segment = name.strip_prefix("log-").is_some_and(|number| number.parse::<u64>().is_ok());
+    is_segment || OF_REPLICA.contains(&name) || OF_SERVER.contains(&name)
 }
 
 /// The mark goes last, so a removal that is interrupted is taken up again.
@@ -96,6 +107,8 @@ fn remove(folder: PathBuf) -> std::io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_wire::ASIDE;
+
     use super::*;
 
     const END: LogEnd = LogEnd { term: 3, index: 1_234, nonce: u64::MAX };
@@ -121,6 +134,17 @@ mod tests {
     fn or_files_that_were_set_aside() {
         let folder = marked_folder();
         fs::create_dir(folder.path().join(ASIDE)).unwrap();
+        assert!(log_end(folder.path()).is_err());
+    }
+
+    #[test]
+    fn or_files_that_no_server_has_written() {
+        let folder = marked_folder();
+        for name in ["identity", "log-00000007", "snapshot.draft", "cluster.toml"] {
+            fs::write(folder.path().join(name), "").unwrap();
+        }
+        assert!(log_end(folder.path()).is_ok());
+        fs::create_dir(folder.path().join("last-backup")).unwrap();
         assert!(log_end(folder.path()).is_err());
     }
 
