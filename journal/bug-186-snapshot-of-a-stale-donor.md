@@ -31,3 +31,5 @@ The cluster tests of disks, rollbacks and machines pass. Three limits remain. Ea
   `books_whose_history_was_lost_before_it_could_save_them_are_dropped` shows that the shard commits, and that the wait ends.
 - In the third, the leader gives no seat to a copy whose position is not in its log, so the seat's old holder goes on serving and no answer changes. Only the move waits. But a joiner takes no part in consensus, and so never says `diverged`. The documents now say so.
   A second copy would overwrite what may be the last of the lost commits, so that is left to the operator. `a_joiner_with_a_copy_of_a_lost_history_gets_no_seat` shows the refusal.
+
+A further reading, with no new test, agrees. Each case needs commits that were given up first, and ends in a stop or a wait that the documents describe.

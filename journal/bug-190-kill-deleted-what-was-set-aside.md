@@ -19,3 +19,5 @@ This rests on a renaming being atomic. In a power cut that keeps the removal of 
 **Why that is not a bug.** This is by argument. A file system with a journal, or one that copies on write, records a renaming in one transaction, so a power cut leaves one name or the other.
 One without either is checked after the cut, and the check puts a file that has lost its name in `lost+found`. Linking first would not help an archive, since a folder cannot be linked.
 Nor does any promise rest on these files: while a minority of a shard's disks is bad, its other disks have every commit.
+
+A further reading agrees. Both names are within one server's folder, so the renaming never crosses file systems, and only a simulated disk splits it.

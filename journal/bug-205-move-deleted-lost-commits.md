@@ -32,3 +32,13 @@ The messages that tell an operator when a moved seat's folder can be deleted now
 `a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted` shows unchanged that ordinary moves still free their folders.
 
 **Cost.** `Serves` carries a position, which makes it protocol 15. A sound folder can stay until an operator deletes it: if its last entries never committed, or if the leader has changed and the holder has since restarted or fetched a snapshot.
+
+**A second reading of this fix** found no way to lose a commit. With a holder that always agrees, the test of real processes fails in both layouts, and so does that of the five histories. The rest is by reading.
+
+- The same term and index of another history bear another nonce, since each load of a replica draws its own. Only a resumed snapshot of a machine's memory repeats one, which the documents forbid.
+- A holder that restarts or installs a snapshot can only forget leaders, and then refuses. After a second move the latest holder is asked, and must show the same.
+- A moved process that is started again ends before it opens its folder, by the cluster file saved there, so it keeps its mark. A shared server keeps a seat's records for as long as its folder.
+- `Serves` takes no token, and costs at most 33 comparisons. Without a leader's nonce, its answer says nothing of how far the log has got.
+- The tests that this fix edited are as strict as before. Two only build the new request, and the sweep's test asks the function that the sweep now uses.
+
+It did find that [a short stall left a sound folder](bug-241-short-stall-left-a-moved-folder.md), and that [other files went with a folder](bug-242-move-deleted-other-files.md).

@@ -10,3 +10,5 @@ That is usual after `sudo -u tollgate` in another user's home. `up`, `restore` a
 **Test.** `commands_work_in_a_directory_that_cannot_be_reached_from_the_root`. No folder is closed to root, so the test uses a working directory whose path is too long.
 
 **Cost.** None.
+
+**A second reading** found nothing. No sync is given an empty path, even for `--dir .` or a bare file name, and no other place makes a path absolute. The test fails if the cluster file's path is made absolute again.

@@ -10,3 +10,5 @@
 **Test.** `what_looks_like_a_failed_start_is_set_aside_and_not_deleted`.
 
 **Cost.** Each first start of `dev` that is interrupted leaves a folder of empty replicas, until its user deletes that.
+
+**A second reading** found nothing. A start that is killed between two renamings moves the rest to the next number, and the secrets keep their mode. The test fails if the files are deleted again.

@@ -9,3 +9,5 @@
 **Test.** `a_name_in_such_a_parent_is_synced_with_its_whole_file_system`.
 
 **Cost.** In that one case the command waits for all that others have written to the file system.
+
+**A second reading** found nothing. Every command that makes a folder goes through `create_folder`, and none writes straight into a folder that it cannot read. The test fails with a binary from before the fix.

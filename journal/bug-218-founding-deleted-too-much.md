@@ -14,3 +14,6 @@
 **Cost.** None.
 
 **Also read,** with nothing found: the log's cleaner and the repair of its tail, the retiring of a moved seat's records, the archive's cuts, merges and retention, drafts, marks, `restore`, `backup`, `export`, `init`, `certify`, and the rotation of logs.
+
+**A second reading** saw each test fail without its part of the fix. The files that now stay cannot speak for the new server, since it clears its orders at each start, and the saved cluster file is removed.
+`up` made the same mistake with a moved seat's folder, which is [bug 242](bug-242-move-deleted-other-files.md).
