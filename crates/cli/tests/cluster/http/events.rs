@@ -265,6 +265,11 @@ async fn small_pages_have_the_same_events_and_notices_in_the_same_order() {
 /// Shard 0 has lost commits by the override. Gives the replica that still has them, which is up and
 /// has far more events than its shard, and two wallets of that shard.
 async fn lose_commits() -> (Dev, Node, [WalletId; 2]) {
+    lose_commits_after(async |_, _| {}).await
+}
+
+/// The same, but `look` first sees the history that is about to be lost, and the paying wallet.
+async fn lose_commits_after(look: impl AsyncFnOnce(&Dev, WalletId)) -> (Dev, Node, [WalletId; 2]) {
     let dev = Dev::start_with(2, 3, |config| {
         (config.settings.snapshot_bytes, config.settings.rejoin_grace_ms) = (1_024, 200);
     })
@@ -284,6 +289,7 @@ async fn lose_commits() -> (Dev, Node, [WalletId; 2]) {
         let before = snapshot();
         until(pay, |()| snapshot() != before).await;
     }
+    look(&dev, alice).await;
     dev.kill(holder).await;
     dev.wipe(wiped).await.unwrap();
     for node in [wiped, behind] {
