@@ -12,5 +12,5 @@ It gives a number that some replica has applied, or zero, and never a later one 
 
 **Cost.** A stream that begins during an election may repeat more events, if only a replica that lags has reached the latest term.
 
-**What the override still does.** A cursor that comes from the lost history is void, as it is after a restore. That includes one which is guessed while only a holder of that history answers, and has not heard of the loss.
-No promise covers a lost commit, and the reader has already been told of events that no longer stand. [The page on disks](../docs/disks.md#when-a-majority-of-disks-is-bad) now says what readers must do.
+**What it left.** A cursor that comes from the lost history still skipped events in silence. That included one which is guessed while only a holder of that history answers, and has not heard of the loss.
+That is [bug 239](bug-239-cursor-from-a-lost-history.md), and such a cursor now expires.

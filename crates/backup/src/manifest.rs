@@ -16,7 +16,9 @@ use crate::file::{PRIVATE, unwritable};
 const NAME: &str = "manifest.json";
 
 /// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 6;
+const FORMAT: u32 = 7;
+/// Its books differ only in that they do not say where terms began.
+const OLDEST_FORMAT: u32 = 6;
 
 /// What a backup holds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,9 +75,9 @@ impl Manifest {
         let Envelope { format, id, backup } =
             serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(
-            format == FORMAT,
-            "the backup has format {format} and this program reads format {FORMAT}; \
-             run the version that wrote it"
+            (OLDEST_FORMAT..=FORMAT).contains(&format),
+            "the backup has format {format} and this program reads formats {OLDEST_FORMAT} to \
+             {FORMAT}; run the version that wrote it"
         );
         let manifest = serde_json::from_value(backup).ok();
         manifest.filter(|manifest: &Self| manifest.id() == id).with_context(damaged)

@@ -163,7 +163,12 @@ async fn fetch_page(
     let (mut cursor, mut events) = (Cursor { event: after, ..Cursor::default() }, Vec::new());
     while events.is_empty() && after < cut.last_event {
         let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {
-            Err(error) if matches!(error.refusal(), Some(Refusal::Forgotten(_))) => {
+            Err(error)
+                if matches!(
+                    error.refusal(),
+                    Some(Refusal::Forgotten(_) | Refusal::LostHistory)
+                ) =>
+            {
                 return Ok(None);
             }
             feed => feed?,

@@ -115,7 +115,7 @@ impl Client {
 
     /// A place in the feed of a shard without a leader: the [`furthest_event`] of the replicas that
     /// answer.
-    pub async fn furthest_event(&self, shard: ShardId) -> u64 {
+    pub async fn furthest_event(&self, shard: ShardId) -> Cursor {
         let ask = async |seat| {
             self.ask_node(Node { shard, seat }, Request::Status).await.and_then(into_status)
         };
@@ -164,10 +164,11 @@ impl Client {
 ///
 /// A replica with commits that its shard has lost may be past the end. Until it knows that it has
 /// diverged, it is in an earlier term than those that have gone on, or is still rejoining.
-pub fn furthest_event<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> u64 {
+pub fn furthest_event<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> Cursor {
     let serves = |status: &ReplicaStatus| status.role != Role::Rejoining;
     let sound = statuses.filter(|status| serves(status) || !status.diverged);
     let best =
         sound.max_by_key(|status| (status.leadership.term, serves(status), status.last_event));
-    best.map_or(0, |status| status.last_event)
+    let (event, term) = best.map_or((0, 0), |status| (status.last_event, status.last_event_term));
+    Cursor { event, term, ..Cursor::default() }
 }

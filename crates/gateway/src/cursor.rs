@@ -6,7 +6,8 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use tollgate_ledger::ShardId;
+use tollgate_ledger::{ShardId, Term};
+use tollgate_wire::Cursor;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// The text that stands for the oldest event that each shard keeps.
@@ -16,14 +17,16 @@ pub const START: &str = "start";
 pub struct StreamCursor {
     seed: u64,
     first: ShardId,
-    events: Vec<u64>,
+    /// Each event's number and [term](Cursor::term).
+    events: Vec<(u64, Term)>,
     /// The shards whose place is a guess that no leader has confirmed, and its Unix time.
     guessed_at_ms: BTreeMap<ShardId, u64>,
 }
 
 impl StreamCursor {
     /// Just after these events, one for each shard from `first` on.
-    pub fn new(cluster_id: &str, first: ShardId, events: Vec<u64>) -> Self {
+    pub fn new(cluster_id: &str, first: ShardId, places: impl IntoIterator<Item = Cursor>) -> Self {
+        let events = places.into_iter().map(|place| (place.event, place.term)).collect();
         Self { seed: xxh3_64(cluster_id.as_bytes()), first, events, guessed_at_ms: BTreeMap::new() }
     }
 
@@ -39,13 +42,13 @@ impl StreamCursor {
 
     /// The part of the cursor in `text` that is about `shards`, if it covers them.
     pub fn parse(text: &str, cluster_id: &str, shards: Range<ShardId>) -> Option<Self> {
-        let start = Self::new(cluster_id, shards.start, vec![0; shards.len()]);
+        let start = Self::new(cluster_id, shards.start, shards.clone().map(|_| Cursor::default()));
         if text == START {
             return Some(start);
         }
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| start.sum(body) == **sum)?;
-        let (first, events, guessed_at_ms): (ShardId, Vec<u64>, _) =
+        let (first, events, guessed_at_ms): (ShardId, Vec<(u64, Term)>, _) =
             postcard::from_bytes(body).ok()?;
         let skip = usize::from(shards.start.checked_sub(first)?);
         Some(Self {
@@ -56,14 +59,17 @@ impl StreamCursor {
     }
 
     /// The last event seen on `shard`.
-    pub fn event(&self, shard: ShardId) -> u64 {
-        self.events[usize::from(shard - self.first)]
+    pub fn place(&self, shard: ShardId) -> Cursor {
+        let (event, term) = self.events[usize::from(shard - self.first)];
+        Cursor { event, term, ..Cursor::default() }
     }
 
-    /// Notes that `shard`'s events have been seen through `event`.
-    pub fn advance(&mut self, shard: ShardId, event: u64) {
+    /// Notes that `shard`'s events have been seen through `event`, which belongs to `term`.
+    pub fn advance(&mut self, shard: ShardId, event: u64, term: Term) {
         let seen = &mut self.events[usize::from(shard - self.first)];
-        *seen = event.max(*seen);
+        if event >= seen.0 {
+            *seen = (event, term);
+        }
         self.guessed_at_ms.remove(&shard);
     }
 
@@ -84,28 +90,32 @@ impl StreamCursor {
 mod tests {
     use super::*;
 
+    fn places<const N: usize>(events: [u64; N]) -> [Cursor; N] {
+        events.map(|event| Cursor { event, term: event / 10, ..Cursor::default() })
+    }
+
     #[test]
     fn a_cursor_serves_the_shards_that_it_covers_and_no_others() {
-        let text = StreamCursor::new("a", 2, vec![20, 30, 40]).text();
+        let text = StreamCursor::new("a", 2, places([20, 30, 40])).text();
         let part = |shards| StreamCursor::parse(&text, "a", shards).map(|cursor| cursor.events);
-        assert_eq!(part(2..5), Some(vec![20, 30, 40]));
-        assert_eq!(part(3..4), Some(vec![30]));
+        assert_eq!(part(2..5), Some(vec![(20, 2), (30, 3), (40, 4)]));
+        assert_eq!(part(3..4), Some(vec![(30, 3)]));
         assert_eq!(part(1..3), None);
         assert_eq!(part(4..6), None);
     }
 
     #[test]
     fn a_guess_is_kept_until_its_shard_has_answered() {
-        let mut cursor = StreamCursor::new("a", 0, vec![0, 0]);
+        let mut cursor = StreamCursor::new("a", 0, places([0, 0]));
         (0..2).for_each(|shard| cursor.mark_guess(shard, 7));
-        cursor.advance(0, 0);
+        cursor.advance(0, 0, 0);
         let cursor = StreamCursor::parse(&cursor.text(), "a", 0..2).unwrap();
         assert_eq!([0, 1].map(|shard| cursor.guessed_at_ms(shard)), [None, Some(7)]);
     }
 
     #[test]
     fn a_mangled_or_foreign_cursor_is_refused() {
-        let text = StreamCursor::new("a", 0, vec![1_000, 2_000]).text();
+        let text = StreamCursor::new("a", 0, places([1_000, 2_000])).text();
         assert_eq!(StreamCursor::parse(&text, "b", 0..2), None);
         for at in 0..text.len() {
             let mut mangled = text.clone();

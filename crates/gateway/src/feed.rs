@@ -33,7 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub enum News {
     Item(FeedItem),
     /// Everything through this event has been yielded, or does not concern the reader.
-    Through(u64),
+    Through(Cursor),
     /// The shard cannot be reached. Its events follow once it can.
     Stalled,
     /// The reader may not go on.
@@ -62,7 +62,7 @@ pub async fn ends(client: &Client, shards: Range<ShardId>) -> Vec<Result<Cursor,
 }
 
 /// Where to begin in the feed of a shard without a leader.
-pub async fn before_end(client: &Client, shard: ShardId) -> u64 {
+pub async fn before_end(client: &Client, shard: ShardId) -> Cursor {
     client.with_deadline(REPLICA_WAIT).furthest_event(shard).await
 }
 
@@ -80,12 +80,12 @@ pub async fn date_of_guess(client: &Client, shards: &[ShardId]) -> Result<u64, P
 }
 
 /// The place before the oldest event that a shard keeps. If it cannot say, following will tell.
-pub async fn beginning(client: &Client, shard: ShardId) -> u64 {
+pub async fn beginning(client: &Client, shard: ShardId) -> Cursor {
     let client = client.with_deadline(LEADER_WAIT);
     let page = client.feed_up_to(shard, Some(Cursor::default()), None, 1).await;
     match page.as_ref().map_err(|error| error.refusal()) {
-        Err(Some(&Refusal::Forgotten(through))) => through,
-        _ => 0,
+        Err(Some(&Refusal::Forgotten(through))) => Cursor { event: through, ..Cursor::default() },
+        _ => Cursor::default(),
     }
 }
 
@@ -184,8 +184,8 @@ impl Follower {
             {
                 match self.may_skip_forgotten_events().await {
                     Ok(true) => {
-                        self.cursor.event = through;
-                        return (Vec::new(), News::Through(through));
+                        (self.cursor.event, self.cursor.term) = (through, 0);
+                        return (Vec::new(), News::Through(self.cursor));
                     }
                     Ok(false) => {}
                     Err(error) => page = Err(error),
@@ -195,7 +195,7 @@ impl Follower {
                 Ok(page) => {
                     (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
                     let items = self.pending.complete(page.items, limit.into());
-                    return (items, News::Through(page.cursor.event));
+                    return (items, News::Through(page.cursor));
                 }
                 Err(problem) if !problem.is_transient() => {
                     return (Vec::new(), News::Refused(problem));

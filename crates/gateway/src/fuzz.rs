@@ -99,9 +99,9 @@ proptest! {
     }
 
     #[test]
-    fn cursors(text in mutated(vec![StreamCursor::new("id", 0, vec![7, 1 << 40]).text()])) {
+    fn cursors(text in mutated(vec![StreamCursor::new("id", 0, [7, 1 << 40].map(|event| tollgate_wire::Cursor { event, term: event, ..Default::default() })).text()])) {
         let cursor = StreamCursor::parse(&String::from_utf8_lossy(&text), "id", 0..2);
-        prop_assert!(cursor.is_none_or(|cursor| (cursor.event(0), cursor.event(1)) == (7, 1 << 40)));
+        prop_assert!(cursor.is_none_or(|cursor| (cursor.place(0).event, cursor.place(1).event) == (7, 1 << 40)));
     }
 }
 

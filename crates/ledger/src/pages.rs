@@ -14,6 +14,8 @@ use crate::{
 
 /// How many pages any books have.
 pub const PAGES: usize = BUCKETS + 1;
+/// No shared chain has this number. On the first page, the starts of terms follow it.
+const END_OF_CHAINS: u16 = u16::MAX;
 
 /// Pages that are not those of any books.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +30,7 @@ impl Books {
             None => {
                 crate::encode(&self.front, &mut page);
                 self.front.shared_chains.iter().for_each(|it| crate::encode(&it, &mut page));
+                crate::encode(&(END_OF_CHAINS, &self.front.term_starts), &mut page);
             }
             Some(bucket) => {
                 crate::encode(self.wallets.bucket(bucket), &mut page);
@@ -77,7 +80,12 @@ impl Binder {
         (self.front, rest) = postcard::take_from_bytes(page).map_err(|_| BadPage)?;
         while !rest.is_empty() {
             let (chain, newest);
-            ((chain, newest), rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
+            (chain, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
+            if chain == END_OF_CHAINS {
+                self.front.term_starts = postcard::from_bytes(rest).map_err(|_| BadPage)?;
+                break;
+            }
+            (newest, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
             self.front.shared_chains.insert(chain, newest);
         }
         if let Some(secret) = &self.front.secret {

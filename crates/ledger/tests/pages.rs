@@ -103,3 +103,20 @@ fn equal_books_have_the_very_same_pages() {
     let [ours, theirs] = [(); 2].map(|()| books(1, [open((1..).map(|count| 2 * count))]));
     assert!((0..PAGES).all(|number| ours.page(number) == theirs.page(number)));
 }
+
+#[test]
+fn the_starts_of_the_latest_terms_travel_with_the_books() {
+    let before = books(1, (2..=5_000).map(|term| Op::Begin(2 * term, [0; 32])));
+    let after = bind(|number| before.page(number));
+    let terms = [904, 905, 5_000, 5_001].map(|event| after.term_of(event));
+    assert_eq!(terms, [None, Some(1_810), Some(10_000), Some(10_000)]);
+}
+
+#[test]
+fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
+    let before = books(1, []);
+    // The end of the chains takes three bytes, and a list of one term another three.
+    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 6 } else { 0 }].into();
+    let after = bind(|number| cut(number, before.page(number)));
+    assert_eq!((after.last_event(), after.term_of(1)), (1, None));
+}

@@ -245,4 +245,9 @@ pub enum Refusal {
          credited; ask again under the same ID"
     )]
     PayeeUnreachable(ShardId),
+    #[error(
+        "the shard has lost the event that this cursor names, and gives its number to another; \
+         read the wallets afresh, and go on from now"
+    )]
+    LostHistory,
 }

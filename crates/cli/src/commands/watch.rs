@@ -51,7 +51,7 @@ async fn start(client: &Client, shard: ShardId, args: &Args) -> Result<Cursor> {
     match client.with_deadline(LEADER_WAIT).feed(shard, None, None).await {
         Ok(feed) => Ok(feed.cursor),
         Err(error) if error.retry_after().is_none() => Err(error.into()),
-        Err(_) => Ok(Cursor { event: client.furthest_event(shard).await, ..Cursor::default() }),
+        Err(_) => Ok(client.furthest_event(shard).await),
     }
 }
 
@@ -72,7 +72,7 @@ async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args
                     warn(format_args!(
                         "shard {shard} has forgotten its events through number {through}"
                     ));
-                    cursor.event = through;
+                    (cursor.event, cursor.term) = (through, 0);
                     continue;
                 }
                 let Some(wait) = error.retry_after() else { return Err(error.into()) };

@@ -30,7 +30,8 @@ pub enum Code {
     InvalidKey,
     /// The ID is older than the retention. It may or may not have been paid, and will not be now.
     Expired,
-    /// The events after the cursor are older than the retention, and are gone.
+    /// The events after the cursor are older than the retention and are gone, or its shard has lost
+    /// the event that it names.
     CursorExpired,
     /// Too many transfers or wallets in one request.
     BatchTooLarge,
@@ -230,7 +231,7 @@ impl From<Refusal> for Problem {
             Refusal::ForgedTicket => Code::InvalidTicket,
             Refusal::Expired => Code::Expired,
             Refusal::UndatedKey | Refusal::FutureKey => Code::InvalidKey,
-            Refusal::Forgotten(_) => Code::CursorExpired,
+            Refusal::Forgotten(_) | Refusal::LostHistory => Code::CursorExpired,
             Refusal::Invalid(_) => Code::InvalidInput,
             Refusal::Unauthenticated => Code::Unauthenticated,
             Refusal::Forbidden(_) => Code::Forbidden,

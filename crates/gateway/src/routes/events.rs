@@ -82,8 +82,8 @@ pub async fn events(
     tokens::authorize(&client, Scope::Read).await?;
     let room = gateway.feeds.reserve(shards.len())?;
     let starts = starts(&client, shards.clone(), resumed.as_ref(), from_start).await?;
-    let events = starts.iter().map(|start| start.cursor.event).collect();
-    let mut cursor = StreamCursor::new(&cluster.id, shards.start, events);
+    let places = starts.iter().map(|start| start.cursor);
+    let mut cursor = StreamCursor::new(&cluster.id, shards.start, places);
     for (shard, start) in shards.clone().zip(&starts) {
         start.guessed_at_ms.inspect(|&at_ms| cursor.mark_guess(shard, at_ms));
     }
@@ -159,17 +159,17 @@ async fn starts(
     let date_ms =
         if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
     let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
-        let event = match (resumed, &end) {
+        let place = match (resumed, &end) {
             _ if from_start => feed::beginning(client, shard).await,
-            (Some(resumed), _) => resumed.event(shard),
-            (None, Ok(end)) => end.event,
+            (Some(resumed), _) => resumed.place(shard),
+            (None, Ok(end)) => *end,
             (None, Err(_)) => feed::before_end(client, shard).await,
         };
         let guessed_at_ms = match resumed {
             Some(resumed) if !from_start => resumed.guessed_at_ms(shard),
             Some(_) | None => date_ms.filter(|_| end.is_err()),
         };
-        Start { cursor: Cursor { event, ..end.unwrap_or_default() }, guessed_at_ms }
+        Start { cursor: Cursor { notice: end.unwrap_or_default().notice, ..place }, guessed_at_ms }
     };
     Ok(join_all(shards.zip(ends).map(start)).await)
 }
@@ -217,7 +217,12 @@ impl Reader {
                 Event::notice(shard, notice, transfer)
             }
             News::Item(FeedItem::Event(number, event)) => {
-                self.cursor.advance(shard, number);
+                // No feed leaves out the event that begins a term.
+                let term = match event.fact {
+                    Fact::Term(term) => term,
+                    Fact::Transfer { .. } => self.cursor.place(shard).term,
+                };
+                self.cursor.advance(shard, number, term);
                 let place = Place { shard, number, at_ms: event.at_ms };
                 match event.fact {
                     Fact::Term(term) => return Some(self.message("term", NewTerm { term, place })),
@@ -228,8 +233,8 @@ impl Reader {
             }
             // The follower has withdrawn whatever they might have.
             News::Item(FeedItem::NoticesLost) => return None,
-            News::Through(event) => {
-                self.cursor.advance(shard, event);
+            News::Through(Cursor { event, term, .. }) => {
+                self.cursor.advance(shard, event, term);
                 return None;
             }
             News::Stalled => {

@@ -132,7 +132,10 @@ impl Oracle {
             (Refusal::FundsPending(_), _) => self.paths.hit(Path::FundsPending),
             (Refusal::Capped(cap), _) => self.paths.hit(Counted::Capped(*cap)),
             (_, request) => {
-                let baseless = matches!(refusal, Refusal::ForgedTicket | Refusal::Invalid(_));
+                let baseless = matches!(
+                    refusal,
+                    Refusal::ForgedTicket | Refusal::Invalid(_) | Refusal::LostHistory
+                );
                 ensure!(!baseless, "refusal", "{request:?} was refused: {refusal}");
             }
         }

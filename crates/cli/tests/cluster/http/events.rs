@@ -350,3 +350,69 @@ async fn nor_is_the_start_of_a_stream_while_that_shard_has_no_leader() {
     }
     assert_tells_the_next_payment(&dev, events, wallets).await;
 }
+
+#[tokio::test]
+async fn a_cursor_from_a_history_that_its_shard_has_lost_expires_and_an_earlier_one_does_not() {
+    let (mut lost, mut kept, mut open, mut end) = (Vec::new(), String::new(), None, 0);
+    let (dev, _, [alice, bob]) = lose_commits_after(async |dev, alice| {
+        let http = Http::new(dev);
+        end = dev.client.history(alice, None, 1).await.unwrap().events[0].0;
+        let mut whole = http.events("shard=0&cursor=start").await;
+        let issue = whole.next("completed").await;
+        assert_eq!(issue["kind"], "issue");
+        kept = whole.last_id.clone();
+        while whole.next("completed").await["number"] != end {}
+        let new = http.events(&format!("wallet={alice}")).await;
+        let status = http.get("/v1/status").await.ok();
+        lost = vec![whole.last_id, new.last_id.clone(), status["cursor"].as_str().unwrap().into()];
+        open = Some(new);
+    })
+    .await;
+
+    // Payments go on meanwhile, so that a stream which does not end shows what it has skipped.
+    let assert_expires = async |mut events: Events| loop {
+        let next = async { events.message().await.unwrap() };
+        let (message, _) = tokio::join!(next, dev.pay(alice, bob, 1, Tier::Safe));
+        assert_ne!(message["type"], "completed", "it skipped all before {message}");
+        if message["code"] == "cursor_expired" {
+            break;
+        }
+    };
+    let http = Http::new(&dev);
+    let assert_all_expire = async || {
+        for cursor in &lost {
+            for filter in ["shard=0".into(), format!("wallet={alice}")] {
+                assert_expires(http.events(&format!("{filter}&cursor={cursor}")).await).await;
+            }
+        }
+    };
+    assert_all_expire().await;
+
+    // The same holds when the numbers have been used again, and under a later leader.
+    for _ in 0..end {
+        dev.pay(alice, bob, 1, Tier::Safe).await;
+    }
+    assert_expires(open.unwrap()).await;
+    let leader = dev.leader(0).await.unwrap();
+    dev.kill(leader).await;
+    dev.resume(leader).await;
+    dev.pay(alice, bob, 1, Tier::Safe).await;
+    assert_all_expire().await;
+
+    let mut events = http.events(&format!("shard=0&cursor={kept}")).await;
+    assert_eq!(events.next("completed").await["kind"], "payment");
+}
+
+#[tokio::test]
+async fn a_restored_cluster_refuses_the_cursors_of_its_ancestor() {
+    let (kept, dev) = (tempfile::TempDir::new().unwrap(), Dev::start(1, 3).await);
+    let backup = kept.path().join("backup");
+    let (alice, bob) = (dev.wallet(0, 100).await, dev.wallet(0, 0).await);
+    dev.run(&format!("backup {}", backup.display())).await.says(0, "balanced");
+    dev.pay(alice, bob, 1, Tier::Safe).await;
+    let events = Http::new(&dev).events("").await;
+
+    let dev = crate::backup::replace(dev, &backup).await;
+    let path = format!("/v1/events?cursor={}", events.last_id);
+    Http::new(&dev).get(&path).await.problem(422, "invalid_cursor");
+}

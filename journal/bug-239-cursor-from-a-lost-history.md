@@ -1,0 +1,31 @@
+# Bug 239: a cursor from a lost history skipped new events in silence
+
+**How it showed.** It was noticed while [bug 229](bug-229-cursor-from-a-lost-history.md) was fixed, and then staged. A reader had followed a shard to its end, and the shard then lost those commits by the override.
+The reader's stream went on without an error, and left out as many new payments as had been lost (F9, D13). That held for an open stream, for one that was resumed, and for the cursor of a status.
+
+**Cause.** A cursor named its event by number alone, and a shard that has lost events gives their numbers to new ones.
+
+**Fix.** A cursor names its event by number and term, as Raft names an entry. The books keep the number of the event that began each term, so a leader compares the two without reading its disk.
+If they differ it refuses, and the stream ends with `cursor_expired`. That already tells a reader to read the wallets afresh, which it must, since it has been told of events that no longer stand.
+A cursor beyond the shard's end is refused too, if its term is earlier than the leader's.
+
+**Why it is safe.**
+
+- It refuses no sound cursor. Books hold only committed events, so without a loss an event has the same term on all replicas for ever. A cursor beyond a leader's end is then from that term or a later one, and the leader waits as before.
+- It finds a lost one. A new event takes a lost number only under a new leader, whose first event begins its term. If that term is below the lost one, as wrong clocks can make it, the refusal comes once the shard reaches the cursor's number.
+- The term is the event's own, and not that of the leader which sent it. So a reader that had not reached the lost events goes on, and misses nothing.
+- A term of 0 means unknown, and is not checked. The first page that a leader gives fills it in.
+
+**What else was considered.** To refuse only a cursor beyond the end fails once the numbers have been used again. Event numbers cannot jump, since the archive and backups rely on their having no gaps.
+A hash of the event needs no new state, but costs a read from disk, and cannot be checked once that event is forgotten.
+
+**A restore** had no such fault. It makes a cluster with a new ID, which seeds the cursor's checksum, so every earlier cursor gets `invalid_cursor`. The page on backups said otherwise, and has been corrected.
+`a_restored_cluster_refuses_the_cursors_of_its_ancestor` shows it, with or without this fix.
+
+**Tests.** `a_cursor_from_a_history_that_its_shard_has_lost_expires_and_an_earlier_one_does_not` and `a_cursor_is_refused_just_if_its_event_is_of_another_history`, which both fail without the check.
+The simulator's streams now keep their terms across failovers and reconnections, and its oracle fails any such refusal.
+
+**Cost.** Folders have format 12, so an upgrade goes by backup and restore. Backups have format 7, and those of format 6 are still read. The change to the protocol is part of version 15.
+A cursor is 1 to 7 characters longer for each shard. The books grow by 16 bytes for each leader, up to 64 KiB.
+
+**Limits.** The books keep the latest 4,096 terms, and a cursor from before those is not checked. Nor is one that was taken within the first page after forgotten events, before that page's first `term`.
