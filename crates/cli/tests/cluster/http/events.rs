@@ -294,9 +294,10 @@ async fn lose_commits_after(look: impl AsyncFnOnce(&Dev, WalletId)) -> (Dev, Nod
     dev.wipe(wiped).await.unwrap();
     for node in [wiped, behind] {
         dev.resume(node).await;
+        until(async || dev.status(node).await, Option::is_some).await;
     }
-    until(async || dev.status(wiped).await, Option::is_some).await;
-    dev.run("trust-disk 0.1 --yes --dir .").await.says(0, "go by its disk");
+    // Both need it, since shard 1 may have heard of the later commits by now.
+    dev.run("trust-disk 0.1 0.2 --yes --dir .").await.says(0, "go by its disk");
     assert_eq!(dev.finals([bob]).await, [0]);
     dev.resume(holder).await;
     until(async || dev.status(holder).await, |it| it.as_ref().is_some_and(|it| it.diverged)).await;
