@@ -44,10 +44,9 @@ impl LongPoll<'_> {
         end: Instant,
     ) -> Result<Outcome, Problem> {
         let time_left = || end.saturating_duration_since(Instant::now());
-        let waits = wait != Tier::Instant;
         let mut place = None;
-        while !time_left().is_zero() {
-            let slice_max = if waits && place.is_none() { SHORT_WAIT } else { DEADLINE };
+        while wait != Tier::Instant && !time_left().is_zero() {
+            let slice_max = if place.is_none() { SHORT_WAIT } else { DEADLINE };
             let shard = match self.slice(wait, time_left().min(slice_max)).await {
                 Slice::Answered(answer) => match answer.map_err(Problem::from) {
                     Err(problem) if problem.is_transient() => break,
@@ -55,7 +54,7 @@ impl LongPoll<'_> {
                 },
                 Slice::WaitsFor(shard) => shard,
             };
-            if waits && place.is_none() {
+            if place.is_none() {
                 // A shard that is down has not checked the token.
                 let scope = if self.ticket.is_some() { Scope::Transfer } else { Scope::Read };
                 let caller = self.client.with_deadline(time_left().min(DEADLINE));
@@ -108,5 +107,33 @@ impl LongPoll<'_> {
 
     async fn ask(&self, wait: Tier, deadline: Duration) -> Result<Outcome, Error> {
         self.client.with_deadline(deadline).lookup(self.id.clone(), self.ticket.clone(), wait).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_wire::Request;
+
+    use super::*;
+
+    /// Bug 249. Both deadlines run in one router, so a slow machine cannot change their order.
+    #[tokio::test]
+    async fn a_lookup_without_a_wait_gives_a_slow_shard_its_deadline_only_once() {
+        let file = r#"
+            id = "ours"
+            revision = 1
+            machines = [{ name = "a", host = "127.0.0.1", zone = "z", gateway_port = 1 }]
+            shards = [{ seats = [{ machine = "a", port = 2 }] }]
+        "#;
+        let client = Client::new(file.parse().unwrap(), Default::default()).unwrap();
+        let lookup = LongPoll { client: &client, id: "1:k".parse().unwrap(), ticket: None };
+        let (places, patient) = (Semaphore::new(1), client.with_deadline(DEADLINE * 3 / 2));
+        tokio::select! {
+            biased;
+            answer = lookup.run(&places, Tier::Instant, Instant::now() + 2 * DEADLINE) => {
+                assert!(answer.is_err_and(|problem| problem.is_transient()));
+            }
+            _ = patient.ask(0, Request::Lots) => panic!("the lookup outlasted its deadline"),
+        }
     }
 }
