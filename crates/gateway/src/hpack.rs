@@ -201,12 +201,14 @@ fn rewrite_frames(table: &mut Table, frames: &[Frame]) -> Option<Vec<u8>> {
         let padding = usize::from(*payload.split_off_first()?);
         payload = &payload[..payload.len().checked_sub(padding)?];
     }
-    let priority = payload.split_off(..if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 })?;
+    if flags & PRIORITY != 0 {
+        // The library has no use for it, but skips the block of a stream that depends on itself.
+        payload.split_off(..PRIORITY_BYTES)?;
+    }
     let mut block = payload.to_vec();
     frames[1..].iter().for_each(|frame| block.extend(frame.payload));
 
     let (mut rest, mut payloads) = (&block[..], Vec::with_capacity(2 * block.len()));
-    payloads.extend(priority);
     while !rest.is_empty() {
         table.rewrite_field(&mut rest, &mut payloads)?;
         if payloads.len() > BLOCK_FRAMES_MAX * FRAME_BYTES_MAX {
@@ -214,7 +216,7 @@ fn rewrite_frames(table: &mut Table, frames: &[Frame]) -> Option<Vec<u8>> {
         }
     }
 
-    let (mut kind, mut flags) = (HEADERS, flags & !(PADDED | END_HEADERS));
+    let (mut kind, mut flags) = (HEADERS, flags & !(PADDED | PRIORITY | END_HEADERS));
     let (mut rest, mut output) = (&payloads[..], Vec::with_capacity(payloads.len() + 64));
     loop {
         let payload = rest.split_off(..rest.len().min(FRAME_BYTES_MAX))?;

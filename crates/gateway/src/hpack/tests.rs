@@ -263,3 +263,33 @@ fn one_poll_spells_out_a_bounded_amount() {
     assert!(Rewritten::new(&input[..]).read_to_end(&mut output).now_or_never().is_none());
     assert!(output.len() < 2 * BYTES_PER_POLL, "{}", output.len());
 }
+
+/// Bug 248. The library would refuse such a stream without decoding its block, and so miss its entries.
+#[test]
+fn a_stream_that_depends_on_itself_does_not_give_a_later_one_the_wrong_token() {
+    let request = |flags, stream, priority: &[u8], token: &[u8]| {
+        let payload = [priority, b"\x82\x86\x84", token].concat();
+        frame(HEADERS, END_HEADERS | END_STREAM | flags, stream, &payload)
+    };
+    let (first_token, second_token, newest_entry) = (b"\x57\x03one", b"\x57\x03two", b"\xbe");
+    let bytes = [
+        PREFACE,
+        &frame(SETTINGS, 0, 0, &[]),
+        &request(0, 1, b"", first_token),
+        &request(PRIORITY, 3, b"\0\0\0\x03\0", second_token),
+        &request(0, 5, b"", newest_entry),
+    ]
+    .concat();
+    let token = run(async {
+        let (ours, mut theirs) = duplex(1 << 10);
+        theirs.write_all(&bytes).await.unwrap();
+        let mut server = h2::server::handshake(Rewritten::new(join(ours, sink()))).await.unwrap();
+        loop {
+            let (seen, answer) = server.accept().await.unwrap().unwrap();
+            if answer.stream_id().as_u32() == 5 {
+                return seen.headers()["authorization"].clone();
+            }
+        }
+    });
+    assert_eq!(token, "two");
+}
