@@ -211,7 +211,8 @@ fn rewrite_frames(table: &mut Table, frames: &[Frame]) -> Option<Vec<u8>> {
     let (mut rest, mut payloads) = (&block[..], Vec::with_capacity(2 * block.len()));
     while !rest.is_empty() {
         table.rewrite_field(&mut rest, &mut payloads)?;
-        if payloads.len() > BLOCK_FRAMES_MAX * FRAME_BYTES_MAX {
+        // No pseudo-header may be repeated, so a legal block uses none of their entries twice.
+        if payloads.len() > block.len() + TABLE_BYTES_MAX {
             return None;
         }
     }

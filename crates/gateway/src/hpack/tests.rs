@@ -293,3 +293,11 @@ fn a_stream_that_depends_on_itself_does_not_give_a_later_one_the_wrong_token() {
     });
     assert_eq!(token, "two");
 }
+
+#[test]
+fn a_block_grows_by_no_more_than_the_table_holds() {
+    let long_path = [&b"\x44\x7f\x81\x1e"[..], &[b'/'; 3_968]].concat();
+    let [once, often] = [1, 5].map(|times| [long_path.clone(), vec![0xbe; times]].concat());
+    assert_ne!(rewritten(&frame(HEADERS, END_HEADERS, 1, &once)), ILLEGAL_FRAME);
+    assert!(rewritten(&frame(HEADERS, END_HEADERS, 1, &often)) == ILLEGAL_FRAME);
+}
