@@ -26,9 +26,20 @@ One byte can now stand for kilobytes, so the rewritten bytes are the ones that c
 Four variants of the attack, with Huffman codes, names from the table or malformed heads, kept up to 2,909 KiB for each connection before, and keep under 200 now.
 The most that we could make one keep without an open stream was 369 KiB, with a head that is never finished. That was 337 before. Python's, Node's and curl's clients were tried against the rewriter too.
 
+**A second reading** found two faults, and both are fixed. One was a third way past the library's decoder, [bug 248](bug-248-stream-depends-on-itself.md).
+The other was that one block could repeat a pseudo-header until it had grown to 112 KiB. A caller without a token so cost the gateway 4.2 µs for each byte, where a flood of plain requests costs 0.4.
+A block may now grow by 16 KiB, and the worst that we found costs 1.2 µs. `a_block_grows_by_no_more_than_the_table_holds` was seen to fail without that.
+
+Python's encoder then sent a gateway 13,000 requests, with Huffman codes, updates of the table's size, padding, priorities, `CONTINUATION`, trailers, and malformed requests between them.
+Each that was well formed got the answer for its own path and token. Random changes to the bytes of 3,272 connections brought no panic.
+Node's client sent 4,768 batches of 1 MB on one connection, half of them with a false token, while the only leader was paused three times. All were answered, and a health check beside them waited for up to 1.9 s.
+
 **Tests.** `a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection`, `nor_with_small_frames_of_a_body_while_its_token_is_being_checked` and `while_a_body_waits_for_the_check_of_its_token_little_more_is_read` were seen to fail without the fix.
 `the_library_sees_the_requests_however_they_were_encoded` and the tests beside it hold the rewriter to an encoder with an exact table, and to the library's own.
 
 **Cost.** The gateway has a small parser of its own in front of the library, and copies the bytes of HTTP/2 twice more.
+That takes roughly a tenth more of its CPU, and so of its throughput. With TLS, a release build took 9.0 µs for a health check where it took 8.2 without the rewriter, 13.2 for a read where it took 12.0, and 133 for a body of 30 kB where it took 125.
+Those are medians of nine runs on a busy machine, and single runs differed by more than that.
 If two large bodies on one connection wait for a check, or one does while much else is sent, the other streams wait for that check too.
+Requests that are cancelled meanwhile are then read together, and more than 20 of those make the library close the connection, as they do after a stall of the network. We saw that with a paused leader, and kept that limit, since each may hold a head of 32 KiB.
 A header block of more than seven frames ends its connection with `PROTOCOL_ERROR`, where it was `ENHANCE_YOUR_CALM`.

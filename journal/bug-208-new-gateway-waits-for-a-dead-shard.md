@@ -18,4 +18,9 @@ The other shards' leaders know only that they cannot reach it.
 `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` is still expected to fail, and has had a second reading. Its clock starts before the gateway does, so it always finds 2 s or more.
 But it demanded the exact text of the 503, which also names a lost connection after 3 s of silence. On a slow machine it could so have failed for another reason, and it now looks at the beginning of that text.
 
+**A second reading** of the fix found no way to refuse a healthy shard. The breaker opens early only if the leader's own seat is lost or has just denied leading, and the first answer of a leader closes it.
+Fifteen new gateways, started while one replica was paused or just as a majority returned, all served their first request.
+The argument that the rest has no fix holds: a slow shard and a paused one send the same messages for that time, and D11 demands opposite answers.
+The looser match of the 503's text is right too. It still demands the breaker's reason, and the limit of 2 s is unchanged.
+
 **Cost.** Protocol 15: each opinion about the leader is one to five bytes longer.

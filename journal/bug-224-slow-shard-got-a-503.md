@@ -11,4 +11,9 @@ A shard that is down still ends either wait, through the circuit breaker.
 
 **Tests.** `a_slow_shard_has_5_s_for_a_lookup_with_a_short_wait` and `a_stream_that_has_no_other_shard_gives_a_slow_one_the_whole_deadline` were seen to fail without the fix.
 
+**A second reading** found that a lookup without a wait now took 10 s, which is [bug 249](bug-249-lookup-waited-twice.md).
+To outlast `timeout_ms` breaks no promise. D5 promises the present status when the wait runs out, which only the shard can give, and D11 forbids taking a slow shard for dead. So the answer comes as soon as the shard gives it.
+With a shard that was down, a lookup with `timeout_ms=300` got its 503 after 0.3 s, and a plain lookup and a stream got theirs at once. The Python client waits 15 s, which covers the default of 8 s and these 5.
+The changes to tests are sound. The stream's own test fails without the fix, which its part of the cluster test did not, and the lookup's part asserts what it did before. The two probes now excuse fewer 503s than they did.
+
 **Cost.** On a slow shard, a lookup can outlast its `timeout_ms` by 5 s where it was 1 s, and a stream can take 6.5 s to get its 503.

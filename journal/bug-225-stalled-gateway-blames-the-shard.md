@@ -10,4 +10,7 @@ The read got a 503 in 8 tries of 8, although its answer had long been in the gat
 
 **Test.** `nor_if_it_was_paused_before_it_could_read_the_answer_to_a_ping` was seen to fail without the fix. With it, all 8 reads above were answered.
 
+**A second reading** found nothing. A shard was paused for 0.3 to 1.2 s with a read under way, and then the gateway for 1 to 4 s, which is longer than it keeps a silent connection. All six reads were answered.
+A gateway that ran freely still gave up on a paused shard after 1.8 s.
+
 **Cost.** A gateway that stalls learns of a dead shard later, by the length of its stalls.

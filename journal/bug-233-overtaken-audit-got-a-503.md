@@ -10,4 +10,6 @@ It then called the shard unavailable, or said that its leader kept changing, alt
 
 **Tests.** `an_audit_that_others_keep_overtaking_is_told_to_back_off` and `a_leader_that_keeps_forgetting_its_part_of_a_cut_is_overloaded_and_not_unreachable` fail without the fix.
 
+**A second reading** found that the 429 could hide a shard that was down, which is [bug 250](bug-250-busy-shard-hid-a-dead-one.md). No other route of the gateway passes on the refusal of a forgotten cut.
+
 **Cost.** A shard whose leader really changes during each of eight tries is also called overloaded. Both answers carry `Retry-After`.
