@@ -247,6 +247,45 @@ fn nor_does_one_that_reboots_within_the_lease() {
     }
 }
 
+/// A shard of three with marks, led by seat 0.
+fn three_with_marks(election_timeout: Duration) -> Shard {
+    let config = Config { strict: true, election_timeout, ..Config::new(0, 3) };
+    let mut shard = Shard::format(1, config);
+    shard.keeps_marks = true;
+    shard.start_all();
+    shard.commit();
+    shard.run(ms(500));
+    shard
+}
+
+#[track_caller]
+fn outlive_the_lease_of_seat_0(shard: &mut Shard) {
+    let is_replaced = |shard: &Shard| shard.leader().is_some_and(|id| id != 0);
+    let stall = shard.until("another leads", is_replaced);
+    let lease = shard.process(0).consensus.tenure();
+    assert!(lease <= Some(shard.now), "it was replaced within its lease, after {stall:?}");
+}
+
+/// The heir is paused, and reads the request to take over only once that has been recalled.
+#[test]
+fn nor_does_a_restarted_follower_take_a_recalled_handover_for_a_release() {
+    let mut shard = three_with_marks(ms(250));
+    let twin = shard.twin(0, shard.machines[0].drive.clone());
+    shard.cut(&[twin], &[1, 2]);
+    shard.pause(2, ms(400));
+    shard.act(0, |process, now| process.consensus.hand_over(now, Some(2)));
+    shard.run(ms(10));
+    shard.cut(&[0], &[2]);
+    shard.run(ms(385));
+    assert!(shard.process(0).consensus.tenure() > Some(shard.now));
+    shard.cuts.clear();
+    shard.cut(&[0], &[1, 2]);
+    shard.crash(1);
+    shard.start(1);
+    (1..3).for_each(|id| shard.machines[id].routes[0] = twin);
+    outlive_the_lease_of_seat_0(&mut shard);
+}
+
 #[test]
 fn a_healthy_leader_outlasts_whatever_befalls_one_follower() {
     let mut shard = five();
