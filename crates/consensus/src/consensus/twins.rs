@@ -25,7 +25,10 @@ impl Consensus {
         };
         let is_unmarked = self.config.strict && !report.is_vouched_for;
         *may_be_twin = report.needs_floor && (report.doubt != Doubt::None || is_unmarked);
-        let has_restarted = self.rejoin.needs_floor() && self.roster.has_taken_part();
+        // An empty disk may be about to learn from this very report that its seat has taken part.
+        let has_taken_part =
+            self.roster.has_taken_part() || report.known[usize::from(self.config.seat)].boots > 0;
+        let has_restarted = self.rejoin.needs_floor() && has_taken_part;
         if *may_be_twin && has_restarted {
             self.election.resume_loyalty();
         }

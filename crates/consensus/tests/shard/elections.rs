@@ -286,6 +286,33 @@ fn nor_does_a_restarted_follower_take_a_recalled_handover_for_a_release() {
     outlive_the_lease_of_seat_0(&mut shard);
 }
 
+/// The twin's only report to it is the first from which it learns that its seat has taken part.
+#[test]
+fn nor_does_a_follower_that_has_lost_its_disk_help_a_twin_that_it_has_heard_only_once() {
+    let mut shard = three_with_marks(ms(1000));
+    shard.cut(&[0], &[2]);
+    let twin = shard.twin(0, shard.machines[0].drive.clone());
+    shard.cut(&[twin], &[1]);
+    shard.run(ms(2000));
+    shard.cuts.clear();
+    shard.cut(&[0], &[1, 2]);
+    shard.machines[1].routes[0] = twin;
+    let holder = shard.process(1).consensus.holders()[1];
+    shard.restart_with(1, Drive::empty(Disk::Lost));
+    shard.cuts.extend([(1, 2), (1, twin), (2, twin)]);
+    let holder_of = |shard: &Shard, id, seat: usize| shard.process(id).consensus.holders()[seat];
+    shard.until("it knows the holders", |shard| holder_of(shard, 1, 0) == holder_of(shard, 2, 0));
+    shard.cuts.remove(&(1, twin));
+    let incarnation = shard.process(1).incarnation;
+    shard.until("they meet", |it| it.process(twin).consensus.incarnations()[1] == incarnation);
+    shard.run(ms(2));
+    shard.cuts.insert((twin, 1));
+    shard.cuts.remove(&(1, 2));
+    shard.until("it claims", |shard| holder_of(shard, 1, 1) > holder);
+    shard.cuts.remove(&(2, twin));
+    outlive_the_lease_of_seat_0(&mut shard);
+}
+
 #[test]
 fn a_healthy_leader_outlasts_whatever_befalls_one_follower() {
     let mut shard = five();
