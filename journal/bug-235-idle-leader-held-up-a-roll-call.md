@@ -10,3 +10,7 @@ A rejection then came up to 28 ms late. No answer was wrong, but any change of t
 **Test.** `an_idle_leader_answers_a_roll_call_without_waiting_for_its_servers_tick` tries ten moments within a tick, and fails without the fix. The first story is unchanged, and now passes with all 52 waits.
 
 **Cost.** An idle leader may wake once more for a roll call.
+
+**Second reading.** No fault was found in the fix. A leader still sleeps until its next timer, and a read that never passes expires, so it cannot spin.
+But the test above had come to pass without the fix, at all of 60 moments, since its leader no longer had a second barrier to wait for.
+`nor_does_it_wait_for_that_tick_to_answer_a_second_poll` stages the two barriers directly. Without the fix, seven of its ten moments fail.
