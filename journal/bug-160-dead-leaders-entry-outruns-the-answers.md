@@ -12,3 +12,6 @@ Every volume of Alice's shard went back across a reboot. All three of Bob's repl
 **Cost.** About 50 bytes in an answer, within protocol 14. A shard without a leader is not heard while one of its replicas has missed a peer's restart.
 
 **Second reading.** A replica that had met no process of a peer was still believed, which is [bug 165](bug-165-witness-had-not-met-its-leader.md). The answers must now name exactly the same processes.
+
+**A later reading** found that no story of marks failed any more if the processes in the answers were not compared. In the story above, the asker now learns of the lost commit before the held-up entry arrives. And a rebooted witness does not count before it has claimed its seat.
+In `even_if_that_leader_keeps_its_mark_and_so_needs_no_claim`, only the leader's process ends, before it has written the credit. That story fails without the comparison, and checks that the asker is still waiting while the entry is on its way.

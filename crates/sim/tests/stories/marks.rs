@@ -181,6 +181,26 @@ stories! {
         trouble of seat 0 of alice     => missing_commit
         it waits for good
     "
+    even_if_that_leader_keeps_its_mark_and_so_needs_no_claim: "
+        fund alice 100
+        fund bob 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        slow disks 0 of bob by 200ms
+        isolate leader of bob; reconnect
+        stall 0 of bob towards 1,2 of bob for 900ms
+        send bob carol 1 safe          # the next write waits for this one, and ends with the process
+        send alice bob 80 safe
+        restart the client
+        stop shard of alice; launch seat 0 of bob
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 500ms
+        trouble of seat 0 of alice     => awaits_shards
+        wait 5000ms
+        trouble of seat 0 of alice     => missing_commit
+        it waits for good
+    "
     its_leader_and_a_majority_are: "
         fund alice 100
         fund bob 1
