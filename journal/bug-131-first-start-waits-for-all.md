@@ -13,7 +13,7 @@
 Each must then sync its start, or it could not count toward a later majority ([bug 94](bug-94-never-took-part.md)). That fix added the second wait, which is 2.6 s of this seed.
 
 **Why it is open.** The first wait cannot go. If two disks are lost and founded again while the third is away, the two see exactly what they see at a first start, and beginning would lose every commit.
-The second could go if founding gave each disk a random name that its peers remembered, which changes the folder's format and the protocol. That has not been built.
+It seemed that the second could go if founding gave each disk a random name that its peers remembered. The third attempt below shows that this is not enough.
 Giving up the second wait after some time would bring bug 94 back. That was worse, since it stopped a shard that held money, at a moment that nobody chose. This wait comes before the first payment, while an operator is starting the cluster.
 
 **A second attempt** landed no fix. It showed that [no design can begin a shard without a sync and a message from every replica](no-fix.md#disks). So a faulty replica can always hold a first start up, and a fix could only shorten the time in which it can.
@@ -30,6 +30,6 @@ With `strict = false` the test below then passed, and so did those of bugs 5 and
 It has no mark, so it must claim its seat, and a bare majority cannot confirm a claim. Nor did the name help there if the replica failed as early as in the test, since the others' claims need its confirmation too.
 To go further, a first process would have to count as marked and make no claim. That undoes the fix of [bug 93](bug-93-clone-at-a-first-start.md), and lets founded disks pass for marked ones when other shards are asked. So the attempt was taken out.
 
-The liveness test still heals the other replicas if a majority waits for a first start. No design could do without that exception, as the argument above shows.
+The liveness test still heals the other replicas if a majority waits for a first start. No design could do without that exception, as the argument above shows. But it also excuses the part of the wait that is this bug, which only the test below shows.
 
 **Test.** `a_good_majority_begins_its_shard_although_the_third_replica_fails_during_its_first_start` in `crates/consensus`, which is expected to fail. Before the fix of bug 94, the majority committed in that staging.

@@ -27,3 +27,12 @@ The story of [bug 149](bug-149-late-frame-from-a-lost-history.md) now gives its 
 That of [bug 160](bug-160-dead-leaders-entry-outruns-the-answers.md) had a long election timeout, and so a long lease, with which it passed whatever the witnesses said. It now holds its followers' elections instead.
 
 **What it does not cover.** An operator's override, and a clone that [makes no claim](no-fix.md#disks), waive the argument for seats, and this one with it.
+Nor does it hold if a majority of the seats have twins that began long before, since those know of no lease and need none of the originals. The promises cover only a minority of bad disks.
+
+**Second reading.** The argument had two gaps: a ballot for a handover overrode a restarted follower's loyalty ([bug 245](bug-245-recalled-handover-released-a-restarted-follower.md)), and an empty disk became loyal one report late ([bug 246](bug-246-empty-disk-confirmed-a-twin.md)).
+Each part of the fix was taken out in turn, and a test failed each time. The story of bug 149 still creates 80 without its fence. That of bug 160 failed only if any majority counted, so [another](bug-160-dead-leaders-entry-outruns-the-answers.md) was added.
+In 4,000 random runs of three and five seats, the leader had a twin or an heir in a new generation, amid restarts, reboots, wipes, handovers and flapping routes. None elected a successor within the lease, although neither did they find those two gaps.
+Overrides and reconciliation were only read. A floor by trust waits for the grace, which outlasts the lease, and reconciliation only delays a leader that is already elected.
+
+With real processes and a lease of 2.5 s, a leader was killed and returned at once without its mark, while its follower ran on, restarted or rebooted. Its peers cannot tell that from a clone.
+The next payment came after 2.6 to 2.7 s, and without the fix after 0.1 to 0.3 s. With an empty disk beside a rebooted follower it came after 5.8 s, against 3.3 s, since an election timeout follows the lease.

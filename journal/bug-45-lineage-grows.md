@@ -25,6 +25,7 @@ To ignore a sound disk can stop a good majority, which is worse than 17 bytes fo
 So for any of those *n* terms, A may return with a last commit in it. That commit is in the shard's history only if its index is below the one at which the next term began, and A cannot know that index.
 Take two histories that differ in one of those indexes. Some A is sound in the one and stale in the other, and sends the same messages in both. B and C must believe it in the first and stop it in the second, so their states must differ.
 They therefore need at least a bit for each restart. A hash or a filter does no better, unless it is sometimes wrong.
+The argument counts only restarts at which a disk that has gone back could be trusted: by an operator's word, with `strict = false`, or with a mark that went back too. It does not show that an ordinary election must cost anything.
 A list of only those leaders that follow a restart would let the test pass, since that only hands over. It would still have no limit, so it is no fix.
 
 **What is left to try** must therefore do without the verdict. A replica whose last commit cannot be checked could set its books and its archive aside by itself, and copy the shard anew. It would have to keep its votes and its floor while it did so.
