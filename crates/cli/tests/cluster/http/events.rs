@@ -371,9 +371,12 @@ async fn a_cursor_from_a_history_that_its_shard_has_lost_expires_and_an_earlier_
     .await;
 
     // Payments go on meanwhile, so that a stream which does not end shows what it has skipped.
+    let keep_paying = async || loop {
+        dev.pay(alice, bob, 1, Tier::Safe).await;
+    };
     let assert_expires = async |mut events: Events| loop {
-        let next = async { events.message().await.unwrap() };
-        let (message, _) = tokio::join!(next, dev.pay(alice, bob, 1, Tier::Safe));
+        let message =
+            tokio::select! { it = events.message() => it.unwrap(), never = keep_paying() => never };
         assert_ne!(message["type"], "completed", "it skipped all before {message}");
         if message["code"] == "cursor_expired" {
             break;
