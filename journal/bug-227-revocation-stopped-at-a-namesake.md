@@ -10,3 +10,5 @@ With one shard down, `token revoke` of that name failed as it should, but the su
 **Test.** `a_revocation_during_an_outage_reaches_the_other_shards_although_the_name_was_used_before`, which failed without the fix.
 
 **Cost.** None.
+
+**A second reading** found no fault, and saw the test fail without the fix. It looked, by reading, for a refusal of one token that would still keep a later one from the same shard. A full list of tokens refuses no revocation, and an overloaded shard is waited out.

@@ -11,3 +11,5 @@ If only that shard had the name, the command said that no token has it.
 **Test.** `a_revocation_fails_if_a_shard_returns_only_after_it_was_asked_for_its_tokens`, which failed without the fix.
 
 **Cost.** A revocation that outlasts a shard's outage must be run once more.
+
+**A second reading** found no fault, and saw the test fail without the fix. By reading, every path on which a list is missing ends in an error, whether or not a token of that name was found.

@@ -14,3 +14,5 @@ It gives a number that some replica has applied, or zero, and never a later one 
 
 **What it left.** A cursor that comes from the lost history still skipped events in silence. That included one which is guessed while only a holder of that history answers, and has not heard of the loss.
 That is [bug 239](bug-239-cursor-from-a-lost-history.md), and such a cursor now expires.
+
+**A second reading** saw both tests fail without the fix, and found no fault in the rule. But their set-up could fail on a slow machine. With a pause of 10 s before the loss, the other shard had heard of the later commits, and the replica without the override waited for them for ever. Both replicas now get the override.

@@ -11,3 +11,5 @@ The stream checks that date as it checks any other. If no shard has a leader the
 **Test.** `nor_does_one_from_the_cursor_of_a_status`, which failed without the fix.
 
 **Cost.** That cursor is about 10 characters longer for each shard without a leader.
+
+**A second reading** found no fault, and saw the test fail without the fix. By reading, the date cannot be too late: a survey takes its own time before it asks, also if it is shown again, and the stream checks that date against the shard's horizon.

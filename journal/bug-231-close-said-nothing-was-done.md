@@ -9,3 +9,5 @@
 **Test.** `a_command_that_has_closed_a_wallet_does_not_exit_as_if_nothing_was_done`, which failed without the fix.
 
 **Cost.** On an overloaded shard the command takes up to 10 s to fail.
+
+**A second reading** found no fault, and saw the test fail without the fix. By reading, every passing refusal that a closing can get is now tried again, and a timeout or an unreachable shard never exits with 5.

@@ -10,3 +10,5 @@ It raised `wallet_closed`, which in the API means that all the others are open. 
 **Test.** `test_a_closed_wallet_keeps_no_other_from_opening`, which failed without the fix.
 
 **Cost.** None.
+
+**A second reading** found no fault, and saw the test fail without the fix. By reading, the gateway says `wallet_closed` only once all of a request's other wallets are open, and a later error of another kind is raised in its place.

@@ -1,7 +1,7 @@
 # Bug 239: a cursor from a lost history skipped new events in silence
 
 **How it showed.** It was noticed while [bug 229](bug-229-cursor-from-a-lost-history.md) was fixed, and then staged. A reader had followed a shard to its end, and the shard then lost those commits by the override.
-The reader's stream went on without an error, and left out as many new payments as had been lost (F9, D13). That held for an open stream, for one that was resumed, and for the cursor of a status.
+The reader's stream went on without an error, and left out as many new payments as had been lost (F9, D13). An open stream and the cursor of a status rest on the same number.
 
 **Cause.** A cursor named its event by number alone, and a shard that has lost events gives their numbers to new ones.
 
@@ -29,3 +29,5 @@ The simulator's streams now keep their terms across failovers and reconnections,
 A cursor is 1 to 7 characters longer for each shard. The books grow by 16 bytes for each leader, up to 64 KiB.
 
 **Limits.** The books keep the latest 4,096 terms, and a cursor from before those is not checked. Nor is one that was taken within the first page after forgotten events, before that page's first `term`.
+
+**Also checked.** A backup of format 6 from the build before this fix was restored, and served its wallets and events. The events that such a backup brings have no known term, which does no harm, since every replica begins with them.
