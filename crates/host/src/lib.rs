@@ -14,6 +14,7 @@ mod gossip;
 mod group_commit;
 mod host;
 mod member;
+mod roll_call;
 mod tick;
 mod turn;
 

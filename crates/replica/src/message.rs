@@ -47,6 +47,10 @@ pub(crate) enum Body {
     ClusterDigest { digest: u64, epoch: u64 },
     /// The sender's cluster file, which differs from the receiver's.
     Cluster(Arc<Cluster>),
+    /// From a host that has been away: is this still the digest of the cluster file?
+    RollCall { number: u64, digest: u64 },
+    /// The answer to that host, with the file if it differs.
+    Present { number: u64, file: Option<Arc<Cluster>> },
 }
 
 impl PeerMessage {
@@ -68,6 +72,24 @@ impl PeerMessage {
     /// The cluster file inside, if that is all it is.
     pub fn cluster_file(&self) -> Option<&Arc<Cluster>> {
         if let Body::Cluster(file) = &self.0 { Some(file) } else { None }
+    }
+
+    /// Asks its receiver for the cluster file, unless that has this digest.
+    pub fn roll_call(number: u64, digest: u64) -> Self {
+        Self(Body::RollCall { number, digest })
+    }
+
+    /// Whether it is a [roll call](Self::roll_call).
+    pub fn is_roll_call(&self) -> bool {
+        matches!(self.0, Body::RollCall { .. })
+    }
+
+    /// The number of the roll call that it answers, and its sender's file if that differs.
+    pub fn answer_to_roll_call(&self) -> Option<(u64, Option<&Arc<Cluster>>)> {
+        match &self.0 {
+            Body::Present { number, file } => Some((*number, file.as_ref())),
+            _ => None,
+        }
     }
 
     /// The message inside, if it belongs to consensus.

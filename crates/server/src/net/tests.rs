@@ -313,7 +313,9 @@ fn a_replaced_replica_is_turned_away_and_shown_why() {
     later.move_seat(node(1), "m1", 2, &[0; 32]);
     all.networks[0].reconfigure(Instant::now(), later.clone().into());
     all.send(1, 0, "I am back");
-    all.run_until(|all| all.received[1].contains(&Incoming::Cluster(later.clone().into())));
+    all.run_until(|all| {
+        all.received[1].contains(&Incoming::Cluster(node(0), later.clone().into()))
+    });
     assert_eq!(all.received[0], []);
 }
 

@@ -19,7 +19,7 @@ pub(super) enum PeerEvent {
     /// Nothing listened at that replica's address.
     Refused(Node, u32),
     /// A peer has refused a former holder of a seat, and sent this file to say why.
-    TurnedAway(Box<Cluster>),
+    TurnedAway(Node, Box<Cluster>),
 }
 
 impl World {
@@ -31,7 +31,7 @@ impl World {
             PeerEvent::Refused(node, generation) => {
                 self.deliver(index, Input::PeerGone(node, generation));
             }
-            PeerEvent::TurnedAway(cluster) => self.deliver(index, Input::Cluster(cluster)),
+            PeerEvent::TurnedAway(peer, file) => self.deliver(index, Input::Refusal(peer, file)),
         }
     }
 
@@ -85,7 +85,7 @@ impl World {
         if !self.holders[to].is_running {
             return self.receive_dial(self.holders[from].server, to);
         }
-        if self.servers[index].routes.get(&sender) != Some(&from) && !self.admit(index, from) {
+        if self.servers[index].routes.get(&sender) != Some(&from) && !self.admit(to, from) {
             return;
         }
         match frame::decode(&mut &*frame, frame::FRAME_BYTES_MAX) {
@@ -99,7 +99,8 @@ impl World {
 
     /// Does what the server does with a caller that is not the one whom it would dial for that seat.
     /// Says whether the host gets the caller's frame.
-    fn admit(&mut self, index: ServerIndex, from: HolderId) -> bool {
+    fn admit(&mut self, to: HolderId, from: HolderId) -> bool {
+        let Holder { server: index, node: called, .. } = self.holders[to];
         let (cluster, caller) = (&self.servers[index].cluster, &self.holders[from]);
         let Holder { node, generation, server: theirs, .. } = *caller;
         match cluster.recognise(&caller.introduction) {
@@ -107,7 +108,8 @@ impl World {
                 // The server would not let this in either. Here the replica has to cope with it.
                 let is_former = Some(generation) < cluster.generation(node);
                 if self.servers[theirs].cluster.epoch() < cluster.epoch() {
-                    self.signal(index, theirs, PeerEvent::TurnedAway(Box::new(cluster.clone())));
+                    let refusal = PeerEvent::TurnedAway(called, Box::new(cluster.clone()));
+                    self.signal(index, theirs, refusal);
                 }
                 is_former
             }

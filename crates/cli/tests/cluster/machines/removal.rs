@@ -211,6 +211,76 @@ async fn a_supervisor_that_missed_a_removal_hears_all_machines_before_it_believe
     load.finish().await;
 }
 
+const FIVE_AND_A_SPARE: Shared = &["a", "b", "c", "d", "e", "f"];
+
+in_both_layouts!(a_server_that_was_paused_during_a_removal_is_not_deceived, NONE, FIVE_AND_A_SPARE);
+async fn a_server_that_was_paused_during_a_removal_is_not_deceived(shared: Shared) {
+    let network = [rand::random_range(1..255), rand::random()];
+    let mut site =
+        Site { machines: Default::default(), shared, network, scratch: Scratch::new().await };
+    let machines = ["a", "b", "c", "e", "f"].map(|name| site.spec(name)).join(" ");
+    // The others then have 3 s to answer, which a busy machine may need.
+    let settings = SETTINGS.replace("election_timeout_ms=1500", "election_timeout_ms=6000");
+    site.run(&format!("init {machines} --shards 1 --replicas 5 {settings}"))
+        .await
+        .says(0, "--found");
+    let (path, mut forged) = (site.scratch.path().to_owned(), site.cluster());
+    for name in ["e", "f"] {
+        site.up(name, "--found");
+    }
+    let (mut site, load) = site.start().await;
+    let told = load.finish().await;
+    let signal = |site: &Site, names: &[&str], signal| {
+        for (pid, line) in processes_in(&path) {
+            if names.iter().any(|name| line.contains(&format!("--machine {name} "))) {
+                kill_process(Pid::from_raw(pid.cast_signed()).unwrap(), signal).ok();
+            }
+        }
+        names.iter().for_each(|name| site.machines[name].signal(signal));
+    };
+
+    // The others start again, so that no connection brings b the news.
+    signal(&site, &["b"], Signal::STOP);
+    for name in ["a", "c", "e", "f"] {
+        site.stop(name, Signal::KILL).await;
+        site.up(name, "");
+    }
+    sleep(Duration::from_secs(6)).await;
+    let client = site.client().with_deadline(PATIENCE);
+    client.ask(0, Request::Describe).await.unwrap();
+    let line = format!("replace c --with {} --at-once", site.spec("d"));
+    let mut replacing = Daemon::start(site.command(&line));
+    replacing.prints("tollgate up --machine d").await;
+    site.up("d", "");
+    site.machines.remove("c").unwrap().ended().await;
+    replacing.stop(Signal::KILL).await;
+    for name in ["a", "d", "e", "f"] {
+        site.until_file_of(name, |file| file.has_removed("c")).await;
+    }
+
+    let (own, taken) = (nodes_on(&forged, "c")[0], nodes_on(&forged, "a")[0]);
+    for _ in 0..30 {
+        forged.move_seat(taken, "c", 12_450, &[0; 32]);
+    }
+    write_cluster(&path.join("forged.toml"), &forged).unwrap();
+    let server = "server --machine c --dir liar --cluster forged.toml --secrets secrets";
+    let _liar = Daemon::start(site.command(server));
+    let to_liar = Client::new(forged, site.options()).unwrap();
+    until(async || to_liar.ask_node(own, Request::Describe).await.is_ok(), |&ok| ok).await;
+
+    // So b hears c first.
+    signal(&site, &["a", "d", "e", "f"], Signal::STOP);
+    signal(&site, &["b"], Signal::CONT);
+    sleep(Duration::from_millis(700)).await;
+    signal(&site, &["a", "d", "e", "f"], Signal::CONT);
+    site.assert_undeceived("b").await;
+    site.healthy().await;
+    for name in ["a", "b", "d", "e", "f"] {
+        site.assert_undeceived(name).await;
+    }
+    told.check(&site.client()).await;
+}
+
 #[tokio::test]
 async fn a_machine_without_a_replica_does_not_go_on_asking_only_the_removed_one() {
     let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
