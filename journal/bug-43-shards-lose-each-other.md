@@ -50,4 +50,16 @@ A lying gateway can make `up` begin four TLS handshakes with addresses of its ch
 
 **The cost.** Each machine makes one more TLS handshake a second, and fetches the cluster file once more, where it did so twice. A whole round takes a second for each machine, or two for one that is silent, and up to twice that while gateways know machines that it does not. No format or protocol has changed.
 
+**A second reading** looked for ways to deceive or burden `up`, by reading alone. It found one, [bug 243](bug-243-gateway-sends-a-huge-cluster-file.md). These do not work:
+
+| the attack | why it fails |
+|---|---|
+| A gateway leaves `root_token_hash` out of its file, so that no certificate is checked | A client that has a CA refuses such a file |
+| It puts two machines at one address, so that one's connection speaks for the other | Connections are shared only under one machine's name |
+| A removed machine spells its name in other letters | The certificate bears a hash of the name |
+| A removed machine is named by another gateway, or introduces itself as another machine | `up` does not dial one that it knows to be removed, the entry must name the machine that was dialled, and the servers check the removal again |
+| A gateway names replicas that never answer | Each question ends after a second, and its connections close with the client |
+
+A removed machine can still show a newcomer to one that has missed the removal, as it could by calling. A server that returns from a pause holds that too during its [roll call](bug-31-cluster-file-believed-and-unbounded.md#the-roll-call).
+
 **What remains** [has no fix](no-fix.md#finding-the-cluster): every machine that could lead one shard to the other is dead. The simulator has no gateways, so its story shows that case, as the expected failure `two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead`.

@@ -15,6 +15,10 @@ use tollgate_wire::{Cluster, Hint, frame::FRAME_BYTES_MAX, tls};
 
 use crate::{Effect, Error, ErrorKind, Options, dial, router::Loss};
 
+const CLUSTER_PATH: &str = "/v1/cluster";
+/// Twice what the largest cluster file takes as JSON. Any gateway may be asked for it, even a stranger.
+const CLUSTER_BYTES_MAX: usize = 4 << 20;
+
 /// A gateway's URL, taken apart, and what every request to it carries.
 pub struct GatewayUrl {
     /// As it stands in the URL, so an IPv6 address has its brackets.
@@ -157,7 +161,8 @@ impl GatewayConnection {
             Sender::Http2(sender) => sender.send_request(request).await,
         };
         let (mut head, body) = response.map_err(broken)?.into_parts();
-        let body = Limited::new(body, FRAME_BYTES_MAX).collect().await.map_err(broken)?.to_bytes();
+        let limit = if path == CLUSTER_PATH { CLUSTER_BYTES_MAX } else { FRAME_BYTES_MAX };
+        let body = Limited::new(body, limit).collect().await.map_err(broken)?.to_bytes();
         Ok(HttpAnswer {
             status: head.status.as_u16(),
             body,
@@ -175,7 +180,7 @@ impl HttpAnswer {
 
 pub(crate) async fn cluster(url: &str, options: &Options) -> Result<Cluster, Error> {
     let anonymous = Options { token: None, ..options.clone() };
-    let why = match ask_gateway(url, "/v1/cluster", None, &anonymous).await? {
+    let why = match ask_gateway(url, CLUSTER_PATH, None, &anonymous).await? {
         HttpAnswer { status: 200, body, .. } => match serde_json::from_slice(&body) {
             Ok(cluster) => return Ok(cluster),
             Err(error) => error.to_string(),

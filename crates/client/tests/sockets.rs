@@ -413,3 +413,24 @@ async fn spending_what_has_just_been_paid_tells_the_leader_that_it_came_from_to_
     }
     panic!("it was never told");
 }
+
+/// What a gateway sends is parsed before it can be checked, and then takes ten times the room.
+#[tokio::test]
+async fn a_gateway_cannot_send_a_cluster_file_that_is_larger_than_any_cluster_has() {
+    for (bytes, is_read) in [(2 << 20, true), (8 << 20, false)] {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            let (mut socket, _) = listener.accept().await?;
+            let mut request = Vec::new();
+            while !request.ends_with(b"\r\n\r\n") {
+                request.push(socket.read_u8().await?);
+            }
+            let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {bytes}\r\n\r\n");
+            socket.write_all((head + &" ".repeat(bytes)).as_bytes()).await
+        });
+        let options = Options { deadline: Duration::from_secs(60), ..Options::default() };
+        let answer = tollgate_client::ask_gateway(&url, "/v1/cluster", None, &options).await;
+        assert_eq!(answer.is_ok(), is_read, "with {bytes} bytes");
+    }
+}
