@@ -8,7 +8,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex, join, sink};
 use super::*;
 
 const END_STREAM: u8 = 0x1;
+const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
 
 fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
@@ -300,4 +302,127 @@ fn a_block_grows_by_no_more_than_the_table_holds() {
     let [once, often] = [1, 5].map(|times| [long_path.clone(), vec![0xbe; times]].concat());
     assert_ne!(rewritten(&frame(HEADERS, END_HEADERS, 1, &once)), ILLEGAL_FRAME);
     assert!(rewritten(&frame(HEADERS, END_HEADERS, 1, &often)) == ILLEGAL_FRAME);
+}
+
+const GET: &[u8] = b"\x82\x86\x84";
+/// It enters the table.
+const NEW_TOKEN: &[u8] = b"\x57\x03new";
+
+/// The frames of a header block that ends its stream.
+fn head(stream: u32, fields: &[&[u8]]) -> Vec<u8> {
+    let block = fields.concat();
+    let (first, rest) = block.split_at(block.len().min(FRAME_BYTES_MAX));
+    if rest.is_empty() {
+        return frame(HEADERS, END_STREAM | END_HEADERS, stream, first);
+    }
+    [frame(HEADERS, END_STREAM, stream, first), frame(CONTINUATION, END_HEADERS, stream, rest)]
+        .concat()
+}
+
+fn cancel(stream: u32) -> Vec<u8> {
+    frame(RST_STREAM, 0, stream, b"\0\0\0\x08")
+}
+
+/// An ordinary field of exactly this length, which does not enter the table.
+fn filler(bytes: usize) -> Vec<u8> {
+    let mut field = b"\x00\x01x".to_vec();
+    put_integer(&mut field, 0, 7, bytes - 6);
+    field.resize(bytes, b'a');
+    field
+}
+
+/// Stream 1 indexes a token and stays open. Then come `frames`, and stream 99 uses the newest entry.
+/// Gives the token that the library sees there, or why it ends the connection.
+fn token_after(frames: &[u8], is_stopping: bool) -> Result<HeaderValue, h2::Reason> {
+    let first = frame(HEADERS, END_HEADERS, 1, &[GET, b"\x57\x03old"].concat());
+    let last = head(99, &[GET, b"\xbe"]);
+    let bytes = [PREFACE, &frame(SETTINGS, 0, 0, &[]), &first, frames, &last].concat();
+    run(async {
+        let (ours, mut theirs) = duplex(bytes.len());
+        theirs.write_all(&bytes).await.unwrap();
+        let mut builder = h2::server::Builder::new();
+        builder.max_concurrent_streams(3).max_header_list_size(32 << 10);
+        let mut server =
+            builder.handshake::<_, Bytes>(Rewritten::new(join(ours, sink()))).await.unwrap();
+        if is_stopping {
+            server.graceful_shutdown();
+        }
+        let mut open = Vec::new();
+        loop {
+            let (seen, answer) =
+                server.accept().await.unwrap().map_err(|it| it.reason().unwrap())?;
+            if answer.stream_id().as_u32() == 99 {
+                return Ok(seen.headers()["authorization"].clone());
+            }
+            open.push((seen, answer));
+        }
+    })
+}
+
+/// The class of bug 248. This test and the next hold a new version of the library to what we rely on.
+#[test]
+fn a_block_that_the_library_refuses_or_ignores_still_enters_its_table() {
+    let request = |stream, fault: &[u8]| head(stream, &[GET, fault, NEW_TOKEN]);
+    let (plain, trailers) = (|stream| head(stream, &[GET]), |stream| head(stream, &[NEW_TOKEN]));
+    let with_a_priority = [b"\x80\0\0\x03\0", GET, NEW_TOKEN].concat();
+    let (many_headers, closing) = (b"\x90".repeat(1_000), b"\x00\x0aconnection\x05close");
+    let cases = [
+        ("a dependency on itself", frame(HEADERS, END_HEADERS | PRIORITY, 3, &with_a_priority)),
+        ("a repeated pseudo-header", request(3, b"\x84")),
+        ("a late pseudo-header", request(3, b"\x90\x01\x01h")),
+        ("a status", request(3, b"\x88")),
+        ("no method", trailers(3)),
+        ("a header for the connection", request(3, closing)),
+        ("a bad TE", request(3, b"\x00\x02te\x01x")),
+        ("a bad length", request(3, b"\x0f\x0d\x01x")),
+        ("too large a list", request(3, &many_headers)),
+        ("too large a list in two frames", request(3, &[many_headers, filler(16_000)].concat())),
+        ("a fault in the first frame", request(3, &[&b"\x84"[..], &filler(16_384)].concat())),
+        ("a fault in the last frame", request(3, &[&filler(16_384), &b"\x84"[..]].concat())),
+        ("a stream too many", [plain(3), plain(5), request(7, b""), cancel(3)].concat()),
+        ("trailers", trailers(1)),
+        ("trailers with pseudo-headers", request(1, b"")),
+        ("trailers that do not end the stream", frame(HEADERS, END_HEADERS, 1, NEW_TOKEN)),
+        ("trailers of a stream that was reset", [head(3, &[GET, GET]), trailers(3)].concat()),
+        ("the caller's GOAWAY", [frame(GOAWAY, 0, 0, &[0; 8]), request(3, b"")].concat()),
+    ];
+    for (case, frames) in cases {
+        for is_stopping in [false, true] {
+            assert_eq!(token_after(&frames, is_stopping), Ok("new".parse().unwrap()), "{case}");
+        }
+    }
+}
+
+#[test]
+fn any_other_bad_block_ends_the_connection() {
+    let request = |stream, fault: &[u8]| head(stream, &[GET, fault, NEW_TOKEN]);
+    // The library judges a frame by itself if it ends between two fields.
+    let in_a_whole_frame = |fault: &[u8]| {
+        request(3, &[fault, &filler(FRAME_BYTES_MAX - GET.len() - fault.len())].concat())
+    };
+    let promise = [b"\0\0\0\x02", GET, NEW_TOKEN].concat();
+    let cases = [
+        ("a fault in a whole first frame", in_a_whole_frame(b"\x84")),
+        ("an empty name", in_a_whole_frame(b"\x40\x00\x01x")),
+        ("a name that is only padding", in_a_whole_frame(b"\x40\x81\xff\x01x")),
+        ("a name in upper case", request(3, b"\x40\x01X\x00")),
+        ("a line feed in a value", request(3, b"\x40\x01x\x01\n")),
+        ("an unknown pseudo-header", request(3, b"\x40\x02:x\x00")),
+        ("a path that is not UTF-8", head(3, &[b"\x82\x86\x44\x01\xff", NEW_TOKEN])),
+        ("a bad method", head(3, &[b"\x42\x01 \x86\x84", NEW_TOKEN])),
+        ("index 0", request(3, b"\x80")),
+        ("an evicted entry", head(3, &[b"\x20", GET, b"\xbe", NEW_TOKEN])),
+        ("a late update of the size", request(3, b"\x20")),
+        ("too large a table", head(3, &[b"\x3f\xe2\x1f", GET, NEW_TOKEN])),
+        ("far too large a list", request(3, &b"\x90".repeat(3_000))),
+        ("stream 0", request(0, b"")),
+        ("a cancelled stream", [cancel(1), head(1, &[NEW_TOKEN])].concat()),
+        ("a stream that was skipped", [head(5, &[GET]), request(3, b"")].concat()),
+        ("a promise", frame(PUSH_PROMISE, END_HEADERS, 1, &promise)),
+    ];
+    for (case, frames) in cases {
+        for is_stopping in [false, true] {
+            assert!(token_after(&frames, is_stopping).is_err(), "{case}");
+        }
+    }
 }
