@@ -34,6 +34,9 @@ Python's encoder then sent a gateway 13,000 requests, with Huffman codes, update
 Each that was well formed got the answer for its own path and token. Random changes to the bytes of 3,272 connections brought no panic.
 Node's client sent 4,768 batches of 1 MB on one connection, half of them with a false token, while the only leader was paused three times. All were answered, and a health check beside them waited for up to 1.9 s.
 
+**A third reading** found no fault in that limit, and its test fails without it. A legal block uses each entry of a pseudo-header once, and a table of 4 KiB takes at most 15 KiB in Huffman codes, so no legal block reaches it.
+The other ways past the library's decoder are listed and tested under [bug 248](bug-248-stream-depends-on-itself.md).
+
 **Tests.** `a_reader_cannot_keep_megabytes_of_a_gateway_with_each_connection`, `nor_with_small_frames_of_a_body_while_its_token_is_being_checked` and `while_a_body_waits_for_the_check_of_its_token_little_more_is_read` were seen to fail without the fix.
 `the_library_sees_the_requests_however_they_were_encoded` and the tests beside it hold the rewriter to an encoder with an exact table, and to the library's own.
 

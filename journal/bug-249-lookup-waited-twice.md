@@ -9,3 +9,5 @@
 **Test.** `a_lookup_without_a_wait_gives_a_slow_shard_its_deadline_only_once` was seen to fail without the fix.
 
 **Cost.** If its shard is overloaded, it gets the 429 without a second try, as other reads do.
+
+**A second reading** found no fault. The test fails without the fix. A lookup with a wait takes the same steps as before, and one without ends in the same question as before, whose token the shard checks.

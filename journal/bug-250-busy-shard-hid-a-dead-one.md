@@ -10,3 +10,5 @@ The promise (D12) is a 503 if any shard cannot be reached. The audit was never a
 **Test.** `an_audit_is_unavailable_if_one_shard_is_down_although_it_was_overtaken_on_another` was seen to fail without the fix.
 
 **Cost.** None.
+
+**A second reading** found no fault. The test fails without the fix. Each step of an audit waits for every shard, so a busy one cannot keep a dead one out of the list, and a list that is not empty never gives a pass.
