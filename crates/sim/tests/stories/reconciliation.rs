@@ -62,6 +62,7 @@ stories! {
         trouble of seat 1 of bob       => books_disagree
     "
     nor_does_a_whole_shard_that_returns_after_its_old_disks_have_served: "
+        stop the wall clocks
         fund alice 100
         fund bob 1
         fund carol 1
@@ -94,6 +95,7 @@ stories! {
         balances                       => alice 0, bob 2, carol 1, dave 1
     "
     nor_does_one_that_returns_while_the_payers_shard_has_no_leader: "
+        stop the wall clocks
         fund alice 100
         fund bob 1
         fund carol 1

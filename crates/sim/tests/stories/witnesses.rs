@@ -2,6 +2,7 @@
 
 stories! {
     a_witness_that_gives_a_term_again_takes_no_frame_that_was_sent_to_its_namesake: "
+        stop the wall clocks
         fund alice 100
         fund bob 1
         fund carol 1
