@@ -63,7 +63,7 @@ In the last two, Bob's disks equal a true state after a power cut. So only Alice
 The first fixes therefore stay. Where they apply, the shard stops before the credit commits, and an empty disk mends it.
 
 **What was tried.** At first only a leader could answer. One shard that could not reach a second then held up all the rest, and the simulator missed its deadlines in 5 of 1,000 seeds.
-A shard without a leader now answers from its logs, if it is bound to compare its own books later.
+A shard without a leader now answers from its logs, if it is bound to compare its own books later. Logs that had only gone back could not, which was [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md).
 
 **Tests.** The stories in `reconciliation.rs`. The first three stage the three cases, and without the fix Bob has 82, or redeems them. The fourth has the payer's shard without a leader, and another receipt under the same number.
 `a_shard_with_marks_is_a_witness_only_once_it_has_a_leader` fails without the fix too. `shards_that_reboot_together_compare_what_their_logs_would_commit` and the story after it guard against the wait that was tried.

@@ -1,10 +1,23 @@
-# Bug 240: a shard that has been rolled back holds up a witness that has only rebooted (open)
+# Bug 240: a shard that has been rolled back holds up a witness that has only rebooted
 
 **How it showed.** In the check from outside on `ca8fe2b`, with `--shared --shards 4 --faults witnesses --seed 86620`. During `roll_back_while_witness_reboots` no shard completed anything, which breaches `other_shards_go_on` (P10).
 Nothing was lost, and the cluster recovered once the true volumes were back. The same faults had passed on `56f1807` and `6cf6ed7`.
 
-**Cause.** The logs show that the rebooted shards waited for the others to elect a leader, which those rightly did not, since they lacked a commit. That wait probably came with the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md). The code has not been read for this.
+**Cause.** The fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md). A rebooted shard took the answers of a shard without a leader only if one of its logs held every receipt that the asker had applied.
+Otherwise it waited for that shard's leader. But logs that have gone back lack those receipts, and rightly elect nobody.
 
-**Fix.** None has been tried.
+**Fix.** The answers also count if every log ends before a commit which the asker's books record. The other conditions stay, so that shard must itself reconcile before it serves again.
+[`docs/disks.md`](../docs/disks.md#reconciliation) has the argument.
 
-**Test.** There is no expected failure yet. `.ci/faults` makes the same faults, and will probably fail.
+**Why that alone was not safe.** A shard may have served on old disks while the asker's true ones were away, and spent the money again without writing a receipt. Its new term could be below the lost one, and its logs then looked as if they had only gone back.
+So the first election after a reboot of a majority now jumps to the Unix time, as it already did after a disk was trusted. A log that went on then ranks above the commit, and the asker waits as before.
+
+**What it relies on.** If the lost history has had no jump since those disks left it, the new term ranks above it by a right clock, and almost surely by the random step that is taken for a wrong one.
+If it has had one, the clocks must not have gone back since, and the jumps must be some seconds apart. Should that fail, the shard that served on old disks still serves no more, but the asker does.
+What the former did on those disks is then lost, as it would be if they had gone back once more, which [no design can see](no-fix.md#disks).
+
+**Tests.** `a_shard_that_has_gone_back_does_not_hold_up_its_rebooted_witness` fails without the fix. In `nor_if_that_shard_has_since_served_with_a_shorter_log_and_no_receipt` Bob redeems 82 if only the jump is left out.
+
+**Changed tests.** Three stories need a new term that is no later than a lost one, which the jump now prevents. They stop the wall clocks first, and are otherwise the same.
+
+**Cost.** One position in each answer, within protocol 15. After a reboot of a majority, terms are in the billions, and the first leader waits for one more sync.

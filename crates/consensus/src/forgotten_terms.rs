@@ -11,6 +11,10 @@
 //! The replica then moves its own term to the bound at once, even if every peer has reported. That
 //! is saved, as it must be: after a restart the disk would look sound, and no bound would be made.
 //!
+//! After a reboot of a majority, every voter may have forgotten too, although no disk shows it. Each
+//! replica then has a bound, so that a log which goes on from old disks ranks above the one that was
+//! lost. Other shards can thus tell it from a log that has only gone back.
+//!
 //! Only the wall clock survives a rollback, so the bound is the Unix time in seconds. It goes in the
 //! lower half of the term, because the upper half counts restores from a backup.
 

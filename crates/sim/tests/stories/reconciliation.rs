@@ -124,6 +124,56 @@ stories! {
         redeem bob 82                  => no answer
         trouble of seat 0 of bob       => books_disagree
     "
+    nor_if_that_shard_has_since_served_with_a_shorter_log_and_no_receipt: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        hand over leader of alice to seat 1
+        wait 500ms
+        hand over leader of alice to seat 2   # so that the debit has a later term than her next election
+        wait 500ms
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        stop shard of alice; stop shard of bob
+        restart shard of carol; restart shard of dave   # which forget those terms
+        separate bob from carol        # so that his old disks elect nobody
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        restart the client
+        redeem alice 99                => completed
+        stop shard of alice; stop shard of bob; reconnect
+        separate alice from carol      # so that her shard elects nobody yet
+        restart shard of alice; swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        redeem bob 82                  => no answer
+        trouble of seat 0 of bob       => awaits_shards
+    "
+    a_shard_that_has_gone_back_does_not_hold_up_its_rebooted_witness: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        hand over leader of alice to seat 1
+        wait 500ms
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        stop shard of alice; stop shard of bob
+        swap seat 0 of alice; swap seat 1 of alice; swap seat 2 of alice; restart shard of bob
+        wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        pay bob carol 2 safe           => completed
+        pay bob alice 5 fast           => debited
+        balance alice                  => no answer
+        swap seat 0 of alice; swap seat 1 of alice; swap seat 2 of alice
+        wait 3000ms
+        balances                       => alice 24, bob 75, carol 3
+    "
     a_shard_with_marks_is_a_witness_only_once_it_has_a_leader: "
         fund alice 100
         fund bob 1
