@@ -305,3 +305,31 @@ fn an_empty_disk_is_not_taken_for_a_superseded_one() {
         ",
     );
 }
+
+/// Bug 251.
+#[test]
+fn nor_is_one_that_has_since_taken_its_leaders_log() {
+    tollgate_sim::tell(
+        "
+        five seats
+        keep a short log
+        fund alice 100
+        fund bob 1
+        wait 2000ms
+        save seat 3 of alice
+        wipe seat 3 of alice
+        wait 2000ms
+        stop seat 3 of alice
+        keep busy alice for 40 payments
+        slow the snapshots of seat 3 of alice
+        roll back seat 3 of alice      # the superseded disk is put back
+        wait 500ms
+        cut 1,2,4 of alice from 0 of alice; send alice bob 10 safe
+        wait 30ms
+        kill seat 3 of alice; wipe seat 0 of alice; stop seat 1 of alice; stop seat 2 of alice; stop seat 4 of alice
+        reconnect; start seat 1 of alice; start seat 2 of alice; launch seat 3 of alice; start seat 4 of alice
+        wait 15000ms
+        trouble of seat 1 of alice     => none
+        ",
+    );
+}
