@@ -251,6 +251,28 @@ def test_a_row_is_not_sent_while_its_funding_in_an_earlier_chunk_is_undecided(de
     assert set(words(dev.client().batch(rows))) == {"completed"}
 
 
+@pytest.mark.parametrize("chunks", [(0, 0, 1), (0, 1, 1), (0, 1, 2)])
+def test_a_payers_later_row_does_not_overtake_one_that_waits_for_its_funding(dev, chunks):
+    employer, bob, shop = dev.wallet(0, 5), dev.wallet(1, 10), dev.wallet(1)
+    salary = Payment(key="salary", payer=employer, payee=bob, amount=5)
+    rent = Payment(key="rent", payer=bob, payee=shop, amount=15, after=[f"{employer}:salary"])
+    coffee = Payment(key="coffee", payer=bob, payee=shop, amount=10)
+    rows = []
+    for chunk, payment in zip(chunks, [salary, rent, coffee]):
+        if chunk * 1_000 > len(rows):
+            rows += payroll(dev, chunk * 1_000 - len(rows))
+        rows.append(payment)
+
+    def send(client):
+        results = words(client.batch(rows))
+        return [results[rows.index(payment)] for payment in (salary, rent, coffee)]
+
+    dev.fault("lose-majority", 0)
+    assert send(dev.client(deadline_s=1)) == ["unavailable", "funds_pending", "funds_pending"]
+    dev.fault("heal", 0)
+    assert send(dev.client()) == ["completed", "completed", "rejected"]
+
+
 def test_no_chunk_overtakes_one_whose_whole_request_failed(dev):
     first_keys = []
 

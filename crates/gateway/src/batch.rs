@@ -3,7 +3,7 @@
 //! A shard waits only for a funding that has been accepted, and rejects for good a payment whose
 //! funding it cannot find. So a row that names an earlier row in `after`, and is paid by it, stays
 //! in the gateway until that row is answered. Its payer's later rows stay behind it, so that they
-//! cannot take its money. Every other row goes at once.
+//! cannot take its money. If it is not sent after all, neither are they. Every other row goes at once.
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -39,11 +39,16 @@ pub async fn send(client: &Client, rows: Vec<Result<Submission, Problem>>) -> Ve
     let mut answers: Vec<Option<Answer>> = vec![None; rows.len()];
     let mut waiting: HashMap<WalletId, VecDeque<Row>> = HashMap::new();
     let mut in_flight = FuturesUnordered::new();
-    let start = |row: Row, answers: &[Option<Answer>]| {
+    let mut unsent: HashMap<WalletId, Problem> = HashMap::new();
+    let mut start = |row: Row, answers: &[Option<Answer>]| {
         let (index, payee) = (row.index, row.submission.transfer.payee());
+        let id = &row.submission.transfer.id;
         let time_left = deadline.saturating_duration_since(Instant::now());
-        let sent = match row.refusal(answers, time_left) {
-            Some(problem) => Err(problem),
+        let sent = match row.refusal(answers, unsent.get(&id.wallet), time_left) {
+            Some(problem) => {
+                unsent.entry(id.wallet).or_insert_with(|| problem.clone());
+                Err(problem)
+            }
             None => Ok(row.submission.send(client.with_deadline(time_left))),
         };
         // Tokio's budget would have the set poll all of its rows again after every hundred or so.
@@ -93,17 +98,25 @@ impl Row {
     }
 
     /// Why a row that is ready is not sent after all. The caller can send it again as it is.
-    fn refusal(&self, answers: &[Option<Answer>], time_left: Duration) -> Option<Problem> {
+    /// `unsent` is the answer to the first row of its payer that was not sent.
+    fn refusal(
+        &self,
+        answers: &[Option<Answer>],
+        unsent: Option<&Problem>,
+        time_left: Duration,
+    ) -> Option<Problem> {
         let problems =
             || self.fundings.iter().filter_map(|&at| answers[at].as_ref()?.as_ref().err());
         let pending = |detail| Problem::new(Code::FundsPending, detail);
         // Each shard commits a revocation by itself, so this row's might still take the token.
-        let problem = if let Some(denial) = problems().find(|it| it.refuses_token()) {
+        let problem = if let Some(denial) = problems().chain(unsent).find(|it| it.refuses_token()) {
             denial.clone()
         } else if problems().any(|it| it.is_transient() || it.refuses_early_key()) {
             pending("an earlier row that it names in `after` is not decided; send both again")
         } else if time_left < TIME_LEFT_MIN {
             pending("the batch ran out of time while it waited for earlier rows; send it again")
+        } else if unsent.is_some() {
+            pending("an earlier row of its payer still waits for its funding; send both again")
         } else {
             return None;
         };

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import re
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 
 from ._types import Json, Outcome, Payment, TollgateError
@@ -16,6 +17,9 @@ _FUNDING_UNDECIDED = {
     "status": 429,
     "effect": "none",
 }
+_BEHIND_UNSENT_ROW = _FUNDING_UNDECIDED | {
+    "detail": "an earlier row of its payer still waits for its funding; send both again"
+}
 
 
 class Batch:
@@ -26,6 +30,8 @@ class Batch:
         self._payments = payments
         # The rows whose last result is that of a whole request, and so says nothing of the row.
         self._unanswered: set[int] = set()
+        # For each payer, in order, the rows that were left waiting for a funding.
+        self._waiting: dict[str, list[int]] = {}
         # For each row, the earlier rows that it names in `after` and that pay its payer.
         self._fundings: list[list[int]] = []
         earlier: dict[tuple[str, str], int] = {}
@@ -39,11 +45,13 @@ class Batch:
         self._unanswered.discard(row)
         if "code" not in answer:
             self.results[row] = Outcome.from_json(answer)
+            self._set_waiting(row, False)
             return
         error, last = TollgateError.from_json(answer), self.results.get(row)
         # One try's refusal says nothing of an earlier try whose answer was lost.
         error.may_have_happened |= isinstance(last, TollgateError) and last.may_have_happened
         self.results[row] = error
+        self._note_failure(row)
 
     def record_failure(self, rows: Iterable[int], error: TollgateError, *, sent: bool) -> None:
         """Takes the failure of a whole request, for its own rows or for those behind it."""
@@ -52,25 +60,45 @@ class Batch:
         for row in rows:
             self.record(row, problem | {"effect": effect})
             self._unanswered.add(row)
+            self._note_failure(row)
 
     def select(self, chunk: Iterable[int]) -> list[int]:
         """The rows of a chunk that may be sent. The others are answered `funds_pending`.
 
         The gateway makes a row wait for a funding in the same request. It knows nothing of a
         funding that an earlier request left undecided, so that row would be rejected for good.
+        Nor does it know of a payer's row that still waits, whose money a later row could take.
         """
         selected: set[int] = set()
         for row in chunk:
-            if all(each in selected or self._is_decided(each) for each in self._fundings[row]):
-                selected.add(row)
-            else:
+            waiting = self._waiting.get(str(self._payments[row].payer))
+            if not all(each in selected or self._is_decided(each) for each in self._fundings[row]):
                 self.record(row, _FUNDING_UNDECIDED)
+            elif waiting and waiting[0] < row:
+                self.record(row, _BEHIND_UNSENT_ROW)
+            else:
+                selected.add(row)
+                self._set_waiting(row, False)
         return sorted(selected)
 
     def should_retry(self, row: int) -> bool:
         """Whether the row's last try failed for a passing reason."""
         result = self.results[row]
         return isinstance(result, TollgateError) and result.transient
+
+    def _note_failure(self, row: int) -> None:
+        result = self.results[row]
+        is_pending = isinstance(result, TollgateError) and result.code == "funds_pending"
+        lacks_funding = is_pending or not all(map(self._is_decided, self._fundings[row]))
+        self._set_waiting(row, lacks_funding and not self._is_decided(row))
+
+    def _set_waiting(self, row: int, is_waiting: bool) -> None:
+        rows = self._waiting.setdefault(str(self._payments[row].payer), [])
+        at = bisect_left(rows, row)
+        if rows[at : at + 1] == [row]:
+            del rows[at]
+        if is_waiting:
+            rows.insert(at, row)
 
     def _is_decided(self, row: int) -> bool:
         result = self.results[row]
