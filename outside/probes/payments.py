@@ -51,7 +51,7 @@ def later_rows_stay_behind_one_that_waits_for_its_funding(it):
     expect(results[2], status="rejected")
 
 
-@alone("D7", is_slow=True, open_bug=(211, "the later row took the money"))
+@alone("D7", is_slow=True)
 def later_rows_do_not_overtake_one_that_was_not_sent(it):
     funder, payer, payee = it.wallet(1, 10), it.wallet(0, 10), it.wallet(0)
     it.lose_shard()

@@ -150,9 +150,7 @@ async fn a_row_goes_once_its_funding_is_decided_and_is_not_overtaken_by_its_paye
     assert_eq!(words, ["completed", "rejected", "completed", "rejected"]);
 }
 
-/// Bug 211, which is open.
 #[tokio::test]
-#[should_panic(expected = "the later row took the money")]
 async fn nor_is_a_row_overtaken_that_was_not_sent_because_its_funding_is_undecided() {
     let dev = Dev::start(2, 1).await;
     let (http, employer) = (Http::new(&dev), dev.wallet(0, 5).await);
