@@ -108,7 +108,7 @@ def escrow_that_outlasts_its_key_still_has_its_events(it):
         expect(it.insist("GET", f"/v1/wallets/{wallet}"), final=5)
 
 
-@alone("D30", retention_s=86_400, is_slow=True, open_bug=(212, "29 days ahead was paid"))
+@alone("D30", retention_s=86_400, is_slow=True)
 def a_raised_retention_takes_no_key_from_the_future(it):
     payer, payee = it.wallet(0, 100), it.wallet(0)
     until(lambda: it.pay(payer, payee, 1, key=new_key(-2 * 86_400)).get("code") == "expired", "the horizon had a date")

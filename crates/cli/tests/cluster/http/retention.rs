@@ -110,9 +110,7 @@ async fn what_is_forgotten_is_refused_also_after_a_repair_and_a_restore() {
     dev.assert_balanced().await;
 }
 
-/// Bug 212, which is open.
 #[tokio::test]
-#[should_panic(expected = "a key from the future was taken")]
 async fn a_key_that_is_dated_a_day_ahead_is_refused_also_after_the_retention_was_raised() {
     let kept = TempDir::new().unwrap();
     let start = async |hours| {
