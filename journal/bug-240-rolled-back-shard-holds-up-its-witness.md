@@ -17,6 +17,7 @@ If it has had one, the clocks must not have gone back since, and the jumps must 
 What the former did on those disks is then lost, as it would be if they had gone back once more, which [no design can see](no-fix.md#disks).
 
 **Tests.** `a_shard_that_has_gone_back_does_not_hold_up_its_rebooted_witness` fails without the fix. In `nor_if_that_shard_has_since_served_with_a_shorter_log_and_no_receipt` Bob redeems 82 if only the jump is left out.
+The check from outside passes with seeds 86620 and 2 on shared servers, and with seed 2 on separate ones.
 
 **Changed tests.** Three stories need a new term that is no later than a lost one, which the jump now prevents. They stop the wall clocks first, and are otherwise the same.
 
