@@ -232,4 +232,83 @@ stories! {
         trouble of seat 0 of bob       => awaits_shards
         redeem alice 105               => completed
     "
+    a_credit_counts_although_the_leader_that_took_it_has_yet_to_commit_it: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        separate alice from bob; separate alice from carol; separate alice from dave
+        hand over leader of alice to seat 1
+        wait 500ms
+        hand over leader of alice to seat 2
+        wait 500ms
+        hand over leader of alice to seat 1  # these disks have later terms, of which no other shard knows
+        wait 500ms
+        stop shard of alice; reconnect
+        swap seat 0 of alice; swap seat 1 of alice; swap seat 2 of alice; wait 3000ms => breaks P12
+        restart the client
+        isolate leader of bob
+        send alice bob 80 safe         # only his leader has the credit
+        restart the client
+        swap seat 0 of alice; swap seat 1 of alice; swap seat 2 of alice
+        wait 5000ms
+        trouble of seat 0 of alice     => books_disagree
+        redeem alice 99                => no answer
+    "
+    one_disk_from_another_history_cannot_displace_a_majority_that_has_been_reconciled: "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        pay alice bob 80 safe          => completed
+        hand over leader of bob to seat 1
+        wait 500ms
+        hand over leader of bob to seat 2  # so that the true disks have the later term
+        wait 500ms
+        stop shard of alice; stop shard of bob
+        restart shard of carol; restart shard of dave   # which forget those terms
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        balance bob                    => final 2
+        launch seat 1 of bob; launch seat 2 of bob; swap seat 0 of bob
+        wait 8000ms
+        restart the client
+        redeem bob 82                  => rejected, insufficient_funds
+    "
+    a_restart_does_not_reconcile_a_doubted_disk_that_has_a_mark: "
+        fund alice 100
+        fund bob 1
+        slow disks of bob by 9000ms    # so that its election takes long
+        launch seat 0 of bob
+        wait 500ms
+        stop seat 2 of alice; wipe seat 1 of alice; launch seat 0 of alice
+        wait 200ms
+        vouch for seat 1 of alice      # which gives the empty disk a mark
+        start seat 2 of alice
+        wait 2000ms
+        trouble of seat 1 of alice     => awaits_shards
+        launch seat 1 of alice
+        wait 2000ms
+        balance alice                  => no answer
+        trouble of seat 0 of alice     => awaits_shards
+    "
+    a_shard_that_has_been_reconciled_needs_no_other_for_an_election_or_a_restart: "
+        fund alice 100
+        fund bob 1
+        restart shard of alice
+        wait 2000ms
+        stop shard of bob
+        stop leader of alice
+        wait 2000ms
+        redeem alice 1                 => completed
+        launch seat 0 of alice; launch seat 1 of alice; launch seat 2 of alice
+        wait 3000ms
+        redeem alice 1                 => completed
+    "
 }
