@@ -333,3 +333,32 @@ fn nor_is_one_that_has_since_taken_its_leaders_log() {
         ",
     );
 }
+
+/// The same with a damaged log. Seat 3 keeps its snapshot, and so is taken for superseded at first.
+#[test]
+fn a_disk_is_no_longer_superseded_once_it_has_a_leaders_log() {
+    tollgate_sim::tell(
+        "
+        five seats
+        keep a short log
+        fund alice 1000
+        fund bob 1
+        stop seat 3 of alice
+        keep busy alice for 40 payments
+        start seat 3 of alice
+        wait 2000ms
+        snapshots fetched by seat 3 of alice => 1
+        stop seat 3 of alice
+        keep busy alice for 40 payments
+        slow the snapshots of seat 3 of alice
+        damage the log of seat 3 of alice
+        wait 500ms
+        cut 1,2,4 of alice from 0 of alice; send alice bob 10 safe
+        wait 30ms
+        kill seat 3 of alice; wipe seat 0 of alice; stop seat 1 of alice; stop seat 2 of alice; stop seat 4 of alice
+        reconnect; start seat 1 of alice; start seat 2 of alice; launch seat 3 of alice; start seat 4 of alice
+        wait 15000ms
+        trouble of seat 1 of alice     => none
+        ",
+    );
+}
