@@ -33,34 +33,6 @@ stories! {
         trust seat 2 of bob            # a majority has the override, and its operator the loss
         balance bob                    => final 82
     "
-    a_disk_that_returns_with_a_claim_that_nobody_has_heard_of_brings_no_credit_back: "
-        fund alice 100
-        fund bob 1
-        fund carol 1
-        pay alice bob 1 safe           => completed
-        wait 200ms
-        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
-        isolate leader of bob
-        send alice bob 80 safe         # only seat 0 has the credit
-        restart the client
-        stop shard of alice; stop shard of bob; reconnect
-        separate bob from carol        # so that his shard elects nobody yet
-        slow disks 0 of bob by 200ms
-        restart shard of bob
-        wait 300ms
-        cut 0 of bob towards 1,2 of bob   # it is syncing its claim
-        wait 500ms
-        stop seat 0 of bob; slow disks 0 of bob by 0ms; save seat 0 of bob
-        reconnect; separate bob from carol
-        wipe seat 0 of bob
-        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
-        roll back seat 0 of bob        # the true disk returns
-        reconnect
-        wait 5000ms
-        balance bob                    => no answer
-        balance alice                  => final 99
-        trouble of seat 1 of bob       => books_disagree
-    "
     nor_does_a_whole_shard_that_returns_after_its_old_disks_have_served: "
         stop the wall clocks
         fund alice 100
@@ -311,4 +283,55 @@ stories! {
         wait 3000ms
         redeem alice 1                 => completed
     "
+}
+
+/// Restarts of a follower in Carol's shard. Each draws a random number, and so changes those of later claims.
+fn restarts(count: usize) -> String {
+    "launch seat 1 of carol; wait 7ms; ".repeat(count)
+}
+
+/// Chance decides whether that claim outranks its stand-in's. If it does not, the shard stops sooner.
+#[test]
+fn a_disk_that_returns_with_a_claim_that_nobody_has_heard_of_brings_no_credit_back() {
+    let story = |draws: usize, trouble: &str| {
+        let restarts = restarts(draws);
+        tollgate_sim::tell(&format!(
+            "
+            fund alice 100
+            fund bob 1
+            fund carol 1
+            pay alice bob 1 safe           => completed
+            {restarts}wait 200ms
+            save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+            isolate leader of bob
+            send alice bob 80 safe         # only seat 0 has the credit
+            restart the client
+            stop shard of alice; stop shard of bob; reconnect
+            separate bob from carol        # so that his shard elects nobody yet
+            slow disks 0 of bob by 200ms
+            restart shard of bob
+            wait 300ms
+            cut 0 of bob towards 1,2 of bob   # it is syncing its claim
+            wait 500ms
+            stop seat 0 of bob; slow disks 0 of bob by 0ms; save seat 0 of bob
+            reconnect; separate bob from carol
+            wipe seat 0 of bob
+            roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+            roll back seat 0 of bob        # the true disk returns
+            reconnect
+            wait 5000ms
+            balance bob                    => no answer
+            balance alice                  => final 99
+            trouble of seat 1 of bob       => {trouble}
+            "
+        ))
+    };
+    let mut has_outranked = false;
+    for draws in 0..12 {
+        match std::panic::catch_unwind(|| story(draws, "books_disagree")) {
+            Ok(()) => has_outranked = true,
+            Err(_) => story(draws, "superseded_log"),
+        }
+    }
+    assert!(has_outranked);
 }
