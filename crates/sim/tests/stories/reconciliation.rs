@@ -335,3 +335,34 @@ fn a_disk_that_returns_with_a_claim_that_nobody_has_heard_of_brings_no_credit_ba
     }
     assert!(has_outranked);
 }
+
+/// The whole cluster is founded again, and a disk of the last founding returns before Frank's shard
+/// has a leader. Chance decides whether its peers' claims outrank those that it knows of.
+#[test]
+fn a_disk_that_returns_to_founders_brings_no_credit_back() {
+    let shards = ["alice", "bob", "carol", "dave"].into_iter();
+    let seats = shards.flat_map(|name| (0..3).map(move |it| format!("found seat {it} of {name}")));
+    let found_all = Vec::from_iter(seats).join("; ");
+    for restarts in (0..16).map(restarts) {
+        tollgate_sim::tell(&format!(
+            "
+            fund alice 1; fund bob 1; fund carol 1; fund dave 1
+            {restarts}wait 200ms
+            {found_all}; wait 3000ms       => breaks P12  # so that the claims differ each time
+            restart the client
+            open erin beside alice; open frank beside bob
+            fund erin 100
+            pay erin frank 80 safe         => completed
+            start seat 0 of frank          # its claim now outranks a founder's
+            wait 2000ms
+            save seat 0 of frank
+            slow disks of frank by 200ms
+            {found_all}; wait 900ms
+            cut 1 of frank from 2 of frank; swap seat 0 of frank; slow disks of frank by 0ms
+            wait 8000ms
+            restart the client
+            redeem frank 80                => no answer
+            "
+        ));
+    }
+}
