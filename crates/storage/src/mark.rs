@@ -89,7 +89,7 @@ impl Mark {
         self.save()
     }
 
-    /// The file follows with the next frame, which is the one that holds the group's tombstone.
+    /// The file follows with the next frame, and so before the group's tombstone or its claim is acted on.
     pub fn forget(&mut self, id: GroupId) {
         self.note.vouched_for.remove(&id);
     }

@@ -10,7 +10,7 @@ use std::{
     sync::{Arc, Mutex, Weak},
 };
 
-use tollgate_consensus::{Entry, Position, Read};
+use tollgate_consensus::{Disk, Entry, Position, Read};
 use tollgate_ledger::{Archive, Books, Event};
 use tollgate_wire::{Cluster, Node, ServerId};
 
@@ -101,6 +101,10 @@ impl<A: Archive> Store<A> {
         let folder = self.claim_folder(id, &name)?;
         let recovery = Recovery { folder: &folder, log, id, cluster };
         let opened = recovery.open(log_damage.as_deref(), || open_archive(&name, &folder))?;
+        if opened.disk != Disk::Intact {
+            // It gets its mark back once it has caught up and is reconciled.
+            log.mark().forget(id);
+        }
         let is_earlier = |other: &GroupId| other.node == node && other.generation < id.generation;
         retire_deleted(
             &**files,

@@ -283,6 +283,25 @@ stories! {
         wait 3000ms
         redeem alice 1                 => completed
     "
+    a_copied_disk_that_has_caught_up_is_sound_although_its_shard_is_not_reconciled: "
+        machines in groups
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        save seat 1 of alice
+        slow disks of dave by 9000ms   # so that its election takes long
+        launch seat 0 of dave
+        wait 500ms
+        stop seat 2 of alice; restore the folder of seat 1 of alice
+        wait 500ms
+        start seat 2 of alice
+        wait 2000ms
+        disk of seat 1 of alice        => copied
+        trouble of seat 1 of alice     => awaits_shards
+        launch seat 1 of alice; wipe seat 2 of alice
+        wait 1000ms
+        heal
+        wait 20000ms
+        balance alice                  => final 100
+    "
 }
 
 /// Restarts of a follower in Carol's shard. Each draws a random number, and so changes those of later claims.
