@@ -302,6 +302,21 @@ stories! {
         wait 20000ms
         balance alice                  => final 100
     "
+    a_doubted_disk_that_is_copying_the_history_holds_up_no_other_shard: "
+        keep a short log
+        fund alice 100
+        fund bob 100
+        fund carol 1
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        wipe seat 2 of bob
+        wait 2000ms
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        pay alice carol 1 safe         => completed
+    "
 }
 
 /// Restarts of a follower in Carol's shard. Each draws a random number, and so changes those of later claims.
