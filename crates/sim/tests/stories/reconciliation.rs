@@ -400,3 +400,26 @@ fn a_disk_that_returns_to_founders_brings_no_credit_back() {
         ));
     }
 }
+
+/// A known issue. Bob's shard has no leader, and one of its sound replicas has yet to fetch the books.
+#[test]
+#[should_panic(expected = "at `pay alice carol 1 safe`\n  left: \"no answer\"")]
+fn a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard() {
+    tollgate_sim::tell(
+        "
+        keep a short log
+        fund alice 100
+        fund bob 100
+        fund carol 1
+        stop seat 2 of bob
+        keep busy bob for 40 payments
+        withhold history from seat 2 of bob
+        start seat 2 of bob
+        wait 2000ms
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        pay alice carol 1 safe         => completed
+        ",
+    );
+}

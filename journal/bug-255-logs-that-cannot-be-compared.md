@@ -1,0 +1,10 @@
+# Bug 255: a shard whose logs cannot be compared holds up a reconciliation
+
+**This is open.** It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
+
+**How it shows.** After a power cut, a shard that cannot reach some other one elects nobody. If one of its sound replicas is log-only, or a refund lies only in the unapplied end of its logs, a third shard cannot compare its books with them.
+That one then waits in `awaits_shards` too, until the path is mended or an operator vouches. The simulator does not excuse this wait, so a new seed may run into it.
+
+**Why it is left.** The log-only replica could be passed over, as a doubted one is since [bug 254](bug-254-doubted-log-only-witness.md). But it is the only one to know of a commit if its peers' volumes have gone back, so that would trade evidence for time. It was not built.
+
+**Test.** `a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard` is expected to fail.
