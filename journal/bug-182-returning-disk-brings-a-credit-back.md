@@ -67,7 +67,7 @@ A shard without a leader now answers from its logs, if it is bound to compare it
 
 **Tests.** The stories in `reconciliation.rs`. The first three stage the three cases, and without the fix Bob has 82, or redeems them. The fourth has the payer's shard without a leader, and another receipt under the same number.
 `a_shard_with_marks_is_a_witness_only_once_it_has_a_leader` fails without the fix too. `shards_that_reboot_together_compare_what_their_logs_would_commit` and the story after it guard against the wait that was tried.
-Three rules have no test of their own, and rest on the argument: the entry after a reconciliation, a serving leader's account of what it has yet to commit, and the doubt that outlasts the restart of a disk with a mark.
+Three rules had no test of their own at first: the entry after a reconciliation, a serving leader's account of what it has yet to commit, and the doubt that outlasts the restart of a disk with a mark.
 
 **Changed tests.** The story of case 2 was expected to fail, and demanded that Bob's shard serve with a balance of 2. It has the same faults, and now demands that his shard serve nothing.
 The simulator excuses a rebooted shard that has no path to some other one. That excuse ended when its replicas rejoined, and now ends when they are reconciled. Its model also no longer expects a mark that a rollback has voided.
@@ -76,3 +76,34 @@ The simulator excuses a rebooted shard that has no path to some other one. That 
 After a reboot of a majority, a shard serves one round of questions later, and writes one more empty entry. A path to another shard that breaks between the two rounds now holds it up, as one that broke before the first did.
 It waits for another shard's election if most of that one's disks have marks, or if its logs cannot be compared unapplied. A process that is killed before it is reconciled starts as after a reboot.
 A shard with a halted channel needs `vouch` after each reboot of its majority.
+
+## Second reading of the reconciliation
+
+It found one wrong answer and three waits: bugs [247](bug-247-founders-were-not-reconciled.md), [253](bug-253-copied-disk-stayed-doubted.md), [254](bug-254-doubted-log-only-witness.md) and [255](bug-255-logs-that-cannot-be-compared.md). The runs below were made before those fixes.
+
+**Safety.** 2,367 random stories gave two shards two histories each, and exchanged some or all of their disks among restarts, cuts, stalls and slow disks, with three and five seats. In none did the two serve books that did not fit.
+Moves, the override, `vouch`, retention and relays during a reconciliation were only read. `vouch` ends even `books_disagree`, as the documents say.
+
+**False alarms.** 200 random stories of honest power cuts, partial reboots, refunds and instant payments, on separate and shared servers, all came to rest, and no leader contradicted another even briefly.
+With real processes, clusters came back and balanced after all were killed and their marks deleted: one shard, one seat, idle shards, a restored cluster, and one that `56f1807` had run until the cut.
+
+**The three rules without a test** now each have a story in `reconciliation.rs`, which fails if its rule is taken out.
+
+**The changed tests.**
+
+- The story of case 2 has the same faults, and allows no wrong balance. It no longer demands that Bob's shard serve, which is the cost above, in a case where three of three volumes have gone back.
+- The simulator's excuse now asks a replica whether it is reconciled, so a replica that never was would be excused for good while a path is down.
+  `a_shard_that_has_been_reconciled_needs_no_other_for_an_election_or_a_restart` closes that gap, and fails if followers are never reconciled.
+- The model of marks forgets a mark only at a start where the disk is bad and the store has refused the mark. A sound disk that loses its mark still fails the run.
+- The three removed tests covered only the naming of processes. A replica now names fewer processes than before, and each name has been met, which is the rule of bugs 160 and 165. Bugs 197, 198 and 206 had no other cause.
+  One of them was also the only direct test that a disk counts as doubted until it has read its peers' reports. A claim now implies that for every disk without a mark, and `a_disk_may_be_doubted_until_it_has_read_the_peers_that_it_has_met` tests it again.
+
+**Measured.** 64 shards of five replicas ran on five servers and four cores of a busy machine. Under load every process was killed, and the marks were deleted, seven times for each build.
+
+| seconds from the start until | `56f1807` | with the reconciliation |
+|---|---|---|
+| the first shard serves | 1.0 to 1.1 | 1.1 to 1.2 |
+| half of the shards serve | 1.0 to 1.9 | 1.2 to 1.9 |
+| the last shard serves | 1.3 to 4.0, median 2.5 | 1.3 to 4.1, median 3.4 |
+
+So it costs about 0.1 s. The last shard's time comes in steps of 0.74 s, the pause between two questions, and seven runs cannot tell whether it takes one more of those.

@@ -10,3 +10,5 @@ Without that fix it also failed at 26 of 95 other lengths of its wait. The first
 **Tests.** `a_hub_waits_again_for_a_shard_that_has_a_new_leader`. The story is unchanged, and passed at all 95 lengths.
 
 **Cost.** If the new leader is silent too, one more poll waits for its timeout.
+
+**Second reading.** The story fails if the leader does not tell its hub of the new term. The flag decides only how long a poll waits, and a shard that has not replied is still named as absent, so no answer can change.

@@ -13,3 +13,5 @@ So a disk that takes an entry before its own claim is the highest, or hears of a
 **Test.** The story `an_empty_disk_is_not_taken_for_a_superseded_one` ends in `superseded_log` without the fix.
 
 **Cost.** None. A disk that the last release has already marked keeps the doubt until it has caught up.
+
+**Second reading.** The story fails without the fix, and the argument holds. But a disk with a damaged log keeps its snapshot, and so does not look empty. That is [bug 244](bug-244-superseded-after-its-log-was-replaced.md).
