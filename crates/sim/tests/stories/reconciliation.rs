@@ -205,6 +205,7 @@ stories! {
         redeem alice 105               => completed
     "
     a_credit_counts_although_the_leader_that_took_it_has_yet_to_commit_it: "
+        stop the wall clocks
         fund alice 100
         fund bob 1
         fund carol 1
@@ -231,6 +232,7 @@ stories! {
         redeem alice 99                => no answer
     "
     one_disk_from_another_history_cannot_displace_a_majority_that_has_been_reconciled: "
+        stop the wall clocks
         fund alice 100
         fund bob 1
         fund carol 1
