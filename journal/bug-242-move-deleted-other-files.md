@@ -11,3 +11,7 @@ So it now also stays if it is marked as damaged, or if a cut of its archive is p
 **Test.** `or_files_that_no_server_has_written`. `a_cluster_grows_and_shrinks_without_being_felt_also_if_interrupted` fails if a server comes to write a file that the list lacks.
 
 **Cost.** A folder with any other file, even a volume's `lost+found`, stays until an operator deletes it.
+
+**Second reading.** Only the top of the folder was checked, which is [bug 259](bug-259-move-deleted-files-in-the-archive.md). Every place that makes a file was compared with the list, and a sound replica writes no name that it lacks.
+The others are `damaged`, `damaged-log`, `aside`, `archive-cut`, `lost-events-*` and drafts of the last two, which follow only damage or lost commits. Process logs, the lock and the newcomer's file lie outside the folder.
+Two tests show that a link in the folder goes without its target, and that a folder which is itself a link is judged by its target's files. So an archive behind a link is left for the operator to delete.

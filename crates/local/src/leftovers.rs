@@ -21,6 +21,8 @@ use tollgate_wire::{LogEnd, Node, REPLACED_MARK, Request};
 const SWEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// After so many sweeps the operator is told of a folder that stays. Most go in the first or second.
 const SWEEPS_BEFORE_WARNING: u64 = 5;
+/// The only folders that a sound replica makes in its own.
+const ARCHIVE_FOLDERS: [&str; 6] = ["archive", "events", "index", "undated", "tables", "settled"];
 
 /// Keeps removing the leftovers among the replicas' folders in `data`.
 pub(crate) async fn sweep(data: PathBuf, client: Client) {
@@ -72,13 +74,32 @@ fn folders(data: &Path) -> impl Iterator<Item = (PathBuf, Node, u32)> {
 
 /// Where the folder's log ends, if it has a mark and holds nothing beyond that log.
 fn log_end(folder: &Path) -> Result<LogEnd> {
-    for entry in fs::read_dir(folder)? {
-        let name = entry?.file_name().to_string_lossy().into_owned();
-        ensure!(is_of_sound_replica(&name), "it holds {name}");
-    }
+    check_names(folder, is_of_sound_replica)?;
     let mark = fs::read_to_string(folder.join(REPLACED_MARK)).unwrap_or_default();
     LogEnd::from_mark(&mark)
         .context("its replica did not hand the seat over to a joiner in good order")
+}
+
+/// Refuses a folder that holds any but its own names. Links are not followed, since [`remove`] follows none.
+fn check_names(folder: &Path, is_own: fn(&str) -> bool) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
+        let is_folder = entry.file_type()?.is_dir();
+        let is_known = is_own(name.strip_suffix(".draft").unwrap_or(&name))
+            && (!is_folder || ARCHIVE_FOLDERS.contains(&&*name));
+        ensure!(is_known, "it holds {}", path.display());
+        if is_folder {
+            check_names(&path, is_of_archive)?;
+        }
+    }
+    Ok(())
+}
+
+/// An archive names each of its tables by one number or by two.
+fn is_of_archive(name: &str) -> bool {
+    let is_table = name.splitn(2, '-').all(|number| number.parse::<u64>().is_ok());
+    is_table || name == "current" || ARCHIVE_FOLDERS.contains(&name)
 }
 
 /// Whether a sound replica, or its own server, writes a file of this name. Lost events and files that
@@ -87,8 +108,8 @@ fn is_of_sound_replica(name: &str) -> bool {
     const OF_REPLICA: [&str; 4] = ["identity", "snapshot", "archive", REPLACED_MARK];
     const OF_SERVER: [&str; 6] =
         ["server", "copied-log", "cluster.toml", "cluster.toml.new", "order", "order-answer"];
-    let name = name.strip_suffix(".draft").unwrap_or(name);
-    let is_segment = name.strip_prefix("log-").is_some_and(|number| number.parse::<u64>().is_ok());
+    let is_segment = (name.strip_prefix("log-"))
+        .is_some_and(|number| number.len() >= 8 && number.parse::<u64>().is_ok());
     is_segment || OF_REPLICA.contains(&name) || OF_SERVER.contains(&name)
 }
 
@@ -107,6 +128,8 @@ fn remove(folder: PathBuf) -> std::io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::symlink;
+
     use tollgate_wire::ASIDE;
 
     use super::*;
@@ -146,6 +169,53 @@ mod tests {
         assert!(log_end(folder.path()).is_ok());
         fs::create_dir(folder.path().join("last-backup")).unwrap();
         assert!(log_end(folder.path()).is_err());
+    }
+
+    fn write_below(folder: &Path, name: &str) {
+        let path = folder.join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, "").unwrap();
+    }
+
+    #[test]
+    fn also_if_they_lie_deeper_or_are_named_much_like_a_servers() {
+        let ours = "events/current events/current.draft events/tables/7 events/tables/8.draft \
+                    index/tables/0-4 index/tables/4-5.draft index/settled/3 undated/0-1";
+        let others = "archive/notes archive/2026-12/1 archive/events/tables/7.bak order/1 log-2026";
+        for name in others.split(' ') {
+            let folder = marked_folder();
+            ours.split(' ').for_each(|it| write_below(&folder.path().join("archive"), it));
+            assert!(log_end(folder.path()).is_ok());
+            write_below(folder.path(), name);
+            assert!(log_end(folder.path()).is_err(), "{name} would be deleted");
+        }
+    }
+
+    #[test]
+    fn a_link_in_a_folder_goes_without_what_it_points_to() {
+        let (folder, elsewhere) = (marked_folder(), tempfile::TempDir::new().unwrap());
+        write_below(elsewhere.path(), "kept");
+        fs::create_dir(folder.path().join("archive")).unwrap();
+        for (link, to) in [("snapshot", "kept"), ("server", "."), ("archive/events", ".")] {
+            symlink(elsewhere.path().join(to), folder.path().join(link)).unwrap();
+        }
+        assert!(log_end(folder.path()).is_ok());
+        remove(folder.path().into()).unwrap();
+        assert!(!folder.path().exists() && elsewhere.path().join("kept").exists());
+    }
+
+    #[test]
+    fn a_folder_that_is_a_link_is_judged_by_what_it_points_to() {
+        let (volume, data) = (marked_folder(), tempfile::TempDir::new().unwrap());
+        let link = data.path().join("0.1");
+        symlink(volume.path(), &link).unwrap();
+        write_below(volume.path(), "notes");
+        assert!(log_end(&link).is_err());
+
+        fs::rename(volume.path().join("notes"), volume.path().join("snapshot")).unwrap();
+        assert!(log_end(&link).is_ok());
+        remove(link.clone()).unwrap();
+        assert!(!link.is_symlink() && volume.path().exists());
     }
 
     #[test]
