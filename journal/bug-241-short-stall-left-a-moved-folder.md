@@ -18,3 +18,7 @@ So the replica could hear of the move first, from a neighbour on its server, and
 **Tests.** `a_seat_moves_only_once_its_holder_has_logged_the_joiner_or_has_fallen_silent` and `a_joiner_counts_once_it_is_in_the_log_and_until_it_is_called_off_there`. Each fails without its half of the fix.
 
 **Cost.** If the old holder stalls or dies just as its joiner is named, the move takes up to an election timeout longer. After a longer stall the folder still stays, as that of a machine that was down does, and `up` says so.
+
+**Second reading.** The wait had no bound of its own, which is [bug 260](bug-260-holder-held-up-its-move.md). In tests, a move is not held up by a holder whose disk hangs, that has just started with or without its log,
+that has diverged or is far behind, nor after a change of leader. The rest was only read. A log-only holder is unwilling, so it is not waited for, and a holder that leads had to hand over before this fix too.
+A leader that has the naming entry only in a snapshot does not wait, so the folder may stay. An entry that was dropped or never committed can earn a mark, but the folder still goes only when the new holder has applied the whole log.

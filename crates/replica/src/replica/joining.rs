@@ -1,6 +1,9 @@
 //! Both sides of a replacement that copies first: the joiner's, and that of the shard's replicas.
 
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use tollgate_consensus::{Evidence, Mute, Position};
 use tollgate_ledger::{Archive, Batch, Op};
@@ -19,6 +22,8 @@ use crate::{
 const EARLIER_TERMS_MAX: usize = 32;
 /// How far beyond its books a replaced replica looks for its joiner. Its neighbours wait meanwhile.
 const UNAPPLIED_ENTRIES_MAX: usize = 1_024;
+/// For how many election timeouts after its joiner was named a seat's holder may be waited for.
+const HOLDER_WAIT_TIMEOUTS: u32 = 4;
 
 /// The last entry that a replica has applied of each recent leader but the latest. The log and the
 /// lineage forget those too soon.
@@ -158,11 +163,7 @@ impl<A: Archive> Replica<A> {
             // It has the seat already, and has not heard.
             return self.gossip.tell(from, &mut self.state.out);
         }
-        // The seat's holder frees its folder only if its log names the joiner. One that is silent
-        // or behind is not waited for.
-        let is_holder_awaited = self
-            .leaving_seat()
-            .is_some_and(|seat| self.consensus.is_about_to_acknowledge(seat, self.last_move_index));
+        let is_holder_awaited = self.is_holder_awaited();
         let Some(leader) = &mut self.leader else { return };
         leader.copy_progress = Some(report.progress);
         if leader.is_leaving() || self.unsaved_move.is_some() {
@@ -181,6 +182,15 @@ impl<A: Archive> Replica<A> {
             // If another move is being committed, the joiner's next report is judged after that.
             Verdict::Move(next) => _ = leader.propose_move(None, &next),
         }
+    }
+
+    /// The seat's holder frees its folder only if its log names the joiner. One that is silent or behind
+    /// is not waited for. One that gets only heartbeats seems caught up again and again, hence the limit.
+    fn is_holder_awaited(&self) -> bool {
+        let timeout = Duration::from_millis(self.cluster().settings.election_timeout_ms);
+        let is_due = |seat| self.consensus.is_about_to_acknowledge(seat, self.last_move_index);
+        self.now < self.last_move_at + timeout * HOLDER_WAIT_TIMEOUTS
+            && self.leaving_seat().is_some_and(is_due)
     }
 
     /// Whether it leads, and keeps a long log for a joiner whose first copy was too old. That lasts

@@ -28,6 +28,8 @@ struct Shard {
     /// The fetched snapshot that the log-only replica is saving, which waits while its disk is slow.
     saving: Option<Position>,
     is_disk_slow: bool,
+    /// The seat whose writes to its log never end.
+    hung: Option<usize>,
     /// The pieces that did not get through, with their senders.
     late_pieces: Vec<(Node, PeerMessage)>,
     wall_ms: u64,
@@ -60,6 +62,7 @@ impl Shard {
             records,
             saving: None,
             is_disk_slow: false,
+            hung: None,
             late_pieces,
             wall_ms,
         };
@@ -88,7 +91,8 @@ impl Shard {
             for seat in [LEADER, STALE, LOG_ONLY] {
                 let (replica, mut out) = (&mut self.replicas[seat], Output::default());
                 replica.poll(self.now, self.wall_ms, &mut out);
-                out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+                let synced = out.writes.iter().filter(|_| self.hung != Some(seat));
+                synced.for_each(|write| replica.handle_synced(write.number));
                 self.records[seat].extend(out.writes.into_iter().flat_map(|it| it.records));
                 if seat == LOG_ONLY {
                     self.saving = self.saving.or(out.snapshot.map(|it| it.position));
@@ -322,4 +326,79 @@ fn a_seat_moves_only_once_its_holder_has_logged_the_joiner_or_has_fallen_silent(
         shard.run(network);
         assert!(is_seat_given(&mut shard));
     }
+}
+
+/// Whether the seat moves within two seconds, if the joiner begins to report after `delay` steps.
+fn is_seat_given_soon(shard: &mut Shard, leader: usize, delay: usize, network: Network) -> bool {
+    let named_at = shard.replicas[leader].last_move_index;
+    shard.run_for(delay, network, |_| false);
+    (0..20).any(|_| {
+        let replica = &mut shard.replicas[leader];
+        let placement = replica.cluster().joining(0).unwrap().1.clone();
+        let (progress, saved) = (Default::default(), Some(replica.applied));
+        let report = CopyReport { placement, progress, saved, is_recent: true };
+        replica.handle_copy_report(Node::joiner(0), &report);
+        shard.run_for(20, network, |_| false);
+        shard.replicas[leader].last_move_index > named_at
+    })
+}
+
+/// Only the holder's heartbeats, and its answers, get through.
+fn without_entries(seats: (usize, usize), body: &Body) -> bool {
+    seats == (LEADER, STALE) || matches!(body, Body::Consensus(it, _) if it.entries().is_empty())
+}
+
+#[test]
+fn a_holder_whose_disk_hangs_does_not_hold_up_its_move() {
+    for delay in 0..20 {
+        let mut shard = with_joiner_named();
+        shard.hung = Some(LOG_ONLY);
+        assert!(is_seat_given_soon(&mut shard, LEADER, delay, |_, _| true), "{delay}");
+    }
+}
+
+/// It refuses one heartbeat and takes the next, so it is caught up for half of the time.
+#[test]
+fn nor_does_one_that_gets_heartbeats_but_no_entries() {
+    for delay in 0..20 {
+        let mut shard = with_joiner_named();
+        assert!(is_seat_given_soon(&mut shard, LEADER, delay, without_entries), "{delay}");
+    }
+}
+
+#[test]
+fn nor_one_that_has_just_started_or_has_diverged_or_is_far_behind() {
+    let faults: [fn(&mut Shard); 4] = [
+        |shard| {
+            let (node, snapshot) = (shard.replicas[LOG_ONLY].node, Position::default());
+            let (recovered, books) = (Recovered::new(Disk::Lost, snapshot), Books::new(0, 1));
+            let cluster = shard.replicas[LOG_ONLY].cluster().clone();
+            let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [9; 32] };
+            shard.replicas[LOG_ONLY] = Replica::new(boot, MemoryArchive::default(), shard.now);
+        },
+        |shard| shard.replicas[LOG_ONLY] = start(shard.now, LOG_ONLY, 1, &shard.records[LOG_ONLY]),
+        |shard| shard.replicas[LOG_ONLY].consensus.diverge(),
+        |shard| {
+            shard.commit(20, |seats, _| seats == (LEADER, STALE));
+            shard.replicas[LEADER].last_move_at = shard.now;
+        },
+    ];
+    for fault in faults {
+        let mut shard = with_joiner_named();
+        fault(&mut shard);
+        assert!(is_seat_given_soon(&mut shard, LEADER, 0, without_entries));
+    }
+}
+
+#[test]
+fn a_new_leader_waits_for_the_holder_no_longer_than_the_old_one() {
+    let mut shard = with_joiner_named();
+    shard.hung = Some(LOG_ONLY);
+    let file = shard.replicas[LEADER].cluster().clone();
+    shard.replicas[STALE].adopt_cluster(shard.now, &file, file.digest());
+    shard.run_for(20, |_, _| true, |_| false);
+    shard.replicas[STALE].unsaved_move = None;
+    shard.replicas[LEADER].leader.as_mut().unwrap().hand_over(shard.now, Some(STALE as u8));
+    shard.run_until(|_, _| true, |shard| shard.replicas[STALE].leader.is_some());
+    assert!(is_seat_given_soon(&mut shard, STALE, 0, |_, _| true));
 }
