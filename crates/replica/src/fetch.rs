@@ -23,12 +23,15 @@
 //! A donor that waits for its disk says so, and we answer. So silence means that one side is gone,
 //! however slow the disk is.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::Position;
-use tollgate_ledger::{Archive, Binder, Event, PAGES};
+use tollgate_ledger::{Archive, Binder, Event, PAGES, PendingRead, Query};
 use tollgate_wire::Seat;
 
 use crate::{Snapshot, Urgency};
@@ -37,6 +40,8 @@ use crate::{Snapshot, Urgency};
 pub(crate) const PIECE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long to let the archive write before fetching more.
 const ARCHIVE_PAUSE: Duration = Duration::from_millis(10);
+/// Room for a donor's window, and for its notices that it is reading.
+const INBOX_PIECES_MAX: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum CatchUp {
@@ -89,14 +94,54 @@ pub(crate) struct Piece {
 
 impl Piece {
     /// Whether `archive` is from another history, by the seam or by any event that both have.
-    pub fn contradicts(&self, archive: &dyn Archive) -> bool {
-        let overlap_differs = || match &self.content {
-            Content::Events { first, slices, .. } if (1..=archive.last()).contains(first) => {
-                decode(slices).is_ok_and(|theirs| differ(archive, *first, &theirs))
-            }
-            _ => false,
+    /// The first of those may have been `read` already.
+    pub fn contradicts(&self, archive: &dyn Archive, read: &[Event]) -> bool {
+        let overlap_differs = |(first, theirs): (u64, Vec<Event>)| {
+            let unread = theirs.strip_prefix(read);
+            unread.is_none_or(|theirs| differ(archive, first + read.len() as u64, theirs))
         };
-        self.seam.contradicts(archive) || overlap_differs()
+        self.seam.contradicts(archive) || self.overlap(archive).is_some_and(overlap_differs)
+    }
+
+    /// Its events and the number of the first, unless they all lie beyond `archive`.
+    fn overlap(&self, archive: &dyn Archive) -> Option<(u64, Vec<Event>)> {
+        let Content::Events { first, slices, .. } = &self.content else { return None };
+        (1..=archive.last()).contains(first).then(|| Some((*first, decode(slices).ok()?)))?
+    }
+}
+
+/// Pieces that wait, in order, while our own events are read in the background for the comparison.
+#[derive(Default)]
+pub(crate) struct Inbox {
+    pieces: VecDeque<Piece>,
+    reading: Option<PendingRead>,
+}
+
+impl Inbox {
+    /// A piece that finds no room is as good as lost on the way.
+    pub fn push(&mut self, piece: Piece) {
+        if self.pieces.len() < INBOX_PIECES_MAX {
+            self.pieces.push_back(piece);
+        }
+    }
+
+    /// The next piece with our own events in its place, unless those are still being read.
+    pub fn pop(&mut self, archive: &dyn Archive) -> Option<(Piece, Vec<Event>)> {
+        let mut ours = Vec::new();
+        if self.reading.is_none()
+            && let Some((from, theirs)) = self.pieces.front()?.overlap(archive)
+        {
+            let query = Query::Events { from, limit: theirs.len() };
+            match archive.read_from_memory(&query) {
+                Some(events) => ours = events,
+                None => self.reading = Some(archive.read_in_background(vec![query])),
+            }
+        }
+        if let Some(reading) = &self.reading {
+            ours = reading.try_recv().ok()?.pop().unwrap_or_default();
+            self.reading = None;
+        }
+        Some((self.pieces.pop_front()?, ours))
     }
 }
 
@@ -182,6 +227,7 @@ pub(crate) struct Fetch {
     pub compared: Compared,
     /// Whether we keep events that this donor has forgotten, and so could not show.
     keeps_uncompared: bool,
+    pub inbox: Inbox,
     stream: Option<Stream>,
     /// The number of the latest stream.
     streams: u32,
@@ -210,6 +256,7 @@ impl Fetch {
             committed: Position::default(),
             compared: Compared::default(),
             keeps_uncompared: false,
+            inbox: Inbox::default(),
             stream: None,
             streams: stream_base,
             due: start,
@@ -251,7 +298,9 @@ impl Fetch {
         least_index: u64,
         archive: &dyn Archive,
     ) -> Result<Option<CatchUp>, GiveUp> {
-        if self.stream.take_if(|stream| stream.least_index != least_index).is_some() {
+        // A stream is kept while its piece waits for our disk, or a slow disk would get through none.
+        let is_reading = self.inbox.reading.is_some();
+        if self.stream.take_if(|it| it.least_index != least_index && !is_reading).is_some() {
             self.due = now;
         }
         if now < self.due {
@@ -264,7 +313,7 @@ impl Fetch {
         }
         self.due = now + PIECE_TIMEOUT;
         match &mut self.stream {
-            Some(stream) if stream.owes_answer || was_paused => {
+            Some(stream) if stream.owes_answer || was_paused || is_reading => {
                 stream.owes_answer = false;
                 Ok(Some(CatchUp::Taken {
                     stream: self.streams,
@@ -417,7 +466,7 @@ mod tests {
             }
             for message in pieces {
                 let CatchUp::Piece(piece) = message else { panic!("{message:?}") };
-                let piece = Some(piece).filter(|piece| !piece.contradicts(archive))?;
+                let piece = Some(piece).filter(|piece| !piece.contradicts(archive, &[]))?;
                 if let Some(snapshot) = fetch.take(now, piece, archive).ok()? {
                     *compared = fetch.compared_for_good();
                     return Some(snapshot);
@@ -509,5 +558,24 @@ mod tests {
         whole.read(3, 2).into_iter().for_each(|event| tail.append(event));
         try_fetch(&(books, tail), &mut archive, &mut compared).unwrap();
         assert_eq!(archive.read(1, 4), whole.read(1, 4));
+    }
+
+    /// The first donor has forgotten the lost event, and the second one's books still remember its place.
+    #[test]
+    fn events_that_one_donor_has_forgotten_are_compared_with_the_next() {
+        let history = [
+            (10, decide(10)),
+            (30, Op::Forget(1)),
+            (40, decide(40)),
+            (50, decide(50)),
+            (60, Op::Forget(31)),
+        ];
+        let (ahead, behind) = (state_after(&history), state_after(&history[..4]));
+        assert_eq!((ahead.1.dropped(), behind.1.dropped()), (1, 0));
+        let (_, mut archive) = state_after(&[(10, decide(9))]);
+        ahead.1.read(2, 2).into_iter().for_each(|event| archive.append(event));
+        let compared = &mut Compared::default();
+        try_fetch(&ahead, &mut archive, compared).unwrap();
+        assert!(try_fetch(&behind, &mut archive, compared).is_none());
     }
 }

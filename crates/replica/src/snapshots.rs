@@ -6,7 +6,7 @@ mod search;
 use std::time::{Duration, Instant};
 
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Archive, Books, Op, PAGES};
+use tollgate_ledger::{Archive, Books, Event, Op, PAGES};
 use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 
 use self::{schedule::Schedule, search::Search};
@@ -47,8 +47,8 @@ pub(crate) struct Snapshots {
     fetched: Option<Snapshot>,
 }
 
-/// The donor's history is not ours.
-pub(crate) struct Fork;
+/// This donor's history is not ours.
+pub(crate) struct Fork(pub Seat);
 
 pub(crate) fn urgency(consensus: &Consensus) -> Urgency {
     match (consensus.is_snapshot_needed(), consensus.is_log_full()) {
@@ -161,21 +161,40 @@ impl Snapshots {
         awaits_disk && self.schedule.excess_bytes() > slack as u64
     }
 
-    /// Takes a donor's answer. Either side may be the wrong one, so a fork only ends this fetch.
-    pub fn take(
+    pub fn handle_piece(&mut self, from: Seat, piece: Piece) {
+        if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor() == from) {
+            fetch.inbox.push(piece);
+        }
+    }
+
+    /// Takes the donor's answers, as far as they need not wait for our disk.
+    /// Either side may be the wrong one, so a fork only ends this fetch.
+    pub fn take_pieces(
         &mut self,
         now: Instant,
-        (from, piece): (Seat, Piece),
         consensus: &Consensus,
         books: &Books,
         archive: &mut dyn Archive,
     ) -> Result<(), Fork> {
-        let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor() == from) else {
-            return Ok(());
-        };
-        if piece.contradicts(archive) {
+        while let Some(next) = self.fetch.as_mut().and_then(|fetch| fetch.inbox.pop(archive)) {
+            self.take(now, next, consensus, books, archive)?;
+        }
+        Ok(())
+    }
+
+    fn take(
+        &mut self,
+        now: Instant,
+        (piece, ours): (Piece, Vec<Event>),
+        consensus: &Consensus,
+        books: &Books,
+        archive: &mut dyn Archive,
+    ) -> Result<(), Fork> {
+        let Some(fetch) = &mut self.fetch else { return Ok(()) };
+        if piece.contradicts(archive, &ours) {
+            let fork = Fork(fetch.donor());
             self.fetch = None;
-            return Err(Fork);
+            return Err(fork);
         } else if consensus.contradicts(piece.position) {
             self.fetch = None;
             return Ok(());

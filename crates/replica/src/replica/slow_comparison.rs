@@ -1,0 +1,192 @@
+//! A replica that crashed during a copy compares its events with the donor's, and its disk is slow.
+
+use std::{
+    cell::{Cell, RefCell},
+    sync::mpsc::{self, Sender},
+};
+
+use tollgate_consensus::{Disk, Limits, Recovered};
+use tollgate_ledger::{
+    Amount, Batch, Event, Kind, Mark, MemoryArchive, Op, PendingRead, Query, Reason, Transfer,
+    TransferId,
+};
+
+use super::{tests::cluster, *};
+
+const LEADER: usize = 0;
+const ASKER: usize = 2;
+const EVENTS: u64 = 2_000;
+const STEP: Duration = Duration::from_millis(5);
+
+/// All its events are on a disk, which answers a read in the background when the test says so.
+#[derive(Default)]
+struct SlowArchive {
+    inner: MemoryArchive,
+    /// The most events that the replica's own thread has read at once.
+    longest_read: Cell<usize>,
+    /// How many reads were begun in the background, and those still under way.
+    read_count: Cell<u64>,
+    reads: RefCell<Vec<Read>>,
+}
+
+struct Read {
+    events: Vec<Vec<Event>>,
+    results: Sender<Vec<Vec<Event>>>,
+    steps: usize,
+}
+
+impl Archive for SlowArchive {
+    fn last(&self) -> u64 {
+        self.inner.last()
+    }
+
+    fn append(&mut self, event: Event) {
+        self.inner.append(event);
+    }
+
+    fn skip_to(&mut self, first: u64) {
+        self.inner.skip_to(first);
+    }
+
+    fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
+        self.inner.find(mark, id)
+    }
+
+    fn read(&self, from: u64, limit: usize) -> Vec<Event> {
+        self.longest_read.set(self.longest_read.get().max(limit));
+        self.inner.read(from, limit)
+    }
+
+    fn read_from_memory(&self, _query: &Query) -> Option<Vec<Event>> {
+        None
+    }
+
+    fn read_in_background(&self, queries: Vec<Query>) -> PendingRead {
+        let (results, pending) = mpsc::channel();
+        let events = self.inner.read_in_background(queries).recv().unwrap();
+        self.read_count.set(self.read_count.get() + 1);
+        self.reads.borrow_mut().push(Read { events, results, steps: 0 });
+        pending
+    }
+}
+
+struct Shard {
+    now: Instant,
+    replicas: [Replica<SlowArchive>; 3],
+    /// How many steps the asker's disk takes over a read.
+    read_steps: usize,
+}
+
+fn decide(key: u64) -> Op {
+    let id = format!("2:{key}").parse().unwrap();
+    let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+    Op::Reject(transfer, Reason::InsufficientFunds, None)
+}
+
+impl Shard {
+    /// The asker has missed all commits, and has the events of these keys from an earlier copy.
+    fn after_a_broken_copy(keys: impl Iterator<Item = u64>, read_steps: usize) -> Self {
+        let now = Instant::now();
+        let replicas = [0, 1, 2].map(|seat| {
+            let (node, snapshot) = (Node { shard: 0, seat }, Position::default());
+            let (cluster, books) = (cluster(3).into(), Books::new(0, 1));
+            let recovered = Recovered::new(Disk::Founding, snapshot);
+            let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [seat; 32] };
+            let limits = Limits { kept_entries: 4, ..Limits::default() };
+            let mut replica = Replica::new(boot, SlowArchive::default(), now).with_limits(limits);
+            // It never takes office, since the test proposes the ops itself.
+            (replica.begun, replica.loans) = (Term::MAX, Loans::new(4 << 10));
+            replica
+        });
+        let mut shard = Self { now, replicas, read_steps };
+        shard.run(1_000, None);
+        for first in (0..EVENTS).step_by(50) {
+            shard.propose((first..first + 50).map(decide).collect());
+            shard.run(20, Some(ASKER));
+        }
+        shard.run(1_000, Some(ASKER));
+        let (mut books, archive) = (Books::new(0, 1), shard.replicas[ASKER].archive_mut());
+        keys.for_each(|key| books.apply(&decide(key), 1, archive).unwrap());
+        shard
+    }
+
+    fn propose(&mut self, ops: Vec<Op>) -> u64 {
+        let data = Batch { at_ms: 1, ops }.encode().into();
+        self.replicas[LEADER].consensus.propose(data).expect("it leads")
+    }
+
+    fn run(&mut self, steps: usize, away: Option<usize>) {
+        for _ in 0..steps {
+            self.now += STEP;
+            for seat in (0..3).filter(|&seat| Some(seat) != away) {
+                let (replica, mut out) = (&mut self.replicas[seat], Output::default());
+                let is_done = |read: &mut Read| {
+                    read.steps += 1;
+                    seat != ASKER || read.steps >= self.read_steps
+                };
+                for read in replica.archive().reads.borrow_mut().extract_if(.., is_done) {
+                    _ = read.results.send(read.events);
+                }
+                replica.poll(self.now, 1, &mut out);
+                out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+                out.snapshot.inspect(|it| replica.handle_snapshot_saved(self.now, it.position));
+                let from = replica.node;
+                for (to, message) in out.peers {
+                    if Some(usize::from(to.seat)) != away {
+                        self.replicas[usize::from(to.seat)].handle_peer(self.now, from, message);
+                    }
+                }
+            }
+        }
+    }
+}
+
+/// The slower reads outlast the timeout of a piece, and then that of a loan.
+#[test]
+fn the_copy_ends_and_the_replicas_thread_reads_nothing_but_seams() {
+    for read_steps in [1, 400, 1_400] {
+        let mut shard = Shard::after_a_broken_copy(0..EVENTS - 300, read_steps);
+        shard.run(2_000 + 30 * read_steps, None);
+        let [leader, _, asker] = &shard.replicas;
+        assert_eq!((asker.applied, asker.archive().last()), (leader.applied, EVENTS));
+        assert_eq!(asker.archive().longest_read.get(), 1);
+    }
+}
+
+#[test]
+fn it_counts_toward_commits_while_its_disk_hangs() {
+    let mut shard = Shard::after_a_broken_copy(0..EVENTS, usize::MAX);
+    shard.run(1_000, Some(1));
+    let index = shard.propose(vec![decide(EVENTS)]);
+    shard.run(20, Some(1));
+    assert!(shard.replicas[ASKER].is_log_only());
+    assert_eq!(shard.replicas[LEADER].applied.index, index);
+}
+
+/// The wrong event is at no seam, and the leader is the only donor.
+#[test]
+fn a_lost_event_is_found_in_what_was_read_in_the_background() {
+    let keys = (0..EVENTS).map(|key| if key == 1_000 { EVENTS } else { key });
+    let mut shard = Shard::after_a_broken_copy(keys, 10);
+    shard.run(4_000, Some(1));
+    assert_eq!(shard.replicas[ASKER].consensus.mute(), Some(Mute::Diverged));
+}
+
+/// Each transfer breaks off after a few pieces, and the next goes to the other donor.
+#[test]
+fn the_copy_ends_although_its_donors_keep_failing_under_one_leader() {
+    let mut shard = Shard::after_a_broken_copy(0..EVENTS, 50);
+    let mut donors_lost = 0;
+    while shard.replicas[ASKER].applied != shard.replicas[LEADER].applied {
+        assert!(donors_lost < 10, "it keeps beginning again");
+        let enough = shard.replicas[ASKER].archive().read_count.get() + 4;
+        for _ in 0..2_000 {
+            if shard.replicas[ASKER].archive().read_count.get() < enough {
+                shard.run(1, None);
+            }
+        }
+        shard.replicas[ASKER].snapshots.end_fetch();
+        donors_lost += 1;
+    }
+    assert!(donors_lost > 3);
+}
