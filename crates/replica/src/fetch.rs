@@ -30,7 +30,7 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tollgate_consensus::Position;
+use tollgate_consensus::{Consensus, Position};
 use tollgate_ledger::{Archive, Binder, Event, PAGES, PendingRead, Query};
 use tollgate_wire::Seat;
 
@@ -214,8 +214,27 @@ pub(crate) struct GiveUp;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Compared {
     pub last_event: u64,
-    /// The position of that donor's books. Any books with an entry of the same leader share their history.
+    /// The latest books that a donor has offered, which have all those events. Any books with an
+    /// entry of the same leader share their history.
     source: Option<Position>,
+}
+
+impl Compared {
+    /// Lets later books of another leader stand for the source, if our own log shows that they follow
+    /// from it. A log that ends in a leader's entry is the beginning of that leader's log.
+    pub fn follow_log(&mut self, consensus: &Consensus, books: Position) {
+        let leads_there =
+            consensus.can_continue(books) || consensus.last_position().has_leader_of(books);
+        if leads_there && self.source.is_some_and(|source| consensus.can_continue(source)) {
+            self.advance_source(books);
+        }
+    }
+
+    fn advance_source(&mut self, books: Position) {
+        if self.source.is_none_or(|source| source.index <= books.index) {
+            self.source = Some(books);
+        }
+    }
 }
 
 /// A transfer from one donor.
@@ -349,7 +368,7 @@ impl Fetch {
     ) -> Result<Option<Snapshot>, GiveUp> {
         let is_news = |it: &&mut Stream| piece.stream == self.streams && piece.number >= it.taken;
         let Some(stream) = self.stream.as_mut().filter(is_news) else { return Ok(None) };
-        let is_next = piece.number == stream.taken;
+        let (is_first, is_next) = (stream.taken == 0, piece.number == stream.taken);
         stream.owes_answer = true;
         if matches!(piece.content, Content::Reading) {
             self.reading_since.get_or_insert(now);
@@ -359,12 +378,19 @@ impl Fetch {
         }
         self.due = now;
         if !matches!(piece.content, Content::Nothing) {
-            let is_first = self.donor_last_event.replace(piece.last_event).is_none();
-            let earlier = self.compared.source.replace(piece.position);
-            if is_first && earlier.is_some_and(|it| !it.has_leader_of(piece.position)) {
-                (self.compared, self.stream) = Default::default();
+            let earlier = self.donor_last_event.replace(piece.last_event);
+            // Between two streams, a donor can have gone back, or over to another history. So can
+            // one that had yet to make all the events that we have compared.
+            let may_have_parted = is_first || earlier < Some(self.compared.last_event);
+            let is_in_doubt = |source: Position| {
+                !source.has_leader_of(piece.position)
+                    || (self.keeps_uncompared && piece.position.index < source.index)
+            };
+            if may_have_parted && self.compared.source.is_some_and(is_in_doubt) {
+                (self.compared, self.keeps_uncompared, self.stream) = Default::default();
                 return Ok(None);
             }
+            self.compared.advance_source(piece.position);
         }
         if !(is_next && self.add(piece, archive)?) {
             self.stream = None;
@@ -577,5 +603,36 @@ mod tests {
         let compared = &mut Compared::default();
         try_fetch(&ahead, &mut archive, compared).unwrap();
         assert!(try_fetch(&behind, &mut archive, compared).is_none());
+    }
+
+    /// The donor falls silent before its pages, and comes back with the books of the other history.
+    #[test]
+    fn a_donor_that_has_gone_over_to_another_history_is_compared_again() {
+        let [shared, lost] = [1, 2].map(|date_ms| (9_000, decide(date_ms)));
+        let id = "2:00000000-0003-7000-8000-000000000000".parse().unwrap();
+        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
+        let before = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);
+        let after = state_after(&[shared, (7_000, Op::Begin(2, [0; 32])), (7_100, pending)]);
+
+        let (mut fetch, mut archive) = (Fetch::new(0, Instant::now(), 0), MemoryArchive::default());
+        let mut first_piece_fits = |term, (books, theirs): &State| {
+            let lent = Some((Position { term, index: 1, nonce: 0 }, books));
+            let (now, mut loans) = (fetch.next_wake(), Loans::new(PIECE_BYTES));
+            while let Ok(Some(message)) = fetch.poll(fetch.next_wake().max(now), 1, &archive) {
+                if let CatchUp::Ask(ask) = message {
+                    loans.lend(now, (1, ask), lent);
+                    break;
+                }
+            }
+            let mut pieces = Vec::new();
+            while pieces.is_empty() && loans.next_wake().is_some() {
+                loans.poll(now, lent, theirs, |_, piece| pieces.push(piece));
+            }
+            let Some(CatchUp::Piece(piece)) = pieces.pop() else { panic!("no piece") };
+            !piece.contradicts(&archive, &[]) && fetch.take(now, piece, &mut archive).is_ok()
+        };
+        assert!(first_piece_fits(1, &before));
+        assert!(!(0..2).all(|_| first_piece_fits(2, &after)), "a lost key counts as decided");
     }
 }

@@ -199,6 +199,7 @@ impl Snapshots {
             self.fetch = None;
             return Ok(());
         }
+        fetch.compared.follow_log(consensus, piece.position);
         let outcome = fetch.take(now, piece, archive);
         self.compared = fetch.compared_for_good();
         match outcome {

@@ -5,7 +5,7 @@ use std::{
     sync::mpsc::{self, Sender},
 };
 
-use tollgate_consensus::{Disk, Limits, Recovered};
+use tollgate_consensus::{Disk, Limits, Recovered, Role};
 use tollgate_ledger::{
     Amount, Batch, Event, Kind, Mark, MemoryArchive, Op, PendingRead, Query, Reason, Transfer,
     TransferId,
@@ -189,4 +189,24 @@ fn the_copy_ends_although_its_donors_keep_failing_under_one_leader() {
         donors_lost += 1;
     }
     assert!(donors_lost > 3);
+}
+
+#[test]
+fn and_although_its_leader_changes_with_each_donor() {
+    let mut shard = Shard::after_a_broken_copy(0..EVENTS, 200);
+    let mut changes = 0;
+    while shard.replicas[ASKER].books().last_event() < EVENTS {
+        assert!(changes < 20, "it keeps beginning again");
+        shard.run(600, None);
+        let leads = |seat: &usize| shard.replicas[*seat].consensus.role() == Role::Leader;
+        let leader = (0..ASKER).find(leads).expect("one of them leads");
+        shard.run(500, Some(leader));
+        // The asker can win too, once its copy has ended.
+        let propose = |seat: usize| shard.replicas[seat].consensus.propose(Default::default());
+        [1 - leader, ASKER].into_iter().find_map(propose).expect("there is a new leader");
+        shard.run(20, None);
+        shard.replicas[ASKER].snapshots.end_fetch();
+        changes += 1;
+    }
+    assert!(changes > 2);
 }
