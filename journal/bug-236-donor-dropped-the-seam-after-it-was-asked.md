@@ -13,3 +13,6 @@ The asker got the older books and no seam, and kept its lost events beside them.
 **Test.** `a_donor_that_has_dropped_the_seam_since_it_was_asked_lends_nothing` in `replica`, for a first piece of pages and for one of events. It fails without the fix.
 
 **Cost.** A copy that is so slow that the retention overtakes it begins its pages again up to one stretch of events sooner than it did. No format changes.
+
+**Second reading.** Nothing was found. An honest donor has every event that its present books remember, and a horizon never forgets the last event, so the refusal cannot repeat for ever. The test fails without the fix.
+The changed tests of a fetch are as strict as before. With the fix of bug 223 taken out, its test now fails, and so do the random copies with joiners. Both backfill tests fail if a leader takes an answer whose anchor it lacks.

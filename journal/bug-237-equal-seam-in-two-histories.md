@@ -17,3 +17,18 @@ Nothing is discarded that was not before, and a comparison can only fail if ther
 
 **Cost.** A copy that is broken off by a restart sends its events again, and so does one that changes both its donor and its leader. They are not written again, but the asker reads them from its disk, one piece at a time and on the replica's thread.
 A replica that has lost its snapshot and kept its archive copies as much as an empty one. No format changes. A term in each event would avoid this cost, and would change the formats of the folder and the backup.
+
+**Second reading.** The fix caused [bug 252](bug-252-comparison-held-up-commits.md), so the asker now reads in the background. It left [bug 261](bug-261-donor-changed-its-history-between-streams.md), whose fix also carries a comparison across a change of leader.
+Its test fails without either half of the fix. Nothing failed when the inheritance or the rule for forgotten events was taken out. Now `the_copy_ends_although_its_donors_keep_failing_under_one_leader` and `events_that_one_donor_has_forgotten_are_compared_with_the_next` do.
+
+**Measured cost.** One of three servers was killed at 80% of a copy of about 4 million events, on `tmpfs`, and started again. Each row is one run, on cores that a build was using too.
+
+| | before this fix | now |
+|---|---|---|
+| the first commit that needs it, with 1 ms added to each read of events | 2.4 s | 2.4 s, and the same with 5 ms |
+| the end of the copy, with 1 ms added | within 2.4 s | not within the 10 s that were watched, in which commits took 7 ms |
+| the end of the copy, with nothing added | not measured | 5.8 s, where the first 80% had taken 4.5 s |
+| the same with 0.1 ms added, and the leader killed every 3 s | not measured | 25 s, and it never began again |
+
+A replica that crashes more often than one whole copy takes no longer finishes it. That breaks no promise: a replica must recover once faults end, and a shard does not wait for a copy until the log is full
+([bug 42](bug-42-majority-waits-for-a-copy.md)), where a restart now lengthens the wait. `docs/limits.md` says so. To resume safely, the replica would have to keep on its disk how far it has compared, which changes the folder's format.
