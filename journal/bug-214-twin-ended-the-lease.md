@@ -27,7 +27,8 @@ The story of [bug 149](bug-149-late-frame-from-a-lost-history.md) now gives its 
 That of [bug 160](bug-160-dead-leaders-entry-outruns-the-answers.md) had a long election timeout, and so a long lease, with which it passed whatever the witnesses said. It now holds its followers' elections instead.
 
 **What it does not cover.** An operator's override, and a clone that [makes no claim](no-fix.md#disks), waive the argument for seats, and this one with it.
-Nor does it hold if a majority of the seats have twins that began long before, since those know of no lease and need none of the originals. The promises cover only a minority of bad disks.
+Nor does it hold if a majority of the seats have twins, since those need none of the originals. It does not matter when they began, if the originals go on renewing the lease.
+[No design can fix that](no-fix.md#disks), and the promises cover only a minority of bad disks. `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach` is expected to fail.
 
 **Second reading.** The argument had two gaps: a ballot for a handover overrode a restarted follower's loyalty ([bug 245](bug-245-recalled-handover-released-a-restarted-follower.md)), and an empty disk became loyal one report late ([bug 246](bug-246-empty-disk-confirmed-a-twin.md)).
 Each part of the fix was taken out in turn, and a test failed each time. The story of bug 149 still creates 80 without its fence. That of bug 160 failed only if any majority counted, so [another](bug-160-dead-leaders-entry-outruns-the-answers.md) was added.

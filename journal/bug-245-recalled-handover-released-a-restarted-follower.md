@@ -13,3 +13,8 @@ The first append that it takes tells it of every recall.
 **Test.** `nor_does_a_restarted_follower_take_a_recalled_handover_for_a_release` in `crates/consensus`, which fails without the fix.
 
 **Cost.** A handover cannot count on such a follower until that has heard the leader. No format changes.
+
+**Second reading.** It found no fault. The test fails without the fix. In 3,000 random runs of three and five seats, a handover was recalled amid a twin of the leader, restarts, reboots and lost messages.
+Without the fix 416 elected a successor within the lease, and with it none.
+Handovers were timed at first starts, after power cuts, in rolling restarts and moves, just after a follower's restart, and just before the leader's death. Each case ran 200 times with three seats and with five.
+The fix changed no median by more than 0.25 ms and no maximum at all, and the longest wait was 0.53 s. All of this was in the simulated shard. Balancing was not run, but only the handover that it uses.

@@ -7,7 +7,7 @@ use tollgate_consensus::{Config, Disk, Role};
 
 use crate::disk::Drive;
 use crate::ms;
-use crate::shard::{Shard, Weather};
+use crate::shard::{Id, Shard, Weather};
 
 fn five() -> Shard {
     Shard::found(1, Config::new(0, 5))
@@ -311,6 +311,36 @@ fn nor_does_a_follower_that_has_lost_its_disk_help_a_twin_that_it_has_heard_only
     shard.until("it claims", |shard| holder_of(shard, 1, 1) > holder);
     shard.cuts.remove(&(2, twin));
     outlive_the_lease_of_seat_0(&mut shard);
+}
+
+/// Seats 0 and 1 are cloned, and the clones meet only each other and seat 2. Returns the new leader.
+fn clone_a_majority(shard: &mut Shard) -> Id {
+    shard.cut(&[0, 1], &[2]);
+    let clones = [0, 1].map(|id| shard.twin(id, shard.machines[id].drive.clone()));
+    shard.cut(&[0, 1], &clones);
+    clones.iter().for_each(|&id| shard.machines[id].routes = shard.holders.clone());
+    shard.until("another leads", |shard| shard.leader().is_some_and(|id| id > 1));
+    shard.leader().expect("it leads")
+}
+
+/// No design can pass this: the clones see what the originals would see after a reboot.
+#[test]
+#[should_panic(expected = "it was replaced within its lease")]
+fn clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach() {
+    let mut shard = three_with_marks(ms(250));
+    clone_a_majority(&mut shard);
+    outlive_the_lease_of_seat_0(&mut shard);
+}
+
+/// Nor this, for the same reason.
+#[test]
+#[should_panic(expected = "two replicas applied different entries")]
+fn nor_do_they_commit_beside_their_originals() {
+    let mut shard = three_with_marks(ms(250));
+    let successor = clone_a_majority(&mut shard);
+    shard.propose(successor);
+    shard.propose(0);
+    shard.run(ms(500));
 }
 
 #[test]
