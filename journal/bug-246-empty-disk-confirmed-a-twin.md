@@ -12,3 +12,6 @@ It confirmed the clone's claim, and the third replica helped to replace the lead
 **Test.** `nor_does_a_follower_that_has_lost_its_disk_help_a_twin_that_it_has_heard_only_once` in `crates/consensus`, which fails without the fix.
 
 **Cost.** None beyond that of bug 214.
+
+**Second reading.** The test fails without the fix. The fix changed none of the [timed runs](bug-245-recalled-handover-released-a-restarted-follower.md), which include first starts with a restart in their midst, and empty disks after a power cut.
+But it helps only if some report knows that the seat has taken part, and after a move none may: that is [bug 263](bug-263-moved-seat-confirmed-a-twin.md).

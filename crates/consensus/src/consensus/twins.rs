@@ -28,7 +28,9 @@ impl Consensus {
         // An empty disk may be about to learn from this very report that its seat has taken part.
         let has_taken_part =
             self.roster.has_taken_part() || report.known[usize::from(self.config.seat)].boots > 0;
-        let has_restarted = self.rejoin.needs_floor() && has_taken_part;
+        // After a move only the leader may know that, and the shard's first start is past.
+        let has_moved = self.roster.holder().generation > 0;
+        let has_restarted = self.rejoin.needs_floor() && (has_taken_part || has_moved);
         if *may_be_twin && has_restarted {
             self.election.resume_loyalty();
         }

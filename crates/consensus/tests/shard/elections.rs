@@ -313,6 +313,25 @@ fn nor_does_a_follower_that_has_lost_its_disk_help_a_twin_that_it_has_heard_only
     outlive_the_lease_of_seat_0(&mut shard);
 }
 
+/// Only the leader has heard that the seat's new disk has taken part.
+#[test]
+fn nor_does_one_that_has_lost_its_disk_just_after_a_move() {
+    let mut shard = three_with_marks(ms(250));
+    shard.crash(1);
+    let heir = shard.replace(1);
+    [0, 2].into_iter().for_each(|id| shard.inform(id));
+    let twin = shard.twin(0, shard.machines[0].drive.clone());
+    shard.cut(&[twin], &[2, heir]);
+    shard.until("it has a floor", |shard| shard.process(heir).consensus.sure_term().is_some());
+    shard.cut(&[2], &[0, heir]);
+    shard.run(ms(600));
+    shard.cuts.clear();
+    shard.cut(&[0], &[2, heir]);
+    shard.restart_with(heir, Drive::empty(Disk::Lost));
+    [2, heir].into_iter().for_each(|id| shard.machines[id].routes[0] = twin);
+    outlive_the_lease_of_seat_0(&mut shard);
+}
+
 /// Seats 0 and 1 are cloned, and the clones meet only each other and seat 2. Returns the new leader.
 fn clone_a_majority(shard: &mut Shard) -> Id {
     shard.cut(&[0, 1], &[2]);
