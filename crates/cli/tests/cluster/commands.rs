@@ -233,7 +233,7 @@ async fn a_watch_from_the_start_begins_with_the_oldest_event_that_is_kept() {
         dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
         dev.client.history(alice, Some(2), 1).await
     };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
     until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
 
     // A shard never forgets its last event.

@@ -158,7 +158,7 @@ async fn a_stream_that_is_opened_while_a_shard_is_gone_does_not_expire_when_it_r
         dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
         dev.client.history(bob, Some(2), 1).await
     };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
     until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
     dev.stop().await;
 
@@ -192,7 +192,7 @@ async fn nor_does_one_from_the_cursor_of_a_status() {
         dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
         dev.client.history(bob, Some(2), 1).await
     };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
     until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
     dev.stop().await;
 
@@ -226,7 +226,7 @@ async fn nor_does_it_if_the_other_shard_fails_just_as_it_is_opened() {
         dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
         dev.client.history(bob, Some(2), 1).await
     };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
     until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
     dev.stop().await;
 
@@ -271,7 +271,7 @@ async fn such_a_stream_skips_nothing_in_silence_when_it_resumes_under_a_longer_r
         dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
         dev.client.history(bob, Some(credit), 1).await
     };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
     until(read_credit, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
     dev.stop().await;
 
@@ -322,7 +322,7 @@ async fn nor_if_the_clock_of_its_first_gateway_was_ahead() {
         dev.client.submit(payment(bob, alice, 1), Tier::Fast, false);
         dev.client.history(bob, Some(credit), 1).await
     };
-    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(_)));
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
     until(read_credit, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
 
     let mut events = http.events(&format!("wallet={bob}&cursor={cursor}")).await;
