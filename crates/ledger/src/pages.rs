@@ -30,7 +30,10 @@ impl Books {
             None => {
                 crate::encode(&self.front, &mut page);
                 self.front.shared_chains.iter().for_each(|it| crate::encode(&it, &mut page));
-                crate::encode(&(END_OF_CHAINS, &self.front.term_starts), &mut page);
+                // Books from a backup of format 6 have none, and must keep the digest that it lists.
+                if !self.front.term_starts.is_empty() {
+                    crate::encode(&(END_OF_CHAINS, &self.front.term_starts), &mut page);
+                }
             }
             Some(bucket) => {
                 crate::encode(self.wallets.bucket(bucket), &mut page);

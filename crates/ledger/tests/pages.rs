@@ -120,3 +120,13 @@ fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
     let after = bind(|number| cut(number, before.page(number)));
     assert_eq!((after.last_event(), after.term_of(1)), (1, None));
 }
+
+/// A backup lists the digest that the earlier release gave, and that covers the first page.
+#[test]
+fn such_books_keep_their_pages_and_so_their_digest() {
+    let before = books(1, []);
+    let mut front = before.page(0);
+    front.truncate(front.len() - 6);
+    let after = bind(|number| if number == 0 { front.clone() } else { before.page(number) });
+    assert_eq!(after.page(0), front);
+}
