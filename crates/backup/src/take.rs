@@ -166,7 +166,7 @@ async fn fetch_page(
             Err(error)
                 if matches!(
                     error.refusal(),
-                    Some(Refusal::Forgotten(_) | Refusal::LostHistory)
+                    Some(Refusal::Forgotten(..) | Refusal::LostHistory)
                 ) =>
             {
                 return Ok(None);

@@ -84,7 +84,7 @@ pub async fn beginning(client: &Client, shard: ShardId) -> Cursor {
     let client = client.with_deadline(LEADER_WAIT);
     let page = client.feed_up_to(shard, Some(Cursor::default()), None, 1).await;
     match page.as_ref().map_err(|error| error.refusal()) {
-        Err(Some(&Refusal::Forgotten(through))) => Cursor { event: through, ..Cursor::default() },
+        Err(Some(&Refusal::Forgotten(event, term))) => Cursor { event, term, ..Cursor::default() },
         _ => Cursor::default(),
     }
 }
@@ -180,11 +180,11 @@ impl Follower {
             let (after, limit) = (Some(self.cursor), self.feeds.page_items());
             let mut page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
             if let Err(error) = &page
-                && let Some(&Refusal::Forgotten(through)) = error.refusal()
+                && let Some(&Refusal::Forgotten(through, term)) = error.refusal()
             {
                 match self.may_skip_forgotten_events().await {
                     Ok(true) => {
-                        (self.cursor.event, self.cursor.term) = (through, 0);
+                        (self.cursor.event, self.cursor.term) = (through, term);
                         return (Vec::new(), News::Through(self.cursor));
                     }
                     Ok(false) => {}

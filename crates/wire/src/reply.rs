@@ -233,8 +233,9 @@ pub enum Refusal {
     UndatedKey,
     #[error("the time in that key is too far in the future; check the clock that made it")]
     FutureKey,
+    /// With the [term](Cursor::term) of that event, for a reader that goes on from there.
     #[error("the shard's events through number {0} are older than the retention, and are gone")]
-    Forgotten(u64),
+    Forgotten(u64, Term),
     #[error(
         "a shard may have {0} wallets, closed ones included, and these would be too many; \
          an operator can raise the setting wallets_max"

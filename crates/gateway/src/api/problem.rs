@@ -231,7 +231,7 @@ impl From<Refusal> for Problem {
             Refusal::ForgedTicket => Code::InvalidTicket,
             Refusal::Expired => Code::Expired,
             Refusal::UndatedKey | Refusal::FutureKey => Code::InvalidKey,
-            Refusal::Forgotten(_) | Refusal::LostHistory => Code::CursorExpired,
+            Refusal::Forgotten(..) | Refusal::LostHistory => Code::CursorExpired,
             Refusal::Invalid(_) => Code::InvalidInput,
             Refusal::Unauthenticated => Code::Unauthenticated,
             Refusal::Forbidden(_) => Code::Forbidden,

@@ -51,7 +51,7 @@ impl Oracle {
             (&Request::HandOver(to), result) => self.check_handover(holder, to, result),
             (
                 request,
-                Err(refusal @ (Refusal::Expired | Refusal::UndatedKey | Refusal::Forgotten(_))),
+                Err(refusal @ (Refusal::Expired | Refusal::UndatedKey | Refusal::Forgotten(..))),
             ) => self.check_expiry(shard, request, refusal),
             (_, Err(refusal)) => self.check_refusal(&question, refusal),
             (Request::Submit { transfer, tier, downgrade, .. }, Ok(Reply::Answer(answer))) => {

@@ -26,8 +26,10 @@ impl Oracle {
             (Refusal::Expired, Request::Lookup { id, ticket, .. }) => {
                 (horizon.bars(id), ticket.as_ref().map(|_| Path::TicketExpired))
             }
-            (&Refusal::Forgotten(through), Request::Feed { after: Some(after), .. }) => {
-                (after.event < through && through <= horizon.forgotten(), Some(Path::CursorExpired))
+            (&Refusal::Forgotten(through, term), Request::Feed { after: Some(after), .. }) => {
+                let has_its_term = self.truth.books(shard).term_of(through) == Some(term);
+                let is_gone = after.event < through && through <= horizon.forgotten();
+                (is_gone && has_its_term, Some(Path::CursorExpired))
             }
             _ => (false, None),
         };

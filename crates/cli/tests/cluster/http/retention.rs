@@ -17,7 +17,7 @@ use uuid::Builder;
 use super::{Http, has};
 use crate::{
     backup::{add, replace, rows},
-    harness::{Daemon, Dev, payment, until},
+    harness::{Daemon, Dev, patiently, payment, until},
 };
 
 /// It takes the lead back once it can, so the last answers come from its repaired disk.
@@ -331,4 +331,43 @@ async fn nor_if_the_clock_of_its_first_gateway_was_ahead() {
         first = events.message().await.unwrap();
     }
     has(&first, json!({"code": "cursor_expired"}));
+}
+
+/// Every other cursor names its event's term, by which a shard tells one from a lost history.
+#[tokio::test]
+async fn a_stream_that_begins_after_forgotten_events_gives_the_same_cursors_as_any_other() {
+    let kept = TempDir::new().unwrap();
+    let start = async |hours| {
+        Dev::start_with(1, 1, |config| {
+            config.dir = kept.path().into();
+            config.settings.retention_hours = Some(hours);
+        })
+        .await
+    };
+    let dev = start(0.001).await;
+    let (http, alice, bob) =
+        (Http::new(&dev), dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let mut ends = vec![http.events("").await.last_id];
+    let read_from_zero = async || {
+        _ = dev.client.submit(payment(alice, bob, 1), Tier::Safe, false).acknowledged().await;
+        (http.events("").await.last_id, dev.client.history(alice, Some(2), 1).await)
+    };
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
+    patiently(async {
+        loop {
+            let (end, page) = read_from_zero().await;
+            ends.push(end);
+            if page.as_ref().is_err_and(is_forgotten) {
+                break;
+            }
+        }
+    })
+    .await;
+    dev.stop().await;
+
+    let dev = start(1.0).await;
+    let mut events = Http::new(&dev).events("cursor=start").await;
+    assert!(ends.contains(&events.last_id), "the place before the oldest event");
+    events.next("completed").await;
+    assert!(ends.contains(&events.last_id), "the oldest event");
 }
