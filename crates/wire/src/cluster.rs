@@ -317,6 +317,9 @@ impl FromStr for Cluster {
 
 impl fmt::Display for Cluster {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&toml::to_string(self).map_err(|_| fmt::Error)?)
+        // A start writes this file before a server can refuse a folder of an earlier format, and the
+        // release that must then run again does not know this field. Serde could skip it only by
+        // skipping it in the protocol too, whose encoding has no optional fields.
+        f.write_str(&toml::to_string(self).map_err(|_| fmt::Error)?.replace("heard_of = []\n", ""))
     }
 }
