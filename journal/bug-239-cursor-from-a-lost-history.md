@@ -28,6 +28,30 @@ The simulator's streams now keep their terms across failovers and reconnections,
 **Cost.** Folders have format 12, so an upgrade goes by backup and restore. Backups have format 7, and those of format 6 are still read. The change to the protocol is part of version 15.
 A cursor is 1 to 7 characters longer for each shard. The books grow by 16 bytes for each leader, up to 64 KiB.
 
-**Limits.** The books keep the latest 4,096 terms, and a cursor from before those is not checked. Nor is one that was taken within the first page after forgotten events, before that page's first `term`.
+**Limits.** The books keep the latest 4,096 terms, and a cursor from before those is not checked. Nor is one told apart whose term has been given again. Both are [bug 258](bug-258-lost-cursors-that-pass.md).
 
 **Also checked.** A backup of format 6 from the build before this fix was restored, and served its wallets and events. The events that such a backup brings have no known term, which does no harm, since every replica begins with them.
+
+## Second reading
+
+It found that the fix had broken the check of older backups ([bug 256](bug-256-old-backups-did-not-verify.md)), closed one of its limits ([bug 257](bug-257-cursor-after-forgotten-events.md)), and found another
+([bug 258](bug-258-lost-cursors-that-pass.md)). A refused start also spoilt an old cluster file, which this fix did not cause ([bug 262](bug-262-refused-folder-lost-its-cluster-file.md)). No sound cursor was refused.
+
+**By test.**
+
+- Clusters of `22038bf` and `56f1807` were run in both layouts. This release refused their folders, named both formats, and changed no data. It restored their backups, and a key from before paid nothing again.
+  Their cursors got `invalid_cursor`, as after any restore. Both refuse a backup of format 7 by name.
+- On each restored cluster, after a failover, a stream was resumed from every one of the 21 cursors of a stream from the start. None was refused, although the restored events have no known term.
+- The cluster tests on events, retention, watches and backups passed. They include `Last-Event-ID`, wallets' streams and a leader that was rebuilt from a snapshot. So did the tests of the Python client and the dashboard.
+- 1,300 seeds passed, with `--cancels`, `--streams` or both. Their oracle fails any refusal of a cursor as lost.
+
+**By reading.** Only `Op::Begin` changes the starts of terms, and they travel on the first page, which the digest of a cut covers. So replicas agree on them, whether they have applied the log or fetched a snapshot.
+A wallet's stream skips ahead only within the leader's own term, so the gateway sees every `term` that it counts by. There are no incremental backups.
+
+**The changes to tests** are as strict as what they replaced.
+
+- `727ecda` adds a hook that the earlier tests leave empty.
+- `610773e` gives the override to both replicas of the majority, as [the page on disks](../docs/disks.md#the-override) says to. To wait with only one is right once another shard has heard of the lost commits.
+  The set-up still asserts that the payments are lost and that their holder has diverged, and the tests' own assertions are unchanged.
+- `722c6bc` only pays more. A stream that skips events still fails at its first `completed`.
+- `deb4a38` fills in the new fields, and has the simulator keep terms and reject a false refusal. Those changes were not in a commit of their own, since they do not compile without the fix.

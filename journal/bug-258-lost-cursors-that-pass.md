@@ -10,7 +10,8 @@
 
 **What was considered.** The first was built, and the others were only thought through.
 
-- *Keep every term's start.* ATTEMPT
+- *Keep every term's start.* The first test then passes, but the books grow with every election, which P11 forbids. After a million leaders their first page had 8 MB, and it must fit a frame of 64 MiB.
+  Every cluster would pay that, for a fault that needs a loss of commits first, so it was undone.
 - *Refuse a cursor that is older than the table.* It may be sound, and without a retention F9 promises that it resumes. With one, D27 forbids `cursor_expired` before the retention has passed.
 - *Read back through the archive to the event that began the cursor's term.* That is exact and needs no memory, but a term may have millions of events. The search would have to outlast requests and leaders, and may run into forgotten events.
 - *Put a hash of its event in the cursor.* That would close both kinds. The leader would read that event with each page, and the books would keep the hashes of the last event and of the last forgotten one.

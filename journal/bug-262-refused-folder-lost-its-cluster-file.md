@@ -8,6 +8,7 @@ so the backup for the upgrade could not be taken until the file was edited. Its 
 **Fix.** An empty `heard_of` is left out, so the file stays as it was. Only a running cluster fills that field.
 A later release that adds a field must do likewise, or check the format before it saves the file.
 
-**Test.** `a_file_gains_no_field_that_an_earlier_release_refuses_until_it_has_something_to_say` fails without the fix. With real folders of `22038bf` and `56f1807`, no file but the logs changes now.
+**Test.** `a_file_gains_no_field_that_an_earlier_release_refuses_until_it_has_something_to_say` fails without the fix. In a real folder of `22038bf`, only the logs change now.
+The file of `56f1807` loses its empty lines for `heard_of`, which that release does not need. Each release then ran again on its folder.
 
 **Cost.** None.
