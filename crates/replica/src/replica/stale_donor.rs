@@ -402,3 +402,15 @@ fn a_new_leader_waits_for_the_holder_no_longer_than_the_old_one() {
     shard.run_until(|_, _| true, |shard| shard.replicas[STALE].leader.is_some());
     assert!(is_seat_given_soon(&mut shard, STALE, 0, |_, _| true));
 }
+
+/// The limit on the wait would also move the seat, so this looks before that has passed.
+#[test]
+fn the_wait_for_a_holder_ends_as_soon_as_it_has_logged_the_joiner_or_has_fallen_silent() {
+    let networks: [Network; 2] = [|_, _| true, |seats, _| seats == (LEADER, STALE)];
+    for network in networks {
+        let mut shard = with_joiner_named();
+        let timeout_ms = shard.replicas[LEADER].cluster().settings.election_timeout_ms;
+        shard.run_for(2 * timeout_ms as usize / 5, network, |_| false);
+        assert!(is_seat_given(&mut shard));
+    }
+}
