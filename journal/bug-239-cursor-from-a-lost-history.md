@@ -55,3 +55,5 @@ A wallet's stream skips ahead only within the leader's own term, so the gateway 
   The set-up still asserts that the payments are lost and that their holder has diverged, and the tests' own assertions are unchanged.
 - `722c6bc` only pays more. A stream that skips events still fails at its first `completed`.
 - `deb4a38` fills in the new fields, and has the simulator keep terms and reject a false refusal. Those changes were not in a commit of their own, since they do not compile without the fix.
+
+With the checks of bugs 229 and 239 taken out, all three changed tests fail, each on a skipped payment.
