@@ -1,4 +1,4 @@
-# Bug 255: a shard whose logs cannot be compared holds up a reconciliation
+# Bug 255: a shard whose logs cannot be compared holds up a reconciliation (open)
 
 **This is open.** It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
