@@ -13,4 +13,11 @@ The lease then rested on the new replica, which restarted on an empty disk and m
 
 **Cost.** If another replica of three reboots just as a seat is moved, the shard returns after a lease, about a quarter of a second by default. It often did so before. A new replica that hears no possible twin is unaffected. No format changes.
 
-**What it does not cover.** A clone from a shard's very first start, an empty disk and a replica that has heard of no other's start may look like a shard that has yet to begin. That is the case of [a majority of twins](no-fix.md#disks).
+**What it does not cover.** A seat that has never moved, if no report knows that it has taken part. That takes a clone from the shard's very first start, an empty disk, and a third replica that has been cut off since then.
+They see what they would see if the empty disk were a twin whose original still renewed the lease. That is the case of [a majority of twins](no-fix.md#disks).
+
+**Second reading.** It found no fault in the fix. Without it the new test fails, and the other 27 tests of elections pass.
+By reading, the wait is counted from the start of the process, so no report renews it and it is long over for a process that has run for a while. It can begin only before the replica has a floor, when it could not vote anyway.
+
+The case that is not covered was staged, with the clone taken at 120 moments of a first start, and ten seeds. Of 514 runs in which the original led, 44 elected a successor within its lease.
+The other 470 waited for the lease, but in all 514 the successor lacked a commit or reused a term, since two disks of three were bad. So a longer wait would mend none of those runs.

@@ -32,11 +32,14 @@ So every design needs one sync of each replica, and then a message from it. `or_
 A start without a mark now claims its seat, which fences the original out ([bug 60](bug-60-clone-made-no-claim.md)). What stands is narrower. An operator who vouches, or `strict = false`, asks that the disk be enough for a bare majority.
 Then C', D and E serve without having heard from A and B, who cannot tell this from D and E being dead, and serve with the original C. Vouching is the operator's statement that this is not the case.
 
-**Clones of a majority that cannot reach their originals.** Let A lead, and let C be cut off from A and B. Clones of those two start at the same addresses, on C's side of the cut.
+**Clones of a majority that cannot reach their originals.** Let A lead, and let C be cut off from A and B. Clones of those two start at the same addresses, on C's side of the cut, where the other shards are too, if there are any.
 The three see what they would see if A and B had rebooted when they were cloned, and from that the shard must return by itself. A and B see what they would see if C were dead, and must go on.
+The silence of other shards cannot stop A and B, since a shard must also go on while those are down.
 So both sides serve. The clones elect a leader within A's lease, and no wait would help, since B keeps renewing that lease. Worse, the two sides commit different entries.
 Another shard stops the clones only if it has already recorded a commit that they lack. The same holds if one of the two has an empty disk, since one disk may be lost in a reboot.
 These are a majority of bad disks, which no promise covers. `clones_of_a_majority_do_not_replace_a_leader_that_they_cannot_reach` and `nor_do_they_commit_beside_their_originals` are expected to fail.
+A second reading found that the argument stands, once it says where the other shards are. With A and B killed first, the same clones elect a leader and no rule is broken, so the tests fail only because the originals live.
+The argument does not cover a third party that hears both sides, which could in principle tell them apart.
 
 **A seat runs where its mark cannot be seen, and its earlier disk returns.** The argument was that the stale mark equals that of an honest stop. That is true of the mark, but the peers can know better.
 The start elsewhere had no mark, so it claimed the seat, and took part only once a majority of the shard had synced that claim without it. Every majority that the earlier disk can find includes one of those, and it is taken for old.
