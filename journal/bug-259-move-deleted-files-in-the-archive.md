@@ -12,3 +12,8 @@ So did a folder that had the name of a server's file, such as `order/`, and a fi
 **Test.** `also_if_they_lie_deeper_or_are_named_much_like_a_servers` fails without the fix.
 
 **Cost.** A marked folder's archive is listed at each sweep until the folder goes. An operator's file that has exactly the name of a server's cannot be told from one.
+
+**Second reading.** It found no fault. With the fix undone, the test fails at `archive/notes`. Every name that the archive writes was compared with the list.
+With real processes, 30 seats were moved, half in each layout, and each lost its folder within a few seconds, with no warning. The folders had 25 to 111 MiB, with merged runs, settled tables and undated keys, and in six of the moves a retention had deleted the first tables.
+In each of the ten clusters one holder was killed again and again while it wrote a draft, and one joiner was killed in the middle of its copy and was later moved itself.
+The check can fail for a moment if a merge deletes a file while it is listed. The next sweep checks again.

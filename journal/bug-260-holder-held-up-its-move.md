@@ -12,4 +12,11 @@ The joiner reports every 100 ms, so each report could fall into that half.
 
 **Test.** `nor_does_one_that_gets_heartbeats_but_no_entries` tries twenty phases, and fails without the fix.
 
-**Cost.** None. A holder that is silent for one election timeout was already not waited for.
+**Cost.** Only the folder of a very slow holder, as below. A holder that is silent for one election timeout was already not waited for.
+
+**Second reading.** It found no fault in the fix. Without the limit the test above fails, and the three other new tests pass, since they only guard what was right before.
+The fixture's new `hung` field withholds one seat's syncs. It is unset in every older test, so their timing, workload and assertions are as they were.
+
+The limit did take some force from the test of bug 241, which waits five seconds, and so passed even with a leader that always waited for the whole limit.
+`the_wait_for_a_holder_ends_as_soon_as_it_has_logged_the_joiner_or_has_fallen_silent` looks after two election timeouts, and fails with such a leader.
+A holder that answers but takes more than four election timeouts to log its joiner may now keep its folder. `up` warns of that.
