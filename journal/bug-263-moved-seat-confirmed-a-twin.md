@@ -20,4 +20,4 @@ They see what they would see if the empty disk were a twin whose original still 
 By reading, the wait is counted from the start of the process, so no report renews it and it is long over for a process that has run for a while. It can begin only before the replica has a floor, when it could not vote anyway.
 
 The case that is not covered was staged, with the clone taken at 120 moments of a first start, and ten seeds. Of 514 runs in which the original led, 44 elected a successor within its lease.
-The other 470 waited for the lease, but in all 514 the successor lacked a commit or reused a term, since two disks of three were bad. So a longer wait would mend none of those runs.
+The other 470 waited for the lease, but in all 514 the successor lacked a commit or reused a term, since two disks of three were bad. A longer wait would have kept the lease in the 44, and would not have prevented that.
