@@ -60,7 +60,7 @@ But there were four ways to be deceived although such machines could be reached,
 
 It costs time. While a machine is silent, and does not even refuse connections, each start of `up` takes a second longer and each of those commands two seconds.
 A machine whose gateway answers while its replicas do not holds up the end of a removal until it is mended or stopped.
-A server that was cut off or paused throughout a removal still believed whichever machine it heard first, until [the roll call](#the-roll-call).
+A server that was cut off or paused throughout a removal still believed whichever machine it heard first, until [the file check](#the-file-check).
 
 **An attempt to contain the lies** was built, run with real processes, and taken out again. A copy that lacked a known removal was ignored, and a machine that heard of a removal gave up its own copy for its informant's.
 
@@ -132,31 +132,31 @@ So the wait closes a real way in, but contains nothing: the expected failure sta
 All stories passed with that prototype, but 2 of 5,400 seeds missed a deadline. Both had run into [bug 238](bug-238-empty-disk-taken-for-superseded.md), which the wait did not cause.
 In seed 4137 a wiped server's three empty disks were taken for superseded ones, and after two reboots each shard waited for the others' word. The seed passes once that fix is added to the prototype.
 
-## The roll call
+## The file check
 
-The wait is now finished, in `host/src/roll_call.rs`. The first message from another machine after 2 s of silence makes a server ask others for their files, and hold whatever arrives until they have answered or a second has passed.
+The wait is now finished, in `host/src/file_check.rs`. The first message from another machine after 2 s of silence makes a server ask others for their files, and hold whatever arrives until they have answered or a second has passed.
 It merges the files, but not that of a machine which another has removed. Then it hands on what it held, except what came from a removed machine or a former holder.
 
 **Why it is safe.** It only delays or loses messages, as any network may, and merges files that gossip would have brought. Hints that a peer has stopped are not held, so none can overtake a later heartbeat and end a lease.
-It ends after four rounds whoever answers, and what was held is then delivered, so it cannot make a server deaf. Answering needs no roll call to end, so two servers cannot wait for each other.
+It ends after four rounds whoever answers, and what was held is then delivered, so it cannot make a server deaf. Answering needs no file check to end, so two servers cannot wait for each other.
 
 | what was wrong with the prototype | what it does now |
 |---|---|
 | It held messages without bound | It holds 4 MiB, one checked file for each machine, and one newcomer for each seat |
 | Every process dialled every machine | It asks four machines for each of its replicas, its shards' own first. With five seats a lone replica asks only its peers, unless they are silent |
 | Every answer was a whole file | The file is sent only if its digest differs |
-| A file that had waited in a socket since before the removal counted as an answer | Answers repeat the roll call's number |
+| A file that had waited in a socket since before the removal counted as an answer | Answers repeat the file check's number |
 | A pause between reading the clock and reading the sockets went unnoticed | The clock is read afterwards |
 | If `up` had just brought the news, the removed machine's messages passed for its successor's | Senders are named by the file that the network had |
 | A newcomer that `up` showed was dropped, which could undo the fix of [bug 43](bug-43-shards-lose-each-other.md) | It is held |
 | The liar could cancel the truth by removing those who knew | The machine that more have removed is left out. If it is one's word against another's, neither file is taken, and whoever speaks next is believed as before |
 
-**The tests.** `a_server_that_was_paused_during_a_removal_is_not_deceived` runs with real processes in both layouts, and fails in both without the roll call. Three tests beside the code cover the bounds and the last row.
-The simulator's servers hold roll calls too, but none of its machines lies. A return from a partition takes the same path, and was not run with a liar.
+**The tests.** `a_server_that_was_paused_during_a_removal_is_not_deceived` runs with real processes in both layouts, and fails in both without the file check. Three tests beside the code cover the bounds and the last row.
+The simulator's servers hold file checks too, but none of its machines lies. A return from a partition takes the same path, and was not run with a liar.
 
 **The cost.** After a pause, a partition or a start that keeps it from hearing others for over 2 s, a server rejoins one round trip later, or a second later while a machine that it asks is down. Replicas exchange two more kinds of message (protocol 15).
 
-**It contains nothing.** A server is still deceived if no machine that knows answers within the second, if it heard the removed one all along, or if its clock stood still while it was suspended. Its gateway holds no roll call.
+**It contains nothing.** A server is still deceived if no machine that knows answers within the second, if it heard the removed one all along, or if its clock stood still while it was suspended. Its gateway holds no file check.
 
 **What is left to try** bears on forged moves and removals alone: the operator could sign each with a key that no machine has.
 That would pass the expected failure, but it was not built. Each move would need that key as well as a token, the moves in existing files have no signature, and the same machine could still create money by the fourth row above.

@@ -60,6 +60,6 @@ A lying gateway can make `up` begin four TLS handshakes with addresses of its ch
 | A removed machine is named by another gateway, or introduces itself as another machine | `up` does not dial one that it knows to be removed, the entry must name the machine that was dialled, and the servers check the removal again |
 | A gateway names replicas that never answer | Each question ends after a second, and its connections close with the client |
 
-A removed machine can still show a newcomer to one that has missed the removal, as it could by calling. A server that returns from a pause holds that too during its [roll call](bug-31-cluster-file-believed-and-unbounded.md#the-roll-call).
+A removed machine can still show a newcomer to one that has missed the removal, as it could by calling. A server that returns from a pause holds that too during its [file check](bug-31-cluster-file-believed-and-unbounded.md#the-file-check).
 
 **What remains** [has no fix](no-fix.md#finding-the-cluster): every machine that could lead one shard to the other is dead. The simulator has no gateways, so its story shows that case, as the expected failure `two_shards_meet_although_all_machines_that_they_know_of_each_other_are_dead`.

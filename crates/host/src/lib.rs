@@ -10,11 +10,11 @@
 //! may take those on several threads. The replicas do not know that they have neighbours.
 
 mod budget;
+mod file_check;
 mod gossip;
 mod group_commit;
 mod host;
 mod member;
-mod roll_call;
 mod tick;
 mod turn;
 

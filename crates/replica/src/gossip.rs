@@ -111,10 +111,10 @@ impl Gossip {
     }
 
     /// Answers any replica or joiner that our copy knows, even if its own has the same digest.
-    pub fn answer_roll_call(&self, to: Node, (number, digest): (u64, u64), out: &mut Output) {
+    pub fn answer_file_check(&self, to: Node, (number, digest): (u64, u64), out: &mut Output) {
         if to != self.node && self.cluster.locate(to).is_some() {
             let file = (digest != self.digest).then(|| self.cluster.clone());
-            out.peers.push((to, Body::Present { number, file }.into()));
+            out.peers.push((to, Body::FileCheckAnswer { number, file }.into()));
         }
     }
 

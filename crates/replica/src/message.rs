@@ -48,9 +48,9 @@ pub(crate) enum Body {
     /// The sender's cluster file, which differs from the receiver's.
     Cluster(Arc<Cluster>),
     /// From a host that has been away: is this still the digest of the cluster file?
-    RollCall { number: u64, digest: u64 },
+    FileCheck { number: u64, digest: u64 },
     /// The answer to that host, with the file if it differs.
-    Present { number: u64, file: Option<Arc<Cluster>> },
+    FileCheckAnswer { number: u64, file: Option<Arc<Cluster>> },
 }
 
 impl PeerMessage {
@@ -75,19 +75,19 @@ impl PeerMessage {
     }
 
     /// Asks its receiver for the cluster file, unless that has this digest.
-    pub fn roll_call(number: u64, digest: u64) -> Self {
-        Self(Body::RollCall { number, digest })
+    pub fn file_check(number: u64, digest: u64) -> Self {
+        Self(Body::FileCheck { number, digest })
     }
 
-    /// Whether it is a [roll call](Self::roll_call).
-    pub fn is_roll_call(&self) -> bool {
-        matches!(self.0, Body::RollCall { .. })
+    /// Whether it is a [file check](Self::file_check).
+    pub fn is_file_check(&self) -> bool {
+        matches!(self.0, Body::FileCheck { .. })
     }
 
-    /// The number of the roll call that it answers, and its sender's file if that differs.
-    pub fn answer_to_roll_call(&self) -> Option<(u64, Option<&Arc<Cluster>>)> {
+    /// The number of the file check that it answers, and its sender's file if that differs.
+    pub fn answer_to_file_check(&self) -> Option<(u64, Option<&Arc<Cluster>>)> {
         match &self.0 {
-            Body::Present { number, file } => Some((*number, file.as_ref())),
+            Body::FileCheckAnswer { number, file } => Some((*number, file.as_ref())),
             _ => None,
         }
     }

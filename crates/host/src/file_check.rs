@@ -1,7 +1,7 @@
 //! Hearing several machines before believing any, after a pause or a partition.
 //!
 //! A machine may have been removed while we were away, and its certificate is as good as before. So
-//! the first message after a silence begins a roll call: other machines are asked for their cluster
+//! the first message after a silence begins a file check: other machines are asked for their cluster
 //! files, and what arrives meanwhile is held. Then their files are merged, and what came from a
 //! machine that they have removed is dropped.
 //!
@@ -25,12 +25,12 @@ const ROUNDS: u32 = 4;
 const MACHINES_PER_REPLICA: usize = 4;
 const HELD_BYTES_MAX: usize = 4 << 20;
 
-/// How long no other machine must have been heard for a roll call to begin. Heartbeats come sooner.
+/// How long no other machine must have been heard for a file check to begin. Heartbeats come sooner.
 pub(crate) fn silence(cluster: &Cluster) -> Duration {
     SILENCE_MIN.max(Duration::from_millis(cluster.settings.election_timeout_ms))
 }
 
-/// A message that waits for the end of a roll call.
+/// A message that waits for the end of a file check.
 pub(crate) struct Held {
     pub from: Node,
     pub to: Node,
@@ -39,7 +39,7 @@ pub(crate) struct Held {
     pub admitted_by: Arc<Cluster>,
 }
 
-pub(crate) struct RollCall {
+pub(crate) struct FileCheck {
     /// Answers repeat it, since a socket may hold one from before the silence.
     pub number: u64,
     pub next_round_at: Instant,
@@ -54,7 +54,7 @@ pub(crate) struct RollCall {
     pub newcomers: BTreeMap<Node, Introduction>,
 }
 
-impl RollCall {
+impl FileCheck {
     /// Begins one for the `replicas` of a host on `machine`. Those who share their shards come first.
     pub fn new(
         now: Instant,
@@ -170,24 +170,24 @@ mod tests {
     #[test]
     fn a_replica_asks_its_peers_and_few_others_and_gives_up_after_a_second() {
         let (cluster, began) = (cluster(100), Instant::now());
-        let mut call = RollCall::new(began, 1, &cluster, "m0", &[OURS]);
+        let mut check = FileCheck::new(began, 1, &cluster, "m0", &[OURS]);
         let mut asked = BTreeSet::new();
-        while let Some(seats) = call.poll(call.next_round_at, &cluster) {
+        while let Some(seats) = check.poll(check.next_round_at, &cluster) {
             asked.extend(seats.iter().map(|it| (it.shard, it.seat)));
         }
         assert_eq!(asked, [(0, 1), (0, 2), (1, 0), (1, 1)].into());
-        assert_eq!(call.next_round_at - began, Duration::from_secs(1));
+        assert_eq!(check.next_round_at - began, Duration::from_secs(1));
     }
 
     #[test]
     fn what_is_held_is_bounded() {
         let cluster = Arc::new(cluster(100));
-        let mut call = RollCall::new(Instant::now(), 1, &cluster, "m0", &[OURS]);
+        let mut check = FileCheck::new(Instant::now(), 1, &cluster, "m0", &[OURS]);
         for _ in 0..100_000 {
-            let message = Box::new(PeerMessage::roll_call(1, 0));
-            call.hold(Held { from: OURS, to: OURS, message, admitted_by: cluster.clone() });
+            let message = Box::new(PeerMessage::file_check(1, 0));
+            check.hold(Held { from: OURS, to: OURS, message, admitted_by: cluster.clone() });
         }
-        assert!((1..HELD_BYTES_MAX / size_of::<PeerMessage>()).contains(&call.held.len()));
+        assert!((1..HELD_BYTES_MAX / size_of::<PeerMessage>()).contains(&check.held.len()));
     }
 
     #[test]
@@ -203,11 +203,11 @@ mod tests {
             Arc::new(file)
         };
         let (truth, lie) = (without(&["m2"]), without(&["m1", "m3"]));
-        let mut call = RollCall::new(Instant::now(), 1, &ours, "m0", &[OURS]);
-        call.note_answer("m2", Some(&lie), &ours);
-        call.note_answer("m1", Some(&truth), &ours);
-        assert_eq!(call.believed_files().count(), 0, "it is one's word against the other's");
-        call.note_answer("m3", Some(&truth), &ours);
-        assert_eq!(Vec::from_iter(call.believed_files()), [&*truth, &*truth]);
+        let mut check = FileCheck::new(Instant::now(), 1, &ours, "m0", &[OURS]);
+        check.note_answer("m2", Some(&lie), &ours);
+        check.note_answer("m1", Some(&truth), &ours);
+        assert_eq!(check.believed_files().count(), 0, "it is one's word against the other's");
+        check.note_answer("m3", Some(&truth), &ours);
+        assert_eq!(Vec::from_iter(check.believed_files()), [&*truth, &*truth]);
     }
 }
