@@ -127,6 +127,7 @@ impl Servers {
         self.now += STEP;
         let mut sent = Vec::new();
         for host in &mut self.hosts {
+            host.note_read(self.now);
             let mut out = Output::default();
             let clock = Now(self.now);
             host.poll(&clock, &mut out, |turns| {
