@@ -55,6 +55,8 @@ struct Servers {
     gossip: Vec<GossipFilter<u8>>,
     files_sent: usize,
     are_files_lost: bool,
+    /// How many questions of file checks have been sent.
+    file_checks: usize,
     requests: u64,
     overloaded: usize,
 }
@@ -94,6 +96,7 @@ impl Servers {
             gossip: (0..seats).map(|_| GossipFilter::default()).collect(),
             files_sent: 0,
             are_files_lost: false,
+            file_checks: 0,
             requests: 0,
             overloaded: 0,
         };
@@ -166,6 +169,7 @@ impl Servers {
             }
             let is_file = message.cluster_file().is_some();
             self.files_sent += usize::from(is_file);
+            self.file_checks += usize::from(message.is_file_check());
             let is_lost = is_file && self.are_files_lost;
             if !is_lost && !(self.is_cut)(from) && !(self.is_cut)(to) {
                 self.hosts[usize::from(to.seat)].handle_peer(from, to, Box::new(message));
@@ -539,4 +543,57 @@ fn a_replica_whose_seat_was_claimed_by_a_dead_process_is_stopped_so_that_it_can_
     let (mut out, clock) = (Output::default(), Now(servers.now + Duration::from_secs(2)));
     servers.hosts[2].poll(&clock, &mut out, |turns| _ = turns[0].take(&clock));
     assert_eq!(out.stopped, [(node, Stop::Superseded)]);
+}
+
+#[test]
+fn an_idle_cluster_makes_no_file_check_even_while_a_machine_is_down() {
+    for (shards, seats) in [(1, 1), (4, 1), (1, 3), (4, 5)] {
+        let mut servers = Servers::new(shards, seats, Pools::default());
+        servers.run(10 * SECOND);
+        servers.is_cut = Box::new(|node| node.seat == 2);
+        servers.run(10 * SECOND);
+        assert_eq!(servers.file_checks, 0, "with {shards} shards of {seats} seats");
+    }
+}
+
+#[test]
+fn a_bare_majority_makes_one_file_check_each_and_commits_within_2_s_of_meeting_again() {
+    let mut servers = Servers::new(1, 3, Pools::default());
+    servers.is_cut = Box::new(|_| true);
+    servers.run(3 * SECOND);
+    servers.is_cut = Box::new(|node| node.seat == 2);
+    let steps = servers.run_until(|it| {
+        it.open_wallets(0, 1);
+        it.wallets(0) > 0
+    });
+    assert!(steps <= 2 * SECOND, "it took {steps} steps");
+    servers.run(10 * SECOND);
+    // Each asks the other once, and the machine that is down in all four rounds.
+    assert_eq!(servers.file_checks, 2 * (1 + 4));
+}
+
+#[test]
+fn a_server_that_returns_from_a_partition_does_not_believe_the_removed_machine_that_it_hears_first()
+{
+    let mut servers = Servers::new(1, 5, Pools::default());
+    let (taken, mut truth) = (Node { shard: 0, seat: 0 }, Cluster::clone(&servers.cluster));
+    let mut forged = truth.clone();
+    forged.move_seat(taken, "m4", 9, &[0; 32]);
+    truth.add_machine(Machine { name: "new".into(), ..truth.machines[4].clone() });
+    truth.move_seat(Node { shard: 0, seat: 4 }, "new", 9, &[0; 32]);
+    truth.remove_machine("m4");
+    servers.is_cut = Box::new(|node| node.seat >= 3);
+    servers.hosts[0].handle_cluster(&truth);
+    servers.run(3 * SECOND);
+    let has_heard = |machine: usize| servers.hosts[machine].cluster().has_removed("m4");
+    assert!(has_heard(2) && !has_heard(3));
+
+    servers.hosts[4].handle_cluster(&forged);
+    servers.is_cut = Box::new(|node| node.seat < 3);
+    servers.run(SECOND / 2);
+    servers.is_cut = Box::new(|node| node.seat == 4);
+    servers.run(2 * SECOND);
+    for host in &servers.hosts[..4] {
+        assert!(host.cluster().has_removed("m4") && host.cluster().is_on(taken, "m0"));
+    }
 }
