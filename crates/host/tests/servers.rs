@@ -597,3 +597,44 @@ fn a_server_that_returns_from_a_partition_does_not_believe_the_removed_machine_t
         assert!(host.cluster().has_removed("m4") && host.cluster().is_on(taken, "m0"));
     }
 }
+
+/// Machine 1 of three was away while machine 2 was removed. Says whether it has believed that one,
+/// which it hears first, although machine 0 answers in time.
+fn is_one_of_three_deceived(liar_removes_the_other: bool) -> bool {
+    let mut servers = Servers::new(1, 3, Pools::default());
+    let (taken, mut truth) = (Node { shard: 0, seat: 0 }, Cluster::clone(&servers.cluster));
+    let mut forged = truth.clone();
+    forged.move_seat(taken, "m2", 9, &[0; 32]);
+    if liar_removes_the_other {
+        forged.remove_machine("m0");
+    }
+    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
+    truth.move_seat(Node { shard: 0, seat: 2 }, "new", 9, &[0; 32]);
+    truth.remove_machine("m2");
+    servers.is_cut = Box::new(|node| node.seat > 0);
+    servers.hosts[0].handle_cluster(&truth);
+    servers.run(3 * SECOND);
+
+    servers.hosts[2].handle_cluster(&forged);
+    servers.is_cut = Box::new(|node| node.seat == 0);
+    servers.run(SECOND / 10);
+    // Machine 0 answers the file check, but the liar's gossip gets through before its own.
+    servers.is_cut = Box::new(|node| node.seat == 2);
+    servers.are_files_lost = true;
+    servers.run(SECOND / 2);
+    servers.is_cut = Box::new(|node| node.seat == 0);
+    servers.are_files_lost = false;
+    servers.run_until(|it| it.hosts[1].cluster().epoch() > it.cluster.epoch());
+    servers.hosts[1].cluster().is_on(taken, "m2")
+}
+
+#[test]
+fn one_of_three_machines_is_not_deceived_if_the_other_answers_its_file_check() {
+    assert!(!is_one_of_three_deceived(false));
+}
+
+#[test]
+#[should_panic(expected = "it has believed the removed machine")]
+fn even_if_the_removed_machine_says_that_the_other_was_removed() {
+    assert!(!is_one_of_three_deceived(true), "it has believed the removed machine");
+}
