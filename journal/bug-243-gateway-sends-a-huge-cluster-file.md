@@ -9,4 +9,7 @@ A gateway is not trusted, yet it could answer with 64 MiB. A shard takes 13 byte
 
 **Test.** `a_gateway_cannot_send_a_cluster_file_that_is_larger_than_any_cluster_has` fails without the fix.
 
+**A second reading** built the largest file that passes its check: 1,024 shards of five moved seats and a joiner, the longest names, and nearly as many machines as fit. It takes 1.6 MB, and `the_largest_cluster_file_takes_less_than_2_mib_as_json` keeps it below half the limit.
+The client and `up` both fetch the file by the one path that has the limit.
+
 **Cost.** None. A replica can still answer with a whole frame, but that takes a machine's `replica.pem`.

@@ -97,7 +97,7 @@ The last case is an ordinary outage of a zone, and Tollgate survives it today. `
 | Spare the machines that are a majority of some shard | It rests on clocks as before, and contains nothing once two machines have been deceived |
 | Have a majority sign each move, vote and receipt | That is Byzantine consensus, and another system. It would still believe two removed machines that are a majority in an old file |
 
-**What is left.** No design can rule out lost data or a wrong answer once a machine has been deceived. One narrower thing is not shown to be impossible: to confine the harm to the clients of a single deceived machine, by trusting its clock, by waiting for other shards, or by a second sync.
+**What was left then.** No design can rule out lost data or a wrong answer once a machine has been deceived. One narrower thing is not shown to be impossible: to confine the harm to the clients of a single deceived machine, by trusting its clock, by waiting for other shards, or by a second sync.
 The quarantine did that, at the price of stopping honest shards. Doing it without that price would mean tracing each holder, vote, entry and receipt to its source, and undoing only those. We know of no way to do that within this consensus.
 
 **A second reading of the argument** found that its first two parts stand, once each was given a missing step. The third claimed that a trusted clock is needed, although it named two ways to do without one, and now claims less.
@@ -152,11 +152,42 @@ It ends after four rounds whoever answers, and what was held is then delivered, 
 | The liar could cancel the truth by removing those who knew | The machine that more have removed is left out. If it is one's word against another's, neither file is taken, and whoever speaks next is believed as before |
 
 **The tests.** `a_server_that_was_paused_during_a_removal_is_not_deceived` runs with real processes in both layouts, and fails in both without the file check. Three tests beside the code cover the bounds and the last row.
-The simulator's servers hold file checks too, but none of its machines lies. A return from a partition takes the same path, and was not run with a liar.
+The simulator's servers hold file checks too, but none of its machines lies.
 
-**The cost.** After a pause, a partition or a start that keeps it from hearing others for over 2 s, a server rejoins one round trip later, or a second later while a machine that it asks is down. Replicas exchange two more kinds of message (protocol 15).
+**The cost.** After a pause, a partition or a start that keeps it from hearing others for over 2 s, a server rejoins one round trip later, or a second later while a machine that it asks is down. That second counts against the 10 s after a power cut. Replicas exchange two more kinds of message (protocol 15).
+With an election timeout of about 2 s or more, a dead leader's silence can be enough to begin a check, which then waits for that leader's machine. In a cluster of one shard, a timeout of 3 s gave a failover of 4.55 s where it had been 3.05 s.
+At 300 ms and at 1.5 s the failover was the same with the check as without.
 
-**It contains nothing.** A server is still deceived if no machine that knows answers within the second, if it heard the removed one all along, or if its clock stood still while it was suspended. Its gateway holds no file check.
+**A second reading** tried to make the check harm an honest cluster, and to get a lie past it. It found no wrong answer in an honest cluster, and changed only the name, since a roll call is [something else](roll-call.md).
 
-**What is left to try** bears on forged moves and removals alone: the operator could sign each with a key that no machine has.
-That would pass the expected failure, but it was not built. Each move would need that key as well as a token, the moves in existing files have no signature, and the same machine could still create money by the fourth row above.
+| the attack | how it was tried | what happened |
+|---|---|---|
+| A held acknowledgment stretches a lease or passes a barrier | By reading | A lease counts from when the heartbeat was sent, and a barrier needs the echo of its own round |
+| A held message crosses a fence or a restart, or one that did not fit leaves a gap | By reading | A link's frames are numbered and name their fence, and a testimony names its inquiry. A message from a former holder is dropped |
+| An idle cluster, or a single machine, checks again and again | `an_idle_cluster_makes_no_file_check_even_while_a_machine_is_down` | None checks at all |
+| Two machines of three keep each other waiting | `a_bare_majority_makes_one_file_check_each_and_commits_within_2_s_of_meeting_again` | Their seconds overlap. A power cut of a large cluster was not timed again |
+| A process for each replica makes too many connections | By reading | Each asks four machines, of which two to four hold its peers. It was not run at scale |
+| A stranger begins a check, or answers one | By reading | Both take a machine's certificate. Such a machine can have the file sent for each question, without the limit that gossip has, but within its connection's queue |
+| One machine of five returns from a partition while the removed one lies | Real processes in both layouts, with a firewall that dropped its packets for about 20 s | It was deceived in none of 48 runs. Without the check it was in at least 6 of 12. `a_server_that_returns_from_a_partition_does_not_believe_the_removed_machine_that_it_hears_first` keeps the case, in memory |
+| **One machine of three returns, and the liar's file removes the other** | `even_if_the_removed_machine_says_that_the_other_was_removed`, which is expected to fail | **It is deceived, although a machine that knows has answered in time.** It is one's word against the other's, and the liar's gossip then comes first |
+
+## What remains
+
+**A machine that has missed a removal can still be deceived.** The file check does not help in these cases:
+
+- No machine that knows answers within the second, or the server has heard the removed one all along. That [has no fix](no-fix.md#finding-the-cluster).
+- Only one machine that knows answers, and the liar says that this one was removed. In a cluster of three machines the liar can always bring that about.
+- The server's clock stood still while it was suspended, or it stalls for 2 s more during the check, which ends that check.
+- It is the gateway that returns, since that makes no check.
+
+**A deceived machine still passes the lies on.** Forged moves and removals stop shards, and `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is expected to fail.
+Forged entries and receipts can create money and give wrong answers. That was shown with replicas in memory, in the third attempt.
+
+**What is left to try.** No fix is left that would end the lost data or the wrong answers, since [no design can](no-fix.md#the-lies-of-a-removed-machine), and three attempts to contain them have failed.
+Three things have not been built. Each would only make the bug rarer or its harm smaller.
+
+| what | what it would gain | what it would leave, or cost |
+|---|---|---|
+| The operator signs each move and removal, with a key that no machine has | Both expected failures would pass, since moves and removals could not be forged | A machine that is deceived could still be given forged entries. Each move would need that key, and the moves in existing files have no signature |
+| When two machines accuse each other, ask those that their files have added. Let gateways check too | Fewer machines would be deceived | The liar still wins whenever those are silent for a second |
+| Confine the harm to one deceived machine's clients, by waiting for other shards or by a second sync of each commit | One deceived machine could not spoil a shard that has an honest majority | Its own clients would still get wrong answers, and two would spoil the shard. It would stop honest shards or slow every commit, and we know no way to build it within this consensus |

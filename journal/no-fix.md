@@ -139,3 +139,6 @@ So no design prevents lost data and wrong answers here, and none contains every 
 **No count of who says so can contain a forged move.** Let a shard be on A, B and C, and let A be cut off. In the first history C is a member and leads. It moves A's seat to D, which B syncs, and C and D then commit payments without B. Then C is removed.
 In the second C has been removed, and sends B the same messages. Now A meets B, while C and D are away. They must not serve in the first history, since they lack those payments, and must in the second, where they are a good majority.
 Only a proof that C cannot make, such as an operator's signature on each move, tells the two apart without one of those three prices. So `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is not shown to be impossible, and the bug counts as open.
+
+**What these arguments leave.** They cover the lost data and the wrong answers of bug 31: no fix can end those, so none is left to try. They do not cover the shards that forged moves and removals stop, which signatures could prevent.
+Nor do they cover a machine that is deceived although one that knows has answered it, as when the liar accuses that one in turn, or the confinement of a single deceived machine. [The bug's entry](bug-31-cluster-file-believed-and-unbounded.md#what-remains) lists what could still be built for those three, and what each would leave.
