@@ -12,9 +12,8 @@ Otherwise it waited for that shard's leader. But logs that have gone back lack t
 **Why that alone was not safe.** A shard may have served on old disks while the asker's true ones were away, and spent the money again without writing a receipt. Its new term could be below the lost one, and its logs then looked as if they had only gone back.
 So the first election after a reboot of a majority now jumps to the Unix time, as it already did after a disk was trusted. A log that went on then ranks above the commit, and the asker waits as before.
 
-**What it relies on.** If the lost history has had no jump since those disks left it, the new term ranks above it by a right clock, and almost surely by the random step that is taken for a wrong one.
-If it has had one, the clocks must not have gone back since, and the jumps must be some seconds apart. Should that fail, the shard that served on old disks still serves no more, but the asker does.
-What the former did on those disks is then lost, as it would be if they had gone back once more, which [no design can see](no-fix.md#disks).
+**What it relies on.** The new term must rank above the lost one, and only the wall clocks see to that. Where they do not, the shard that served on old disks still serves no more, but the asker does.
+That is [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
 
 **Tests.** `a_shard_that_has_gone_back_does_not_hold_up_its_rebooted_witness` fails without the fix. In `nor_if_that_shard_has_since_served_with_a_shorter_log_and_no_receipt` Bob redeems 82 if only the jump is left out.
 The check from outside passes with seeds 86620 and 2 on shared servers, and with seed 2 on separate ones.

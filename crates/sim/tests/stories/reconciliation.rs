@@ -425,3 +425,81 @@ fn a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard() {
         ",
     );
 }
+
+/// Alice's shard reboots, does what is given as `lost`, and pays Bob 80. After `then`, it serves on its
+/// old disks and spends that money again. Bob's true disks return while her shard has no leader.
+fn bob_returns_after_alice_has_spent_it_again(lost: &str, then: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100
+        fund bob 1
+        fund carol 1
+        fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        restart shard of alice         # so that the lost history has a jump of its own
+        wait 1000ms
+        {lost}
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        stop shard of alice; stop shard of bob
+        {then}
+        restart shard of carol; restart shard of dave   # which forget those terms
+        separate bob from carol        # so that his old disks elect nobody
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+        restart the client
+        redeem alice 99                => completed
+        stop shard of alice; stop shard of bob; reconnect
+        separate alice from carol      # so that her shard elects nobody yet
+        restart shard of alice; swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        redeem bob 82                  => no answer
+        "
+    ));
+}
+
+fn nine_quick_elections() -> String {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    (1..=9).map(hand_over).collect()
+}
+
+#[test]
+fn a_log_that_went_on_ranks_above_a_lost_one_that_had_a_jump_too() {
+    bob_returns_after_alice_has_spent_it_again(&nine_quick_elections(), "wait 20000ms");
+}
+
+/// Bug 264, which is open.
+#[test]
+#[should_panic(expected = "at `redeem bob 82`\n  left: \"completed\"")]
+fn no_credit_comes_back_although_the_clocks_have_gone_back_too() {
+    bob_returns_after_alice_has_spent_it_again("", "turn the wall clocks back by 3600 seconds");
+}
+
+/// Bug 264, which is open.
+#[test]
+#[should_panic(expected = "at `redeem bob 82`\n  left: \"completed\"")]
+fn no_credit_comes_back_although_elections_have_outrun_the_clocks() {
+    bob_returns_after_alice_has_spent_it_again(&nine_quick_elections(), "");
+}
+
+#[test]
+fn wrong_clocks_at_one_power_cut_do_no_harm_at_later_ones() {
+    let power_cut = "
+        restart shard of alice; restart shard of bob; restart shard of carol; restart shard of dave
+        wait 2000ms
+        pay alice bob 1 safe           => completed
+        ticket alice:1                 => completed
+    ";
+    // 1970, the last minute that a term takes from a clock, the last that would fit, and 2200.
+    for time_s in [0, 0xF000_0000 - 60, (1 << 32) - 60, 7_260_000_000_i64] {
+        let by_s = time_s - 1_800_000_000;
+        let (there, home) = if by_s < 0 { ("back", "ahead") } else { ("ahead", "back") };
+        let turn = |way| format!("turn the wall clocks {way} by {} seconds", by_s.abs());
+        let start = "fund alice 100\npay alice bob 1 instant => tentative\nwait 200ms";
+        let (later, end) = (power_cut.repeat(3), "balance bob => final 6");
+        let steps = [start, power_cut, &turn(there), power_cut, &turn(home), &later, end];
+        tollgate_sim::tell(&steps.join("\n"));
+    }
+}
