@@ -15,3 +15,7 @@ Both only send less, and say `effect: none` only of a sending that they did not 
 `test_a_payers_later_row_does_not_overtake_one_that_waits_for_its_funding` puts the rows in different chunks.
 
 **Cost.** Those later rows must be sent again too, even if the payer has money for all of them.
+
+**Second reading.** It found nothing. The Python client's `Batch` ran 20,000 random batches against a model of the gateway, in chunks of one to four rows, with rows and whole requests that failed.
+No row was sent ahead of its funding or of an unsent row of its payer, and one healthy pass always decided the rest. The gateway was read, and the probe run again.
+The test and the probe have lost only their expectation of failure.

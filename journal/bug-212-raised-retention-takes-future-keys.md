@@ -12,3 +12,6 @@ The horizon moves as before, and the time is still the median of the clocks, so 
 **Tests.** `a_key_that_is_dated_a_day_ahead_is_refused_also_after_the_retention_was_raised` and the probe were expected to fail, and now pass. `a_floor_vouches_for_the_time_only_by_the_period_that_set_it` also has a clock that jumps back.
 
 **Cost.** If most of a shard's clocks go back by over an hour, a leader that has yet to raise the horizon refuses new keys at once, and not an hour later. That ends when the clocks are put right.
+
+**Second reading.** It found nothing, by reading and by running the probe again. The new bound is never later than the old one, so no key is taken that was refused before.
+It counts only where it is later than the shard's time, so with most clocks right no key is refused that should be taken. The test and the probe have lost only their expectation of failure.

@@ -21,3 +21,12 @@ The check from outside passes with seeds 86620 and 2 on shared servers, and with
 **Changed tests.** Three stories need a new term that is no later than a lost one, which the jump now prevents. They stop the wall clocks first, and are otherwise the same.
 
 **Cost.** One position in each answer, within protocol 15. After a reboot of a majority, terms are in the billions, and the first leader waits for one more sync.
+
+**Second reading.** Money can be created again, with wrong clocks or with right ones and quick elections. That is [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
+
+A wrong clock does an honest shard no lasting harm. Real processes were rebooted in 2200, in 2097 and in the present by turns. Every ticket and cursor still worked, the books balanced, and a backup was taken.
+In 1970 their certificates are not yet valid, so they refuse to start until the clock is right. `wrong_clocks_at_one_power_cut_do_no_harm_at_later_ones` has those years too.
+After a clock that was far ahead, each reboot adds a random step of under 65,536. At least 4,096 of those fit before the term would look like a restore's. A term needs two million restores to outgrow a JSON number.
+
+The three changed stories are as strict as before. With running clocks the one in `witnesses.rs` never gets the term that it is about.
+In the other two Bob is still refused, but with `missing_commit`, so they would no longer reach the comparison of the books. None of the three could show bug 264.
