@@ -635,4 +635,47 @@ mod tests {
         assert!(first_piece_fits(1, &before));
         assert!(!(0..2).all(|_| first_piece_fits(2, &after)), "a lost key counts as decided");
     }
+
+    /// The books on offer, as a term, an index and a last event. Then the first and last event sent.
+    type Offer = ((u64, u64, u64), (u64, u64));
+
+    /// Opens a stream and takes these pieces, each of which fits. Gives the event that it asked from.
+    fn take_stream(fetch: &mut Fetch, archive: &mut MemoryArchive, offers: &[Offer]) -> u64 {
+        let CatchUp::Ask(ask) = fetch.open_stream(1) else { unreachable!() };
+        let (_, all) = state_after(&(1..10).map(|it| (it, decide(it))).collect::<Vec<_>>());
+        for (number, &((term, index, last_event), (first, last))) in (0..).zip(offers) {
+            let events = all.read(first, (last + 1 - first) as usize);
+            let slices = vec![postcard::to_stdvec(&events).unwrap().into()];
+            let content = Content::Events { first, oldest: number == 0, slices };
+            let (position, seam) = (Position { term, index, nonce: 0 }, Seam::default());
+            let piece = Piece { stream: ask.stream, number, seam, position, last_event, content };
+            assert!(fetch.take(Instant::now(), piece, archive).is_ok());
+        }
+        ask.last_event
+    }
+
+    /// After these streams, where would the next begin?
+    fn compared_after(mut archive: MemoryArchive, streams: &[&[Offer]]) -> u64 {
+        let mut fetch = Fetch::new(0, Instant::now(), 0);
+        streams.iter().for_each(|offers| _ = take_stream(&mut fetch, &mut archive, offers));
+        take_stream(&mut fetch, &mut archive, &[])
+    }
+
+    #[test]
+    fn a_donor_that_lags_behind_the_comparison_is_checked_in_every_piece() {
+        let first: &[Offer] = &[((1, 100, 6), (1, 4))];
+        for (term, compared) in [(1, 5), (2, 0)] {
+            let lagging = &[((1, 50, 2), (5, 4)), ((term, 110, 7), (5, 5))];
+            assert_eq!(compared_after(MemoryArchive::default(), &[first, lagging]), compared);
+        }
+    }
+
+    #[test]
+    fn events_that_a_donor_had_forgotten_are_compared_if_it_returns_with_older_books() {
+        let (_, archive) = state_after(&[1, 2, 3, 4].map(|it| (it, decide(it))));
+        for (index, compared) in [(100, 5), (90, 0)] {
+            let streams: [&[Offer]; 2] = [&[((1, 100, 6), (3, 4))], &[((1, index, 5), (5, 5))]];
+            assert_eq!(compared_after(archive.clone(), &streams), compared);
+        }
+    }
 }

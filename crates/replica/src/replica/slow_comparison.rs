@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::VecDeque,
     sync::mpsc::{self, Sender},
 };
 
@@ -12,6 +13,7 @@ use tollgate_ledger::{
 };
 
 use super::{tests::cluster, *};
+use crate::{PeerMessage, fetch::CatchUp};
 
 const LEADER: usize = 0;
 const ASKER: usize = 2;
@@ -73,8 +75,11 @@ impl Archive for SlowArchive {
 struct Shard {
     now: Instant,
     replicas: [Replica<SlowArchive>; 3],
-    /// How many steps the asker's disk takes over a read.
+    /// How many steps the asker's disk takes over a read, and the others' disks.
     read_steps: usize,
+    donor_read_steps: usize,
+    /// If the path to the asker is slow, the pieces that wait for it.
+    path: Option<VecDeque<(Node, PeerMessage)>>,
 }
 
 fn decide(key: u64) -> Op {
@@ -98,7 +103,7 @@ impl Shard {
             (replica.begun, replica.loans) = (Term::MAX, Loans::new(4 << 10));
             replica
         });
-        let mut shard = Self { now, replicas, read_steps };
+        let mut shard = Self { now, replicas, read_steps, donor_read_steps: 0, path: None };
         shard.run(1_000, None);
         for first in (0..EVENTS).step_by(50) {
             shard.propose((first..first + 50).map(decide).collect());
@@ -122,7 +127,8 @@ impl Shard {
                 let (replica, mut out) = (&mut self.replicas[seat], Output::default());
                 let is_done = |read: &mut Read| {
                     read.steps += 1;
-                    seat != ASKER || read.steps >= self.read_steps
+                    read.steps
+                        >= if seat == ASKER { self.read_steps } else { self.donor_read_steps }
                 };
                 for read in replica.archive().reads.borrow_mut().extract_if(.., is_done) {
                     _ = read.results.send(read.events);
@@ -132,7 +138,11 @@ impl Shard {
                 out.snapshot.inspect(|it| replica.handle_snapshot_saved(self.now, it.position));
                 let from = replica.node;
                 for (to, message) in out.peers {
-                    if Some(usize::from(to.seat)) != away {
+                    if let (Some(path), Body::CatchUp(CatchUp::Piece(_))) =
+                        (&mut self.path, &message.0)
+                    {
+                        path.extend((path.len() < 12).then_some((from, message)));
+                    } else if Some(usize::from(to.seat)) != away {
                         self.replicas[usize::from(to.seat)].handle_peer(self.now, from, message);
                     }
                 }
@@ -209,4 +219,31 @@ fn and_although_its_leader_changes_with_each_donor() {
         changes += 1;
     }
     assert!(changes > 2);
+}
+
+/// The donor's notices that it is reading fill the asker's inbox, so pieces are lost.
+#[test]
+fn the_copy_ends_although_both_disks_are_slow() {
+    for steps in [(2_000, 900), (4_000, 900), (1_500, 500), (3_000, 1_500), (4_000, 300)] {
+        let mut shard = Shard::after_a_broken_copy(0..EVENTS, steps.0);
+        shard.donor_read_steps = steps.1;
+        // There are 16 pieces of events.
+        shard.run(100 * (steps.0 + steps.1), None);
+        assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS, "{steps:?}");
+    }
+}
+
+/// The next fetch goes to another donor, and begins with the same piece.
+#[test]
+fn a_read_that_outlasts_its_fetch_is_not_used() {
+    let mut shard = Shard::after_a_broken_copy(0..EVENTS, usize::MAX);
+    shard.run(1_000, None);
+    let asker = &mut shard.replicas[ASKER];
+    asker.archive().reads.borrow_mut()[0].events[0].reverse();
+    asker.snapshots.end_fetch();
+    shard.run(1_000, None);
+    assert_eq!(shard.replicas[ASKER].archive().reads.borrow().len(), 2);
+    shard.read_steps = 1;
+    shard.run(2_000, None);
+    assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
 }
