@@ -214,7 +214,7 @@ pub(crate) struct GiveUp;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Compared {
     pub last_event: u64,
-    /// The latest books that a donor has offered, which have all those events. Any books with an
+    /// Books that a donor has offered, which have all those events. Any books with an
     /// entry of the same leader share their history.
     source: Option<Position>,
 }
@@ -389,6 +389,10 @@ impl Fetch {
             if may_have_parted && self.compared.source.is_some_and(is_in_doubt) {
                 (self.compared, self.keeps_uncompared, self.stream) = Default::default();
                 return Ok(None);
+            }
+            // Books that have all those events replace even later ones, which their stream may not lead to.
+            if piece.last_event >= self.compared.last_event {
+                self.compared.source = None;
             }
             self.compared.advance_source(piece.position);
         }
@@ -677,5 +681,16 @@ mod tests {
             let streams: [&[Offer]; 2] = [&[((1, 100, 6), (3, 4))], &[((1, index, 5), (5, 5))]];
             assert_eq!(compared_after(archive.clone(), &streams), compared);
         }
+    }
+
+    /// The second stream's books part from the first's at index 90, and never reach their index.
+    #[test]
+    fn events_of_a_shorter_history_do_not_count_as_compared_with_the_longer() {
+        let streams: [&[Offer]; 3] = [
+            &[((1, 100, 6), (1, 2))],
+            &[((1, 90, 4), (3, 3)), ((2, 95, 6), (4, 6))],
+            &[((1, 120, 8), (7, 7))],
+        ];
+        assert_eq!(compared_after(MemoryArchive::default(), &streams), 0);
     }
 }
