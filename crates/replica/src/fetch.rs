@@ -20,8 +20,8 @@
 //! The donor runs a window of pieces ahead of what we have taken, so that a long path does not limit
 //! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
 //!
-//! A donor that waits for its disk says so, and we answer. So silence means that one side is gone,
-//! however slow the disk is.
+//! A donor that waits for its disk says so, and we answer. So its silence means that it is gone,
+//! however slow its disk is.
 
 use std::{
     collections::VecDeque,
@@ -332,7 +332,7 @@ impl Fetch {
         }
         self.due = now + PIECE_TIMEOUT;
         match &mut self.stream {
-            Some(stream) if stream.owes_answer || was_paused || is_reading => {
+            Some(stream) if stream.owes_answer || was_paused => {
                 stream.owes_answer = false;
                 Ok(Some(CatchUp::Taken {
                     stream: self.streams,
@@ -340,6 +340,8 @@ impl Fetch {
                     urgency: self.urgency,
                 }))
             }
+            // We are silent meanwhile, so a disk that hangs keeps no loan from other replicas.
+            Some(_) if is_reading => Ok(None),
             Some(Stream { taken: 0, .. }) => Err(GiveUp),
             Some(_) | None => Ok(Some(self.open_stream(least_index))),
         }

@@ -233,6 +233,17 @@ fn the_copy_ends_although_both_disks_are_slow() {
     }
 }
 
+#[test]
+fn a_disk_that_hangs_keeps_no_loan_from_others_and_the_copy_ends_when_it_answers() {
+    let mut shard = Shard::after_a_broken_copy(0..EVENTS, usize::MAX);
+    shard.run(4_000, None);
+    assert_eq!(shard.replicas[ASKER].archive().read_count.get(), 1);
+    assert!(shard.replicas.iter().all(|it| it.loans.count(Urgency::Routine) == 0));
+    shard.read_steps = 1;
+    shard.run(2_000, None);
+    assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
+}
+
 /// The next fetch goes to another donor, and begins with the same piece.
 #[test]
 fn a_read_that_outlasts_its_fetch_is_not_used() {
