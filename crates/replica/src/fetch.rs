@@ -115,14 +115,23 @@ impl Piece {
 pub(crate) struct Inbox {
     pieces: VecDeque<Piece>,
     reading: Option<PendingRead>,
+    /// Whether any of them came while the donor was not our leader.
+    has_followers_piece: bool,
 }
 
 impl Inbox {
     /// A piece that finds no room is as good as lost on the way.
-    pub fn push(&mut self, piece: Piece) {
+    pub fn push(&mut self, piece: Piece, is_from_leader: bool) {
+        self.has_followers_piece &= !self.pieces.is_empty();
         if self.pieces.len() < INBOX_PIECES_MAX {
+            self.has_followers_piece |= !is_from_leader;
             self.pieces.push_back(piece);
         }
+    }
+
+    /// Whether the last piece that it gave is sure to have come from our leader of that time.
+    pub fn is_from_leader(&self) -> bool {
+        !self.has_followers_piece
     }
 
     /// The next piece with our own events in its place, unless those are still being read.

@@ -161,9 +161,9 @@ impl Snapshots {
         awaits_disk && self.schedule.excess_bytes() > slack as u64
     }
 
-    pub fn handle_piece(&mut self, from: Seat, piece: Piece) {
+    pub fn handle_piece(&mut self, from: Seat, piece: Piece, is_from_leader: bool) {
         if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor() == from) {
-            fetch.inbox.push(piece);
+            fetch.inbox.push(piece, is_from_leader);
         }
     }
 
@@ -192,9 +192,10 @@ impl Snapshots {
     ) -> Result<(), Fork> {
         let Some(fetch) = &mut self.fetch else { return Ok(()) };
         if piece.contradicts(archive, &ours) {
-            let fork = Fork(fetch.donor());
+            // A follower may have changed its history, and then been elected, while its piece waited.
+            let fork = fetch.inbox.is_from_leader().then_some(Fork(fetch.donor()));
             self.fetch = None;
-            return Err(fork);
+            return fork.map_or(Ok(()), Err);
         } else if consensus.contradicts(piece.position) {
             self.fetch = None;
             return Ok(());

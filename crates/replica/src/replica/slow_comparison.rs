@@ -258,3 +258,21 @@ fn a_read_that_outlasts_its_fetch_is_not_used() {
     shard.run(2_000, None);
     assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
 }
+
+/// The follower lends wrong events. It has the right ones, and leads, by the time they are compared.
+#[test]
+fn a_piece_from_before_its_donor_led_does_not_halt_the_asker() {
+    let mut shard = Shard::after_a_broken_copy(0..EVENTS, usize::MAX);
+    let (mut books, mut wrong) = (Books::new(0, 1), MemoryArchive::default());
+    (1..=EVENTS).for_each(|key| books.apply(&decide(key), 1, &mut wrong).unwrap());
+    let right = std::mem::replace(&mut shard.replicas[1].archive_mut().inner, wrong);
+    shard.run(1_000, None);
+    assert_eq!(shard.replicas[ASKER].archive().read_count.get(), 1);
+    shard.replicas[1].archive_mut().inner = right;
+    shard.run(2_000, Some(LEADER));
+    assert_eq!(shard.replicas[ASKER].consensus.leader(), Some(1));
+    shard.read_steps = 1;
+    shard.run(2_000, None);
+    assert_eq!(shard.replicas[ASKER].consensus.mute(), None);
+    assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
+}

@@ -1,0 +1,14 @@
+# Bug 269: a follower's piece that waited for the disk halted a sound replica once that follower led
+
+**How it showed.** By reading the fix of [bug 252](bug-252-comparison-held-up-commits.md), which caused it, and then in a test. A follower lent events of a lost history, and the asker's read hung.
+That follower got the right history and was elected. When the read ended, the asker halted as diverged, although its events were right.
+
+**Cause.** Only the leader's word halts a replica. But the asker looked at who led when the comparison ended, and not when the piece came.
+
+**Fix.** The donor must have led at both times.
+
+**Why it is safe.** The piece is still refused, and the fetch still ends. If the leader does contradict the asker, the first later fetch that goes to it shows that.
+
+**Test.** `a_piece_from_before_its_donor_led_does_not_halt_the_asker` in `replica` fails without the fix.
+
+**Cost.** A replica that has diverged may need one more round of fetches to find out. No format changes.
