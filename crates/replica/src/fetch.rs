@@ -319,6 +319,15 @@ impl Fetch {
         self.reading_since.map_or(Duration::ZERO, |since| now - since)
     }
 
+    /// Some peer's piece has arrived. On a slow path, a new stream waits behind what is left of earlier ones.
+    pub fn note_arrival(&mut self, now: Instant, piece: &Piece) {
+        let is_unanswered = self.stream.as_ref().is_some_and(|it| it.taken == 0 && !it.owes_answer);
+        let is_large = matches!(piece.content, Content::Events { .. } | Content::Pages { .. });
+        if is_unanswered && is_large && !self.is_paused {
+            self.due = now + PIECE_TIMEOUT;
+        }
+    }
+
     /// What to send the donor, if anything.
     pub fn poll(
         &mut self,

@@ -161,7 +161,8 @@ impl Snapshots {
         awaits_disk && self.schedule.excess_bytes() > slack as u64
     }
 
-    pub fn handle_piece(&mut self, from: Seat, piece: Piece, is_from_leader: bool) {
+    pub fn handle_piece(&mut self, now: Instant, from: Seat, piece: Piece, is_from_leader: bool) {
+        self.fetch.iter_mut().for_each(|fetch| fetch.note_arrival(now, &piece));
         if let Some(fetch) = self.fetch.as_mut().filter(|fetch| fetch.donor() == from) {
             fetch.inbox.push(piece, is_from_leader);
         }

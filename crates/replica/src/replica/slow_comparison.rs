@@ -276,3 +276,31 @@ fn a_piece_from_before_its_donor_led_does_not_halt_the_asker() {
     assert_eq!(shard.replicas[ASKER].consensus.mute(), None);
     assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
 }
+
+/// A fetch breaks off with a window under way, which takes longer to arrive than a stream may be silent.
+#[test]
+fn the_copy_ends_although_new_streams_wait_behind_old_ones_on_a_slow_path() {
+    let mut stuck = Vec::new();
+    for away in [None, Some(1)] {
+        for piece_steps in [20, 40, 50, 60, 80, 100, 120, 150, 190] {
+            let mut shard = Shard::after_a_broken_copy(0..0, 1);
+            shard.path = Some(VecDeque::new());
+            let mut is_broken = false;
+            for _ in 0..400 {
+                shard.run(piece_steps, away);
+                let asker = &mut shard.replicas[ASKER];
+                if let Some((from, piece)) = shard.path.as_mut().and_then(VecDeque::pop_front) {
+                    asker.handle_peer(shard.now, from, piece);
+                    if asker.archive().last() > 300 && !is_broken {
+                        asker.snapshots.end_fetch();
+                        is_broken = true;
+                    }
+                }
+            }
+            if shard.replicas[ASKER].books().last_event() != EVENTS {
+                stuck.push((away, piece_steps, shard.replicas[ASKER].archive().last()));
+            }
+        }
+    }
+    assert!(stuck.is_empty(), "{stuck:?}");
+}
