@@ -299,6 +299,10 @@ impl Fetch {
         self.donor
     }
 
+    pub fn latest_stream(&self) -> u32 {
+        self.streams
+    }
+
     /// What a transfer from another donor may go on from.
     pub fn compared_for_good(&self) -> Compared {
         if self.keeps_uncompared { Compared::default() } else { self.compared }

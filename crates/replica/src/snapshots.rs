@@ -39,7 +39,8 @@ pub(crate) struct Snapshots {
     /// How many were begun, and when the last was. Each goes to the next donor.
     fetches: usize,
     fetch_begun_at: Option<Instant>,
-    /// Random for each process, so that it takes no piece that was sent for an earlier one.
+    /// The number of the latest stream. It is random at the start, so that no fetch takes a piece
+    /// that was sent for an earlier fetch or an earlier process.
     stream_base: u32,
     /// How long a donor's disk may take over one piece. It doubles each time that a donor is left
     /// for this, so a disk that hangs holds nobody up, and any disk that answers is waited for in the end.
@@ -295,7 +296,9 @@ impl Snapshots {
         let Some(fetch) = &mut self.fetch else { return };
         (fetch.urgency, fetch.committed) = (urgency(consensus), consensus.committed());
         let donor = Node { seat: fetch.donor(), ..self.node };
-        match fetch.poll(now, least_index, archive) {
+        let outcome = fetch.poll(now, least_index, archive);
+        self.stream_base = fetch.latest_stream();
+        match outcome {
             Ok(message) => out.peers.extend(message.map(|it| (donor, Body::CatchUp(it).into()))),
             Err(GiveUp) => self.fetch = None,
         }

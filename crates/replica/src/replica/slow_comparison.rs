@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::VecDeque,
+    collections::{HashSet, VecDeque},
     sync::mpsc::{self, Sender},
 };
 
@@ -275,6 +275,27 @@ fn a_piece_from_before_its_donor_led_does_not_halt_the_asker() {
     shard.run(2_000, None);
     assert_eq!(shard.replicas[ASKER].consensus.mute(), None);
     assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
+}
+
+/// A donor's history is checked once in a stream, so a late piece must not pass for one of a later stream.
+#[test]
+fn no_two_fetches_give_a_stream_the_same_number() {
+    let mut shard = Shard::after_a_broken_copy(0..EVENTS, usize::MAX);
+    shard.run(1_000, None);
+    let (asker, mut out) = (&mut shard.replicas[ASKER], Output::default());
+    for step in 0..100 {
+        if step % 10 == 0 {
+            asker.snapshots.end_fetch();
+        }
+        asker.poll(shard.now + STEP * step, 1, &mut out);
+    }
+    let stream = |(_, message): &(Node, PeerMessage)| match &message.0 {
+        Body::CatchUp(CatchUp::Ask(ask)) => Some(ask.stream),
+        _ => None,
+    };
+    let streams: Vec<u32> = out.peers.iter().filter_map(stream).collect();
+    assert!(streams.len() > 2);
+    assert_eq!(streams.iter().collect::<HashSet<_>>().len(), streams.len());
 }
 
 /// A fetch breaks off with a window under way, which takes longer to arrive than a stream may be silent.
