@@ -5,7 +5,7 @@ It was started again as the second of a bare majority, with 1 ms added to each r
 
 **Cause.** It read its own events on the replica's thread, which a shared server's replicas share. One piece is 128 blocks, and the donor keeps eight pieces in flight.
 
-**Fix.** Pieces wait in order, 16 at most, while the archive's threads read the events in their place. Meanwhile the asker keeps answering the donor, and keeps its stream.
+**Fix.** Pieces wait in order, 16 at most, while the archive's threads read the events in their place. Meanwhile the asker keeps its stream.
 
 **Why it is safe.** The same events are compared before the same piece is taken, only later. Nothing changes them meanwhile, since applying an entry ends the fetch and drops its pieces.
 Whatever the background read does not give is compared as before. That is the events still in memory, and one piece that begins among dropped events. A piece that finds no room is like one that was lost.
@@ -14,3 +14,7 @@ Whatever the background read does not give is compared as before. That is the ev
 `a_lost_event_is_found_in_what_was_read_in_the_background` guards the comparison.
 
 **Cost.** A fetch holds up to 16 pieces, about 6 MB, and the events of one. No format changes.
+
+**Second reading.** The fix caused [bug 268](bug-268-hung-read-kept-a-loan.md) and [bug 269](bug-269-old-piece-halted-a-sound-replica.md). The same reading found [bug 270](bug-270-new-streams-starved-behind-old-ones.md), which is older.
+`a_read_that_outlasts_its_fetch_is_not_used` and `the_copy_ends_although_both_disks_are_slow` passed at once. Two cases were only read. An archive is cut only while an entry is applied, which has dropped the fetch and its read by then. A read that fails marks the archive as failed, which stops the replica.
+The fix also changed the tests' helper `try_fetch`, which now passes no events as already read. That is as strict as before, since every event of the overlap is then read and compared, as it was.

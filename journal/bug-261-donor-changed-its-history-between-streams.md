@@ -12,6 +12,8 @@ By itself that would begin more honest copies again. So later books of another l
 A log that ends in a leader's entry is the beginning of that leader's log, and positions bear a nonce. In any other case the comparison begins again, which discards nothing.
 
 **Tests.** In `replica`, `a_donor_that_has_gone_over_to_another_history_is_compared_again` fails without the first part, and `and_although_its_leader_changes_with_each_donor` without the second.
-The rules for a donor that is behind and for one that comes back with older books have only been read.
+`a_donor_that_lags_behind_the_comparison_is_checked_in_every_piece` and `events_that_a_donor_had_forgotten_are_compared_if_it_returns_with_older_books` guard the other two rules.
 
 **Cost.** A joiner has no log, so it compares again if its stream breaks off across a change of leader, now even with the same donor. No format changes.
+
+**Second reading.** The argument above had two gaps. A source that only moves forward can stay in another history than the stream's, which is [bug 267](bug-267-comparison-credited-to-a-longer-history.md). And one stream's number could cover two loans, which is [bug 271](bug-271-fetches-shared-stream-numbers.md).
