@@ -17,3 +17,4 @@ A log that ends in a leader's entry is the beginning of that leader's log, and p
 **Cost.** A joiner has no log, so it compares again if its stream breaks off across a change of leader, now even with the same donor. No format changes.
 
 **Second reading.** The argument above had two gaps. A source that only moves forward can stay in another history than the stream's, which is [bug 267](bug-267-comparison-credited-to-a-longer-history.md). And one stream's number could cover two loans, which is [bug 271](bug-271-fetches-shared-stream-numbers.md).
+Each of the two new guards fails when its rule is taken out. `random_copies` passed 400 fresh seeds before the fixes of this reading and 1,500 after them, with and without joiners. Its archives are in memory, so it makes no read in the background.
