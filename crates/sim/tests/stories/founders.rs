@@ -1,0 +1,32 @@
+//! The whole cluster is founded again under its old file.
+
+/// Formats every disk as for a first start.
+fn found_all() -> String {
+    let shards = ["alice", "bob", "carol", "dave"].into_iter();
+    let seats = shards.flat_map(|name| (0..3).map(move |it| format!("found seat {it} of {name}")));
+    Vec::from_iter(seats).join("; ")
+}
+
+/// Bob's shard goes on because two of Alice's three replicas will reconcile. The third is elected.
+#[test]
+fn a_founder_whose_peers_have_promised_a_reconciliation_does_not_serve_without_one() {
+    let found_all = found_all();
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 1; fund bob 1; fund carol 1; fund dave 1
+        {found_all}; wait 1ms; hold elections at seat 0 of alice; hold elections at seat 1 of alice; hold elections at seat 2 of alice; wait 3000ms => breaks P12
+        start seat 1 of alice; start seat 2 of alice; wait 1ms; hold elections at seat 1 of alice; hold elections at seat 2 of alice
+        wait 3000ms
+        restart shard of bob
+        wait 3000ms
+        trouble of seat 0 of bob       => none
+        separate alice from bob
+        allow elections at seat 0 of alice
+        wait 5000ms
+        trouble of seat 0 of alice     => awaits_shards
+        reconnect
+        wait 3000ms
+        trouble of seat 0 of alice     => none
+        "
+    ));
+}
