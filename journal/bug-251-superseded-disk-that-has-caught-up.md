@@ -13,3 +13,6 @@ A replica that has the history drops every doubt at the same point.
 **Test.** The story `nor_is_one_that_has_since_taken_its_leaders_log` ends in `superseded_log` without the fix.
 
 **Cost.** One more write of the replica's standing.
+
+**Second reading.** It found nothing. In 300 random stories a superseded disk came back with a credit whose debit was lost, and its shard lost power 1 to 600 ms later, some with slow disks or a stalled copy.
+Every shard came back, and none had the credit. The rule uses the same comparison as rejoining does, and it can only lower `Superseded` to `Forgot`.

@@ -15,6 +15,7 @@ This is the third case of [bug 182](bug-182-returning-disk-brings-a-credit-back.
 A longer step does not help once both histories have taken one. Demanding the commit's own term would bring bug 240 back after any election, and would still fail if a term is given twice.
 
 There are two fixes. Taking `lack_a_commit` out of `note_account` closes this, and opens bug 240 again, whose only way out without the true disks is `vouch`, which skips the comparison altogether.
+That was tried: every story of this bug then passes, and the faults `witnesses` on shared servers fail in some runs.
 Or the books could record the nonce of the other shard's last reconciliation, and demand the same of its logs. That changes their format, and leaves bug 240 open for a rollback past a reboot. It has not been tried.
 
 **Tests.** `no_credit_comes_back_although_the_clocks_have_gone_back_too` and `no_credit_comes_back_although_elections_have_outrun_the_clocks` are expected to fail.
