@@ -169,6 +169,7 @@ pub fn furthest_event<'a>(statuses: impl Iterator<Item = &'a ReplicaStatus>) -> 
     let sound = statuses.filter(|status| serves(status) || !status.diverged);
     let best =
         sound.max_by_key(|status| (status.leadership.term, serves(status), status.last_event));
-    let (event, term) = best.map_or((0, 0), |status| (status.last_event, status.last_event_term));
-    Cursor { event, term, ..Cursor::default() }
+    let (event, (term, nonce)) =
+        best.map(|it| (it.last_event, it.last_event_leader)).unwrap_or_default();
+    Cursor { event, term, nonce, ..Cursor::default() }
 }

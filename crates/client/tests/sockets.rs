@@ -253,7 +253,7 @@ impl Books {
                 last_index: 0,
                 applied_index: 0,
                 last_event: 0,
-                last_event_term: 0,
+                last_event_leader: (0, 0),
                 wallets: 0,
                 checkpoint: 6,
                 diverged: false,

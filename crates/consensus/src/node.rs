@@ -106,6 +106,10 @@ impl Node {
         self.raft.term
     }
 
+    pub fn nonce(&self) -> u64 {
+        self.nonce
+    }
+
     pub fn vote(&self) -> Option<Seat> {
         seat(self.raft.vote)
     }

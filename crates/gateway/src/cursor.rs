@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use tollgate_ledger::{ShardId, Term};
+use tollgate_ledger::{Nonce, ShardId, Term};
 use tollgate_wire::Cursor;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -17,8 +17,8 @@ pub const START: &str = "start";
 pub struct StreamCursor {
     seed: u64,
     first: ShardId,
-    /// Each event's number and [term](Cursor::term).
-    events: Vec<(u64, Term)>,
+    /// Each event's number, [term](Cursor::term) and nonce.
+    events: Vec<(u64, Term, Nonce)>,
     /// The shards whose place is a guess that no leader has confirmed, and its Unix time.
     guessed_at_ms: BTreeMap<ShardId, u64>,
 }
@@ -26,7 +26,8 @@ pub struct StreamCursor {
 impl StreamCursor {
     /// Just after these events, one for each shard from `first` on.
     pub fn new(cluster_id: &str, first: ShardId, places: impl IntoIterator<Item = Cursor>) -> Self {
-        let events = places.into_iter().map(|place| (place.event, place.term)).collect();
+        let events =
+            places.into_iter().map(|place| (place.event, place.term, place.nonce)).collect();
         Self { seed: xxh3_64(cluster_id.as_bytes()), first, events, guessed_at_ms: BTreeMap::new() }
     }
 
@@ -48,7 +49,7 @@ impl StreamCursor {
         }
         let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).ok()?;
         let (body, _) = bytes.split_last_chunk().filter(|(body, sum)| start.sum(body) == **sum)?;
-        let (first, events, guessed_at_ms): (ShardId, Vec<(u64, Term)>, _) =
+        let (first, events, guessed_at_ms): (ShardId, Vec<(u64, Term, Nonce)>, _) =
             postcard::from_bytes(body).ok()?;
         let skip = usize::from(shards.start.checked_sub(first)?);
         Some(Self {
@@ -60,15 +61,15 @@ impl StreamCursor {
 
     /// The last event seen on `shard`.
     pub fn place(&self, shard: ShardId) -> Cursor {
-        let (event, term) = self.events[usize::from(shard - self.first)];
-        Cursor { event, term, ..Cursor::default() }
+        let (event, term, nonce) = self.events[usize::from(shard - self.first)];
+        Cursor { event, term, nonce, ..Cursor::default() }
     }
 
-    /// Notes that `shard`'s events have been seen through `event`, which belongs to `term`.
-    pub fn advance(&mut self, shard: ShardId, event: u64, term: Term) {
+    /// Notes that `shard`'s events have been seen through this one.
+    pub fn advance(&mut self, shard: ShardId, Cursor { event, term, nonce, .. }: Cursor) {
         let seen = &mut self.events[usize::from(shard - self.first)];
         if event >= seen.0 {
-            *seen = (event, term);
+            *seen = (event, term, nonce);
         }
         self.guessed_at_ms.remove(&shard);
     }
@@ -91,15 +92,15 @@ mod tests {
     use super::*;
 
     fn places<const N: usize>(events: [u64; N]) -> [Cursor; N] {
-        events.map(|event| Cursor { event, term: event / 10, ..Cursor::default() })
+        events.map(|event| Cursor { event, term: event / 10, nonce: 7, ..Cursor::default() })
     }
 
     #[test]
     fn a_cursor_serves_the_shards_that_it_covers_and_no_others() {
         let text = StreamCursor::new("a", 2, places([20, 30, 40])).text();
         let part = |shards| StreamCursor::parse(&text, "a", shards).map(|cursor| cursor.events);
-        assert_eq!(part(2..5), Some(vec![(20, 2), (30, 3), (40, 4)]));
-        assert_eq!(part(3..4), Some(vec![(30, 3)]));
+        assert_eq!(part(2..5), Some(vec![(20, 2, 7), (30, 3, 7), (40, 4, 7)]));
+        assert_eq!(part(3..4), Some(vec![(30, 3, 7)]));
         assert_eq!(part(1..3), None);
         assert_eq!(part(4..6), None);
     }
@@ -108,7 +109,7 @@ mod tests {
     fn a_guess_is_kept_until_its_shard_has_answered() {
         let mut cursor = StreamCursor::new("a", 0, places([0, 0]));
         (0..2).for_each(|shard| cursor.mark_guess(shard, 7));
-        cursor.advance(0, 0, 0);
+        cursor.advance(0, Cursor::default());
         let cursor = StreamCursor::parse(&cursor.text(), "a", 0..2).unwrap();
         assert_eq!([0, 1].map(|shard| cursor.guessed_at_ms(shard)), [None, Some(7)]);
     }

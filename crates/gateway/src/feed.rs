@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_client::{Client, Error, PendingTracker};
-use tollgate_ledger::{ShardId, Tier, WalletId};
+use tollgate_ledger::{Event, Fact, Nonce, ShardId, Term, Tier, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
@@ -31,7 +31,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What following a shard yields.
 pub enum News {
-    Item(FeedItem),
+    /// With its leader's nonce, if it begins a term.
+    Item(FeedItem, Nonce),
     /// Everything through this event has been yielded, or does not concern the reader.
     Through(Cursor),
     /// The shard cannot be reached. Its events follow once it can.
@@ -84,7 +85,9 @@ pub async fn beginning(client: &Client, shard: ShardId) -> Cursor {
     let client = client.with_deadline(LEADER_WAIT);
     let page = client.feed_up_to(shard, Some(Cursor::default()), None, 1).await;
     match page.as_ref().map_err(|error| error.refusal()) {
-        Err(Some(&Refusal::Forgotten(event, term))) => Cursor { event, term, ..Cursor::default() },
+        Err(Some(&Refusal::Forgotten(event, term, nonce))) => {
+            Cursor { event, term, nonce, ..Cursor::default() }
+        }
         _ => Cursor::default(),
     }
 }
@@ -130,7 +133,7 @@ impl Feeds {
         };
         let pages = stream::unfold(follower, |mut follower| async {
             let (items, last) = follower.next_page().await;
-            Some((stream::iter(items.into_iter().map(News::Item).chain([last])), follower))
+            Some((stream::iter(items.into_iter().chain([last])), follower))
         });
         pages.flatten()
     }
@@ -175,16 +178,16 @@ impl Follower {
         }
     }
 
-    async fn next_page(&mut self) -> (Vec<FeedItem>, News) {
+    async fn next_page(&mut self) -> (Vec<News>, News) {
         loop {
             let (after, limit) = (Some(self.cursor), self.feeds.page_items());
             let mut page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
             if let Err(error) = &page
-                && let Some(&Refusal::Forgotten(through, term)) = error.refusal()
+                && let Some(&Refusal::Forgotten(event, term, nonce)) = error.refusal()
             {
                 match self.may_skip_forgotten_events().await {
                     Ok(true) => {
-                        (self.cursor.event, self.cursor.term) = (through, term);
+                        self.cursor = Cursor { event, term, nonce, ..self.cursor };
                         return (Vec::new(), News::Through(self.cursor));
                     }
                     Ok(false) => {}
@@ -195,7 +198,8 @@ impl Follower {
                 Ok(page) => {
                     (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
                     let items = self.pending.complete(page.items, limit.into());
-                    return (items, News::Through(page.cursor));
+                    let news = items.into_iter().map(|item| news(item, &page.nonces));
+                    return (news.collect(), News::Through(page.cursor));
                 }
                 Err(problem) if !problem.is_transient() => {
                     return (Vec::new(), News::Refused(problem));
@@ -211,6 +215,16 @@ impl Follower {
             }
         }
     }
+}
+
+fn news(item: FeedItem, nonces: &[(Term, Nonce)]) -> News {
+    let begun = match item {
+        FeedItem::Event(_, Event { fact: Fact::Term(term), .. }) => {
+            nonces.iter().find(|it| it.0 == term)
+        }
+        _ => None,
+    };
+    News::Item(item, begun.map_or(0, |it| it.1))
 }
 
 #[cfg(test)]

@@ -36,7 +36,7 @@ pub use encode::encode;
 pub use event::{Event, Fact, Step};
 pub use horizon::Horizon;
 pub use money::Amount;
-pub use names::{Attempt, BadName, Key, ShardId, Term, TransferId, WalletId};
+pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
 pub use op::{Acceptance, Batch, Op};
 pub use pages::{BadPage, Binder, PAGES};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};

@@ -12,6 +12,10 @@ pub type ShardId = u16;
 /// A leader's term of office. A restored cluster starts above every term of its ancestor.
 pub type Term = u64;
 
+/// A leader's random number, or 0 if it is not known. A shard that has lost its past can give a term
+/// again, and only this tells the two leaders apart.
+pub type Nonce = u32;
+
 /// Why a text does not name what it should.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]

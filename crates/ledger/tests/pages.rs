@@ -9,7 +9,7 @@ const WALLETS: usize = 100_000;
 /// Shard 0 of two, with this secret, after `ops`.
 fn books(secret: u8, ops: impl IntoIterator<Item = Op>) -> Books {
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    for op in [Op::Begin(1, [secret; 32])].into_iter().chain(ops) {
+    for op in [Op::Begin(1, [secret; 32], 0)].into_iter().chain(ops) {
         books.apply(&op, 0, &mut archive).unwrap();
     }
     books
@@ -106,7 +106,7 @@ fn equal_books_have_the_very_same_pages() {
 
 #[test]
 fn the_starts_of_the_latest_terms_travel_with_the_books() {
-    let before = books(1, (2..=5_000).map(|term| Op::Begin(2 * term, [0; 32])));
+    let before = books(1, (2..=5_000).map(|term| Op::Begin(2 * term, [0; 32], 0)));
     let after = bind(|number| before.page(number));
     let terms = [904, 905, 5_000, 5_001].map(|event| after.term_of(event));
     assert_eq!(terms, [None, Some(1_810), Some(10_000), Some(10_000)]);
@@ -115,8 +115,8 @@ fn the_starts_of_the_latest_terms_travel_with_the_books() {
 #[test]
 fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
     let before = books(1, []);
-    // The end of the chains takes three bytes, and a list of one term another three.
-    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 6 } else { 0 }].into();
+    // The end of the chains takes three bytes, and a list of one term another four.
+    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 7 } else { 0 }].into();
     let after = bind(|number| cut(number, before.page(number)));
     assert_eq!((after.last_event(), after.term_of(1)), (1, None));
 }
@@ -126,7 +126,7 @@ fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
 fn such_books_keep_their_pages_and_so_their_digest() {
     let before = books(1, []);
     let mut front = before.page(0);
-    front.truncate(front.len() - 6);
+    front.truncate(front.len() - 7);
     let after = bind(|number| if number == 0 { front.clone() } else { before.page(number) });
     assert_eq!(after.page(0), front);
 }

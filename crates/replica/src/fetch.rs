@@ -588,7 +588,7 @@ mod tests {
         let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
         let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
         let stale = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);
-        let donor = state_after(&[shared, (7_000, Op::Begin(2, [0; 32])), (7_100, pending)]);
+        let donor = state_after(&[shared, (7_000, Op::Begin(2, [0; 32], 0)), (7_100, pending)]);
         assert_eq!(stale.1.read(3, 1), donor.1.read(3, 1));
 
         for has_restarted in [false, true] {
@@ -641,7 +641,7 @@ mod tests {
         let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
         let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
         let before = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);
-        let after = state_after(&[shared, (7_000, Op::Begin(2, [0; 32])), (7_100, pending)]);
+        let after = state_after(&[shared, (7_000, Op::Begin(2, [0; 32], 0)), (7_100, pending)]);
 
         let (mut fetch, mut archive) = (Fetch::new(0, Instant::now(), 0), MemoryArchive::default());
         let mut first_piece_fits = |term, (books, theirs): &State| {

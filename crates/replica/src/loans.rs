@@ -431,7 +431,7 @@ mod tests {
     #[test]
     fn a_new_stream_keeps_the_read_that_the_old_one_was_waiting_for() {
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
-        books.apply(&Op::Begin(1, [0; 32]), 0, &mut archive).unwrap();
+        books.apply(&Op::Begin(1, [0; 32], 0), 0, &mut archive).unwrap();
         let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
         let (mut loans, lent) = (Loans::new(PIECE_BYTES), Some((position, &books)));
         let ask = |stream| Ask {

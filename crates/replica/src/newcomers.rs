@@ -25,7 +25,7 @@ impl Newcomers {
         let batches = recovered.entries().filter_map(|entry| Batch::decode(&entry.data));
         let mut secrets = batches.flat_map(|batch| batch.ops).filter_map(|op| {
             // Later terms begin with zeros in its place.
-            if let Op::Begin(_, secret) = op {
+            if let Op::Begin(_, secret, _) = op {
                 Some(secret).filter(|it| *it != [0; 32])
             } else {
                 None
@@ -103,7 +103,7 @@ mod tests {
         let (books, node) = (Books::new(0, 1), Node { shard: 0, seat: 0 });
         let cluster: Cluster = FILE.parse().unwrap();
         for (logged, sealed, is_believed) in [(7, 7, true), (7, 8, false), (0, 0, false)] {
-            let begin = Batch { at_ms: 0, ops: vec![Op::Begin(1, [logged; 32])] };
+            let begin = Batch { at_ms: 0, ops: vec![Op::Begin(1, [logged; 32], 0)] };
             let (position, data) =
                 (Position { term: 1, index: 1, nonce: 0 }, begin.encode().into());
             let mut recovered = Recovered::new(Disk::Intact, Position::default());

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{
-    Amount, Attempt, Cut, Event, Grant, Scope, ShardId, Status, Term, Transfer, TransferId,
+    Amount, Attempt, Cut, Event, Grant, Nonce, Scope, ShardId, Status, Term, Transfer, TransferId,
     WalletId,
 };
 
@@ -152,6 +152,8 @@ pub struct InstantDebit {
 pub struct Feed {
     /// In order.
     pub items: Vec<FeedItem>,
+    /// The nonce of each term that begins among them, for a reader that stops within the page.
+    pub nonces: Vec<(Term, Nonce)>,
     /// Where to go on.
     pub cursor: Cursor,
 }
@@ -233,9 +235,9 @@ pub enum Refusal {
     UndatedKey,
     #[error("the time in that key is too far in the future; check the clock that made it")]
     FutureKey,
-    /// With the [term](Cursor::term) of that event, for a reader that goes on from there.
+    /// With the [term](Cursor::term) and nonce of that event, for a reader that goes on from there.
     #[error("the shard's events through number {0} are older than the retention, and are gone")]
-    Forgotten(u64, Term),
+    Forgotten(u64, Term, Nonce),
     #[error(
         "a shard may have {0} wallets, closed ones included, and these would be too many; \
          an operator can raise the setting wallets_max"

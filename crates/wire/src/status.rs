@@ -39,8 +39,8 @@ pub struct ReplicaStatus {
     pub applied_index: u64,
     /// The number of its last event.
     pub last_event: u64,
-    /// The term that this event belongs to, or 0 if that is not known.
-    pub last_event_term: tollgate_ledger::Term,
+    /// The term that this event belongs to and its leader's nonce, or zeros if they are not known.
+    pub last_event_leader: (tollgate_ledger::Term, tollgate_ledger::Nonce),
     /// How many wallets were ever opened on its shard.
     pub wallets: u64,
     /// The last checkpoint that it has cut.

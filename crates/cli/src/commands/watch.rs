@@ -66,13 +66,13 @@ async fn follow(client: &Client, shard: ShardId, mut cursor: Cursor, args: &Args
             }
             Err(error) => {
                 // No leader has given this cursor, so the watch has not begun on this shard.
-                if let (Some(&Refusal::Forgotten(through, term)), (0, _)) =
+                if let (Some(&Refusal::Forgotten(through, term, nonce)), (0, _)) =
                     (error.refusal(), cursor.notice)
                 {
                     warn(format_args!(
                         "shard {shard} has forgotten its events through number {through}"
                     ));
-                    (cursor.event, cursor.term) = (through, term);
+                    cursor = Cursor { event: through, term, nonce, ..cursor };
                     continue;
                 }
                 let Some(wait) = error.retry_after() else { return Err(error.into()) };

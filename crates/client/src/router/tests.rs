@@ -484,7 +484,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             last_index: 0,
             applied_index: 0,
             last_event: 0,
-            last_event_term: 0,
+            last_event_leader: (0, 0),
             wallets: 0,
             checkpoint: 0,
             diverged: false,

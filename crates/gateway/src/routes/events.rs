@@ -213,16 +213,17 @@ impl Reader {
 
     fn tell(&mut self, shard: ShardId, news: News) -> Option<sse::Event> {
         let event = match news {
-            News::Item(FeedItem::Notice(notice, transfer)) => {
+            News::Item(FeedItem::Notice(notice, transfer), _) => {
                 Event::notice(shard, notice, transfer)
             }
-            News::Item(FeedItem::Event(number, event)) => {
+            News::Item(FeedItem::Event(number, event), nonce) => {
                 // No feed leaves out the event that begins a term.
-                let term = match event.fact {
-                    Fact::Term(term) => term,
-                    Fact::Transfer { .. } => self.cursor.place(shard).term,
+                let next = Cursor { event: number, ..self.cursor.place(shard) };
+                let next = match event.fact {
+                    Fact::Term(term) => Cursor { term, nonce, ..next },
+                    Fact::Transfer { .. } => next,
                 };
-                self.cursor.advance(shard, number, term);
+                self.cursor.advance(shard, next);
                 let place = Place { shard, number, at_ms: event.at_ms };
                 match event.fact {
                     Fact::Term(term) => return Some(self.message("term", NewTerm { term, place })),
@@ -232,9 +233,9 @@ impl Reader {
                 }
             }
             // The follower has withdrawn whatever they might have.
-            News::Item(FeedItem::NoticesLost) => return None,
-            News::Through(Cursor { event, term, .. }) => {
-                self.cursor.advance(shard, event, term);
+            News::Item(FeedItem::NoticesLost, _) => return None,
+            News::Through(place) => {
+                self.cursor.advance(shard, place);
                 return None;
             }
             News::Stalled => {

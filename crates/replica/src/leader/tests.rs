@@ -20,7 +20,7 @@ fn caller(request: u64) -> Caller {
 /// Runs `test` on a new leader of shard 0 of two, whose books have applied `op`.
 fn lead(op: &Op, test: impl FnOnce(&mut Leader, &mut Context)) {
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    for op in [&Op::Begin(1, [0; 32]), op] {
+    for op in [&Op::Begin(1, [0; 32], 0), op] {
         books.apply(op, 0, &mut archive).unwrap();
     }
     let (counters, out) = (&mut Counters::default(), &mut Output::default());
@@ -234,7 +234,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
         };
         leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Frame(frame));
         let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-        books.apply(&Op::Begin(1, [0; 32]), 0, &mut archive).unwrap();
+        books.apply(&Op::Begin(1, [0; 32], 0), 0, &mut archive).unwrap();
         for op in &leader.speculation.effects.ops {
             books.apply(op, 0, &mut archive).unwrap();
             assert_eq!(books.channel(1).peer_index, 7);
@@ -460,7 +460,7 @@ fn more_lots_than_a_frame_holds_are_not_listed() {
 fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     let payee = "2".parse().unwrap();
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    for op in [Op::Begin(1, [0; 32]), Op::Open(vec![payee])] {
+    for op in [Op::Begin(1, [0; 32], 0), Op::Open(vec![payee])] {
         books.apply(&op, 0, &mut archive).unwrap();
     }
     let (now, counters, out) = (Instant::now(), &mut Counters::default(), &mut Output::default());
@@ -531,7 +531,7 @@ fn a_link_can_open_with_the_longest_keys_under_the_widest_settings() {
 #[test]
 fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
     let (mut books, mut archive) = (Books::new(0, 64), MemoryArchive::default());
-    for op in [Op::Begin(1, [0; 32]), Op::Cut(1)] {
+    for op in [Op::Begin(1, [0; 32], 0), Op::Cut(1)] {
         books.apply(&op, 0, &mut archive).unwrap();
     }
     let mut cut = books.cut();
@@ -578,7 +578,7 @@ fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<Memory
         shards: vec![shard; 2],
     };
     let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
-    for op in [Op::Begin(1, [0; 32]), Op::Cut(checkpoint)] {
+    for op in [Op::Begin(1, [0; 32], 0), Op::Cut(checkpoint)] {
         books.apply(&op, 0, &mut archive).unwrap();
     }
     let (node, snapshot) = (Node { shard: 0, seat: 0 }, Position::default());

@@ -163,7 +163,7 @@ fn a_log_only_replica_takes_neither_books_nor_events_of_a_history_that_its_shard
         let mut shard = Shard::with_one_log_only();
         let before = shard.commit_what_will_be_lost(is_term_higher);
         let State { books, archive, .. } = &mut shard.replicas[STALE].state;
-        books.apply(&Op::Begin(u64::MAX, [0; 32]), 0, archive).unwrap();
+        books.apply(&Op::Begin(u64::MAX, [0; 32], 0), 0, archive).unwrap();
         let commit = shard.roll_back_and_commit(&before, new_commits);
         shard.offer_stale_books();
         shard.run(|_, _| true);

@@ -26,8 +26,12 @@ impl Oracle {
             (Refusal::Expired, Request::Lookup { id, ticket, .. }) => {
                 (horizon.bars(id), ticket.as_ref().map(|_| Path::TicketExpired))
             }
-            (&Refusal::Forgotten(through, term), Request::Feed { after: Some(after), .. }) => {
-                let has_its_term = self.truth.books(shard).term_of(through) == Some(term);
+            (
+                &Refusal::Forgotten(through, term, nonce),
+                Request::Feed { after: Some(after), .. },
+            ) => {
+                let has_its_term =
+                    self.truth.books(shard).leader_of(through) == Some((term, nonce));
                 let is_gone = after.event < through && through <= horizon.forgotten();
                 (is_gone && has_its_term, Some(Path::CursorExpired))
             }

@@ -309,7 +309,7 @@ impl Workload {
         world: &mut World,
         (shard, asked_us): (ShardId, Micros),
         after: Option<Cursor>,
-        Feed { items, cursor }: Feed,
+        Feed { items, cursor, .. }: Feed,
     ) {
         let (at_us, reader) = (world.now, 0);
         let pending = self.pending.entry(shard).or_default();

@@ -23,8 +23,8 @@ const RECONNECTING: f64 = 0.03;
 pub struct Stream {
     wallet: WalletId,
     limit: u16,
-    /// The last event seen and its term, which outlast a connection.
-    event: Option<(u64, u64)>,
+    /// The last event seen, which outlasts a connection.
+    event: Option<Cursor>,
     /// The last notice seen on this connection, once that has begun.
     notice: Option<(u64, u64)>,
     pending: PendingTracker,
@@ -48,11 +48,8 @@ impl Workload {
     }
 
     pub(super) fn read_stream(&mut self, world: &mut World, stream: Box<Stream>) {
-        let after = stream.event.zip(stream.notice).map(|((event, term), notice)| Cursor {
-            event,
-            term,
-            notice,
-        });
+        let after =
+            stream.event.zip(stream.notice).map(|(event, notice)| Cursor { notice, ..event });
         let limit = if self.is_streaming { stream.limit } else { u16::MAX };
         let request = Request::Feed { after, wallet: Some(stream.wallet), limit };
         self.ask(world, world.shard_of(stream.wallet), request, Purpose::Stream(stream));
@@ -66,12 +63,12 @@ impl Workload {
     }
 
     pub(super) fn hear_stream(&mut self, world: &mut World, mut stream: Box<Stream>, feed: Feed) {
-        let Feed { items, cursor } = feed;
+        let Feed { items, cursor, .. } = feed;
         if stream.notice.replace(cursor.notice).is_none() {
-            stream.event.get_or_insert((cursor.event, cursor.term));
+            stream.event.get_or_insert(cursor);
             return self.read_stream(world, stream);
         }
-        stream.event = Some((cursor.event, cursor.term));
+        stream.event = Some(cursor);
         if items.is_empty() && !self.is_streaming {
             if let Some(transfer) = stream.pending.shown().next() {
                 world.oracle.fail("P6", format!("{transfer:?} never ended in its payee's stream"));

@@ -420,3 +420,41 @@ async fn a_restored_cluster_refuses_the_cursors_of_its_ancestor() {
     let path = format!("/v1/events?cursor={}", events.last_id);
     Http::new(&dev).get(&path).await.problem(422, "invalid_cursor");
 }
+
+#[tokio::test]
+async fn a_cursor_expires_if_its_shard_was_founded_again_and_has_the_same_term() {
+    let (dev, node) = (Dev::start(1, 1).await, Node { shard: 0, seat: 0 });
+    let http = Http::new(&dev);
+    for _ in 0..3 {
+        dev.wallet(0, 1).await;
+    }
+    // These come from within a page, from a leader's end and from a status.
+    let mut events = http.events("cursor=start").await;
+    events.next("completed").await;
+    let status = http.get("/v1/status").await.ok();
+    let lost =
+        [events.last_id, http.events("").await.last_id, status["cursor"].as_str().unwrap().into()];
+
+    dev.kill(node).await;
+    fs::remove_dir_all(dev.dir_of(node)).unwrap();
+    dev.forget_mark(node);
+    let machine = &dev.cluster().machines[0].name;
+    let found =
+        format!("found --cluster cluster.toml --machine {machine} --dir . --process-per-replica");
+    dev.run(&found).await.says(0, "");
+    dev.resume(node).await;
+    for _ in 0..5 {
+        dev.wallet(0, 2).await;
+    }
+
+    for cursor in lost {
+        let mut events = http.events(&format!("cursor={cursor}")).await;
+        loop {
+            let message = events.message().await.unwrap();
+            assert_ne!(message["type"], "completed", "it skipped all before {message}");
+            if message["code"] == "cursor_expired" {
+                break;
+            }
+        }
+    }
+}
