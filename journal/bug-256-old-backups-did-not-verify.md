@@ -10,3 +10,6 @@
 **Test.** `such_books_keep_their_pages_and_so_their_digest` fails without the fix. Backups from both releases, in both layouts, were then verified, exported and restored.
 
 **Cost.** None.
+
+**Second reading.** It found no fault, by reading and by the tests of the pages and of backups. The table is empty only until a term begins, and nothing empties it again, so each state of the books still has just one encoding.
+A page without the marker ends as those of format 6 did, with or without shared chains.

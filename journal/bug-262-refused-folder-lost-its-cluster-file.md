@@ -12,3 +12,6 @@ A later release that adds a field must do likewise, or check the format before i
 The file of `56f1807` loses its empty lines for `heard_of`, which that release does not need. Each release then ran again on its folder.
 
 **Cost.** None.
+
+**Second reading.** It found no fault, by reading alone. The file's text is made in this one place, `heard_of` is the only field that it has gained since `22038bf`, and a missing one is read as empty.
+The replacement is textual, but could match elsewhere only in a name that itself holds that line with its line break.
