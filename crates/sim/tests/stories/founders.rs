@@ -30,3 +30,30 @@ fn a_founder_whose_peers_have_promised_a_reconciliation_does_not_serve_without_o
         "
     ));
 }
+
+/// Bug 266, which is open. Alice's shard has served on its new disks, in a term below her payment's.
+#[test]
+#[should_panic(expected = "at `redeem bob 81`\n  left: \"completed\"")]
+fn a_shard_that_has_served_since_it_was_founded_again_is_not_taken_for_one_that_has_gone_back() {
+    let found_all = found_all();
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        hand over leader of alice to seat 1
+        wait 500ms
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        {found_all}; wait 3000ms       => breaks P12
+        restart the client
+        open erin beside alice
+        fund erin 5
+        redeem erin 5                  => completed
+        separate alice from carol      # so that her shard elects nobody yet
+        restart shard of alice; swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        restart the client
+        redeem bob 81                  => no answer
+        "
+    ));
+}
