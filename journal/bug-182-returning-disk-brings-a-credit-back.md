@@ -107,3 +107,10 @@ With real processes, clusters came back and balanced after all were killed and t
 | the last shard serves | 1.3 to 4.0, median 2.5 | 1.3 to 4.1, median 3.4 |
 
 So it costs about 0.1 s. The last shard's time comes in steps of 0.74 s, the pause between two questions, and seven runs cannot tell whether it takes one more of those.
+
+## A check of two later changes to the tests
+
+- `a_disk_may_be_doubted_until_it_has_read_the_peers_that_it_has_met` fails if its rule is taken out.
+- With the wall clocks stopped, `a_credit_counts_although_the_leader_that_took_it_has_yet_to_commit_it` still fails without its rule.
+- `one_disk_from_another_history_cannot_displace_a_majority_that_has_been_reconciled` has its low term again, but no longer fails if only the entry after a reconciliation is taken out.
+  Since the fix of [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md), the first leader after a reboot records its first commit anyway. The story fails if both are taken out. A founder's extra entry has no story of its own.

@@ -17,3 +17,8 @@ It has the same faults and demands the same answers, now with twelve draws. At l
 
 **Cost.** One more empty entry in each shard at a first start. A founder gets its mark only with a commit of a leader that serves, so one that is killed sooner starts as after a reboot.
 If the first leader fails by then, the next asks the other shards first. After `restore --unbalanced` that can end in `books_disagree`, as any later reboot does.
+
+**Second reading.** The founder's exception caused [bug 265](bug-265-founder-broke-its-peers-promise.md), and the reading also found [bug 266](bug-266-founded-again-passes-for-gone-back.md). No honest start hung.
+150 random first starts, with three and five seats, slow disks and machines, and up to six kills or reboots, all served within 12 s.
+With real processes on a busy machine, 64 shards of five replicas were ready in 6.4 s, both at a first start and after a restore. On five servers, one of which was frozen nine tenths of the first 5 s, a restore took 7.0 s. Each ran once, with no earlier build to compare.
+The changed test is as strict: each draw must pass every check with one of the two codes, and the test fails if the books are not compared.

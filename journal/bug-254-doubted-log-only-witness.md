@@ -12,3 +12,6 @@ One of its replicas had lost its disk earlier, and was still log-only. A third s
 **Test.** The story `a_doubted_disk_that_is_copying_the_history_holds_up_no_other_shard` gets no answer without the fix.
 
 **Cost.** None. A sound replica without an account is still waited for, which is [bug 255](bug-255-logs-that-cannot-be-compared.md).
+
+**Second reading.** Nothing was found. In 117 random stories the payer had spent the money again, and one of its disks was doubted and kept from copying the history, when the payee's disks returned.
+None served the credit. With the comparison of logs taken out, 23 of 24 did. By reading, a disk also counts as doubted until it has read its peers' reports, but still only as one of a minority.

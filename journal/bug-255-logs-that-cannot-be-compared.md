@@ -8,3 +8,5 @@ That one then waits in `awaits_shards` too, until the path is mended or an opera
 **Why it is left.** The log-only replica could be passed over, as a doubted one is since [bug 254](bug-254-doubted-log-only-witness.md). But it is the only one to know of a commit if its peers' volumes have gone back, so that would trade evidence for time. It was not built.
 
 **Test.** `a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard` is expected to fail.
+
+**Second reading.** It agreed, by reading. No small fix is plainly safe, since whatever lets a shard go on with fewer logs rests on the other's promise to reconcile, and that does not cover what it has already served.
