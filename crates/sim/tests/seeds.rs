@@ -43,3 +43,9 @@ fn a_seed_always_sends_the_same_frames_at_the_same_times() {
 fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
     passes(Mode::default(), 20_089_694..20_089_695);
 }
+
+/// A stalled server leads again, and takes a first sending whose resend was acknowledged and lost.
+#[test]
+fn a_sending_that_was_held_up_is_a_new_attempt() {
+    passes(Mode::default(), 960_028_216..960_028_217);
+}

@@ -126,17 +126,34 @@ impl Feeds {
         }
     }
 
-    /// A new term tells readers that every earlier attempt without an event is lost.
+    /// Whether the feed shows, with no gap, that the debit committed no later than in `term`.
+    pub fn debited_by(&self, term: Term, header: &Header, story: &Story) -> bool {
+        let shard = story.transfer.id.wallet.shard(header.shards);
+        let earlier = (0..debit_event(story).unwrap_or(0)).rev();
+        earlier
+            .map_while(|number| self.contents.get(&(shard, number)))
+            .find(|content| matches!(content, Content::Term(_)))
+            .is_some_and(|content| matches!(content, Content::Term(began) if *began <= term))
+    }
+
+    /// A new term tells readers that every earlier attempt without an event is lost. Only another
+    /// sending can then be debited, and that may be an earlier one that was held up.
     fn outlived_its_term(&self, header: &Header, story: &Story) -> bool {
         let [call] = &story.calls[..] else { return false };
-        let debit =
-            story.steps.iter().find(|(step, _)| matches!(step, Step::Debited | Step::Completed));
+        let debit = debit_event(story).filter(|_| !story.was_resent_by(NEVER));
         let terms = self.terms.get(&story.transfer.id.wallet.shard(header.shards));
-        let (Some(own), Some(&(_, debited)), Some(terms)) = (call.ticket_term, debit, terms) else {
+        let (Some(own), Some(debited), Some(terms)) = (call.ticket_term, debit, terms) else {
             return false;
         };
         terms.iter().any(|&(number, term)| term > own && number < debited)
     }
+}
+
+/// The number of the event that told of its debit.
+fn debit_event(story: &Story) -> Option<u64> {
+    let debit =
+        story.steps.iter().find(|(step, _)| matches!(step, Step::Debited | Step::Completed));
+    debit.map(|&(_, number)| number)
 }
 
 fn unplaced(reader: u32, shard: ShardId) -> String {

@@ -75,7 +75,7 @@ impl Checker {
         let Self { header, stories, balances, feeds, mut verdict } = self;
         match header.filter(|header| header.shards > 0) {
             Some(header) => {
-                outcomes::check(&header, &stories, &mut verdict);
+                outcomes::check(&header, &stories, &feeds, &mut verdict);
                 balances.check(&header, &stories, &mut verdict);
                 feeds.check(&header, &stories, &mut verdict);
             }

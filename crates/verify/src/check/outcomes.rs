@@ -6,11 +6,12 @@ use tollgate_ledger::{Kind, ShardId, Term, Tier, TransferId};
 
 use super::{
     Rule, Verdict,
+    feeds::Feeds,
     stories::{NEVER, Stories, Story},
 };
 use crate::history::{Header, Stage};
 
-pub fn check(header: &Header, stories: &Stories, verdict: &mut Verdict) {
+pub fn check(header: &Header, stories: &Stories, feeds: &Feeds, verdict: &mut Verdict) {
     for story in &stories.all {
         verdict.transfers += 1;
         verdict.undecided += u64::from(!story.was_seen() && !story.disclaimed());
@@ -18,7 +19,7 @@ pub fn check(header: &Header, stories: &Stories, verdict: &mut Verdict) {
             .into_iter()
             .chain(flaws_in_downgrade(header, story))
             .chain(flaws_among_namesakes(story, stories))
-            .chain(flaws_in_chain(header, story, stories));
+            .chain(flaws_in_chain(header, story, stories, feeds));
         for (_, rule, flaw) in flaws.filter(|flaw| flaw.0) {
             verdict.add(rule, format!("{story} {flaw}"));
         }
@@ -133,7 +134,7 @@ fn flaws_among_namesakes(story: &Story, stories: &Stories) -> [Flaw; 3] {
     ]
 }
 
-fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories) -> [Flaw; 2] {
+fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories, feeds: &Feeds) -> [Flaw; 2] {
     let payer = story.transfer.id.wallet;
     let funders = |id| stories.named(id).filter(move |funder| funder.pays(payer, header.shards));
     let unknown = |id| funders(id).next().is_none();
@@ -141,11 +142,12 @@ fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories) -> [Flaw; 2
     let cause: Option<&TransferId> = story.fate.as_ref().and_then(|fate| fate.cause.as_deref());
     // A refund is never tentative, so its withdrawal is nobody's cause.
     let false_cause = |id| !funders(id).any(|funder| funder.transfer.payee() == Some(payer));
-    // A resend is a new attempt, and may find other funds.
-    let survived = story.calls.len() == 1 && story.debited_us != NEVER;
+    // Another sending may find other funds, but only under a later leader: each makes one attempt.
+    let same_leader = || story.spent_in.is_some_and(|term| feeds.debited_by(term, header, story));
+    let survived = || story.debited_us != NEVER && (!story.was_resent_by(NEVER) || same_leader());
     [
         (
-            survived && story.depends_on.iter().any(dead),
+            story.depends_on.iter().any(dead) && survived(),
             Rule::Cascade,
             "went through, though a transfer whose pending value it spent did not",
         ),

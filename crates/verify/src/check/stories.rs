@@ -36,6 +36,8 @@ pub struct Story {
     pub debited_asked_us: Option<u64>,
     /// The transfers whose pending value it was said to have spent.
     pub depends_on: Vec<TransferId>,
+    /// The term of the attempt of which that was said.
+    pub spent_in: Option<Term>,
     /// Its events and their numbers.
     pub steps: SmallVec<[(Step, u64); 1]>,
 }
@@ -73,6 +75,7 @@ impl Story {
             tentative_asked_us: None,
             debited_asked_us: None,
             depends_on: Vec::new(),
+            spent_in: None,
             steps: SmallVec::new(),
         }
     }
@@ -295,7 +298,7 @@ impl Stories {
         call.resent |= told.resent;
         call.ticket_term = call.ticket_term.or(told.ticket_term);
         if story.depends_on.is_empty() {
-            story.depends_on = told.depends_on;
+            (story.depends_on, story.spent_in) = (told.depends_on, told.ticket_term);
         }
         story.hear(asked_us, told.at_us, told.outcome, verdict);
     }

@@ -82,9 +82,12 @@ fn record(step: &str, at_us: u64, calls: &mut u64) -> Record {
             escrow: number(escrow).into(),
             balanced: option("balanced").is_none(),
         }),
-        ["follow", shard] => {
-            Record::Following { at_us, reader, shard: shard.parse().unwrap(), after: 0 }
-        }
+        ["follow", shard] => Record::Following {
+            at_us,
+            reader,
+            shard: shard.parse().unwrap(),
+            after: figure("after"),
+        },
         ["event", shard, n, "term", term] => event(shard, n, News::Term(number(term))),
         ["event", shard, n, step, id, to, amount] => {
             event(shard, n, News::Step(word(step), transfer(id, to, amount)))
@@ -185,6 +188,34 @@ fn a_revert_takes_what_was_built_on_it() {
     breaks(Rule::Cascade, &format!("{chain}; told 2 reverted reason=funds_withdrawn cause=1:z"));
     let other_funds = "send 2:i issue 50 safe; told 3 completed";
     breaks(Rule::Cascade, &format!("{chain}; {other_funds}; told 2 completed"));
+}
+
+/// 2:b spends 1:a in term 1, and 1:a is lost. Yet 2:b is debited, after these `events`.
+fn outlives_its_funder(resend: &str, events: &str) -> String {
+    format!(
+        "follow 0; event 0 1 term 1; {TENTATIVE}; send 2:b 3 50 instant; send 2:i issue 50 safe; \
+         told 2 tentative on=1:a {resend}; {LOST}; told 3 completed; \
+         event 0 2 completed 2:i issue 50; {events}; told 2 completed"
+    )
+}
+
+#[test]
+fn a_sending_that_was_held_up_may_find_other_funds_under_a_later_leader() {
+    let later = "event 0 3 term 2; event 0 4 debited 2:b 3 50";
+    sound(&outlives_its_funder("resent=yes", later));
+    let sent_once = verdict(&outlives_its_funder("", later));
+    assert_eq!(sent_once.by_rule.len(), 2, "{sent_once}");
+    assert!([Rule::Cascade, Rule::Feed].iter().all(|rule| sent_once.by_rule.contains_key(rule)));
+    // Nobody saw event 3, which may have begun a term.
+    let unseen = "follow 0 after=3; event 0 4 debited 2:b 3 50";
+    sound(&outlives_its_funder("resent=yes", unseen));
+}
+
+#[test]
+fn no_resend_excuses_the_leader_that_spent_the_lost_value() {
+    for resend in ["", "resent=yes", "; send 2:b 3 50 instant"] {
+        breaks(Rule::Cascade, &outlives_its_funder(resend, "event 0 3 debited 2:b 3 50"));
+    }
 }
 
 #[test]
