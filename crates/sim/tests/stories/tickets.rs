@@ -106,3 +106,29 @@ stories! {
         wait 500ms
     "
 }
+
+/// Bug 274, which is open. Alice pays once. Her client's first sending is held up, and its
+/// second is acknowledged and lost. The first then reaches a later leader, ahead of the ticket.
+#[test]
+#[should_panic(expected = "at `status alice:1`\n  left: \"completed\"")]
+fn a_lost_payment_stays_lost_if_nothing_is_sent_after_its_acknowledgment() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        leader of alice is seat 0      => yes
+        delay the client towards 0 of alice for 2000ms
+        send alice bob 80 instant; hand over leader of alice to seat 1
+        leader of alice is seat 1      => yes
+        isolate leader of alice
+        wait 200ms
+        heard alice:1                  => tentative
+        delay the client towards 1,2 of alice for 2500ms
+        elect another leader of alice
+        hand over leader of alice to seat 0
+        wait 100ms
+        leader of alice is seat 0      => yes
+        status alice:1                 => reverted, leader_lost
+        ",
+    );
+}
