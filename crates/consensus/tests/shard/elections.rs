@@ -417,6 +417,35 @@ fn a_leader_that_is_cut_off_passes_no_barrier_and_steps_down_unless_held() {
     assert_eq!(shard.role(0), Some(Role::Follower));
 }
 
+/// The second restarts as soon as the first has rejoined, which may be before the leader has heard that one.
+#[test]
+fn a_quick_rolling_restart_of_the_followers_deposes_no_leader() {
+    for seed in 0..20 {
+        let mut shard = Shard::found(seed, Config::new(0, 3));
+        let term = shard.process(0).consensus.term();
+        for id in [1, 2] {
+            shard.restart_with(id, shard.machines[id].drive.clone());
+            shard.until("it has rejoined", |shard| shard.role(id) == Some(Role::Follower));
+        }
+        shard.commit();
+        assert_eq!(shard.process(0).consensus.term(), term, "seed {seed}");
+    }
+}
+
+#[test]
+fn followers_that_only_ever_restart_neither_renew_a_lease_nor_keep_a_leader() {
+    let config = Config::new(0, 3);
+    let mut shard = Shard::found(1, config.clone());
+    let limit = shard.now + config.election_timeout * 2 + ms(20);
+    [1, 2].into_iter().for_each(|id| shard.machines[id].slowness = ms(60_000));
+    while shard.now < limit {
+        [1, 2].into_iter().for_each(|id| shard.restart_with(id, Drive::empty(Disk::Lost)));
+        shard.run(ms(10));
+        assert!(shard.process(0).consensus.tenure() <= Some(shard.now));
+    }
+    assert_ne!(shard.role(0), Some(Role::Leader));
+}
+
 #[test]
 fn a_handover_keeps_every_proposal() {
     let mut shard = five();

@@ -16,6 +16,17 @@ stories! {
         leader of bob                  => seat 1
         balances                       => alice 20, bob 49, carol 51
     "
+    a_leader_that_meets_two_restarted_followers_at_once_reverts_nothing: "
+        wait 1000ms                     # A new leader does not yet hold silence against its followers.
+        fund alice 100
+        fund bob 10
+        isolate leader of alice
+        pay alice bob 80 instant       => tentative
+        pay bob carol 50 instant       => tentative, depends on alice:1
+        kill seat 1 of bob; kill seat 2 of bob; launch seat 1 of bob; launch seat 2 of bob
+        heal
+        status bob:1                   => completed
+    "
     a_handover_to_a_seat_that_does_not_exist_is_refused: "
         fund alice 100
         hand over leader of alice to seat 7     # The oracle judges the answer.

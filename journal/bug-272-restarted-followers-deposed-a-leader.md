@@ -1,0 +1,19 @@
+# Bug 272: a quick restart of its followers deposed a sound leader
+
+**How it showed.** Seed 960034108 of the simulator, whose faults are all planned, reverted an instant payment with `leader_lost`. A seat of three had just been moved, and its new replica had rejoined.
+The other follower restarted 39 ms later, before the heartbeat that the new one would have been the first to answer. The leader stepped down as soon as it met the restarted process, and was elected again 265 ms later.
+No money was lost, and the client was told of the revert.
+
+**Cause.** A leader steps down when a majority has been silent for two election timeouts. When it met a new process it forgot all about that seat, including when it had last heard from it.
+So a seat that had answered a few milliseconds ago counted as silent for ever, and a follower that came back at once did more harm than one that stayed dead.
+
+**Fix.** A seat's silence counts from its last answer, whichever process gave that.
+
+**Why it is safe.** That time decides only when a leader steps down or says that it is stalled, and whether it reads ahead for a follower. The lease, the barriers, the commits and a follower's fitness to take over rest on other fields, which are still forgotten.
+Meeting a process does not advance the time. So the leader goes on no longer than if the earlier process had died and none had come, and followers that only ever restart cannot keep it.
+
+**Tests.** `a_quick_rolling_restart_of_the_followers_deposes_no_leader` in `crates/consensus` and the story `a_leader_that_meets_two_restarted_followers_at_once_reverts_nothing` both fail without the fix.
+The seed passes, and takes the same course until the leader meets the restarted follower. `followers_that_only_ever_restart_neither_renew_a_lease_nor_keep_a_leader` guards the argument above, and passes either way.
+
+**Cost.** If most of a shard's replicas restart at once and cannot rejoin, their leader steps down up to two election timeouts later than before, as it does if they die. It has no lease meanwhile.
+A replica that waits to be trusted copies no log while it hears that leader. No format changes.
