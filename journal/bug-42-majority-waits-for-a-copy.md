@@ -75,6 +75,21 @@ Three changes were tried. Each was switched on only at the power cut, so that th
 | Four copies at a time | passes | A real server has four already |
 | The donor reads eight pieces at once | passes | It helps only because a simulated read takes the same time at any size. The real archive reads one block after another, and a real piece has 8,192 events. A loan would hold eight times as many, and gain nothing |
 
+## Seed 960039410
+
+It shows the same limit, under a plan that lets a replica evict nothing and hold 1,509 bytes of log. After a power cut one replica of three stayed down, and another was 60 entries behind, so that it became log-only and then full.
+Each sync and each read of the donor took a second. One election was enough, so this is not [bug 95](bug-95-failed-leaders-on-slow-disks.md), and no sync was spent on a claim or a reconciliation.
+
+| seconds after the power cut | |
+|--:|---|
+| 2.2 | The leader is elected, after one sync for the start and one for the vote |
+| 3.2 | The follower asks it for a snapshot. By reading, it has first waited a second for the replica that is down, since followers are asked before the leader |
+| 3.3 | The follower is full, 45 entries short of the leader's log |
+| 3.2 to 8.2 | It copies 88 events, 16 in each read |
+| 9.2 | Its snapshot is saved, and it takes the last entries. The deadline passes during their sync |
+
+A replica that may evict would have taken the whole log, and the shard would not have waited for the copy. No change was tried on this seed. Asking a donor that is known to be down last would save a second here, but would not bound the copy.
+
 ## Why no design avoids the rest
 
 Each number below could be changed. None of the limits could be removed.
