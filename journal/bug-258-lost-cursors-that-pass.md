@@ -18,7 +18,7 @@ That includes one beyond a leader's end, whose nonce is compared only if it has 
 Two leaders of one term have the same nonce once in 268 million times.
 
 **Tests.** `a_cursor_is_refused_if_its_shard_has_given_its_term_again` was the expected failure. `a_cursor_expires_if_its_shard_was_founded_again_and_has_the_same_term` repeats the case on real processes,
-with cursors from within a page, from a leader's end and from a status. Two tests of the pages count one more byte, and the simulator's streams keep their nonces. Those changes are in the commit of the fix, since they do not pass or compile without it.
+with cursors from within a page, from a leader's end and from a status. It fails if the nonces are not compared. Two tests of the pages count one more byte, and the simulator's streams keep their nonces. Those changes are in the commit of the fix, since they do not pass or compile without it.
 
 **Cost.** The log, the books and the protocol change, as part of folder format 12, backup format 7 and protocol 15. A cursor is about 5 characters longer for each shard, and the books' table takes up to 96 KiB of memory in place of 64.
 
