@@ -1,6 +1,6 @@
 # What the fixes of the numbered bugs cost together
 
-Each bug's own entry says what its fix cost. This one compares `22038bf` with `06a5e93`. The fixes after that are to rejoining, catching up, batches and commands. Nothing was done to win any of it back.
+Each bug's own entry says what its fix cost. This one compares `22038bf` with `06a5e93`. A later comparison follows the table. Nothing was done to win any of it back.
 
 ## Speed
 
@@ -21,6 +21,9 @@ The two commits ran in turns, three times each, on one quiet machine with 32 cor
 
 Declines are 3.6 ms slower, which fits the read index of [bug 58](bug-58-roll-call-trusted-the-lease.md). The p99 of fast and safe payments is 3 to 4% higher, and one overloaded shard does 11% less by the medians. We have not traced those two to any one fix.
 An earlier comparison with `8b3e903`, which had most fixes up to bug 104, found the same p99s as `22038bf` and 5% less for the overloaded shard. Nothing was measured on real machines.
+
+The same runs later compared `56f1807` with `f9f14b9`, which adds most fixes from bug 209 to bug 263. At 20,000 a second, the ranges of every p99 overlapped. The overloaded shard did 298,000 to 319,000 a second before, and 244,000 to 315,000 after.
+Its medians differ by 3%, which three such runs cannot tell from noise.
 
 ## Availability
 
