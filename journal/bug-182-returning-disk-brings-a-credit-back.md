@@ -19,7 +19,7 @@ In `an_empty_disk_is_no_witness_until_it_has_claimed_its_seat` a replica rejoins
 `a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back` was expected to fail while the first rule covered only doubted disks. Alice's shard now waits, and does not even lose the debit.
 `a_disk_with_a_mark_is_a_witness_without_a_claim` shows that two shards with one mark each do not wait for each other for good. Neither exemption has a test of its own.
 
-**Cost.** One byte in an answer, one more kind of doubt in the log, and one more status code, within protocol 14 and folder format 11. After a power cut a shard can now wait with only one bad disk, if that is superseded and has the longest log.
+**Cost.** One byte in an answer, one more kind of doubt in the log, and one more status code, within protocol 14 and folder format 11. After a power cut a shard can now wait with only one bad disk, if that is superseded and has the longest log. That is [bug 277](bug-277-restored-copy-has-the-longest-log.md).
 The other rebooted shards wait as long as a disk that is doubted or has no mark cannot claim its seat: when a path within its shard is broken, a peer's disk hangs, or that shard shows `missing_commit` or `superseded_log`.
 After a power cut no disk has a mark, so this opens [bug 184](bug-184-one-broken-path-held-up-all-shards.md) again. We chose that, since `vouch` ends the outage, and nothing takes created money back.
 An ordinary return from a power cut also has its answers after the claims, where the two used to overlap. The first answers mostly come too early, so the inquiry is repeated after its pause of 100 ms and 10 ms for each shard.

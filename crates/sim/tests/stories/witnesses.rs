@@ -362,3 +362,28 @@ fn a_disk_is_no_longer_superseded_once_it_has_a_leaders_log() {
         ",
     );
 }
+
+/// Bug 277, which is open. Seat 0 is given a copy that lacks only the claim which it made after a
+/// power cut. All replicas are up, two disks are sound, and no disk has forgotten an entry.
+#[test]
+#[should_panic(expected = "at `trouble of seat 1 of alice`\n  left: \"superseded_log\"")]
+fn a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        wait 200ms
+        isolate leader of alice
+        send alice bob 10 safe         # only seat 0 has the debit
+        stop shard of alice; reconnect
+        save seat 0 of alice
+        separate alice from bob        # so that her shard claims its seats, but elects nobody
+        start seat 0 of alice; start seat 1 of alice; start seat 2 of alice
+        wait 1000ms
+        restore seat 0 of alice
+        reconnect
+        wait 10000ms
+        trouble of seat 1 of alice     => none
+        ",
+    );
+}
