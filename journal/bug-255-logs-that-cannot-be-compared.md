@@ -10,3 +10,7 @@ That one then waits in `awaits_shards` too, until the path is mended or an opera
 **Test.** `a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard` is expected to fail.
 
 **Second reading.** It agreed, by reading. No small fix is plainly safe, since whatever lets a shard go on with fewer logs rests on the other's promise to reconcile, and that does not cover what it has already served.
+
+**A seed that shows it.** Seed 961012799 failed the liveness check at `f9f14b9`, in a run of 30,000 seeds. Shards 1 and 2 had lost power, and shard 1 elected nobody, since its inquiry of shard 0 was not answered over the broken paths.
+Shard 2 elected a leader and asked for accounts. Seats 0 and 2 of shard 1 gave theirs each time, and seat 1 gave none in 9 s. It was sound but log-only, with books at entry 158 and a known commit of 191,
+and it could not catch up, since a replica that is rejoining lends no snapshot. The syncs of a second in shard 2 only delayed the first question. Later changes have given that seed another course.
