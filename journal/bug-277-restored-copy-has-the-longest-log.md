@@ -18,3 +18,17 @@ Here the later holder had the very same log, so the wait protects nothing. But t
 
 **Test.** `a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy` is expected to fail. The story passes without the restore, and also if the replica is then started on an empty disk, as the runbook says.
 The simulator does not excuse this wait, so a new seed may run into it.
+
+**More seeds.** Three more of that run failed P10 for the same reason: a client still waited 10 s after healing. In each, the other rebooted shards had an answer from every shard but the one with the superseded disk.
+In none did the copy hold more than the disk that had claimed the seat. But in the last it held less, so the third fix would have to spare any prefix of the claimant's log.
+
+| Seed | Replica | Its claim, and the end of its log | The same for the copy | The end of the next longest log |
+|---|---|---|---|---|
+| 961025173 | 1.0 | 131, index 67 | 1, index 67 | index 65 |
+| 961028115 | 4.0 | 19, index 11 | 1, index 11 | index 10 |
+| 961028432 | 0.0 | 867, index 438 | 1, index 436 | index 433 |
+
+At `1f98076` seed 961028115 takes another course and passes, while the other three still fail.
+
+**The first fix was then tried.** With no disk ever recorded as superseded, those three pass. But `a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back` ends in `books_disagree`, as was foreseen. So it was undone.
+The number 276 was given to this same bug, and is not used.
