@@ -22,6 +22,10 @@ with cursors from within a page, from a leader's end and from a status. It fails
 
 **Cost.** The log, the books and the protocol change, as part of folder format 12, backup format 7 and protocol 15. A cursor is about 5 characters longer for each shard, and the books' table takes up to 96 KiB of memory in place of 64.
 
+**Second reading.** Somebody who did not write the fix looked for a sound cursor that it refuses, by reading only, and found none.
+Every place that makes a cursor takes the term and the nonce together: a page's end, a term's event within a page, a status, and the refusal for forgotten events.
+A term that has left the table gives a nonce of 0, which replaces the previous term's and is not checked. A deposed leader does not move a cursor that is beyond its end.
+
 ## The cursor that is older than the table (open)
 
 **What was considered.** The first was built, and the others were only thought through.

@@ -26,3 +26,14 @@ A history that is taken over HTTP records no resends by a gateway, so both rules
 **Tests.** `a_sending_that_was_held_up_may_find_other_funds_under_a_later_leader`, `no_resend_excuses_the_leader_that_spent_the_lost_value`, and the seed, as `a_sending_that_was_held_up_is_a_new_attempt`.
 
 **Cost.** A call that the library resent is excused if no reader saw in which term it was debited. In the simulator the oracle still checks every attempt.
+
+**Second reading.** Somebody who did not write the change checked it. The old rules were wrong to blame the shard: P3 allows a second attempt, and they blamed it for a resend that the history records.
+For a transfer that was sent once, both rules are unchanged, and for a caller's resends the rule for cascades is stricter. For the library's resends both are less strict, and what they now excuse includes bug 274, which has its own test.
+`resent` is also set after a refusal that leaves doubt, such as `Deposed`, when no sending is still on its way. So the excuse is somewhat wider than its reason.
+
+No planted bug is on record as first caught by either rule. So the old and the new rules were counted side by side, on 250 seeds for each of two bugs.
+
+| bug | result |
+|---|---|
+| `no-cascade` | The oracle and the checker both catch it at seed 21, by other rules. Neither the old nor the new rule for cascades reports it. |
+| The router sends a payment again in place of showing its ticket. This was planted for the occasion. | The checker catches it at seed 6, and the oracle misses it. Both rules for cascades report the same 14 transfers. The new rule for terms reports 122 of the old one's 123. |
