@@ -476,7 +476,9 @@ impl Fetch {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_ledger::{Amount, Books, Kind, MemoryArchive, Op, Reason, Transfer};
+    use tollgate_ledger::{
+        Amount, Books, Kind, Mark, MemoryArchive, Op, Reason, Transfer, TransferId,
+    };
 
     use super::*;
     use crate::loans::{Loans, PIECE_BYTES};
@@ -662,6 +664,64 @@ mod tests {
         };
         assert!(first_piece_fits(1, &before));
         assert!(!(0..2).all(|_| first_piece_fits(2, &after)), "a lost key counts as decided");
+    }
+
+    /// Gives its events only in the background.
+    struct OnDisk(MemoryArchive);
+
+    impl Archive for OnDisk {
+        fn last(&self) -> u64 {
+            self.0.last()
+        }
+
+        fn append(&mut self, event: Event) {
+            self.0.append(event);
+        }
+
+        fn skip_to(&mut self, first: u64) {
+            self.0.skip_to(first);
+        }
+
+        fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
+            self.0.find(mark, id)
+        }
+
+        fn read(&self, from: u64, limit: usize) -> Vec<Event> {
+            self.0.read(from, limit)
+        }
+
+        fn read_from_memory(&self, _query: &Query) -> Option<Vec<Event>> {
+            None
+        }
+    }
+
+    /// The donor's read outlasts a stream and a leader. The next donor has that leader's lost commits.
+    #[test]
+    fn a_piece_that_outlasts_its_stream_has_no_events_of_later_books() {
+        let [shared, lost] = [1, 2].map(|date_ms| (9_000, decide(date_ms)));
+        let id = "2:00000000-0003-7000-8000-000000000000".parse().unwrap();
+        let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+        let pending = Op::Reject(transfer, Reason::InsufficientFunds, None);
+        let (before, _) = state_after(std::slice::from_ref(&shared));
+        let stale = state_after(&[shared.clone(), lost, (9_000, pending.clone())]);
+        let (after, theirs) =
+            state_after(&[shared, (7_000, Op::Begin(2, [0; 32], 0)), (7_100, pending)]);
+
+        let (now, theirs, mut pieces) = (Instant::now(), OnDisk(theirs), Vec::new());
+        let (mut fetch, mut loans) = (Fetch::new(0, now, 0), Loans::new(PIECE_BYTES));
+        for (term, books, polls) in [(1, &before, 1), (2, &after, 4)] {
+            let lent = Some((Position { term, index: term, nonce: 0 }, books));
+            let CatchUp::Ask(ask) = fetch.open_stream(1) else { unreachable!() };
+            loans.lend(now, (1, ask), lent);
+            (0..polls).for_each(|_| loans.poll(now, lent, &theirs, |_, it| pieces.push(it)));
+        }
+        let CatchUp::Piece(piece) = pieces.remove(0) else { panic!("no piece") };
+        let mut archive = MemoryArchive::default();
+        assert_eq!((piece.stream, piece.position.term), (2, 1));
+        assert!(fetch.take(now, piece, &mut archive).is_ok());
+
+        try_fetch(&stale, &mut archive, &mut fetch.compared_for_good()).unwrap();
+        assert_eq!(archive.read(1, 3), stale.1.read(1, 3), "the books are of another history");
     }
 
     /// The books on offer, as a term, an index and a last event. Then the first and last event sent.

@@ -300,9 +300,11 @@ impl Draft {
 
     /// Adds a slice, or begins to read it. Says whether there is room for another, and anything to put in it.
     fn grow(&mut self, books: &Books, archive: &dyn Archive, bytes: usize) -> bool {
+        // `books` may be later than those that the piece names, if it was begun in an earlier stream.
+        let last_event = self.piece.last_event;
         let has_more = match &mut self.piece.content {
             Content::Events { slices, .. } => {
-                let (from, missing) = (self.next, (books.last_event() + 1 - self.next) as usize);
+                let (from, missing) = (self.next, (last_event + 1 - self.next) as usize);
                 let limit = bytes.div_ceil(EVENT_BYTES).min(missing);
                 let events = if !self.read_ahead.is_empty() {
                     self.read_ahead.drain(..limit.min(self.read_ahead.len())).collect()
@@ -322,7 +324,7 @@ impl Draft {
                 }
                 slices.push(postcard::to_stdvec(&events).expect("events can be encoded").into());
                 self.next += events.len() as u64;
-                self.next <= books.last_event()
+                self.next <= last_event
             }
             Content::Pages { pages, .. } => {
                 let more = pages_from(books, self.next as usize, bytes);

@@ -1,0 +1,14 @@
+# Bug 275: a piece that outlasted its stream had events of later books than it named
+
+**How it showed.** By reading the fix of [bug 267](bug-267-comparison-credited-to-a-longer-history.md), whose argument says that the events in a piece are those of its books, and then in a test. It needs all that [bug 237](bug-237-equal-seam-in-two-histories.md) needs.
+A donor's read outlasted a stream and a change of leader. The asker took that piece, and turned to a donor that had the old leader's lost commits. It then held that donor's books beside the other history's events.
+
+**Cause.** A new stream takes over a piece that is being read. The piece still named the earlier books, but was filled up to the last event of the present ones. So the asker counted a later leader's events as compared with the earlier leader's history.
+
+**Fix.** A piece ends at the last event of the books that it names.
+
+**Why it is safe.** For every other piece the two numbers are the same. This one only ends sooner, and keeps all that was read for it, so a slow disk still makes progress. The next piece names the later books and goes on from there.
+
+**Test.** `a_piece_that_outlasts_its_stream_has_no_events_of_later_books` in `replica` fails without the fix.
+
+**Cost.** At most one more piece in such a stream. No format changes.
