@@ -12,3 +12,6 @@ The first offered books at index 100. The second began at index 90 under the sam
 **Test.** `events_of_a_shorter_history_do_not_count_as_compared_with_the_longer` in `replica` fails without the fix.
 
 **Cost.** None was found. No format changes.
+
+**Second reading.** The argument took for granted that a piece has only events of the books that it names. That was not so, which is [bug 275](bug-275-piece-had-events-of-later-books.md) and older than this fix.
+Nothing else was found by reading, for a donor that lags, a gap in a stream, a notice as its first piece, and a source that moves back while forgotten events are kept.

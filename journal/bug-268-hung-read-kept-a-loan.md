@@ -12,3 +12,6 @@ A shared server lends only a few copies at a time, so one hung disk could keep s
 **Test.** `a_disk_that_hangs_keeps_no_loan_from_others_and_the_copy_ends_when_it_answers` in `replica` fails without the fix.
 
 **Cost.** If one read takes over 5 s, the asker waits a second and opens a new stream after each window. No format changes.
+
+**Second reading.** Nothing was found by reading. Pieces are taken before the timeout is looked at, so a stream whose read has just ended is not given up. Pages need no read, so the end of a loan cannot keep restarting them.
+A replica whose read hangs still keeps its own server's turn at fetching.

@@ -12,3 +12,6 @@ That follower got the right history and was elected. When the read ended, the as
 **Test.** `a_piece_from_before_its_donor_led_does_not_halt_the_asker` in `replica` fails without the fix.
 
 **Cost.** A replica that has diverged may need one more round of fetches to find out. No format changes.
+
+**Second reading.** Nothing was found by reading. Each fetch begins with an empty inbox, so a follower's piece cannot keep a later fetch from halting a replica that has diverged.
+A donor that led at both times, but in different terms, still halts the asker, as its piece would have done on arrival before the fix of bug 252.

@@ -11,3 +11,5 @@
 **Test.** `the_copy_ends_although_new_streams_wait_behind_old_ones_on_a_slow_path` in `replica` fails without the fix.
 
 **Cost.** A dead donor is left later, by the time that the earlier pieces take to arrive. A path must still carry one piece within a second. No format changes.
+
+**Second reading.** Nothing was found by reading. Only a stream that is open and unanswered waits longer, and notices and refusals do not prolong it. An abandoned stream is never answered, so it stops at its window.
