@@ -17,3 +17,21 @@ The seed passes, and takes the same course until the leader meets the restarted 
 
 **Cost.** If most of a shard's replicas restart at once and cannot rejoin, their leader steps down up to two election timeouts later than before, as it does if they die. It has no lease meanwhile.
 A replica that waits to be trusted copies no log while it hears that leader. No format changes.
+
+## Second reading
+
+It found no new bug. The field has three readers, and they were checked by reading alone.
+
+- **`could_lead`** is behind moves, joiners and the choice of an heir. It also needs `willing` and a streaming log, which are forgotten. Only an answer of the new process sets those, and that answer overwrites the time. So the old time never decides.
+- **`read_ahead`** may read evicted entries for a process that has not answered, for at most one election timeout after the seat's last answer.
+- **`is_heard_within`** decides on stepping down and on a stall. Here a restarted or replaced seat does count as heard, for at most two election timeouts after its last answer, as a dead one always has.
+  The longer allowance for a follower that is syncing does not carry over, since a new process begins with a probe and nothing in flight.
+
+The lease rests on `followed_at` and a read on `heard_round`, and both are forgotten. `status --check` takes its unheard seats from the gossip, and each replica reports its own trouble. Only the leader's `stalled` can come later, by those two timeouts.
+
+The comparison with a dead process is not exact in one respect. `is_lossy` is forgotten, so the restart of a lossy follower can end a stall for what is left of those two timeouts, where its death would not.
+That gives no lease, which after a stall needs a majority's answers to heartbeats sent since.
+
+**Seed 961012397 is another case of this bug.** A seat moved at 1,061 ms, and its new replica rejoined at 1,076 ms. The other follower restarted at 1,086 ms.
+The leader met it and stepped down at 1,087.7 ms, which was 0.7 ms before the new replica's first answer. The next term reverted payment 1:166. No handover took place, although the oracle's message names one.
+The seed passes with the fix, and fails in the same way when only the fix is undone. The 400 seeds after it pass too.
