@@ -115,8 +115,8 @@ fn the_starts_of_the_latest_terms_travel_with_the_books() {
 #[test]
 fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
     let before = books(1, []);
-    // The end of the chains takes three bytes, and a list of one term another four.
-    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 7 } else { 0 }].into();
+    // The end of the chains takes three bytes, a list of one term four, and no lineages one.
+    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 8 } else { 0 }].into();
     let after = bind(|number| cut(number, before.page(number)));
     assert_eq!((after.last_event(), after.term_of(1)), (1, None));
 }
