@@ -1,4 +1,4 @@
-# Bug 264: a log that has gone on from old disks can pass for one that has only gone back (open)
+# Bug 264: a log that has gone on from old disks can pass for one that has only gone back
 
 **How it showed.** In the second reading of [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md). Alice pays Bob 80. Every volume of both shards goes back, and all other shards reboot, so [that payment is lost](no-fix.md#disks).
 Alice redeems the 80 on her old disks. Bob's true disks then return while her shard has no leader. His shard serves, and he redeems the same 80. Hers never serves on those disks again.
@@ -11,12 +11,21 @@ This is the third case of [bug 182](bug-182-returning-disk-brings-a-credit-back.
 - The clocks start again at 1970. A time that is within 5 s of the remembered term is believed, so there is no jump at all.
 - A clock was ahead at some earlier reboot. Each jump is then a random step, and the lost history's may be the longer.
 
-**Why it is open.** Bob's books record a term and an index of Alice's shard, and nothing of the leaders before. Two logs that end before that commit look the same to him, whether or not they lead to it.
-A longer step does not help once both histories have taken one. Demanding the commit's own term would bring bug 240 back after any election, and would still fail if a term is given twice.
+Bob's books recorded a term and an index of Alice's shard, and nothing of the leaders before. Two logs that ended before that commit looked the same to him, whether or not they led to it.
 
-There are two fixes. Taking `lack_a_commit` out of `note_account` closes this, and opens bug 240 again, whose only way out without the true disks is `vouch`, which skips the comparison altogether.
-That was tried: every story of this bug then passes, and the faults `witnesses` on shared servers fail in some runs.
-Or the books could record the nonce of the other shard's last reconciliation, and demand the same of its logs. That changes their format, and leaves bug 240 open for a rollback past a reboot. It has not been tried.
+**Fix.** Each link opens with the term, nonce and last index of its shard's last eight leaders, and the receiver logs that *lineage* with the first commit that it records from the link.
+Logs count as having only gone back if each is empty, or ends with an entry of a leader in the lineage of the recorded commit.
+A majority must also be sound, and end no later than that leader's last index. The others may hold entries that never committed.
 
-**Tests.** `no_credit_comes_back_although_the_clocks_have_gone_back_too` and `no_credit_comes_back_although_elections_have_outrun_the_clocks` are expected to fail.
-`a_log_that_went_on_ranks_above_a_lost_one_that_had_a_jump_too` is the second of them with a pause of 20 s, and passes.
+**Why it is safe.** It only adds conditions, so a shard waits wherever it did before. A leader that is elected after the rollback has a new nonce or a new term.
+Its first entry is on a majority before it serves, and no lineage of the lost history names it. A nonce has 28 bits, and the term must match too.
+A leader that was replaced unawares can also outlive the rollback of its followers, and lead on. Whatever it then commits is beyond its last index, on a majority.
+The first version of the fix had no last index, and missed that.
+
+**What was tried before.** Taking the rule out closes this, and opens bug 240 again: the faults `witnesses` on shared servers then fail in some runs.
+
+**Tests.** `no_credit_comes_back_although_the_clocks_have_gone_back_too` and `no_credit_comes_back_although_elections_have_outrun_the_clocks` were expected to fail, and now pass.
+`no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback` is the case of the last index.
+
+**Cost.** One item on each new link and one op in the log for it, and one op at each election, within protocol 15. Up to eight leaders for each shard in the books, within folder format 12 and backup format 7.
+A longer rollback holds up a rebooted witness again, which is [bug 278](bug-278-rollback-past-the-lineage.md).

@@ -12,6 +12,6 @@ Both shards served books that did not fit. After a repeated restore, Alice would
 One that is founded later needs that shard's first answer, which tells of any commit that it rests on. Nobody waits in a circle, since a leader answers whether or not it may serve.
 
 **Test.** `a_founder_whose_peers_have_promised_a_reconciliation_does_not_serve_without_one`. Without the fix Alice's shard serves unasked.
-The first story, with the credit, ended in `books_disagree` after the fix. It is not kept, since it also needs the rule that causes [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
+The first story, with the credit, ended in `books_disagree` after the fix. It is not kept, since it also needs the rule that caused [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
 
 **Cost.** If one shard must reconcile at a first start, so must those that it asks before their first commit. After `restore --unbalanced` that can end in `books_disagree`, which `vouch` ends.

@@ -37,7 +37,7 @@ pub use event::{Event, Fact, Step};
 pub use horizon::Horizon;
 pub use money::Amount;
 pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
-pub use op::{Acceptance, Batch, Op};
+pub use op::{Acceptance, Batch, Op, Stretch};
 pub use pages::{BadPage, Binder, PAGES};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};
 pub use wallets::Wallet;

@@ -14,7 +14,7 @@ use crate::{
 
 /// How many pages any books have.
 pub const PAGES: usize = BUCKETS + 1;
-/// No shared chain has this number. On the first page, the starts of terms follow it.
+/// No shared chain has this number. On the first page, the starts of terms and the lineages follow it.
 const END_OF_CHAINS: u16 = u16::MAX;
 
 /// Pages that are not those of any books.
@@ -31,8 +31,9 @@ impl Books {
                 crate::encode(&self.front, &mut page);
                 self.front.shared_chains.iter().for_each(|it| crate::encode(&it, &mut page));
                 // Books from a backup of format 6 have none, and must keep the digest that it lists.
-                if !self.front.term_starts.is_empty() {
-                    crate::encode(&(END_OF_CHAINS, &self.front.term_starts), &mut page);
+                let Front { term_starts, lineages, .. } = &self.front;
+                if !term_starts.is_empty() || !lineages.is_empty() {
+                    crate::encode(&(END_OF_CHAINS, term_starts, lineages), &mut page);
                 }
             }
             Some(bucket) => {
@@ -85,7 +86,8 @@ impl Binder {
             let (chain, newest);
             (chain, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
             if chain == END_OF_CHAINS {
-                self.front.term_starts = postcard::from_bytes(rest).map_err(|_| BadPage)?;
+                (self.front.term_starts, self.front.lineages) =
+                    postcard::from_bytes(rest).map_err(|_| BadPage)?;
                 break;
             }
             (newest, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;

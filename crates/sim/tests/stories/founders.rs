@@ -31,9 +31,8 @@ fn a_founder_whose_peers_have_promised_a_reconciliation_does_not_serve_without_o
     ));
 }
 
-/// Bug 266, which is open. Alice's shard has served on its new disks, in a term below her payment's.
+/// Alice's shard has served on its new disks, in a term below her payment's.
 #[test]
-#[should_panic(expected = "at `redeem bob 81`\n  left: \"completed\"")]
 fn a_shard_that_has_served_since_it_was_founded_again_is_not_taken_for_one_that_has_gone_back() {
     let found_all = found_all();
     tollgate_sim::tell(&format!(

@@ -470,16 +470,12 @@ fn a_log_that_went_on_ranks_above_a_lost_one_that_had_a_jump_too() {
     bob_returns_after_alice_has_spent_it_again(&nine_quick_elections(), "wait 20000ms");
 }
 
-/// Bug 264, which is open.
 #[test]
-#[should_panic(expected = "at `redeem bob 82`\n  left: \"completed\"")]
 fn no_credit_comes_back_although_the_clocks_have_gone_back_too() {
     bob_returns_after_alice_has_spent_it_again("", "turn the wall clocks back by 3600 seconds");
 }
 
-/// Bug 264, which is open.
 #[test]
-#[should_panic(expected = "at `redeem bob 82`\n  left: \"completed\"")]
 fn no_credit_comes_back_although_elections_have_outrun_the_clocks() {
     bob_returns_after_alice_has_spent_it_again(&nine_quick_elections(), "");
 }
@@ -502,4 +498,68 @@ fn wrong_clocks_at_one_power_cut_do_no_harm_at_later_ones() {
         let steps = [start, power_cut, &turn(there), power_cut, &turn(home), &later, end];
         tollgate_sim::tell(&steps.join("\n"));
     }
+}
+
+/// Alice's shard goes back to before those `elections` and a payment, while Bob's reboots.
+fn bob_pays_while_alice_has_gone_back(elections: usize) {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections: String = (1..=elections).map(hand_over).collect();
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1; fund carol 1
+        wait 200ms
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        {elections}
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        stop shard of alice; stop shard of bob
+        swap seat 0 of alice; swap seat 1 of alice; swap seat 2 of alice; restart shard of bob
+        wait 3000ms
+        pay bob carol 2 safe           => completed
+        swap seat 0 of alice; swap seat 1 of alice; swap seat 2 of alice
+        wait 3000ms
+        balances                       => alice 20, bob 79, carol 3
+        "
+    ));
+}
+
+#[test]
+fn a_shard_that_has_gone_back_past_seven_elections_does_not_hold_up_its_witness() {
+    bob_pays_while_alice_has_gone_back(7);
+}
+
+/// Bug 278, which is open.
+#[test]
+#[should_panic(expected = "at `pay bob carol 2 safe`\n  left: \"no answer\"")]
+fn a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness() {
+    bob_pays_while_alice_has_gone_back(8);
+}
+
+/// Her first leader is in the lineage of the lost payment, and never hears that it was replaced.
+#[test]
+fn no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 1 of alice; save seat 2 of alice
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        cut 0 of alice from 0,1,2 of bob; cut 0 of alice from 0,1,2 of carol; cut 0 of alice from 0,1,2 of dave
+        isolate leader of alice; elect another leader of alice
+        redeem alice 1                 => completed   # so that the client finds the new leader
+        pay alice bob 80 safe          => completed
+        stop shard of bob; stop seat 1 of alice; stop seat 2 of alice
+        restart shard of carol; restart shard of dave
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 1 of alice; roll back seat 2 of alice; reconnect; wait 3000ms => breaks P12
+        restart the client
+        term of alice                  => 1
+        redeem alice 90                => completed
+        stop shard of alice; stop shard of bob; reconnect
+        separate alice from carol      # so that her shard elects nobody yet
+        restart shard of alice; swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        redeem bob 82                  => no answer
+        ",
+    );
 }

@@ -1,0 +1,11 @@
+# Bug 278: a shard that has gone back past eight elections holds up its rebooted witness (open)
+
+**How it showed.** It is what the fix of [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md) leaves of [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md).
+Every volume of Alice's shard goes back past eight elections and a payment to Bob, whose shard reboots. His shard waits until her true volumes return. Nothing is lost, and no answer is wrong.
+
+**Cause.** His books name only her last eight leaders, so he cannot tell her logs from ones that have gone on. By reading, the same holds if a log ends with a leader that the lineage skips, as one whose entries never committed,
+or if his books are from before lineages were kept and have recorded no commit of hers since.
+
+**Why it is open.** A longer list only moves the limit, and every shard keeps one for every other. To go on without proof is what caused bug 264, which created money.
+
+**Test.** `a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness` is expected to fail. With seven it passes.
