@@ -126,7 +126,7 @@ fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
 fn such_books_keep_their_pages_and_so_their_digest() {
     let before = books(1, []);
     let mut front = before.page(0);
-    front.truncate(front.len() - 7);
+    front.truncate(front.len() - 8);
     let after = bind(|number| if number == 0 { front.clone() } else { before.page(number) });
     assert_eq!(after.page(0), front);
 }
