@@ -15,3 +15,7 @@ One that is founded later needs that shard's first answer, which tells of any co
 The first story, with the credit, ended in `books_disagree` after the fix. It is not kept, since it also needs the rule that caused [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
 
 **Cost.** If one shard must reconcile at a first start, so must those that it asks before their first commit. After `restore --unbalanced` that can end in `books_disagree`, which `vouch` ends.
+
+**Second reading.** It found no flaw, by reading alone. The exception is lost before the answer leaves, also when the question comes by way of a peer.
+That is kept only in memory. But a restarted replica is a founder again only after a new inquiry, whose answers tell of any commit that the other shard rests on.
+A founder that had already served when it was asked has a log of its own, which must fit, since the lineage of bug 264 does not name its leader.
