@@ -131,7 +131,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [42](bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy (open) |
 | [43](bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
 | [43](bug-43-same-port.md) | Two moves picked one port, and both hung |
-| [43](bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met (open) |
+| [43](bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met |
 | [43](bug-43-slow-joiner.md) | A joiner that copied more slowly than its shard wrote never got its seat |
 | [43](bug-43-up-never-learns.md) | `up` never learnt the cluster file from its own replicas |
 | [44](bug-44-election-storm.md) | An overloaded host never calmed down |
@@ -276,7 +276,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [179](bug-179-batch-outruns-a-revocation.md) | A batch sent a salary whose funding had been refused for its token |
 | [180](bug-180-witness-gave-a-term-again.md) | A witness that gave a term again credited a frame from a lost history |
 | [181](bug-181-witness-without-its-disks.md) | A shard that had lost most of its disks answered as a witness |
-| [182](bug-182-returning-disk-brings-a-credit-back.md) | A disk that returns after its seat has answered can bring a credit back (open in part) |
+| [182](bug-182-returning-disk-brings-a-credit-back.md) | A disk that returns after its seat has answered can bring a credit back |
 | [183](bug-183-witness-left-out-what-it-carried.md) | A witness left out a snapshot that it had fetched, and entries that it had relayed |
 | [184](bug-184-one-broken-path-held-up-all-shards.md) | After a power cut, one broken path within one shard held up all the shards (open again) |
 | [185](bug-185-lots-looked-at-for-nothing.md) | A reader could have a leader go through all its lots many times in one turn |
@@ -288,7 +288,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [191](bug-191-move-deleted-lost-events.md) | `up` deleted the record of lost events with a moved seat's folder |
 | [192](bug-192-backup-wrote-over-another.md) | A backup wrote over one that had finished in the same folder |
 | [193](bug-193-index-overflows-at-a-start.md) | A log record with the highest index made a start panic |
-| [194](bug-194-token-keeps-header-buffers.md) | A caller with any token can keep megabytes of a gateway with each connection (open) |
+| [194](bug-194-token-keeps-header-buffers.md) | A caller with any token could keep megabytes of a gateway with each connection |
 | [195](bug-195-parted-log-without-a-lineage.md) | A parted log still restarted a backfill for ever if the leader had no lineage |
 | [196](bug-196-complete-index-overtook-a-backfill.md) | A backfill stalled once the complete index had overtaken it |
 | [197](bug-197-named-before-it-was-read.md) | A witness with an old disk named a process before it had heard what that one knew |
@@ -299,7 +299,76 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [202](bug-202-export-wrote-over-another.md) | An export wrote over another in the same folder |
 | [203](bug-203-backfill-needed-one-peer-with-all.md) | A backfill stalled if the peer's log began at a fetched snapshot too |
 | [204](bug-204-complete-index-of-a-lost-history.md) | A backfill believed the complete index of a lost history |
-| [205](bug-205-move-deleted-lost-commits.md) | `up` removes a moved seat's folder that holds commits which its shard has lost (open) |
+| [205](bug-205-move-deleted-lost-commits.md) | `up` removed a moved seat's folder that held commits which its shard had lost |
 | [206](bug-206-log-only-witness-named-nobody.md) | After a power cut, one broken path to a log-only replica held up all the shards |
 | [207](bug-207-complete-index-believed-too-little.md) | A backfill believed too little of a peer's complete index |
-| [208](bug-208-new-gateway-waits-for-a-dead-shard.md) | A gateway that starts during an outage waits 2 s for the dead shard (open) |
+| [208](bug-208-new-gateway-waits-for-a-dead-shard.md) | A gateway that starts during an outage waited 2 s for the dead shard |
+| [209](bug-209-lineage-could-not-tell.md) | A backfill believed a peer whose lineage could not tell that its history was lost |
+| [210](bug-210-successor-asked-nobody.md) | A successor waited for a full replica, although a peer knew that it could skip |
+| [211](bug-211-later-row-overtakes-one-not-sent.md) | A batch's later row overtakes one that was not sent |
+| [212](bug-212-raised-retention-takes-future-keys.md) | After a retention is raised, keys from the future are taken |
+| [213](bug-213-most-clocks-wrong.md) | Events are misdated while most of a shard's clocks are wrong (no fix) |
+| [214](bug-214-twin-ended-the-lease.md) | A twin of the leader helped to replace it within its lease |
+| [215](bug-215-closed-parent-stopped-commands.md) | Commands failed in a working directory whose parent cannot be traversed |
+| [216](bug-216-dev-deleted-unmarked-data.md) | `dev` deleted data and secrets that no supervisor had run on |
+| [217](bug-217-name-in-a-closed-folder.md) | A new folder's name was not synced in a parent that can be written but not read |
+| [218](bug-218-founding-deleted-too-much.md) | `up --found` deleted more than an empty server's files |
+| [219](bug-219-root-listed-as-revoked.md) | `token list` showed the root token as revoked while a shard still took it |
+| [220](bug-220-token-with-two-names.md) | `token revoke` missed a token that had another name on another shard |
+| [221](bug-221-watch-skips-after-an-outage.md) | A `watch` that began during an outage skipped events in silence |
+| [222](bug-222-watch-from-a-forgotten-start.md) | With a retention, `watch --from-start` always failed |
+| [223](bug-223-copy-joined-two-histories-without-a-seam.md) | A copy joined two histories in one archive if the donor had just forgotten the seam |
+| [224](bug-224-slow-shard-got-a-503.md) | A lookup with a short wait, or a new stream, got a 503 from a shard that was merely slow |
+| [225](bug-225-stalled-gateway-blames-the-shard.md) | A gateway that stalled with a ping in flight took a healthy shard for dead |
+| [226](bug-226-hub-did-not-wait-for-a-returned-shard.md) | A hub did not wait for a shard that was back |
+| [227](bug-227-revocation-stopped-at-a-namesake.md) | While a shard was down, `token revoke` could leave the token valid on all the others |
+| [228](bug-228-revocation-without-every-list.md) | `token revoke` succeeded although a shard had not listed its tokens |
+| [229](bug-229-cursor-from-a-lost-history.md) | A new stream began past the end of a shard that had lost commits |
+| [230](bug-230-status-cursor-expired.md) | With a retention, the cursor of a status from an outage had expired from the start |
+| [231](bug-231-close-said-nothing-was-done.md) | `wallet close` exited with 5 after it had closed wallets |
+| [232](bug-232-closed-wallet-stopped-the-opening.md) | In the Python client, one closed wallet kept later ones from opening |
+| [233](bug-233-overtaken-audit-got-a-503.md) | An audit that other audits kept overtaking got a 503 from healthy shards |
+| [234](bug-234-moved-folder-stayed.md) | `up` stopped a moved replica before it had marked its folder |
+| [235](bug-235-idle-leader-held-up-a-roll-call.md) | An idle leader held up a roll call, and a story passed only by chance |
+| [236](bug-236-donor-dropped-the-seam-after-it-was-asked.md) | A donor lent its books without a seam if it had trimmed its archive since it was asked |
+| [237](bug-237-equal-seam-in-two-histories.md) | Two histories had the same event at the seam, and a copy joined them |
+| [238](bug-238-empty-disk-taken-for-superseded.md) | An empty disk was taken for a superseded one |
+| [239](bug-239-cursor-from-a-lost-history.md) | A cursor from a lost history skipped new events in silence |
+| [240](bug-240-rolled-back-shard-holds-up-its-witness.md) | A shard that has been rolled back holds up a witness that has only rebooted |
+| [241](bug-241-short-stall-left-a-moved-folder.md) | A short stall of a shared server left its moved seat's folder for good |
+| [242](bug-242-move-deleted-other-files.md) | `up` deleted an operator's files together with a moved seat's folder |
+| [243](bug-243-gateway-sends-a-huge-cluster-file.md) | A gateway could make every `up` parse a 64 MiB cluster file |
+| [244](bug-244-superseded-after-its-log-was-replaced.md) | A disk stayed superseded after a leader had replaced its log |
+| [245](bug-245-recalled-handover-released-a-restarted-follower.md) | A recalled handover released a follower that had restarted |
+| [246](bug-246-empty-disk-confirmed-a-twin.md) | A follower on an empty disk confirmed a twin's claim within the lease |
+| [247](bug-247-founders-were-not-reconciled.md) | A disk that returned to founders brought credits back |
+| [248](bug-248-stream-depends-on-itself.md) | After a stream that depended on itself, a request could get another's token |
+| [249](bug-249-lookup-waited-twice.md) | A lookup without a wait took 10 s to give up on a slow shard |
+| [250](bug-250-busy-shard-hid-a-dead-one.md) | An audit could get a 429 although a shard was down |
+| [251](bug-251-superseded-disk-that-has-caught-up.md) | A disk stayed superseded after it had taken its leader's log |
+| [252](bug-252-comparison-held-up-commits.md) | A replica that compared its events with a donor's held up its shard's commits |
+| [253](bug-253-copied-disk-stayed-doubted.md) | A copied disk that had caught up stayed doubted |
+| [254](bug-254-doubted-log-only-witness.md) | A doubted disk that was copying the history held up another shard |
+| [255](bug-255-logs-that-cannot-be-compared.md) | A shard whose logs cannot be compared holds up a reconciliation (open) |
+| [256](bug-256-old-backups-did-not-verify.md) | A sound backup of format 6 failed its check |
+| [257](bug-257-cursor-after-forgotten-events.md) | A cursor from just after forgotten events named no term |
+| [258](bug-258-lost-cursors-that-pass.md) | Two kinds of cursor from a lost history passed for sound (one is fixed, and one is open) |
+| [259](bug-259-move-deleted-files-in-the-archive.md) | `up` still deleted an operator's files that lay deeper in a moved seat's folder |
+| [260](bug-260-holder-held-up-its-move.md) | A holder that got heartbeats but no entries could hold up its seat's move without bound |
+| [261](bug-261-donor-changed-its-history-between-streams.md) | A copy trusted its comparison after its donor had gone over to another history |
+| [262](bug-262-refused-folder-lost-its-cluster-file.md) | A refused start left a cluster file that the earlier release could not read |
+| [263](bug-263-moved-seat-confirmed-a-twin.md) | A moved seat that lost its new disk confirmed a twin's claim within the lease |
+| [264](bug-264-log-that-went-on-passes-for-an-old-one.md) | A log that has gone on from old disks can pass for one that has only gone back |
+| [265](bug-265-founder-broke-its-peers-promise.md) | A founder served although its peers had promised a reconciliation |
+| [266](bug-266-founded-again-passes-for-gone-back.md) | A shard that was founded again passes for one that has only gone back |
+| [267](bug-267-comparison-credited-to-a-longer-history.md) | A copy credited its comparison to a longer history than the one it had copied |
+| [268](bug-268-hung-read-kept-a-loan.md) | A replica whose read hung kept its donor's loan for good |
+| [269](bug-269-old-piece-halted-a-sound-replica.md) | A follower's piece that waited for the disk halted a sound replica once that follower led |
+| [270](bug-270-new-streams-starved-behind-old-ones.md) | On a slow path a copy that broke off never got going again |
+| [271](bug-271-fetches-shared-stream-numbers.md) | A late piece of an earlier fetch could pass for one of the current stream |
+| [272](bug-272-restarted-followers-deposed-a-leader.md) | A quick restart of its followers deposed a sound leader |
+| [273](bug-273-checker-overlooked-held-up-sending.md) | Two more rules did not know of the client's own resends |
+| [274](bug-274-held-up-sending-completes.md) | A payment that its caller sent once can complete after a new term has written it off (open) |
+| [275](bug-275-piece-had-events-of-later-books.md) | A piece that outlasted its stream had events of later books than it named |
+| [277](bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard (open) |
+| [278](bug-278-rollback-past-the-lineage.md) | A shard that has gone back past eight elections holds up its rebooted witness (open) |
