@@ -55,6 +55,8 @@ The column "before" tells what happened before the fixes that its row names. The
 | Most of a shard's clocks go back by over an hour, with a retention | New keys are refused an hour later | A leader that has yet to raise the horizon refuses them at once | [212](bug-212-raised-retention-takes-future-keys.md) |
 | A shard has lost the event that a cursor names | The stream goes on, and skips events | It ends with `cursor_expired` | [239](bug-239-cursor-from-a-lost-history.md) |
 | Large bodies on one HTTP/2 connection wait for the check of a token | Its other streams go on | They wait too, and the connection is closed if over 20 are cancelled meanwhile | [194](bug-194-token-keeps-header-buffers.md) |
+| Every volume of a shard has gone back past eight elections, and a shard that it has paid reboots | The second one serves | It waits for the true volumes | [278](bug-278-rollback-past-the-lineage.md) |
+| A leader's majority restarts and cannot rejoin | It steps down at once | It steps down up to two election timeouts later, and holds no lease meanwhile | [272](bug-272-restarted-followers-deposed-a-leader.md) |
 | A seat is moved while another shard is away | It moves | Each shard keeps a majority of the seats that the absent one knows, or one if the others are down | [43](bug-43-shards-lose-each-other.md) |
 | More than 1,024 connections to a gateway have shown no token | All are read | Some wait, or are closed | [122](bug-122-gateway-memory-without-a-token.md), [163](bug-163-header-table-keeps-buffers.md) |
 
@@ -76,5 +78,7 @@ These are the changes since `56f1807`, which had protocol 14, folder format 11 a
 | A replica says for how long it has had no leader | Protocol | [208](bug-208-new-gateway-waits-for-a-dead-shard.md) |
 | The books keep where each of the latest 4,096 terms began, in up to 64 KiB | Folder, backup | [239](bug-239-cursor-from-a-lost-history.md) |
 | A cursor names its event's term, and is 1 to 7 characters longer for each shard | Protocol, HTTP API | [239](bug-239-cursor-from-a-lost-history.md), [257](bug-257-cursor-after-forgotten-events.md) |
+| A cursor and the books also keep 28 bits of the leader's nonce, which adds about 5 characters for each shard | Protocol, folder, backup, HTTP API | [258](bug-258-lost-cursors-that-pass.md) |
+| The books keep the last eight leaders of each shard, which a new link tells them | Protocol, folder, backup | [264](bug-264-log-that-went-on-passes-for-an-old-one.md) |
 | A status's cursor is about 10 characters longer for each shard without a leader | HTTP API | [230](bug-230-status-cursor-expired.md) |
 | An audit that others keep overtaking gets a 429 in place of a 503 | HTTP API | [233](bug-233-overtaken-audit-got-a-503.md) |
