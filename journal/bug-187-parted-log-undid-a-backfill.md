@@ -12,5 +12,3 @@ Its log therefore ranked above that snapshot, and lacked it. The shard committed
 **Cost.** A backfill that has failed once no longer leaves a slow peer for a quick one. If the lineage cannot tell and the right peer is also silent for half a second at a time, the copy can still begin again, by reading.
 
 **Second reading.** That last case was staged, and is [bug 195](bug-195-parted-log-without-a-lineage.md). Its fix has replaced both halves of this one, so the cost above is gone. Its test has taken the place of the second test here.
-
-**Since then.** The fix of bugs 209 and 210 replaced this one, and `a_copy_is_whole_although_a_log_that_has_parted_answers_too` replaced the second test.
