@@ -551,7 +551,7 @@ fn no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback() {
         pay alice bob 80 safe          => completed
         stop shard of bob; stop seat 1 of alice; stop seat 2 of alice
         restart shard of carol; restart shard of dave
-        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 1 of alice; roll back seat 2 of alice; reconnect; wait 3000ms => breaks P12
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 1 of alice; roll back seat 2 of alice; reconnect; separate bob from carol; wait 3000ms => breaks P4
         restart the client
         term of alice                  => 1
         redeem alice 90                => completed
@@ -560,6 +560,7 @@ fn no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback() {
         restart shard of alice; swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
         wait 5000ms
         redeem bob 82                  => no answer
+        trouble of seat 0 of bob       => awaits_shards
         ",
     );
 }
