@@ -14,3 +14,8 @@ That one then waits in `awaits_shards` too, until the path is mended or an opera
 **A seed that shows it.** Seed 961012799 failed the liveness check at `f9f14b9`, in a run of 30,000 seeds. Shards 1 and 2 had lost power, and shard 1 elected nobody, since its inquiry of shard 0 was not answered over the broken paths.
 Shard 2 elected a leader and asked for accounts. Seats 0 and 2 of shard 1 gave theirs each time, and seat 1 gave none in 9 s. It was sound but log-only, with books at entry 158 and a known commit of 191,
 and it could not catch up, since a replica that is rejoining lends no snapshot. The syncs of a second in shard 2 only delayed the first question. Later changes have given that seed another course.
+
+**Two more seeds.** Both failed at `cb1a046`, in another run of 30,000. In each, the awaited shard had lost power and elected nobody, since its inquiry of a third shard went unanswered. All five of its replicas answered the reconciliation.
+
+- In seed 962021843, replica 2.3 was sound but log-only, with a known commit of 143. No peer lent it a snapshot, so it gave shard 0 no account.
+- In seed 962021548, shard 5 had applied a refund from shard 1, which lay only in the unapplied end of that shard's logs. So no account said that it had been written.
