@@ -372,3 +372,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [275](bug-275-piece-had-events-of-later-books.md) | A piece that outlasted its stream had events of later books than it named |
 | [277](bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard (open) |
 | [278](bug-278-rollback-past-the-lineage.md) | A shard that has gone back past eight elections holds up its rebooted witness (open) |
+| [279](bug-279-reconciled-but-not-told.md) | A shard that loses its leader just after a reconciliation must reconcile again (open) |

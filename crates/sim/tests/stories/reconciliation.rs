@@ -564,3 +564,26 @@ fn no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback() {
         ",
     );
 }
+
+/// A known issue. The followers hold the entry that ends the reconciliation, and do not hear that it has committed.
+#[test]
+#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
+fn a_shard_that_has_just_reconciled_survives_its_leader_without_asking_again() {
+    tollgate_sim::tell(
+        "
+        fund alice 100
+        fund bob 1
+        slow disks of alice by 20ms
+        restart shard of alice
+        wait for an entry at seat 2 of alice   # which begins the term
+        wait for an entry at seat 2 of alice   # which ends the reconciliation
+        cut 0 of alice towards 1,2 of alice
+        separate alice from bob
+        wait 50ms
+        leader of alice                => seat 0
+        stop seat 0 of alice
+        wait 3000ms
+        redeem alice 1                 => completed
+        ",
+    );
+}
