@@ -1,7 +1,7 @@
 //! Whatever numbers and keys clients pick, the pages of the books stay about equal in size.
 
 use tollgate_ledger::{
-    Acceptance, Amount, Binder, Books, Kind, MemoryArchive, Op, PAGES, Transfer, WalletId,
+    Acceptance, Amount, Binder, Books, Kind, MemoryArchive, Op, PAGES, Stretch, Transfer, WalletId,
 };
 
 const WALLETS: usize = 100_000;
@@ -110,6 +110,26 @@ fn the_starts_of_the_latest_terms_travel_with_the_books() {
     let after = bind(|number| before.page(number));
     let terms = [904, 905, 5_000, 5_001].map(|event| after.term_of(event));
     assert_eq!(terms, [None, Some(1_810), Some(10_000), Some(10_000)]);
+}
+
+#[test]
+fn so_do_the_lineages_and_an_older_one_replaces_none() {
+    let stretch = |term, end| Stretch { term, nonce: 7, end };
+    let theirs = vec![stretch(5, None), stretch(3, Some(20))];
+    let before = books(
+        1,
+        [
+            Op::Succeed(stretch(1, Some(9))),
+            Op::Begin(2, [0; 32], 7),
+            Op::Witness(1, 5, 30),
+            Op::Lineage(1, theirs.clone()),
+            Op::Lineage(1, vec![stretch(3, None)]),
+        ],
+    );
+    let after = bind(|number| before.page(number));
+    assert!(after == before);
+    assert_eq!(after.lineage(), [stretch(2, None), stretch(1, Some(9))]);
+    assert_eq!(after.lineage_of(1), theirs);
 }
 
 #[test]
