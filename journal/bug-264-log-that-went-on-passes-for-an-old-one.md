@@ -29,3 +29,15 @@ The first version of the fix had no last index, and missed that.
 
 **Cost.** One item on each new link and one op in the log for it, and one op at each election, within protocol 15. Up to eight leaders for each shard in the books, within folder format 12 and backup format 7.
 A longer rollback holds up a rebooted witness again, which is [bug 278](bug-278-rollback-past-the-lineage.md).
+
+**Second reading.** It found no fault.
+
+- The story of the replaced leader was varied. One or both of its followers went back a second time, to copies from before they rejoined and from up to 400 ms after, and before or after Bob's shard had elected a leader. Bob always waited.
+  He serves only if the leader's disk is lost as well. No disk then holds Alice's redemption, which is [the loss that has no fix](no-fix.md#disks).
+- A leader that was killed, stopped or cut off as it took over left no gap in the lineage, in 22 stories. Its first round trip carries the op that names its predecessor.
+- The books take a lineage only from the log, so replicas cannot differ. `so_do_the_lineages_and_an_older_one_replaces_none` shows that it survives the pages.
+- Two backups of format 6 were verified and restored, and the new clusters were audited and backed up again.
+- The faults `witnesses` on shared servers passed twelve times out of twelve on a loaded machine, eight of them with the seed that CI uses.
+
+The two tests that cut the first page now cut one byte more, which is the empty table of lineages. They are left with the same page as before, and so are as strict.
+The story of the replaced leader first passed for another reason, since Bob's true disks lacked a commit of his old ones. It now demands `awaits_shards`, and so is stricter.

@@ -12,3 +12,6 @@ A donor's read outlasted a stream and a change of leader. The asker took that pi
 **Test.** `a_piece_that_outlasts_its_stream_has_no_events_of_later_books` in `replica` fails without the fix.
 
 **Cost.** At most one more piece in such a stream. No format changes.
+
+**Second reading.** It found no fault, by reading. A piece is begun only before its last event, and no read goes beyond that, so the count of missing events cannot fall below zero.
+A piece of pages is never taken over, since only events are read in the background. The test fails with the fix taken out.
