@@ -587,3 +587,63 @@ fn a_shard_that_has_just_reconciled_survives_its_leader_without_asking_again() {
         ",
     );
 }
+
+/// A leader of Alice's shard stays in place, and never hears that its successor has paid Bob 80. Her followers go back
+/// and hear his old disks. While they wait for Dave's shard, they promise Bob's true disks a reconciliation.
+fn bob_returns_while_a_replaced_leader_is_in_place(replace: &str, broken: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        {replace}
+        restart the client
+        redeem alice 1                 => completed
+        pay alice bob 80 safe          => completed
+        stop shard of bob; stop seat 1 of alice; stop seat 2 of alice
+        restart shard of carol; restart shard of dave
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 1 of alice; roll back seat 2 of alice
+        reconnect; separate bob from carol; separate alice from dave
+        wait 3000ms
+        trouble of seat 1 of alice     => awaits_shards
+        stop shard of bob; reconnect; separate alice from dave
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        restart the client
+        redeem bob 82                  => no answer
+        trouble of seat 0 of bob       => awaits_shards
+        reconnect; wait 3000ms         => breaks {broken}
+        restart the client
+        redeem alice 90                => completed
+        trouble of seat 0 of bob       => books_disagree
+        "
+    ));
+}
+
+#[test]
+fn no_credit_comes_back_on_a_promise_that_does_not_bind_the_leader_in_place() {
+    bob_returns_while_a_replaced_leader_is_in_place(
+        "save seat 1 of alice; save seat 2 of alice
+        cut 0 of alice from 0,1,2 of bob; cut 0 of alice from 0,1,2 of carol; cut 0 of alice from 0,1,2 of dave
+        isolate leader of alice; elect another leader of alice",
+        "P4",
+    );
+}
+
+/// Its followers have answered it, and have its first entry, but it has not heard that they have synced that.
+#[test]
+fn nor_if_that_leader_has_yet_to_commit_in_its_term() {
+    bob_returns_while_a_replaced_leader_is_in_place(
+        "hand over leader of alice to seat 1
+        wait 500ms
+        slow disks of alice by 200ms
+        hand over leader of alice to seat 0; wait for an entry at seat 0 of alice
+        wait 100ms
+        cut 0 of alice from 0,1,2 of bob; cut 0 of alice from 0,1,2 of carol; cut 0 of alice from 0,1,2 of dave
+        cut 0 of alice from 1,2 of alice; hold elections at seat 0 of alice; slow disks of alice by 0ms
+        save seat 1 of alice; save seat 2 of alice
+        wait 3000ms",
+        "P12",
+    );
+}
