@@ -204,7 +204,9 @@ impl Recent {
         !self.undated.has_missed(key, oldest.expect("one is open") - 1)
     }
 
+    /// Newest first, since an event that a skip has given up may have the key of a later one.
     fn batches(&self) -> impl Iterator<Item = &Batch> {
-        iter::once(&self.open).chain(self.unwritten.iter().chain(&self.written).map(Arc::as_ref))
+        iter::once(&self.open)
+            .chain(self.unwritten.iter().rev().chain(&self.written).map(Arc::as_ref))
     }
 }
