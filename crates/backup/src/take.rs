@@ -4,9 +4,10 @@
 //! longer. So all books are fetched first, and the events, which are far larger, at leisure. Each
 //! shard is asked for one piece at a time, which is what keeps a backup from crowding out payments.
 //!
-//! A shard that loses commits meanwhile gives their numbers to other events. So the cut's last event
-//! is fetched before its books, whose digest shows that the shard still had that history, and the
-//! events must end with it.
+//! A shard that loses commits meanwhile gives their numbers to other events. So a cursor at the
+//! cut's last event is fetched before its books, whose digest shows that the shard still had that
+//! history. Each page of events goes on from the cursor of the one before, which the shard refuses
+//! if it is of another history, and the last must end at an event of the same leader.
 
 use std::{mem, path::Path, time::Duration};
 
@@ -63,7 +64,7 @@ async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardMani
     for _ in 0..TRIES_MAX {
         let checkpoint = client.take_checkpoint().await.context("cannot take a checkpoint")?;
         let ends = each_shard(&checkpoint, |shard, cut| {
-            fetch_page(patient, shard, cut, cut.last_event.saturating_sub(1), 1)
+            fetch_page(patient, shard, cut, after(cut.last_event.saturating_sub(1)))
         });
         let Some(ends) = ends.await? else { continue };
         // Only now, so that a cluster which does not answer leaves the folder empty.
@@ -74,7 +75,7 @@ async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardMani
         let books = each_shard(&checkpoint, |shard, cut| fetch_books(patient, dir, shard, cut));
         let Some(books) = books.await? else { continue };
         let events = each_shard(&checkpoint, |shard, cut| {
-            fetch_events(patient, dir, shard, cut, ends[usize::from(shard)].last())
+            fetch_events(patient, dir, shard, cut, ends[usize::from(shard)].1)
         });
         let Some(events) = events.await? else { continue };
         let describe = |(cut, (books_hash, events_hash)): (&Cut, _)| {
@@ -136,31 +137,37 @@ async fn fetch_events(
     dir: &Path,
     shard: ShardId,
     cut: &Cut,
-    end: Option<&Event>,
+    end: Cursor,
 ) -> Result<Option<String>> {
     let mut file = Writer::create(Part::Events.path(dir, shard)).await?;
-    let (mut fetched, mut events) = (cut.forgotten, Vec::new());
-    while fetched < cut.last_event {
-        let Some(page) = fetch_page(client, shard, cut, fetched, u16::MAX).await? else {
+    let mut cursor = after(cut.forgotten);
+    while cursor.event < cut.last_event {
+        let Some((events, next)) = fetch_page(client, shard, cut, cursor).await? else {
             return file.finish().await.map(|_| None);
         };
-        events = page;
-        fetched += events.len() as u64;
+        cursor = Cursor { notice: (0, 0), ..next };
         file.append(&events).await?;
     }
-    file.finish().await.map(|hash| (events.last() == end).then_some(hash))
+    let is_same_history = (cursor.term, cursor.nonce) == (end.term, end.nonce);
+    file.finish().await.map(|hash| is_same_history.then_some(hash))
 }
 
-/// Up to `limit` of the cut's events after number `after`, and at least one if it has any. Gives
-/// none if the shard no longer has them.
+/// A cursor that fits any history.
+fn after(event: u64) -> Cursor {
+    Cursor { event, ..Cursor::default() }
+}
+
+/// The cut's next events, at least one if it has any, and the cursor at the last of them. Gives
+/// none if the shard no longer has them, or has lost the event of `cursor`.
 async fn fetch_page(
     client: &Client,
     shard: ShardId,
     cut: &Cut,
-    after: u64,
-    limit: u16,
-) -> Result<Option<Vec<Event>>> {
-    let (mut cursor, mut events) = (Cursor { event: after, ..Cursor::default() }, Vec::new());
+    mut cursor: Cursor,
+) -> Result<Option<(Vec<Event>, Cursor)>> {
+    let (after, mut events) = (cursor.event, Vec::new());
+    // No page goes beyond the cut, so the last cursor names the leader of the cut's last event.
+    let limit = u16::try_from(cut.last_event - after).unwrap_or(u16::MAX);
     while events.is_empty() && after < cut.last_event {
         let feed = match client.feed_up_to(shard, Some(cursor), None, limit).await {
             Err(error)
@@ -181,12 +188,10 @@ async fn fetch_page(
         for item in feed.items {
             let FeedItem::Event(number, event) = item else { continue };
             let wanted = after + events.len() as u64 + 1;
-            if wanted <= cut.last_event {
-                ensure!(number == wanted, "its feed gave event {number} in place of {wanted}");
-                events.push(event);
-            }
+            ensure!(number == wanted, "its feed gave event {number} in place of {wanted}");
+            events.push(event);
         }
         cursor = feed.cursor;
     }
-    Ok(Some(events))
+    Ok(Some((events, cursor)))
 }

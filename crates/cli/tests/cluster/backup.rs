@@ -1,7 +1,13 @@
 //! Backups taken under load, the clusters restored from them, and their exports.
 
 use std::{
-    collections::BTreeMap, fs, future::poll_fn, path::Path, pin::pin, task::Poll, time::Duration,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    future::poll_fn,
+    path::Path,
+    pin::pin,
+    task::Poll,
+    time::Duration,
 };
 
 use futures::future::join_all;
@@ -316,6 +322,65 @@ async fn a_backup_does_not_join_two_histories() {
         add(&mut changes, &rows(&csv.join("history.csv")), "wallet", "change");
         assert_eq!(balances, changes);
     }
+}
+
+/// The shard goes on from an old copy, and then gets its true folder back. Both histories move the same amounts.
+#[tokio::test]
+async fn nor_if_only_its_middle_pages_are_from_the_other() {
+    // Many pages of events.
+    const PAYMENTS: usize = 20_000;
+    let dev = Dev::start(1, 1).await;
+    let (node, kept) = (Node { shard: 0, seat: 0 }, TempDir::new().unwrap());
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let pay = async || {
+        let payments = Vec::from_iter((0..PAYMENTS).map(|_| payment(alice, bob, 1)));
+        let submit = |it: &Transfer| dev.client.submit(it.clone(), Tier::Safe, false);
+        for handle in Vec::from_iter(payments.iter().map(submit)) {
+            handle.acknowledged().await.unwrap();
+        }
+        payments
+    };
+    let [old, right, lost, dir] = ["old", "right", "lost", "backup"].map(|it| kept.path().join(it));
+    let swap_folder = async |from: &Path, to: &Path| {
+        dev.kill(node).await;
+        copy_folder(&dev.dir_of(node), to);
+        fs::remove_dir_all(dev.dir_of(node)).unwrap();
+        copy_folder(from, &dev.dir_of(node));
+        dev.resume(node).await;
+        until(async || dev.status(node).await, Option::is_some).await;
+        dev.run("trust-disk --yes --dir .").await;
+    };
+    swap_folder(&old, &old).await;
+    let paid = pay().await;
+
+    let mut take = pin!(Backup::take(&dev.client, &dir));
+    let bytes = || fs::metadata(dir.join("shard-0.events")).map_or(0, |it| it.len());
+    // Lets it go on until it has written so many more bytes of events, or has begun them again.
+    let mut fetch = async |more| {
+        let unchanged = bytes()..bytes() + more;
+        poll_fn(|cx| {
+            if !unchanged.contains(&bytes()) {
+                return Poll::Ready(());
+            }
+            take.as_mut().poll(cx).map(|it| panic!("it ended too soon: {:?}", it.err()))
+        })
+        .await;
+    };
+    fetch(1).await;
+    swap_folder(&old, &right).await;
+    pay().await;
+    // This is more than the two pages that may have been asked for already.
+    fetch(250_000).await;
+    swap_folder(&right, &lost).await;
+
+    let (backup, _) = patiently(take).await.unwrap();
+    let csv = dir.with_extension("csv");
+    fs::create_dir(&csv).unwrap();
+    backup.export(&csv).unwrap();
+    let saved =
+        BTreeSet::from_iter(rows(&csv.join("history.csv")).iter().map(|it| transfer(it).id));
+    let missing = paid.iter().filter(|it| !saved.contains(&it.id)).count();
+    assert_eq!((missing, &backup.manifest().flaw), (0, &None), "those keys would pay again");
 }
 
 /// Writes the backup `joined` in `dir`. An earlier release could write its like, with all hashes right.

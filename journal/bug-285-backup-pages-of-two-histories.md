@@ -1,0 +1,16 @@
+# Bug 285: a backup still joined two histories if its last event fitted
+
+**How it showed.** By reading the fix of [bug 110](bug-110-backup-of-two-histories.md), and then with real processes. While a backup waited for its next page, a shard went on from an old copy by the override. A few pages later it got its true folder back.
+Both histories moved the same amounts. The backup reported no flaw, and lacked the keys of 8,192 acknowledged payments that were in its balances. A cluster restored from it would have paid them again.
+By reading, one loss is enough if both histories have the same event at the cut, as in [bug 237](bug-237-equal-seam-in-two-histories.md).
+
+**Cause.** Each page was asked for by its number alone, and the last event stood for all before it. An event does not name its history.
+
+**Fix.** Each page goes on from the cursor of the one before, which a shard of another history refuses ([bug 239](bug-239-cursor-from-a-lost-history.md)). The last page ends at the cut, and its cursor must name the same leader as the one that was fetched before the books.
+Otherwise the backup begins again with a new checkpoint, as it did.
+
+**Why it is safe.** Two histories in which one leader has made the same event number agree up to that event. So each page is of the next one's history, and the last is of the books'. A shard with one history refuses none of these cursors.
+
+**Test.** `backup::nor_if_only_its_middle_pages_are_from_the_other`, which fails without the fix.
+
+**Cost.** None. No format changes.
