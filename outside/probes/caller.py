@@ -41,6 +41,8 @@ class Setup:
     small_disks: bool = False
     # Whether it has shared servers, if it cannot run in the layout that was asked for.
     is_shared: bool | None = None
+    # Whether no two shards have a server in common, also on shared servers.
+    is_apart: bool = False
     needs_httpx: bool = False
     is_slow: bool = False
     # An open bug's number, and the words with which the probe must fail for as long as that bug is there.

@@ -10,7 +10,7 @@ from pathlib import Path
 from testbed.cluster import LIBC, Cluster
 from testbed.moves import SupervisedCluster
 
-from . import access, backups, client, disks, limits, machines, payments, readme, retention  # noqa: F401
+from . import access, backups, client, disks, histories, limits, machines, payments, readme, retention  # noqa: F401
 from .caller import LONE_PROBES, Caller
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
@@ -46,7 +46,8 @@ def run_alone(options, name):
     os.environ |= setup.environment
     folder, kind = Path(tempfile.mkdtemp(prefix="tollgate-probe-")), SupervisedCluster if setup.machines else Cluster
     is_shared = options.shared if setup.is_shared is None else setup.is_shared
-    shape = (setup.shards, setup.replicas, setup.settings, setup.may_cut, is_shared, setup.machines)
+    machine_count = setup.shards * setup.replicas if setup.is_apart and is_shared else setup.machines
+    shape = (setup.shards, setup.replicas, setup.settings, setup.may_cut, is_shared, machine_count)
     cluster = kind(options.binary.resolve(), folder, *shape)
     mounts = [folder / machine["name"] for machine in cluster.file["machines"] if setup.small_disks]
     for mount in mounts:
