@@ -44,6 +44,7 @@ class Setup:
     # Whether no two shards have a server in common, also on shared servers.
     is_apart: bool = False
     needs_httpx: bool = False
+    needs_other_release: bool = False
     is_slow: bool = False
     # An open bug's number, and the words with which the probe must fail for as long as that bug is there.
     open_bug: tuple | None = None
@@ -76,6 +77,7 @@ def new_key(ahead_s=0):
 class Caller:
     def __init__(self, cluster):
         self.cluster, self.serial = cluster, itertools.count(1)
+        self.other_releases = []
 
     def send(self, method, path, body=None, token=None, via=0, headers=None):
         token, gateway = self.cluster.token if token is None else token, self.cluster.gateways[via]

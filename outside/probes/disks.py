@@ -10,9 +10,11 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from testbed import disks, hardware, native
+from testbed.network import Network
 
 from .caller import SHARDS, STEADY, alone, expect, until
 from .traffic import Traffic
@@ -200,6 +202,54 @@ def a_twin_does_not_count(it):
     traffic.check()
 
 
+@alone("D64 F14", may_cut=True, is_apart=True, is_slow=True)
+def a_twin_at_its_originals_address_does_not_count_beside_it(it):
+    """The shard is split in two, and each part has one of the twins. Both parts are asked for the same money."""
+    cluster, (first, second, original) = it.cluster, it.cluster.shards[0]
+    wallet, network, address = it.wallet(0, 100), cluster.network, cluster.address(0, 2)
+    cluster.stop()
+    hardware.prepare(cluster)
+    twin = copy.copy(original)
+    twin.log, twin.host, twin.group = cluster.folder / "twin.log", "127.0.0.2", 30_000
+    twin.environment = original.environment | {"LISTEN_AT": twin.host}
+    twin.folder = shutil.copytree(original.folder, cluster.folder / "twin")
+    twin.command = [f"--dir={twin.folder}" if str(word).startswith("--dir=") else word for word in original.command]
+    Network([twin])
+    it.heal()
+    cluster.processes.append(twin)
+
+    def turn_to_twin(*processes):
+        network.end_diversions()
+        for process in processes:
+            network.divert(process, address, (twin.host, address[1]))
+
+    # The twin joins while the original is paused, and the original then wakes up beside a peer that has restarted.
+    original.pause()
+    turn_to_twin(first, second, *cluster.gateways[:2])
+    for process in (twin, first, second, *cluster.gateways[:2]):
+        process.kill()
+        process.start()
+    until(lambda: it.is_listening(1), "the gateway had started")
+    until(lambda: json.load(it.send("GET", "/v1/status", via=1)).get("healthy"), "the twin had joined")
+    turn_to_twin(second, cluster.gateways[1])
+    network.cut([first], [second])
+    for via, stranger in enumerate((second, first)):
+        network.silence([cluster.gateways[via]], [stranger])
+    for process in (first, cluster.gateways[0]):
+        process.kill()
+        process.start()
+    original.start()
+    until(lambda: it.is_listening(0), "the gateway had started")
+    requests = [{"key": key, "from": wallet, "amount": 100} for key in "ab"]
+    redeemed, end = set(), time.monotonic() + 10
+    with ThreadPoolExecutor() as pool:
+        while time.monotonic() < end:
+            answers = pool.map(lambda via: it.ask("POST", "/v1/redemptions", requests[via], via=via), (0, 1))
+            redeemed |= {answer["key"] for answer in answers if answer["status"] == "completed"}
+            time.sleep(0.2)
+    assert len(redeemed) < 2, "both parts paid the same money"
+
+
 @alone("D17 D55 D56 D63")
 def shards_that_disagree_halt_their_channel(it):
     servers = it.cluster.shards[1]
@@ -371,6 +421,15 @@ def a_replica_with_other_books_stops_and_is_rebuilt(it):
 @alone("D60", is_slow=True)
 def a_shard_with_slow_disks_keeps_a_leader(it):
     """Each sync waits for a moment that comes once a second, which is over three election timeouts."""
+    keep_a_leader(it, 1, 12)
+
+
+@alone("D60", is_slow=True)
+def a_shard_keeps_a_leader_although_each_sync_takes_four_seconds(it):
+    keep_a_leader(it, 4, 4)
+
+
+def keep_a_leader(it, sync_s, payments):
     cluster, payer, payee = it.cluster, it.wallet(0, 100), it.wallet(0)
     cluster.stop()
     hardware.prepare(cluster)
@@ -382,7 +441,7 @@ def a_shard_with_slow_disks_keeps_a_leader(it):
         while not is_over.wait(0.06):
             for flag in flags:
                 flag.touch()
-            time.sleep(1)
+            time.sleep(sync_s)
             for flag in flags:
                 flag.unlink()
 
@@ -392,6 +451,6 @@ def a_shard_with_slow_disks_keeps_a_leader(it):
 
     threading.Thread(target=slow_down, daemon=True).start()
     cluster.shards[0][0].kill()
-    terms = [pay_and_see_term() for _ in range(12)]
+    terms = [pay_and_see_term() for _ in range(payments)]
     is_over.set()
     assert len(set(terms)) == 1, terms

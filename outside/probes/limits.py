@@ -5,6 +5,7 @@ import json
 import re
 import ssl
 import struct
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -15,6 +16,7 @@ from .traffic import Traffic
 
 HEADERS, DATA, RST_STREAM, SETTINGS, GOAWAY = 1, 0, 3, 4, 7
 END_STREAM, END_HEADERS, REFUSED_STREAM = 1, 4, 7
+STATUS_200 = b"\x88"
 # What a busy machine may add to a time that is promised.
 SLACK_S = 2
 
@@ -23,18 +25,30 @@ def frame(kind, flags, stream, content=b""):
     return len(content).to_bytes(3) + struct.pack(">BBI", kind, flags, stream) + content
 
 
-@alone("D10 F19", environment={"TOLLGATE_GATEWAY_CONNECTIONS_MAX": "16"})
-def a_refused_stream_has_no_effect(it):
-    payer, payee, gateway = it.wallet(0, 1000), it.wallet(1), it.cluster.gateways[0]
-    fields = {":method": "POST", ":scheme": "https", ":path": "/v1/transfers", ":authority": gateway.host}
-    fields["authorization"] = f"Bearer {it.cluster.token}"
+def connect_http2(it, method, path, token, settings=b""):
+    """Returns a connection to the first gateway, and the head of that request."""
+    gateway = it.cluster.gateways[0]
+    fields = {":method": method, ":scheme": "https", ":path": path, ":authority": gateway.host}
+    fields["authorization"] = f"Bearer {token}"
     head = b"".join(b"\0" + native.sized(name.encode()) + native.sized(text.encode()) for name, text in fields.items())
     tls = ssl.create_default_context(cafile=it.cluster.ca)
     tls.check_hostname = False
     tls.set_alpn_protocols(["h2"])
     connection = native.connect((gateway.host, gateway.ports[0]), tls)
+    connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0, settings))
+    return connection, head
+
+
+def read_frame(reader):
+    size, (kind, flags, stream) = int.from_bytes(reader.read(3)), struct.unpack(">BBI", reader.read(6))
+    return kind, flags, stream, reader.read(size)
+
+
+@alone("D10 F19", environment={"TOLLGATE_GATEWAY_CONNECTIONS_MAX": "16"})
+def a_refused_stream_has_no_effect(it):
+    payer, payee = it.wallet(0, 1000), it.wallet(1)
+    connection, head = connect_http2(it, "POST", "/v1/transfers", it.cluster.token)
     reader, refused, paid = connection.makefile("rb"), [], 0
-    connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, 0))
     # The first round comes before the connection's token has succeeded, and the second after.
     for first in (1, 401):
         requests = {stream: it.payment(payer, payee, 1) for stream in range(first, first + 400, 2)}
@@ -44,8 +58,7 @@ def a_refused_stream_has_no_effect(it):
             for stream, request in requests.items()
         ))  # fmt: skip
         while bodies:
-            size, (kind, flags, stream) = int.from_bytes(reader.read(3)), struct.unpack(">BBI", reader.read(6))
-            content = reader.read(size)
+            kind, flags, stream, content = read_frame(reader)
             assert kind != GOAWAY, content
             if kind == RST_STREAM and bodies.pop(stream, None) is not None:
                 assert int.from_bytes(content) == REFUSED_STREAM, content
@@ -115,6 +128,72 @@ def large_slow_and_idle_callers_are_cut_off(it):
     assert b"body_incomplete" in unfinished.makefile("rb").read()
     assert idle.makefile("rb").read().startswith(b"HTTP/1.1 200")
     expect(it.insist("GET", f"/v1/wallets/{payer}"), final=98)
+
+
+@alone("F19 D71", shards=64, replicas=1, is_shared=True, is_slow=True)
+def unread_answers_stay_within_their_budget(it):
+    """It takes this many shards for the metrics to be a large answer."""
+    payer, payee = it.wallet(0, 100), it.wallet(0)
+    token = json.loads(it.cluster.operate("token", "create", "reader", "--scopes=read", "--json").stdout)["token"]
+    size = len(it.send("GET", path := "/metrics").read())
+    assert size > 128 * 1024, size
+    # The settings leave the gateway no window for its answers.
+    connection, head = connect_http2(it, "GET", path, token, struct.pack(">HI", 4, 0))
+    reader, served = connection.makefile("rb"), 0
+    for stream in range(1, 500, 2):
+        connection.sendall(frame(HEADERS, END_HEADERS | END_STREAM, stream, head))
+        while (answer := read_frame(reader))[0] != HEADERS:
+            pass
+        if not answer[3].startswith(STATUS_200):
+            break
+        served += 1
+    assert 0 < (served - 1) * size <= 16 * 2**20, (served, size)
+    expect(it.pay(payer, payee, 1), status="completed")
+    assert it.run("token", "revoke", "reader") == 0
+    connection.close()
+    until(lambda: it.send("GET", path).status == 200, "the budget was free again")
+
+
+@alone("F19 P11", settings=PATIENT, is_apart=True, is_slow=True)
+def a_leader_refuses_what_is_beyond_a_budget(it):
+    """Reads wait for a word from the followers, and so pile up while those are paused."""
+    wallet, address, count = it.wallet(0, 100), it.cluster.address(0, 0), 60_000
+    token = json.loads(it.cluster.operate("token", "create", "reader", "--scopes=read", "--json").stdout)["token"]
+    connection = native.Connection(address).open(native.version_of(address), 0, 0, token)
+    read = native.guarded_requests(wallet, 0)["balances"]
+    # Each of these numbers takes three bytes.
+    numbers = [native.varint(number) for number in range(2**14, 2**14 + count)]
+    it.stall(0)
+    with ThreadPoolExecutor() as pool:
+        pool.submit(connection.write, *(b"\0\1\0" + number + read for number in numbers))
+        first = connection.read()
+        it.resume()
+        answers = [first, *(connection.read() for _ in range(count - 1))]
+    # The documents say that about 34,000 may wait.
+    assert first[5:] == native.OVERLOADED and numbers.index(first[2:5]) < 36_000, first
+    assert {answer[2:5] for answer in answers} == set(numbers), "not every read was answered once"
+    expect(it.pay(wallet, it.wallet(0), 1), status="completed")
+
+
+@alone("F7", settings=STEADY, is_apart=True, is_slow=True)
+def a_leader_that_leaves_a_slow_machine_reverts_nothing(it):
+    it.wait_for_first_seats()
+    leader, is_over = it.cluster.shards[0][0], threading.Event()
+
+    def stutter():
+        while not is_over.wait(0.02):
+            leader.pause()
+            time.sleep(0.03)
+            leader.start()
+
+    with Traffic(it, pause_s=0.001) as traffic, ThreadPoolExecutor() as pool:
+        pool.submit(stutter)
+        try:
+            until(lambda: re.search(r"tollgate_flights_total\S* [1-9]", it.metrics()), "a leader had left its machine")
+            traffic.wait_for_more()
+        finally:
+            is_over.set()
+    assert not (mishaps := traffic.check()), mishaps
 
 
 @alone("D2 P11", settings=["wallets_max=10"])

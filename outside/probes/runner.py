@@ -10,7 +10,9 @@ from pathlib import Path
 from testbed.cluster import LIBC, Cluster
 from testbed.moves import SupervisedCluster
 
-from . import access, backups, client, disks, histories, limits, machines, payments, readme, retention  # noqa: F401
+from . import (  # noqa: F401
+    access, backups, client, disks, histories, limits, machines, payments, readme, releases, retention, strays,
+)  # fmt: skip
 from .caller import LONE_PROBES, Caller
 
 CLONE_NEWNS, CLONE_NEWNET = 0x20000, 0x40000000
@@ -43,6 +45,9 @@ def run_alone(options, name):
     if (setup.needs_httpx and not client.httpx) or (needs_root and not enter_namespaces()):
         print(f"NOT RUN {name}: it needs {'root, ip and nft' if needs_root else 'httpx'}", flush=True)
         return True
+    if setup.needs_other_release and not options.other_release:
+        print(f"NOT RUN {name}: it needs --other-release", flush=True)
+        return True
     os.environ |= setup.environment
     folder, kind = Path(tempfile.mkdtemp(prefix="tollgate-probe-")), SupervisedCluster if setup.machines else Cluster
     is_shared = options.shared if setup.is_shared is None else setup.is_shared
@@ -58,6 +63,7 @@ def run_alone(options, name):
         else:
             cluster.found()
         caller = Caller(cluster)
+        caller.other_releases = [path.resolve() for path in options.other_release]
         caller.heal()
         # A retention makes it a dev cluster, whose gateways all show the first machine's certificate.
         for via in range(1, len(cluster.gateways) if setup.retention_s is None else 1):

@@ -13,8 +13,8 @@ FUNDS = 10**9
 class Traffic:
     """Pays at every tier through the gateways `via`, for as long as its block runs."""
 
-    def __init__(self, it, via=(0,), shards=range(SHARDS)):
-        self.it, self.via, self.calls = it, via, []
+    def __init__(self, it, via=(0,), shards=range(SHARDS), pause_s=0.02):
+        self.it, self.via, self.pause_s, self.calls = it, via, pause_s, []
         self.wallets = [it.wallet(shard, FUNDS) for shard in shards for _ in range(2)]
         self.is_over = threading.Event()
         self.threads = [threading.Thread(target=self._pay) for _ in range(4)]
@@ -60,7 +60,7 @@ class Traffic:
         return dict(mishaps)
 
     def _pay(self):
-        while not self.is_over.wait(0.02):
+        while not self.is_over.wait(self.pause_s):
             tier = random.choice(["instant", "instant", "fast", "safe"])
             request = self.it.payment(*random.sample(self.wallets, 2), random.randint(1, 99), tier)
             try:

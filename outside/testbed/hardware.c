@@ -1,5 +1,7 @@
-/* Preloaded into a server. Files that its environment names shift its wall clock, or hang its syncs. */
+/* Preloaded into a server. Files that its environment names shift its wall clock, or hang its syncs.
+   With LISTEN_AT it listens at another host than it believes. */
 #define _GNU_SOURCE
+#include <arpa/inet.h>
 #include <dlfcn.h>
 #include <stdlib.h>
 #include <sys/syscall.h>
@@ -23,3 +25,13 @@ static void hang(void) {
 
 int fsync(int file) { return hang(), syscall(SYS_fsync, file); }
 int fdatasync(int file) { return hang(), syscall(SYS_fdatasync, file); }
+
+int bind(int socket, const struct sockaddr *address, socklen_t size) {
+    struct sockaddr_in moved;
+    if (getenv("LISTEN_AT") && address->sa_family == AF_INET) {
+        moved = *(const struct sockaddr_in *)address;
+        moved.sin_addr.s_addr = inet_addr(getenv("LISTEN_AT"));
+        address = (const struct sockaddr *)&moved;
+    }
+    return syscall(SYS_bind, socket, address, size);
+}

@@ -7,6 +7,8 @@ import struct
 LIMIT_S = 10
 # Whether a seat serves, which anybody may ask.
 SERVES = b"\x17\0"
+# How a refusal ends if a budget is full.
+OVERLOADED = b"\1\3"
 
 
 def guarded_requests(wallet, checkpoint):

@@ -54,6 +54,18 @@ class Network:
         """Among the cluster's processes. The recorder's connections have no mark."""
         self._drop(f"ct mark != 0 numgen random mod 100 < {percent}")
 
+    def divert(self, sender, address, elsewhere):
+        """The sender's new connections to that address go elsewhere. Healing does not end that."""
+        match = f"meta skgid {sender.group} ip daddr {address[0]} tcp dport {address[1]}"
+        _nft(
+            "add table ip detours",
+            "add chain ip detours out { type nat hook output priority -100; }",
+            f"add rule ip detours out {match} dnat to {elsewhere[0]}:{elsewhere[1]}",
+        )
+
+    def end_diversions(self):
+        _nft("add table ip detours", "delete table ip detours")
+
     def heal(self):
         _nft("flush chain inet outside cuts")
 
