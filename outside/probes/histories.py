@@ -220,3 +220,20 @@ def a_shard_that_was_founded_again_does_not_pass_for_one_that_has_gone_back(it):
     expect(it.insist(*redemption(it.wallet(0, 5), 5)), status="completed")
     bring_bob_back_while_alice_has_no_leader(it, lambda servers: [disks.swap_back(server) for server in servers])
     watch(it, bob, 0)
+
+
+@alone("B1 B13 P1 P12", **SETUP, is_slow=True, open_bug=(281, "the same money"))
+def money_that_was_passed_on_is_not_spent_twice(it):
+    """Bug 281. Alice's shard and Bob's go back together, and only Carol's knows of what he has passed on."""
+    (alice, bob), cluster = begin(it), it.cluster
+    carol, carols = it.wallet(2), cluster.shards[2]
+    pay(it, alice, bob, 80)
+    pay(it, bob, carol, 80)
+    power_off(cluster.servers)
+    put_in([server for server in cluster.servers if server not in carols], "old")
+    start(it, cluster.servers)
+    requests, redeemed, end = [redemption(alice, 99), redemption(carol, 80)], set(), time.monotonic() + 2 * WATCH_S
+    while time.monotonic() < end:
+        redeemed |= {request[2]["from"] for request in requests if it.ask(*request).get("status") == "completed"}
+        assert len(redeemed) < 2, "Alice and Carol have redeemed the same money"
+        time.sleep(0.2)

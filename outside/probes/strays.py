@@ -1,15 +1,23 @@
-"""A gateway's sending is held up on its way, and arrives after a failover."""
+"""A sending is held up on its way, and arrives after its resend has been answered."""
 
 import contextlib
+import json
 import socket
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
-from .caller import PATIENT, alone, expect, until
+from testbed.network import Network
+
+from .caller import PATIENT, STEADY, alone, expect, until
+from .machines import holders, without_seat
 
 # A sending is encrypted, and so is known only by its size. A ping has far fewer bytes than such a key.
 KEY_SIZE = 64
+WRITES_MAX = 10
+OPERATOR = SimpleNamespace(group=30_000)
 
 
 class Detour:
@@ -17,12 +25,16 @@ class Detour:
 
     def __init__(self, address):
         self.address, self.listener = address, socket.create_server(("127.0.0.1", 0))
-        self.pairs, self.held = [], {}
+        self.pairs, self.held, self.writes_left = [], {}, None
         threading.Thread(target=self._accept, daemon=True).start()
 
     def hold(self):
         """Only on the connections that are open now."""
         self.held = {onward: bytearray() for _, onward in self.pairs}
+
+    def hold_write(self, number):
+        """Lets that many writes of new callers pass, keeps the next, and hangs up."""
+        self.pairs, self.held, self.writes_left = [], {}, number
 
     def hang_up(self):
         for caller, onward in self.pairs:
@@ -45,13 +57,18 @@ class Detour:
     def _pass_on(self, source, sink):
         with contextlib.suppress(OSError):
             while content := source.recv(65536):
+                if self.writes_left is not None and (source, sink) in self.pairs:
+                    self.writes_left -= 1
+                    if self.writes_left < 0:
+                        self.held, self.writes_left = {sink: bytearray(content)}, None
+                        return self.hang_up()
                 if sink in self.held:
                     self.held[sink] += content
                 elif source not in self.held:
                     sink.sendall(content)
 
 
-@alone("F5", may_cut=True, is_apart=True, settings=PATIENT, is_slow=True)
+@alone("F5", may_cut=True, is_apart=True, settings=PATIENT, is_slow=True, open_bug=(274, "was revived"))
 def a_sending_that_was_held_up_revives_no_tentative_payment(it):
     """Bug 274. Each payment is sent once. The gateway sends it again, and that attempt is lost with its leader."""
     cluster, gateway, (leader, *followers) = it.cluster, it.cluster.gateways[1], it.cluster.shards[0]
@@ -86,3 +103,63 @@ def a_sending_that_was_held_up_revives_no_tentative_payment(it):
     for answer, outcome in zip(answers, outcomes):
         is_written_off = answer["status"] == "tentative" or answer.get("effect") == "none"
         assert not (is_written_off and outcome.get("status") == "completed"), f"{answer} was revived by nobody's resend"
+
+
+def hold_up_each_write(it, words, supersede):
+    """Runs a command again and again, with its next write to shard 0 held up each time.
+
+    Yields its output when it has succeeded, `supersede` has undone it, and that write has then arrived.
+    """
+    it.wait_for_first_seats()
+    detour = Detour(it.cluster.address(0, 0))
+    Network([]).divert(OPERATOR, detour.address, detour.listener.getsockname())
+    options = {"env": it.cluster.environment(), "group": OPERATOR.group, "capture_output": True, "text": True}
+    for number in range(WRITES_MAX):
+        detour.hold_write(number)
+        done = subprocess.run([it.cluster.binary, *words(number)], **options)
+        if not detour.held:
+            assert number, "nothing was held up"
+            return
+        assert done.returncode == 0, done
+        supersede(number)
+        detour.deliver()
+        time.sleep(0.5)
+        yield done.stdout
+
+
+@alone("D40", may_cut=True, settings=STEADY, is_slow=True, open_bug=(289, "was undone"))
+def a_setting_that_was_held_up_undoes_no_later_one(it):
+    """Bug 289."""
+
+    def lower(_):
+        assert it.run("set", "caps.amount=0") == 0
+
+    payer, payee = it.wallet(0, 100), it.wallet(0)
+    for _ in hold_up_each_write(it, lambda _: ["set", "caps.amount=500"], lower):
+        answer = it.insist("POST", "/v1/transfers", it.payment(payer, payee, 1, "instant"))
+        assert answer["downgraded"], f"the lower cap was undone: {answer}"
+
+
+@alone("F12 D68", may_cut=True, settings=STEADY, is_slow=True)
+def a_token_that_was_held_up_stays_revoked(it):
+    def create(number):
+        return ["token", "create", f"reader-{number}", "--scopes=read", "--json"]
+
+    def revoke(number):
+        assert it.run("token", "revoke", f"reader-{number}") == 0
+
+    wallet = it.wallet(0)
+    for output in hold_up_each_write(it, create, revoke):
+        expect(json.load(it.send("GET", f"/v1/wallets/{wallet}", token=json.loads(output)["token"])), status=401)
+
+
+@alone("D47 F14", may_cut=True, machines=4, settings=STEADY, is_slow=True)
+def a_move_that_was_held_up_undoes_no_later_one(it):
+    home, (away,), before = it.cluster.shards[0][2].machine, without_seat(it, 0), holders(it)
+
+    def move_back(_):
+        assert it.run("move", "0.2", f"--to={home}") == 0
+
+    for _ in hold_up_each_write(it, lambda _: ["move", "0.2", f"--to={away.machine}"], move_back):
+        it.heal()
+        assert holders(it) == before
