@@ -5,6 +5,7 @@ import json
 import re
 import ssl
 import struct
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -383,3 +384,20 @@ def readers_do_not_crowd_out_payments(it):
         assert "No violation" in done.stdout, done
     assert not (mishaps := traffic.check()), mishaps
     assert terms == [shard["term"] for shard in it.status()["shards"]]
+
+
+@alone("D71 F12", settings=STEADY, is_slow=True)
+def a_token_that_floods_can_be_revoked(it):
+    """Its reads and payments go straight to the leaders, far faster than they can be served."""
+    made = it.cluster.operate("token", "create", "flooder", "--scopes=read,transfer,issue,admin", "--json")
+    token, cursor = json.loads(made.stdout)["token"], it.insist("GET", "/v1/status")["cursor"]
+    words = ["bench", "--rate=100000", "--reads=10", "--wallets=1000", "--duration=60s", "--quiet"]
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    bench = subprocess.Popen([it.cluster.binary, *words], env=it.cluster.environment(token), **quiet)
+    try:
+        next(event for event in events(it.send("GET", f"/v1/events?cursor={cursor}")) if event["type"] == "debited")
+        time.sleep(2)
+        assert bench.poll() is None and it.run("token", "revoke", "flooder") == 0
+        assert it.send("GET", "/v1/wallets/1", token=token).status == 401
+    finally:
+        bench.kill()
