@@ -64,7 +64,7 @@ The slower failover is probably why a cascade on shared servers, where other lea
 
 ## Formats
 
-The protocol is now version 15, the data folder format 12 and the backup format 7. The first two do not work with what `22038bf`, `3f15d7c` or `56f1807` speaks or wrote, and each is refused with an error that says so.
+The protocol is now version 16, the data folder format 12 and the backup format 7. The first two do not work with what `22038bf`, `3f15d7c` or `56f1807` speaks or wrote, and each is refused with an error that says so.
 Their backups have format 6 and do restore, which is the way to upgrade. They cannot read a backup of format 7, so the only way back is a backup from before the upgrade.
 A restore revokes the backup's tokens unless it is told to keep them.
 
@@ -80,5 +80,6 @@ These are the changes since `56f1807`, which had protocol 14, folder format 11 a
 | A cursor names its event's term, and is 1 to 7 characters longer for each shard | Protocol, HTTP API | [239](bug-239-cursor-from-a-lost-history.md), [257](bug-257-cursor-after-forgotten-events.md) |
 | A cursor and the books also keep 28 bits of the leader's nonce, which adds about 5 characters for each shard | Protocol, folder, backup, HTTP API | [258](bug-258-lost-cursors-that-pass.md) |
 | The books keep the last eight leaders of each shard, which a new link tells them | Protocol, folder, backup | [264](bug-264-log-that-went-on-passes-for-an-old-one.md) |
+| Receipts name the commits of third shards that they may rest on. That makes protocol 16, which does not work with the 15 of `6306e1d` | Protocol | [281](bug-281-money-that-was-passed-on.md) |
 | A status's cursor is about 10 characters longer for each shard without a leader | HTTP API | [230](bug-230-status-cursor-expired.md) |
 | An audit that others keep overtaking gets a 429 in place of a 503 | HTTP API | [233](bug-233-overtaken-audit-got-a-503.md) |

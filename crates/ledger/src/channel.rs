@@ -99,7 +99,7 @@ pub struct Channel {
     pub received: Head,
     /// The sequence number of the last refund written for the peer.
     pub last_refund: u64,
-    /// The highest term of the peer that has delivered a receipt or a report.
+    /// The highest term of the peer that has delivered a receipt or a report, or that another shard's receipts may rest on.
     pub peer_term: u64,
     /// An index that the peer's log had committed in that term: evidence against an old disk there.
     pub peer_index: u64,

@@ -1,0 +1,90 @@
+//! Alice pays Bob, who passes the money on to Carol. Then every volume of the first two goes back.
+
+/// Does that to every seat of those shards.
+fn all(verb: &str, names: &[&str]) -> String {
+    let seats = |name| (0..3).map(move |seat| format!("{verb} seat {seat} of {name}"));
+    Vec::from_iter(names.iter().flat_map(seats)).join("; ")
+}
+
+fn after_alice_has_paid_bob(rest: &str) {
+    let save = all("save", &["alice", "bob", "carol"]);
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        wait 200ms
+        {save}
+        pay alice bob 80 safe          => completed
+        {rest}
+        "
+    ));
+}
+
+#[test]
+fn money_that_was_passed_on_is_not_spent_again() {
+    let swap = all("swap", &["alice", "bob"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        pay bob carol 80 safe          => completed
+        {swap}; restart shard of carol; wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        trouble of seat 0 of bob       => missing_commit
+        redeem carol 81                => completed
+        {swap}; wait 3000ms
+        balances                       => alice 20, bob 1, carol 0, dave 1
+        "
+    ));
+}
+
+/// Each shard passes on what it has recorded under an earlier leader.
+#[test]
+fn nor_if_it_has_passed_through_two_shards_and_their_elections() {
+    let swap = all("swap", &["alice", "bob", "carol"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        hand over leader of bob to seat 1
+        wait 500ms
+        pay bob carol 80 safe          => completed
+        hand over leader of carol to seat 1
+        wait 500ms
+        pay carol dave 80 safe         => completed
+        {swap}; restart shard of dave; wait 3000ms
+        trouble of seat 0 of alice     => missing_commit
+        {swap}; wait 3000ms
+        balances                       => alice 20, bob 1, carol 1, dave 81
+        "
+    ));
+}
+
+#[test]
+#[should_panic(expected = "at `redeem alice 100`\n  left: \"completed\"")]
+fn nor_if_it_is_passed_on_after_the_third_shard_has_answered() {
+    let (alice, bob) = (all("swap", &["alice"]), all("swap", &["bob"]));
+    after_alice_has_paid_bob(&format!(
+        "
+        separate alice from bob
+        {alice}; wait 1000ms
+        pay bob carol 80 safe          => completed
+        {bob}; reconnect; wait 3000ms  => breaks P12
+        redeem carol 81                => completed
+        redeem alice 100               => no answer
+        "
+    ));
+}
+
+#[test]
+#[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
+fn nor_if_the_third_shard_goes_back_too_and_then_returns() {
+    let (back, forth) = (all("swap", &["alice", "bob", "carol"]), all("swap", &["bob", "carol"]));
+    after_alice_has_paid_bob(&format!(
+        "
+        pay bob carol 80 safe          => completed
+        separate bob from carol        # so that their old disks elect nobody
+        {back}; restart shard of dave; wait 3000ms => breaks P12
+        redeem alice 100               => completed
+        {forth}; reconnect
+        wait 5000ms
+        trouble of seat 0 of bob       => books_disagree
+        redeem carol 81                => no answer
+        "
+    ));
+}
