@@ -107,11 +107,10 @@ stories! {
     "
 }
 
-/// Bug 274, which is open. Alice pays once. Her client's first sending is held up, and its
-/// second is acknowledged and lost. The first then reaches a later leader, ahead of the ticket.
+/// Bug 274. Alice pays once. Her client's first sending is held up, and its second is accepted and
+/// lost. The first then reaches a later leader and completes, so she must not have had a ticket.
 #[test]
-#[should_panic(expected = "at `status alice:1`\n  left: \"completed\"")]
-fn a_lost_payment_stays_lost_if_nothing_is_sent_after_its_acknowledgment() {
+fn no_ticket_is_given_out_that_a_held_up_sending_could_outlive() {
     tollgate_sim::tell(
         "
         fund alice 100
@@ -122,13 +121,14 @@ fn a_lost_payment_stays_lost_if_nothing_is_sent_after_its_acknowledgment() {
         leader of alice is seat 1      => yes
         isolate leader of alice
         wait 200ms
-        heard alice:1                  => tentative
+        heard alice:1                  => nothing
         delay the client towards 1,2 of alice for 2500ms
         elect another leader of alice
         hand over leader of alice to seat 0
         wait 100ms
         leader of alice is seat 0      => yes
-        status alice:1                 => reverted, leader_lost
+        status alice:1                 => completed
+        heard alice:1                  => completed
         ",
     );
 }
