@@ -723,7 +723,7 @@ fn an_outcome_says_whether_an_earlier_sending_may_have_had_an_effect() {
         stage.respond(&first, Err(refusal));
         stage.wait(500);
         let second = stage.sent.remove(0);
-        stage.answer(&second, tentative(1));
+        stage.answer(&second, Status::Debited);
         assert!(matches!(&stage.progress[..], [Progress::Acknowledged(it)] if it.resent == resent));
     }
 }
