@@ -21,7 +21,7 @@ But a caller of the gateway cannot know of that second sending, which is [bug 27
 
 **Fix.** Both now count the client library's resends. A transfer that was sent once is judged as before.
 The rule for cascades used to excuse every transfer with two calls. It now excuses no resend if the feed shows, with no gap, that the debit committed in the term of the answer that named the funder, since a leader makes only one attempt.
-A history that is taken over HTTP records no resends by a gateway, so both rules still report bug 274 there.
+A history that is taken over HTTP records no resends by a gateway, so both rules would report bug 274 there.
 
 **Tests.** `a_sending_that_was_held_up_may_find_other_funds_under_a_later_leader`, `no_resend_excuses_the_leader_that_spent_the_lost_value`, and the seed, as `a_sending_that_was_held_up_is_a_new_attempt`.
 

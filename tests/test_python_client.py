@@ -442,3 +442,22 @@ def test_the_payroll_sent_twice_pays_once(dev):
     first, second = (dev.run(sys.executable, CLIENT / "examples/payroll.py") for _ in range(2))
     assert first == second and "200 of 200" in first
     assert dev.client().wallet(8001).final == 2_010
+
+
+@pytest.mark.parametrize("in_batch", [False, True])
+def test_nothing_is_called_tentative_while_an_earlier_try_may_be_on_its_way(in_batch):
+    """That try could revive the payment after a new term had written it off."""
+    statuses = [None, "tentative", "tentative", "debited"]
+
+    def gateway(request):
+        if not (status := statuses.pop(0)):
+            raise httpx.ReadTimeout("held up")
+        answer = {"id": "1:a", "key": "a", "from": "1", "to": "2", "amount": "5", "tier": "instant"}
+        answer |= dict.fromkeys(["downgraded", "reason", "caused_by", "term"])
+        answer |= {"status": status, "ticket": "t", "depends_on": []}
+        return httpx.Response(200, json={"results": [answer]} if in_batch else answer)
+
+    ledger = Client(DEAD_GATEWAY, transport=httpx.MockTransport(gateway), deadline_s=PATIENCE_S)
+    order = {"key": "a", "payer": 1, "payee": 2, "amount": 5, "tier": "instant"}
+    results = ledger.batch([Payment(**order)]) if in_batch else [ledger.transfer(**order)]
+    assert words(results) == ["debited"]

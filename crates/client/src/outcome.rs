@@ -22,7 +22,7 @@ pub struct Outcome {
     /// While it is tentative: the transfers whose pending value it spent.
     pub depends_on: Vec<TransferId>,
     /// Whether the client sent it again before its first answer, in doubt about an earlier sending.
-    /// That answer may then be about either sending.
+    /// That answer may then be about either sending, and is never tentative.
     pub resent: bool,
 }
 

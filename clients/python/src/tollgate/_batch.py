@@ -20,6 +20,14 @@ _FUNDING_UNDECIDED = {
 _BEHIND_UNSENT_ROW = _FUNDING_UNDECIDED | {
     "detail": "an earlier row of its payer still waits for its funding; send both again"
 }
+# Stands for a `tentative` answer after a try that may have had an effect. That try may still be on
+# its way, and could revive the payment if it were lost. So only a committed status is given out.
+UNCOMMITTED = {
+    "code": "unavailable",
+    "detail": "it was sent more than once, and has not committed yet; send it again",
+    "status": 503,
+    "effect": "unknown",
+}
 
 
 class Batch:
@@ -43,13 +51,17 @@ class Batch:
     def record(self, row: int, answer: Json) -> None:
         """Takes the gateway's answer for one row, which is a transfer or a problem."""
         self._unanswered.discard(row)
+        last = self.results.get(row)
+        unsure = isinstance(last, TollgateError) and last.may_have_happened
+        if unsure and answer.get("status") == "tentative":
+            answer = UNCOMMITTED
         if "code" not in answer:
             self.results[row] = Outcome.from_json(answer)
             self._set_waiting(row, False)
             return
-        error, last = TollgateError.from_json(answer), self.results.get(row)
+        error = TollgateError.from_json(answer)
         # One try's refusal says nothing of an earlier try whose answer was lost.
-        error.may_have_happened |= isinstance(last, TollgateError) and last.may_have_happened
+        error.may_have_happened |= unsure
         self.results[row] = error
         self._note_failure(row)
 

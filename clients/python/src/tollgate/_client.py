@@ -18,7 +18,7 @@ from urllib.parse import quote
 
 import httpx
 
-from ._batch import Batch
+from ._batch import UNCOMMITTED, Batch
 from ._gateways import Gateways
 from ._types import Event, Json, Outcome, Payment, Tier, TollgateError, Wallet
 
@@ -302,7 +302,10 @@ class Client:
         hinted = self._gateways.hinted(about) if about else None
         while True:
             try:
-                return self._send(method, path, hinted, **content)
+                answer = self._send(method, path, hinted, **content)
+                if unsure and method == "POST" and answer.get("status") == "tentative":
+                    raise TollgateError.from_json(UNCOMMITTED)
+                return answer
             except TollgateError as error:
                 # One try's refusal says nothing of an earlier try whose answer was lost.
                 unsure = error.may_have_happened = unsure or error.may_have_happened

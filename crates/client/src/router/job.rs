@@ -146,6 +146,10 @@ impl Job {
             if !debited && seal.is_none() {
                 return Some(Progress::Failed(Error::wrong_reply()));
             }
+            // If this attempt were lost, the earlier sending could still pay under a later leader.
+            if !debited && self.in_doubt {
+                return None;
+            }
             let resent = self.in_doubt;
             self.told = Some(Told { tier, downgraded: answer.downgraded, seal, debited, resent });
             (self.expires, self.in_doubt) = (None, true);

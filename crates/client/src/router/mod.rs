@@ -12,6 +12,8 @@
 //!
 //! - Every request is safe to send again, so whatever a lost or replaced leader owed is asked of
 //!   the next. A tentative transfer is the exception: it is asked about by its ticket.
+//! - Once a sending is in doubt, only a committed status is reported, since that sending could
+//!   still revive a tentative transfer that was lost.
 //! - An error has [`Effect::None`](crate::Effect::None) only if it is a refusal, and every earlier
 //!   sending was refused too. A request that reached no leader is unknown, because its caller may
 //!   have sent the same ID before.

@@ -727,3 +727,85 @@ fn an_outcome_says_whether_an_earlier_sending_may_have_had_an_effect() {
         assert!(matches!(&stage.progress[..], [Progress::Acknowledged(it)] if it.resent == resent));
     }
 }
+
+#[test]
+fn nothing_is_called_tentative_while_an_earlier_sending_may_be_on_its_way() {
+    let mut stage = Stage::new(10);
+    stage.pay(1, Tier::Instant);
+    let first = stage.only_sent();
+    for leader in [1, 2] {
+        stage.elect(leader, Term::from(leader) + 1);
+        stage.kill(leader - 1);
+        stage.wait(500);
+        let resend = stage.only_sent();
+        assert_eq!((resend.seat, &resend.request), (leader, &first.request));
+        stage.answer(&resend, tentative(1));
+        assert!(stage.told().is_empty());
+        if leader == 2 {
+            stage.answer(&resend, Status::Completed);
+        }
+    }
+    assert_eq!(stage.told(), ["completed"]);
+}
+
+/// The next to answer may be a replaced leader, of an earlier term than the one that refused.
+#[test]
+fn a_refusal_that_leaves_doubt_keeps_the_ticket_back_and_no_other_does() {
+    let leaderless = Leadership { term: 4, leader: None, leaderless_ms: 0 };
+    for (refusal, told) in [
+        (Refusal::Deposed(leaderless), &[][..]),
+        (Refusal::Undecided, &[]),
+        (Refusal::NotLeader(leaderless), &["tentative"]),
+    ] {
+        let mut stage = Stage::new(10);
+        stage.pay(1, Tier::Instant);
+        let first = stage.only_sent();
+        stage.opinions[0] = None;
+        stage.elect(1, 2);
+        stage.respond(&first, Err(refusal));
+        stage.kill(0);
+        stage.wait(500);
+        let second = stage.only_sent();
+        stage.answer(&second, tentative(1));
+        assert_eq!(stage.told(), told);
+    }
+}
+
+/// An instant payment whose first leader has died, and whose second has called it tentative.
+fn ticket_kept_back() -> (Stage, Sent) {
+    let mut stage = Stage::new(10);
+    stage.pay(1, Tier::Instant);
+    stage.only_sent();
+    stage.elect(1, 2);
+    stage.kill(0);
+    stage.wait(500);
+    let resend = stage.only_sent();
+    stage.answer(&resend, tentative(1));
+    (stage, resend)
+}
+
+#[test]
+fn a_payment_whose_ticket_is_kept_back_may_be_first_answered_as_reverted() {
+    let (mut stage, resend) = ticket_kept_back();
+    stage.answer(&resend, Status::Reverted { reason: Reason::FundsWithdrawn, cause: None });
+    let outcome = stage.last().unwrap();
+    assert_eq!(
+        (stage.told(), outcome.tier, outcome.ticket),
+        (vec!["reverted"], Tier::Instant, None)
+    );
+    assert_eq!(stage.router.outstanding(), 0);
+}
+
+#[test]
+fn a_payment_whose_ticket_is_kept_back_fails_only_in_doubt() {
+    for refusal in [None, Some(Refusal::Capped(Cap::Total)), Some(Refusal::Unauthenticated)] {
+        let (mut stage, resend) = ticket_kept_back();
+        if let Some(refusal) = refusal {
+            stage.respond(&resend, Err(refusal));
+        }
+        stage.wait(DEADLINE_MS);
+        assert_eq!(stage.told(), ["failed"]);
+        assert_eq!(stage.last().unwrap_err().effect, Effect::Unknown);
+        assert_eq!(stage.router.outstanding(), 0);
+    }
+}
