@@ -44,8 +44,8 @@ fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
     passes(Mode::default(), 20_089_694..20_089_695);
 }
 
-/// A stalled server leads again, and takes a first sending whose resend was acknowledged and lost.
+/// A stalled server leads again, and takes a first sending whose resend was accepted and lost.
 #[test]
-fn a_sending_that_was_held_up_is_a_new_attempt() {
+fn a_sending_that_was_held_up_outlives_no_ticket() {
     passes(Mode::default(), 960_028_216..960_028_217);
 }

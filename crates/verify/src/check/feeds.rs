@@ -136,11 +136,10 @@ impl Feeds {
             .is_some_and(|content| matches!(content, Content::Term(began) if *began <= term))
     }
 
-    /// A new term tells readers that every earlier attempt without an event is lost. Only another
-    /// sending can then be debited, and that may be an earlier one that was held up.
+    /// A new term tells readers that every earlier attempt without an event is lost.
     fn outlived_its_term(&self, header: &Header, story: &Story) -> bool {
         let [call] = &story.calls[..] else { return false };
-        let debit = debit_event(story).filter(|_| !story.was_resent_by(NEVER));
+        let debit = debit_event(story);
         let terms = self.terms.get(&story.transfer.id.wallet.shard(header.shards));
         let (Some(own), Some(debited), Some(terms)) = (call.ticket_term, debit, terms) else {
             return false;

@@ -142,7 +142,7 @@ fn flaws_in_chain(header: &Header, story: &Story, stories: &Stories, feeds: &Fee
     let cause: Option<&TransferId> = story.fate.as_ref().and_then(|fate| fate.cause.as_deref());
     // A refund is never tentative, so its withdrawal is nobody's cause.
     let false_cause = |id| !funders(id).any(|funder| funder.transfer.payee() == Some(payer));
-    // Another sending may find other funds, but only under a later leader: each makes one attempt.
+    // Another call may find other funds, but only under a later leader: each makes one attempt.
     let same_leader = || story.spent_in.is_some_and(|term| feeds.debited_by(term, header, story));
     let survived = || story.debited_us != NEVER && (!story.was_resent_by(NEVER) || same_leader());
     [

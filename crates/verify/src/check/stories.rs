@@ -55,8 +55,6 @@ pub struct Call {
     downgraded: Option<SmolStr>,
     pub ticket_term: Option<Term>,
     pub no_effect: bool,
-    /// Whether the client library sent it more than once.
-    resent: bool,
     pub conflict_us: Option<u64>,
 }
 
@@ -86,10 +84,10 @@ impl Story {
         if self.earlier { 0 } else { first.unwrap_or(NEVER) }
     }
 
-    /// Whether it had been sent more than once by then, by its callers or by their client library.
+    /// Whether its callers had sent it more than once by then. The client library's own resends
+    /// excuse nothing, since a caller need not know of them.
     pub fn was_resent_by(&self, at_us: u64) -> bool {
-        let calls = self.calls.iter().filter(|call| call.sent_us <= at_us);
-        calls.map(|call| 1 + usize::from(call.resent)).sum::<usize>() > 1
+        self.calls.iter().filter(|call| call.sent_us <= at_us).count() > 1
     }
 
     pub fn stage(&self) -> Option<Stage> {
@@ -267,7 +265,6 @@ impl Stories {
             downgraded: None,
             ticket_term: None,
             no_effect: false,
-            resent: false,
             conflict_us: None,
         });
     }
@@ -295,7 +292,6 @@ impl Stories {
             (call.acknowledged, call.downgraded) = (Some(stage), told.downgraded);
         }
         call.latest = Some(stage);
-        call.resent |= told.resent;
         call.ticket_term = call.ticket_term.or(told.ticket_term);
         if story.depends_on.is_empty() {
             (story.depends_on, story.spent_in) = (told.depends_on, told.ticket_term);

@@ -200,15 +200,18 @@ fn outlives_its_funder(resend: &str, events: &str) -> String {
 }
 
 #[test]
-fn a_sending_that_was_held_up_may_find_other_funds_under_a_later_leader() {
+fn only_a_callers_resend_may_find_other_funds_under_a_later_leader() {
+    let again = "; send 2:b 3 50 instant";
     let later = "event 0 3 term 2; event 0 4 debited 2:b 3 50";
-    sound(&outlives_its_funder("resent=yes", later));
-    let sent_once = verdict(&outlives_its_funder("", later));
-    assert_eq!(sent_once.by_rule.len(), 2, "{sent_once}");
-    assert!([Rule::Cascade, Rule::Feed].iter().all(|rule| sent_once.by_rule.contains_key(rule)));
+    sound(&outlives_its_funder(again, later));
+    for resend in ["", "resent=yes"] {
+        let one_call = verdict(&outlives_its_funder(resend, later));
+        assert_eq!(one_call.by_rule.len(), 2, "{one_call}");
+        assert!([Rule::Cascade, Rule::Feed].iter().all(|rule| one_call.by_rule.contains_key(rule)));
+    }
     // Nobody saw event 3, which may have begun a term.
     let unseen = "follow 0 after=3; event 0 4 debited 2:b 3 50";
-    sound(&outlives_its_funder("resent=yes", unseen));
+    sound(&outlives_its_funder(again, unseen));
 }
 
 #[test]
@@ -315,15 +318,18 @@ fn an_id_belongs_to_one_transfer() {
 }
 
 #[test]
-fn a_resend_by_the_client_library_can_supersede_but_only_if_there_was_one() {
+fn only_a_callers_resend_can_supersede() {
     let history = |resent| {
         format!(
             "send 1:a 2 80 instant; told 1 tentative {resent}; told 1 reverted reason=superseded; \
              lookup 1:a 2 80 rejected"
         )
     };
-    sound(&history("resent=yes"));
-    assert_eq!(verdict(&history("")).count, 2, "neither the rejection nor the revert is explained");
+    sound(&history("; send 1:a 2 80 instant"));
+    for resent in ["", "resent=yes"] {
+        let count = verdict(&history(resent)).count;
+        assert_eq!(count, 2, "neither the rejection nor the revert is explained");
+    }
     let unreverted = "send 1:a 2 80 instant; told 1 tentative resent=yes; told 1 rejected";
     breaks(Rule::Told, unreverted);
 }
