@@ -142,6 +142,10 @@ impl Shard {
 
     fn ask(&mut self, session: Session, request: Request) -> Answer {
         let leader = self.leader();
+        // A change of settings must be asked for twice.
+        if matches!(request, Request::Set(_)) {
+            self.send(leader, session, request.clone());
+        }
         let request = self.send(leader, session, request);
         self.answer(request)
     }
@@ -162,9 +166,9 @@ impl Shard {
     /// Sends `seat` every request with the revoked token, and then lets it catch up.
     fn assert_powerless_at(mut self, seat: usize) {
         let before = self.state();
-        let sent = Vec::from_iter(
-            requests().into_iter().map(|it| (self.send(seat, THIEF, it.clone()), it)),
-        );
+        let repeats = requests().into_iter().filter(|it| matches!(it, Request::Set(_)));
+        let all = requests().into_iter().chain(repeats);
+        let sent = Vec::from_iter(all.map(|it| (self.send(seat, THIEF, it.clone()), it)));
         self.is_paused = false;
         self.run(3);
         assert_eq!(self.replicas[seat].usage().request_bytes, 0);
