@@ -432,3 +432,32 @@ fn a_payment_that_has_found_the_lease_lapsed_is_not_overtaken() {
         assert_eq!(answer.status, Status::Completed, "behind {ahead_count} others");
     }
 }
+
+/// Bug 289. A command's sending is held up on a connection that it gives up. It succeeds on another,
+/// and a later command sets another value. Only then does that sending arrive.
+#[test]
+fn a_change_of_settings_that_was_held_up_does_not_undo_a_later_one() {
+    const GIVEN_UP: Session = 3;
+    let set = |amount| Request::Set(vec![("caps.amount".into(), Some(amount))]);
+    for (had_asked_once, changes_leader) in [(false, false), (true, false), (true, true)] {
+        let mut shard = Shard::start();
+        let (first, now) = (shard.leader(), shard.now);
+        shard.replicas[first].handle_call(now, GIVEN_UP, Call::Token(Some("operator".into())));
+        if had_asked_once {
+            shard.send(first, GIVEN_UP, set(500));
+        }
+        shard.cut_off = changes_leader.then_some(first);
+        assert_eq!(shard.ask(OPERATOR, set(500)), Ok(Reply::Done));
+        assert_eq!(shard.ask(OPERATOR, set(0)), Ok(Reply::Done));
+        let before = shard.state();
+        shard.cut_off = None;
+        shard.run(3);
+        shard.ask(OPERATOR, Request::HandOver(Some(first as u8))).unwrap();
+        shard.run(3);
+        assert_eq!(shard.leader(), first);
+
+        shard.send(first, GIVEN_UP, set(500));
+        shard.run(1);
+        assert_eq!(shard.state(), before);
+    }
+}
