@@ -461,3 +461,29 @@ def test_nothing_is_called_tentative_while_an_earlier_try_may_be_on_its_way(in_b
     order = {"key": "a", "payer": 1, "payee": 2, "amount": 5, "tier": "instant"}
     results = ledger.batch([Payment(**order)]) if in_batch else [ledger.transfer(**order)]
     assert words(results) == ["debited"]
+
+
+@pytest.mark.parametrize("in_batch", [False, True])
+def test_a_ticket_is_kept_back_only_in_doubt_and_then_also_at_the_deadline(in_batch):
+    def pay(first_try):
+        failures = [first_try]
+
+        def gateway(request):
+            if failures:
+                raise failures.pop()
+            answer = {"id": "1:a", "key": "a", "from": "1", "to": "2", "amount": "5", "ticket": "t"}
+            answer |= dict.fromkeys(["downgraded", "reason", "caused_by", "term"])
+            answer |= {"status": "tentative", "tier": "instant", "depends_on": []}
+            return httpx.Response(200, json={"results": [answer]} if in_batch else answer)
+
+        deadline_s = PATIENCE_S if isinstance(first_try, httpx.ConnectError) else 0.5
+        ledger = Client(DEAD_GATEWAY, transport=httpx.MockTransport(gateway), deadline_s=deadline_s)
+        order = {"key": "a", "payer": 1, "payee": 2, "amount": 5, "tier": "instant"}
+        try:
+            return ledger.batch([Payment(**order)])[0] if in_batch else ledger.transfer(**order)
+        except TollgateError as error:
+            return error
+
+    assert pay(httpx.ConnectError("refused")).ticket == "t"
+    error = pay(httpx.ReadTimeout("held up"))
+    assert isinstance(error, TollgateError) and error.may_have_happened and error.transient
