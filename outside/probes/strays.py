@@ -68,7 +68,7 @@ class Detour:
                     sink.sendall(content)
 
 
-@alone("F5", may_cut=True, is_apart=True, settings=PATIENT, is_slow=True, open_bug=(274, "was revived"))
+@alone("F5", may_cut=True, is_apart=True, settings=PATIENT, is_slow=True)
 def a_sending_that_was_held_up_revives_no_tentative_payment(it):
     """Bug 274. Each payment is sent once. The gateway sends it again, and that attempt is lost with its leader."""
     cluster, gateway, (leader, *followers) = it.cluster, it.cluster.gateways[1], it.cluster.shards[0]
@@ -127,7 +127,7 @@ def hold_up_each_write(it, words, supersede):
         yield done.stdout
 
 
-@alone("D40", may_cut=True, settings=STEADY, is_slow=True, open_bug=(289, "was undone"))
+@alone("D40", may_cut=True, settings=STEADY, is_slow=True)
 def a_setting_that_was_held_up_undoes_no_later_one(it):
     """Bug 289."""
 
