@@ -110,6 +110,12 @@ impl FileCheck {
         }
     }
 
+    /// Drops the files of machines that `ours` has removed. That news may have come by another way
+    /// since they answered, and then the files of those who know have none and accuse nobody.
+    pub fn forget_removed(&mut self, ours: &Cluster) {
+        self.files.retain(|machine, _| !ours.has_removed(machine));
+    }
+
     /// The seats to ask now, or none if it is over. Rounds are counted, so a stall uses up only one.
     pub fn poll(&mut self, now: Instant, cluster: &Cluster) -> Option<Vec<Node>> {
         let is_due = now >= self.next_round_at;

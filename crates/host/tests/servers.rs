@@ -638,3 +638,29 @@ fn one_of_three_machines_is_not_deceived_if_the_other_answers_its_file_check() {
 fn even_if_the_removed_machine_says_that_the_other_was_removed() {
     assert!(!is_one_of_three_deceived(true), "it has believed the removed machine");
 }
+
+/// Bug 280.
+#[test]
+fn a_server_that_hears_of_a_removal_during_its_file_check_drops_the_removed_machines_answer() {
+    let mut servers = Servers::new(1, 3, Pools::default());
+    let (taken, mut truth) = (Node { shard: 0, seat: 0 }, Cluster::clone(&servers.cluster));
+    let mut forged = truth.clone();
+    forged.move_seat(taken, "m2", 9, &[0; 32]);
+    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
+    truth.move_seat(Node { shard: 0, seat: 2 }, "new", 9, &[0; 32]);
+    truth.remove_machine("m2");
+    servers.is_cut = Box::new(|node| node.seat > 0);
+    servers.hosts[0].handle_cluster(&truth);
+    servers.run(3 * SECOND);
+
+    servers.hosts[2].handle_cluster(&forged);
+    servers.is_cut = Box::new(|node| node.seat == 0);
+    servers.run(SECOND / 10);
+    // `up` brings the news, so that machine 0's answer has none.
+    servers.hosts[1].handle_cluster(&truth);
+    servers.is_cut = Box::new(|node| node.seat == 2);
+    servers.run(2 * SECOND);
+    for host in &servers.hosts[..2] {
+        assert!(host.cluster().is_on(taken, "m0"), "it has believed the removed machine");
+    }
+}
