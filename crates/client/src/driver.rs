@@ -197,7 +197,11 @@ impl Task {
             return;
         }
         for node in before.nodes() {
-            if self.cluster.has_moved(node, &before) {
+            // A follower may have led us to a holder that `before` did not name.
+            let is_removed = |dialled_by| self.cluster.has_removed_holder(node, dialled_by);
+            if self.cluster.has_moved(node, &before)
+                || self.pool.cluster_of(node).map(Arc::as_ref).is_some_and(is_removed)
+            {
                 self.lose(now, node, Loss::Broken("its seat has moved".into()));
             }
         }

@@ -169,13 +169,16 @@ impl Shard {
         }
     }
 
-    /// The follower's address is used for one stream only, so it cannot outlast its truth.
+    /// The follower's address is used for one stream only, so it cannot outlast its truth. It is not
+    /// used if it is that of a removed machine, since the follower may have missed the removal.
     fn redirect(&mut self, now: Instant, pool: &mut Pool, seat: Seat, theirs: Cluster) {
         if !self.follows_moves || !self.dialer.learn(&theirs) {
             return;
         }
         let (node, ours) = (self.node(seat), self.dialer.cluster());
-        if theirs.has_moved(node, pool.cluster_of(node).unwrap_or(&ours)) {
+        if theirs.has_moved(node, pool.cluster_of(node).unwrap_or(&ours))
+            && !ours.has_removed_holder(node, &theirs)
+        {
             let loss = Loss::Broken("its followers have another address for it".into());
             self.lose(now, pool, seat, loss);
             pool.open(now, Target { node, cluster: theirs.into() });

@@ -202,6 +202,43 @@ async fn a_leader_is_found_though_the_client_has_a_later_address_for_it() {
     }
 }
 
+/// A client that knows the leader's seat to have left machine `gone` for a replica that is down, and
+/// the file that then removes `gone`. Its follower knows neither, and `gone` says that it still leads.
+async fn client_of_a_follower_that_missed_a_removal() -> (Client, Cluster) {
+    let mut old = cluster(&[&[replica(Ok(1), 0, completes).await, 2, 3]]);
+    old.machines.push(Machine { name: "gone".into(), gateway_port: 4, ..old.machines[0].clone() });
+    old.shards[0].seats[0].machine = "gone".into();
+    let mut latest = old.clone();
+    let follower = replica(Ok(1), 0, move |_| Ok(Reply::Cluster(old.clone().into()))).await;
+    latest.shards[0].seats[1].port = follower;
+    latest.move_seat(Node { shard: 0, seat: 0 }, "here", DEAD, &[0; 32]);
+    let client = Client::new(latest.clone(), Options::default()).unwrap();
+    latest.remove_machine("gone");
+    (client, latest)
+}
+
+async fn assert_reaches_no_leader(client: &Client) {
+    let transfer =
+        client.with_deadline(Duration::from_secs(3)).submit(transfer(2), Tier::Safe, false);
+    assert!(transfer.settled().await.is_err(), "it has believed the removed machine");
+}
+
+/// Bug 282.
+#[tokio::test]
+async fn a_follower_cannot_lead_a_client_to_a_machine_that_it_knows_to_be_removed() {
+    let (client, removal) = client_of_a_follower_that_missed_a_removal().await;
+    client.learn_cluster(&removal);
+    assert_reaches_no_leader(&client).await;
+}
+
+#[tokio::test]
+async fn a_client_that_was_led_to_a_machine_leaves_it_when_it_hears_of_its_removal() {
+    let (client, removal) = client_of_a_follower_that_missed_a_removal().await;
+    client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
+    client.learn_cluster(&removal);
+    assert_reaches_no_leader(&client).await;
+}
+
 #[tokio::test]
 async fn another_cluster_is_a_clear_error() {
     let client = client(&[&[replica(Err("this is cluster b".into()), 0, completes).await]]);

@@ -57,6 +57,11 @@ impl Cluster {
             && self.machine(name).is_none_or(|it| it.host == REMOVED_HOST)
     }
 
+    /// Whether the machine on which `other` has the seat of `node` has been taken out.
+    pub fn has_removed_holder(&self, node: Node, other: &Self) -> bool {
+        other.placement(node).is_some_and(|seat| self.has_removed(&seat.machine))
+    }
+
     /// Whether this machine is listed, and has not been taken out.
     pub fn has_member(&self, name: &str) -> bool {
         self.machine(name).is_some() && !self.has_removed(name)
