@@ -149,7 +149,7 @@ It ends after four rounds whoever answers, and what was held is then delivered, 
 | A pause between reading the clock and reading the sockets went unnoticed | The clock is read afterwards |
 | If `up` had just brought the news, the removed machine's messages passed for its successor's | Senders are named by the file that the network had |
 | A newcomer that `up` showed was dropped, which could undo the fix of [bug 43](bug-43-shards-lose-each-other.md) | It is held |
-| The liar could cancel the truth by removing those who knew | The machine that more have removed is left out. If it is one's word against another's, neither file is taken, and whoever speaks next is believed as before |
+| The liar could cancel the truth by removing those who knew | The machine that more have removed is left out. If it is one's word against another's, neither file is taken, and [neither machine is heard](#two-machines-that-accuse-each-other) |
 
 **The tests.** `a_server_that_was_paused_during_a_removal_is_not_deceived` runs with real processes in both layouts, and fails in both without the file check. Three tests beside the code cover the bounds and the last row.
 The simulator's servers hold file checks too, but none of its machines lies.
@@ -169,15 +169,32 @@ At 300 ms and at 1.5 s the failover was the same with the check as without.
 | A process for each replica makes too many connections | By reading | Each asks four machines, of which two to four hold its peers. It was not run at scale |
 | A stranger begins a check, or answers one | By reading | Both take a machine's certificate. Such a machine can have the file sent for each question, without the limit that gossip has, but within its connection's queue |
 | One machine of five returns from a partition while the removed one lies | Real processes in both layouts, with a firewall that dropped its packets for about 20 s | It was deceived in none of 48 runs. Without the check it was in at least 6 of 12. `a_server_that_returns_from_a_partition_does_not_believe_the_removed_machine_that_it_hears_first` keeps the case, in memory |
-| **One machine of three returns, and the liar's file removes the other** | `even_if_the_removed_machine_says_that_the_other_was_removed`, which is expected to fail | **It is deceived, although a machine that knows has answered in time.** It is one's word against the other's, and the liar's gossip then comes first |
+| One machine of three returns, and the liar's file removes the other | `even_if_the_removed_machine_says_that_the_other_was_removed` | It was deceived, although a machine that knew had answered in time. Neither file was taken, and the liar's gossip then came first. The next section fixes that |
+
+## Two machines that accuse each other
+
+If two answers to a file check each remove the other's machine, the server now hears neither machine: no message, refusal or newcomer. That lasts until its own file has removed one of the two.
+The news can come from any third machine, such as the successor that calls with its seal. It can also come from `up`, once only one of the two answers it, or from an operator. `up` already refused to choose between two such machines.
+
+**Why it is safe.** The server only loses messages, as on any network, and takes no fact from the dispute. An honest file names only true removals, so in an honest cluster only two machines that have both been removed can be shut out.
+A liar can have a member shut out only if that member has answered with the liar's removal. Until now it could then have had that member removed for good.
+
+**The tests.** `even_if_the_removed_machine_says_that_the_other_was_removed` used to be expected to fail. `a_server_hears_neither_of_two_machines_that_accuse_each_other_until_it_knows_which_is_removed` covers a refusal, a long silence and the end of a dispute.
+Both fail without the fix. The case also ran once in each layout with real processes: of five machines, only the liar and the one that it accused answered the paused one for 15 s, and then the liar's successor resumed.
+Without the fix the accused machine lost its seat, or the paused one took the forged move. With it nobody was deceived, and the dispute was over about 4 s after the successor's return. That run is not kept, since a busy machine could miss the check's deadline.
+
+**The cost.** While the liar keeps answering and no third machine does, the server and the member that knows do not serve together, although they may be a good majority.
+No design can avoid that: the server gets the same answers if the two have changed roles, so whichever it chose could be the liar. A restart of the server forgets a dispute.
+
+**A further reading** of the same paths found two ways by which a removed machine was believed by one that knew of the removal: [bug 280](bug-280-file-check-merged-a-removed-machines-file.md) and [bug 282](bug-282-follower-led-to-a-removed-machine.md). Both are fixed.
 
 ## What remains
 
 **A machine that has missed a removal can still be deceived.** The file check does not help in these cases:
 
 - No machine that knows answers within the second, or the server has heard the removed one all along. That [has no fix](no-fix.md#finding-the-cluster).
-- Only one machine that knows answers, and the liar says that this one was removed. In a cluster of three machines the liar can always bring that about.
-- The server's clock stood still while it was suspended, or it stalls for 2 s more during the check, which ends that check.
+- The machines that lie, or repeat a lie, outnumber those that answer with the truth.
+- The server's clock stood still while it was suspended, or it stalls for 2 s more during the check, which ends that check. Or it has just been restarted, and hears the liar within its first 2 s.
 - It is the gateway that returns, since that makes no check.
 
 **A deceived machine still passes the lies on.** Forged moves and removals stop shards, and `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is expected to fail.
@@ -188,6 +205,6 @@ Three things have not been built. Each would only make the bug rarer or its harm
 
 | what | what it would gain | what it would leave, or cost |
 |---|---|---|
-| The operator signs each move and removal, with a key that no machine has | Both expected failures would pass, since moves and removals could not be forged | A machine that is deceived could still be given forged entries. Each move would need that key, and the moves in existing files have no signature |
-| When two machines accuse each other, ask those that their files have added. Let gateways check too | Fewer machines would be deceived | The liar still wins whenever those are silent for a second |
+| The operator signs each move and removal, with a key that no machine has | The expected failure would pass, since moves and removals could not be forged | A machine that is deceived could still be given forged entries. Each move would need that key, and the moves in existing files have no signature |
+| Let gateways check too, and let a server check when any one machine returns | Fewer would be deceived | A server that was cut off with the liar has been deceived before anybody returns. A gateway hears from `up` within seconds already, passes no file on, and cannot tell a pause from being idle. The liar would still win whenever the others are silent for a second |
 | Confine the harm to one deceived machine's clients, by waiting for other shards or by a second sync of each commit | One deceived machine could not spoil a shard that has an honest majority | Its own clients would still get wrong answers, and two would spoil the shard. It would stop honest shards or slow every commit, and we know no way to build it within this consensus |

@@ -141,4 +141,11 @@ In the second C has been removed, and sends B the same messages. Now A meets B, 
 Only a proof that C cannot make, such as an operator's signature on each move, tells the two apart without one of those three prices. So `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is not shown to be impossible, and the bug counts as open.
 
 **What these arguments leave.** They cover the lost data and the wrong answers of bug 31: no fix can end those, so none is left to try. They do not cover the shards that forged moves and removals stop, which signatures could prevent.
-Nor do they cover a machine that is deceived although one that knows has answered it, as when the liar accuses that one in turn, or the confinement of a single deceived machine. [The bug's entry](bug-31-cluster-file-believed-and-unbounded.md#what-remains) lists what could still be built for those three, and what each would leave.
+Nor do they cover a machine that is deceived although one that knows could have been asked, or the confinement of a single deceived machine. [The bug's entry](bug-31-cluster-file-believed-and-unbounded.md#what-remains) lists what could still be built for those three, and what each would leave.
+
+**A sceptical reading** tried four ways around these arguments, and they stand.
+
+- A removal could count only once most of every shard has committed it. But C lies in the same way while the command waits, so that changes only what the command reports. And it would leave the case of one deceived machine.
+- Keys could change at each removal. But B has missed the new keys as it has missed the removal.
+- Membership could be a lease that most machines renew. But B and C must then stop whenever the others are down, although they are a good majority, and a wrong clock would revive the lease.
+- B could believe nobody when it hears a contradiction. That does not touch the arguments, in which B hears none. But it closed a case that they had left, and [was built](bug-31-cluster-file-believed-and-unbounded.md#two-machines-that-accuse-each-other).

@@ -5,6 +5,9 @@
 //! files, and what arrives meanwhile is held. Then their files are merged, and what came from a
 //! machine that they have removed is dropped.
 //!
+//! If two machines each say that the other has been removed, at least one has been, and nothing tells
+//! which. Neither is then heard until a third machine or an operator has ended that *dispute*.
+//!
 //! To the replicas this is only a network that is slow for a moment, and may lose a message. It ends
 //! whether or not anybody answers, since the others may be down and the one that speaks a member.
 
@@ -128,6 +131,16 @@ impl FileCheck {
         self.rounds += 1;
         self.next_round_at = now + silence(cluster) / (2 * ROUNDS);
         Some(self.awaited.values().map(|seats| seats[round % seats.len()]).collect())
+    }
+
+    /// The pairs of machines of which each says that the other has been removed.
+    pub fn disputes(&self) -> impl Iterator<Item = [String; 2]> {
+        self.files.iter().flat_map(move |(one, file)| {
+            let is_disputed = move |&(other, theirs): &(&String, &Arc<Cluster>)| {
+                one < other && file.has_removed(other) && theirs.has_removed(one)
+            };
+            self.files.iter().filter(is_disputed).map(|(other, _)| [one.clone(), other.clone()])
+        })
     }
 
     /// The files to merge. That of a machine which another has removed is left out, unless fewer

@@ -636,7 +636,6 @@ fn one_of_three_machines_is_not_deceived_if_the_other_answers_its_file_check() {
 }
 
 #[test]
-#[should_panic(expected = "it has believed the removed machine")]
 fn even_if_the_removed_machine_says_that_the_other_was_removed() {
     assert!(!is_one_of_three_deceived(true), "it has believed the removed machine");
 }
@@ -665,4 +664,39 @@ fn a_server_that_hears_of_a_removal_during_its_file_check_drops_the_removed_mach
     for host in &servers.hosts[..2] {
         assert!(host.cluster().is_on(taken, "m0"), "it has believed the removed machine");
     }
+}
+
+#[test]
+fn a_server_hears_neither_of_two_machines_that_accuse_each_other_until_it_knows_which_is_removed() {
+    let mut servers = Servers::new(1, 3, Pools::default());
+    let [taken, own, liar] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    let mut truth = Cluster::clone(&servers.cluster);
+    let mut forged = truth.clone();
+    forged.move_seat(taken, "m2", 9, &[0; 32]);
+    forged.remove_machine("m0");
+    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
+    truth.move_seat(liar, "new", 9, &[0; 32]);
+    truth.remove_machine("m2");
+    servers.is_cut = Box::new(|node| node.seat > 0);
+    servers.hosts[0].handle_cluster(&truth);
+    servers.run(3 * SECOND);
+    servers.hosts[1].note_read(servers.now);
+    servers.hosts[1].handle_refusal(liar, forged.clone());
+    servers.is_cut = Box::new(|node| node.seat == 2);
+
+    // A refusal is no way around it, and nor is the silence after which another check would begin.
+    for _ in 0..3 {
+        servers.run(3 * SECOND);
+        servers.hosts[1].handle_refusal(liar, forged.clone());
+        assert_eq!(servers.hosts[1].cluster(), &servers.cluster);
+    }
+    assert!(!servers.hosts[0].replicas().any(Replica::is_leader));
+
+    servers.hosts[1].handle_cluster(&truth);
+    let steps = servers.run_until(|it| {
+        it.open_wallets(0, 1);
+        it.hosts[1].replica(own).unwrap().books().wallet_count() > 0
+    });
+    assert!(steps <= 3 * SECOND, "it took {steps} steps");
+    assert_eq!(**servers.hosts[1].cluster(), truth);
 }
