@@ -536,6 +536,7 @@ fn a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness(
 }
 
 /// Her first leader is in the lineage of the lost payment, and never hears that it was replaced.
+/// It would step down if nobody vouched for its followers.
 #[test]
 fn no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback() {
     tollgate_sim::tell(
@@ -551,7 +552,7 @@ fn no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback() {
         pay alice bob 80 safe          => completed
         stop shard of bob; stop seat 1 of alice; stop seat 2 of alice
         restart shard of carol; restart shard of dave
-        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 1 of alice; roll back seat 2 of alice; reconnect; separate bob from carol; wait 3000ms => breaks P4
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 1 of alice; roll back seat 2 of alice; wait 100ms; vouch for seat 1 of alice; vouch for seat 2 of alice; wait 100ms; reconnect; separate bob from carol; wait 3000ms => breaks P12
         restart the client
         term of alice                  => 1
         redeem alice 90                => completed
