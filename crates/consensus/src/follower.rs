@@ -48,6 +48,8 @@ pub(crate) struct Follower {
     /// Whether it says that much of what we send is lost.
     pub is_lossy: bool,
     pub is_reconciled: bool,
+    /// The last word from its seat was the greeting of a disk that is doubted or has no mark.
+    pub may_have_gone_back: bool,
     willing: bool,
     /// Whether it is log-only, and has no room for more entries.
     is_full: bool,
@@ -96,6 +98,7 @@ impl Follower {
             followed_at: None,
             is_lossy: false,
             is_reconciled: false,
+            may_have_gone_back: false,
             willing: false,
             is_full: false,
             complete_through: 0,

@@ -25,6 +25,7 @@ impl Consensus {
         };
         let is_unmarked = self.config.strict && !report.is_vouched_for;
         *may_be_twin = report.needs_floor && (report.doubt != Doubt::None || is_unmarked);
+        self.leadership.iter_mut().for_each(|it| it.note_report(from, *may_be_twin));
         // An empty disk may be about to learn from this very report that its seat has taken part.
         let has_taken_part =
             self.roster.has_taken_part() || report.known[usize::from(self.config.seat)].boots > 0;

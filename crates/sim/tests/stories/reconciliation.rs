@@ -460,6 +460,51 @@ fn bob_returns_after_alice_has_spent_it_again(lost: &str, then: &str) {
     ));
 }
 
+/// Bob's first leader is cut off after `lead`, and never hears that its successor takes a credit. His other
+/// disks go back, and so do Alice's. Just after they have rejoined, a disk with the credit returns.
+fn a_disk_returns_to_the_followers_of_a_replaced_leader(lead: &str) {
+    let each = |step: &str, first: u8, name: &str| {
+        Vec::from_iter((first..5).map(|seat| format!("{step} seat {seat} of {name}"))).join("; ")
+    };
+    let (save_alice, save_bob) = (each("save", 0, "alice"), each("save", 1, "bob"));
+    let (roll_back_alice, swap_bob) = (each("roll back", 0, "alice"), each("swap", 1, "bob"));
+    let hold_bob = each("hold elections at", 1, "bob");
+    tollgate_sim::tell(&format!(
+        "
+        five seats
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        {lead}; {save_bob}; wait 5ms; isolate leader of bob
+        separate leader of bob from alice; separate leader of bob from carol; separate leader of bob from dave
+        slow disks of bob by 0ms; wait 200ms; {save_alice}
+        elect another leader of bob
+        wait 2000ms
+        start seat 1 of bob            # so that its claim outranks its stand-in's
+        wait 2000ms
+        restart the client
+        pay alice bob 80 safe          => completed
+        wait 200ms
+        stop shard of alice; restart shard of carol; restart shard of dave
+        {swap_bob}; {roll_back_alice}; reconnect; separate bob from carol; wait 3000ms => breaks P12
+        restart the client
+        redeem alice 100               => completed
+        {hold_bob}; slow disks 1,2,3,4 of bob by 200ms; reconnect
+        wait 180ms                     # they have rejoined, and synced nothing yet
+        cut 2,3,4 of bob towards 0 of bob; swap seat 1 of bob; slow disks of bob by 0ms
+        wait 2000ms
+        stop seat 0 of bob
+        wait 5000ms
+        restart the client
+        redeem bob 80                  => no answer
+        trouble of seat 1 of bob       => books_disagree
+        "
+    ));
+}
+
+#[test]
+fn a_replaced_leader_cannot_spare_its_rebooted_followers_a_reconciliation() {
+    a_disk_returns_to_the_followers_of_a_replaced_leader("wait 200ms");
+}
+
 fn nine_quick_elections() -> String {
     let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
     (1..=9).map(hand_over).collect()
