@@ -1,11 +1,22 @@
-# Bug 279: a shard that loses its leader just after a reconciliation must reconcile again (open)
+# Bug 279: a shard that lost its leader just after a reconciliation had to reconcile again
 
 **How it showed.** Seed 962020825 failed the liveness check at `cb1a046`, in a run of 30,000 seeds. The leader of shard 2 ended a reconciliation with entry 20, which all three replicas synced.
 It was cut off 22 ms later, before seat 1 had heard of the commit. Seat 1 was then elected with seat 2, held a second reconciliation, and waited for two shards that it could no longer reach. Nothing was lost.
 
-**Cause.** A follower counts as reconciled only when the leader that may serve tells it of a commit. It does not count if the next leader commits the same entry.
+**Cause.** A follower counted as reconciled only when the leader that could serve told it of a commit. It did not count if the next leader committed the same entry.
 The simulator did not excuse the wait, since a majority was reconciled if the old leader is counted.
 
-**Why it is open.** It needs a leader to be lost within about a heartbeat of a reconciliation, and another shard to be out of reach. The wait ends with that fault, or with `vouch`. A fix changes who counts as reconciled, on which safety rests.
+**Fix.** A follower remembers in memory the entry from which its leader may serve. It is reconciled once it has a commit of the present leader, if its log holds that entry, and after it only entries of those two leaders.
+While it remembers such an entry, it does not promise another shard that it will reconcile.
 
-**Test.** `a_shard_that_has_just_reconciled_survives_its_leader_without_asking_again` is expected to fail.
+**Why it is safe.** The successor has inherited nothing but a part of the log of a leader that could serve, and adds no payment before it may serve itself. It would have served with that same log if one more heartbeat had arrived.
+A replica that has made the promise can get the entry only from that leader's process, whose log the asker has then compared.
+
+**What was tried first.** The first version counted the entry whoever committed it, and whatever followed it. That created money. A replaced leader gave the entry to followers that had gone back,
+and a disk of its successor then returned and committed it, together with a credit whose debit was lost. The same story led to [bug 288](bug-288-replaced-leader-reconciled-its-followers.md), which did not need this fix.
+
+**Tests.** `a_shard_that_has_just_reconciled_survives_its_leader_without_asking_again` was expected to fail, and now passes, as does the seed.
+`nor_if_they_do_not_hear_it_commit` is the story against the first version. The fix of bug 288 stops it too, so it fails only if that and the limit of two leaders are both taken out.
+
+**Cost.** No message changes. A shard that is reconciling waits for the other's leader while most of that one's replicas hold such an entry.
+A shard reconciles again if the next leader is also lost before it has told of a commit. Its replicas then cannot tell whether that leader has served.

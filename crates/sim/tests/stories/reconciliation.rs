@@ -505,6 +505,17 @@ fn a_replaced_leader_cannot_spare_its_rebooted_followers_a_reconciliation() {
     a_disk_returns_to_the_followers_of_a_replaced_leader("wait 200ms");
 }
 
+/// The followers get the entry that ends its reconciliation, and the returning disk commits that.
+#[test]
+fn nor_if_they_do_not_hear_it_commit() {
+    a_disk_returns_to_the_followers_of_a_replaced_leader(
+        "slow disks of bob by 20ms
+        restart shard of bob
+        wait for an entry at seat 2 of bob
+        wait for an entry at seat 2 of bob",
+    );
+}
+
 fn nine_quick_elections() -> String {
     let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
     (1..=9).map(hand_over).collect()
@@ -611,9 +622,8 @@ fn no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback() {
     );
 }
 
-/// A known issue. The followers hold the entry that ends the reconciliation, and do not hear that it has committed.
+/// The followers hold the entry that ends the reconciliation, and do not hear that it has committed.
 #[test]
-#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
 fn a_shard_that_has_just_reconciled_survives_its_leader_without_asking_again() {
     tollgate_sim::tell(
         "
