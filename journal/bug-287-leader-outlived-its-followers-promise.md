@@ -14,5 +14,6 @@ All the answers name the same processes, so that majority includes one which has
 The wait ends by itself. A leader that hears no majority steps down, and one that does commits, and then answers as a leader.
 
 **Tests.** In `no_credit_comes_back_on_a_promise_that_does_not_bind_the_leader_in_place` both redemptions complete without the fix. `nor_if_that_leader_has_yet_to_commit_in_its_term` fails with only its first half.
+Since the fix of [bug 288](bug-288-replaced-leader-reconciled-its-followers.md) that leader steps down first, so these rules are a second defence, which the stories no longer reach.
 
 **Cost.** A rebooted shard can wait until such a leader has stepped down or committed, and then for its next question. No format changes.

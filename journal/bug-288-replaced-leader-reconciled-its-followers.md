@@ -16,7 +16,8 @@ The first of them to rejoin needs a report from the leader, written after that h
 **Test.** In `a_replaced_leader_cannot_spare_its_rebooted_followers_a_reconciliation` both redemptions complete without the fix.
 The story was also run with 192 variations of its timing, of the saved disks and of further restarts. Nine created money without the fix, and none did with it.
 
-**Changed test.** `no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback` needs such a leader to lead on, so an operator now vouches for its followers.
+**Changed tests.** `no_credit_comes_back_although_a_replaced_leader_has_outlived_the_rollback` needs such a leader to lead on, so an operator now vouches for its followers.
 It demands the same answers, and still fails if the last index of [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md) is ignored.
+In the two stories of [bug 287](bug-287-leader-outlived-its-followers-promise.md) the leader now steps down, so the promise holds. Bob's redemption then completes and Alice's does not, where it was the other way round. They still allow only one.
 
 **Cost.** A shard whose majority reboots so quickly that its leader is still in place now holds an election and a reconciliation, as it does after a slower reboot. No format changes.
