@@ -29,6 +29,7 @@ In none did the copy hold more than the disk that had claimed the seat. But in t
 | 961028432 | 0.0 | 867, index 438 | 1, index 436 | index 433 |
 
 At `1f98076` seed 961028115 takes another course and passes, while the other three still fail.
+At `a341b60` seed 977000166 fails in the same way: the rolled-back disk of 0.0 is superseded, and its log ends at index 19 while the others end at 18.
 
 **The first fix was then tried.** With no disk ever recorded as superseded, those three pass. But `a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back` ends in `books_disagree`, as was foreseen. So it was undone.
 The number 276 was given to this same bug, and is not used.
