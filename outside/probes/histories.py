@@ -222,7 +222,7 @@ def a_shard_that_was_founded_again_does_not_pass_for_one_that_has_gone_back(it):
     watch(it, bob, 0)
 
 
-@alone("B1 B13 P1 P12", **SETUP, is_slow=True, open_bug=(281, "the same money"))
+@alone("B1 B13 P1 P12", **SETUP, is_slow=True)
 def money_that_was_passed_on_is_not_spent_twice(it):
     """Bug 281. Alice's shard and Bob's go back together, and only Carol's knows of what he has passed on."""
     (alice, bob), cluster = begin(it), it.cluster
@@ -232,7 +232,33 @@ def money_that_was_passed_on_is_not_spent_twice(it):
     power_off(cluster.servers)
     put_in([server for server in cluster.servers if server not in carols], "old")
     start(it, cluster.servers)
-    requests, redeemed, end = [redemption(alice, 99), redemption(carol, 80)], set(), time.monotonic() + 2 * WATCH_S
+    only_one_redeems(it, redemption(alice, 99), redemption(carol, 80))
+
+
+@alone("B1 B13 P1 P12", **SETUP, is_slow=True, open_bug=(290, "the same money"))
+def money_that_was_passed_on_does_not_return_with_the_third_shard(it):
+    """Bug 290. Her shard goes back too, and its true volumes return after Alice has spent the money again."""
+    (alice, bob), cluster = begin(it), it.cluster
+    carol, others = it.wallet(2), cluster.shards[1] + cluster.shards[2]
+    # So that their true disks have the later terms.
+    with clocks_ahead(it, others):
+        power_off(others)
+        it.heal()
+        pay(it, alice, bob, 80)
+        pay(it, bob, carol, 80)
+        power_off(cluster.servers)
+    keep(others, "true")
+    put_in(cluster.servers, "old")
+    start(it, cluster.servers)
+    expect(it.insist(*(hers := redemption(alice, 99))), status="completed")
+    power_off(others)
+    put_in(others, "true")
+    start(it, others)
+    only_one_redeems(it, hers, redemption(carol, 80))
+
+
+def only_one_redeems(it, *requests):
+    redeemed, end = set(), time.monotonic() + 2 * WATCH_S
     while time.monotonic() < end:
         redeemed |= {request[2]["from"] for request in requests if it.ask(*request).get("status") == "completed"}
         assert len(redeemed) < 2, "Alice and Carol have redeemed the same money"
