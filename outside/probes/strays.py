@@ -16,7 +16,7 @@ from .machines import holders, without_seat
 
 # A sending is encrypted, and so is known only by its size. A ping has far fewer bytes than such a key.
 KEY_SIZE = 64
-WRITES_MAX = 10
+WRITES_MAX = 7
 OPERATOR = SimpleNamespace(group=30_000)
 
 
@@ -33,7 +33,7 @@ class Detour:
         self.held = {onward: bytearray() for _, onward in self.pairs}
 
     def hold_write(self, number):
-        """Lets that many writes of new callers pass, keeps the next, and hangs up."""
+        """Lets that many writes of new callers pass, keeps the next and what follows it at once, and hangs up."""
         self.pairs, self.held, self.writes_left = [], {}, number
 
     def hang_up(self):
@@ -60,8 +60,8 @@ class Detour:
                 if self.writes_left is not None and (source, sink) in self.pairs:
                     self.writes_left -= 1
                     if self.writes_left < 0:
-                        self.held, self.writes_left = {sink: bytearray(content)}, None
-                        return self.hang_up()
+                        self.held, self.writes_left = {sink: bytearray()}, None
+                        threading.Timer(0.2, self.hang_up).start()
                 if sink in self.held:
                     self.held[sink] += content
                 elif source not in self.held:
@@ -109,25 +109,24 @@ def hold_up_each_write(it, words, supersede):
     """Runs a command again and again, with its next write to shard 0 held up each time.
 
     Yields its output when it has succeeded, `supersede` has undone it, and that write has then arrived.
+    That leader must have its server to itself, or the command could reach it through another replica's port.
     """
     it.wait_for_first_seats()
     detour = Detour(it.cluster.address(0, 0))
     Network([]).divert(OPERATOR, detour.address, detour.listener.getsockname())
     options = {"env": it.cluster.environment(), "group": OPERATOR.group, "capture_output": True, "text": True}
-    for number in range(WRITES_MAX):
-        detour.hold_write(number)
+    # Two writes may arrive as one, so each is tried more than once.
+    for number, write in enumerate(list(range(WRITES_MAX)) * 2):
+        detour.hold_write(write)
         done = subprocess.run([it.cluster.binary, *words(number)], **options)
-        if not detour.held:
-            assert number, "nothing was held up"
-            return
-        assert done.returncode == 0, done
+        assert done.returncode == 0 and (write or detour.held), done
         supersede(number)
         detour.deliver()
         time.sleep(0.5)
         yield done.stdout
 
 
-@alone("D40", may_cut=True, settings=STEADY, is_slow=True)
+@alone("D40", may_cut=True, is_apart=True, settings=STEADY, is_slow=True)
 def a_setting_that_was_held_up_undoes_no_later_one(it):
     """Bug 289."""
 
@@ -140,7 +139,7 @@ def a_setting_that_was_held_up_undoes_no_later_one(it):
         assert answer["downgraded"], f"the lower cap was undone: {answer}"
 
 
-@alone("F12 D68", may_cut=True, settings=STEADY, is_slow=True)
+@alone("F12 D68", may_cut=True, is_apart=True, settings=STEADY, is_slow=True)
 def a_token_that_was_held_up_stays_revoked(it):
     def create(number):
         return ["token", "create", f"reader-{number}", "--scopes=read", "--json"]
@@ -153,7 +152,7 @@ def a_token_that_was_held_up_stays_revoked(it):
         expect(json.load(it.send("GET", f"/v1/wallets/{wallet}", token=json.loads(output)["token"])), status=401)
 
 
-@alone("D47 F14", may_cut=True, machines=4, settings=STEADY, is_slow=True)
+@alone("D47 F14", may_cut=True, is_shared=False, machines=4, settings=STEADY, is_slow=True)
 def a_move_that_was_held_up_undoes_no_later_one(it):
     home, (away,), before = it.cluster.shards[0][2].machine, without_seat(it, 0), holders(it)
 
