@@ -777,4 +777,36 @@ mod tests {
         ];
         assert_eq!(compared_after(MemoryArchive::default(), &streams), 0);
     }
+
+    /// Our log may lead to the earlier books, and then to another leader's than those we have compared with.
+    #[test]
+    fn books_that_lack_compared_events_do_not_become_their_source() {
+        let (mut fetch, mut archive) = (Fetch::new(0, Instant::now(), 0), MemoryArchive::default());
+        take_stream(&mut fetch, &mut archive, &[((1, 100, 6), (1, 4))]);
+        take_stream(&mut fetch, &mut archive, &[((1, 50, 3), (5, 4))]);
+        assert_eq!(fetch.compared.source.map(|it| it.index), Some(100));
+        take_stream(&mut fetch, &mut archive, &[((1, 60, 4), (5, 4))]);
+        assert_eq!(fetch.compared.source.map(|it| it.index), Some(60));
+    }
+
+    #[test]
+    fn a_followers_piece_speaks_for_no_leader_until_the_inbox_has_been_empty() {
+        let (seam, position) = (Seam::default, Position::default());
+        let content = || Content::Nothing;
+        let piece = || Piece {
+            stream: 1,
+            number: 0,
+            seam: seam(),
+            position,
+            last_event: 0,
+            content: content(),
+        };
+        let (mut inbox, archive) = (Inbox::default(), MemoryArchive::default());
+        inbox.push(piece(), false);
+        inbox.push(piece(), true);
+        assert!(inbox.pop(&archive).is_some() && !inbox.is_from_leader());
+        assert!(inbox.pop(&archive).is_some());
+        inbox.push(piece(), true);
+        assert!(inbox.pop(&archive).is_some() && inbox.is_from_leader());
+    }
 }
