@@ -300,3 +300,19 @@ fn time_stands_still_for_a_little_skew_and_goes_back_after_a_wrong_clock() {
     });
     assert_eq!((dates, shard.cut().at_ms), ([10_000, 10_000, 99_000_000, 11_000], 11_000));
 }
+
+#[test]
+fn books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it() {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let succeed = Op::Succeed(tollgate_ledger::Stretch { term: 2, nonce: 1, end: Some(10) });
+    let [first, second, restored] = [2, 5, (1 << 32) + 1].map(|term| Op::Begin(term, [0; 32], 1));
+    for op in [first, succeed, second, restored] {
+        books.apply(&op, 0, &mut archive).unwrap();
+    }
+    for lost in [(2, 11), (3, 0)] {
+        assert!(books.have_gone_on_without(lost), "{lost:?}");
+    }
+    for other in [(0, 0), (1, 99), (2, 10), (5, 99), (6, 0), ((1 << 32) + 2, 0)] {
+        assert!(!books.have_gone_on_without(other), "{other:?}");
+    }
+}

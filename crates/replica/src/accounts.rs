@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Batch, Books, Channel, Head, Op, ShardId};
+use tollgate_ledger::{Batch, Books, Channel, Head, Op, ShardId, Term};
 
 /// One replica's side of a channel, with all that it holds, committed or not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -19,12 +19,27 @@ pub(crate) struct Account {
     reported: u64,
     /// It has written the last receipt that the asker's shard has applied.
     has_written: bool,
+    /// The last commit of the asker's shard that it records.
+    pub recorded: (Term, u64),
+    /// One of the two shards has gone on without a commit that the other has recorded. Money that was
+    /// passed on through a third shard shows only in that.
+    pub has_parted: bool,
 }
 
 impl Account {
     /// That of a leader which serves. It has sent only what is in its `channel`.
-    pub fn of_leader(channel: &Channel, (received, reported): (Head, u64), theirs: Head) -> Self {
-        Self { received, reported, has_written: channel.may_have_delivered(theirs) }
+    pub fn of_leader(
+        channel: &Channel,
+        (received, reported, relayed): (Head, u64, (Term, u64)),
+        theirs: Head,
+    ) -> Self {
+        Self {
+            received,
+            reported,
+            has_written: channel.may_have_delivered(theirs),
+            recorded: relayed.max((channel.peer_term, channel.peer_index)),
+            has_parted: false,
+        }
     }
 
     /// Whether it fits the asker's end of the channel.
@@ -35,7 +50,9 @@ impl Account {
     /// Whether it rests on nothing that the asker lacks.
     pub fn fits_or_lags(&self, ours: &Channel) -> bool {
         let lags = self.received.sequence < ours.settled();
-        self.reported <= ours.received.sequence && (lags || ours.may_have_delivered(self.received))
+        !self.has_parted
+            && self.reported <= ours.received.sequence
+            && (lags || ours.may_have_delivered(self.received))
     }
 }
 
@@ -51,6 +68,7 @@ pub(crate) struct Tail {
 struct Additions {
     received: Option<Head>,
     reported: u64,
+    recorded: (Term, u64),
     /// Refunds are left out, since only applying shows them. The heads after one then match none of
     /// the peer's, which waits for a leader.
     written: Vec<Head>,
@@ -77,6 +95,8 @@ impl Tail {
             received: added.received.unwrap_or(channel.received),
             reported: added.reported.max(channel.settled()),
             has_written: channel.may_have_delivered(theirs) || added.written.contains(&theirs),
+            recorded: added.recorded.max((channel.peer_term, channel.peer_index)),
+            has_parted: false,
         })
     }
 
@@ -93,6 +113,9 @@ impl Tail {
                     channels.entry(source).or_default().received = Some(receipt.head);
                 } else if let Op::Settle(peer, report) = op {
                     channels.entry(peer).or_default().reported = report.through.sequence;
+                } else if let Op::Witness(peer, term, index) = op {
+                    let recorded = &mut channels.entry(peer).or_default().recorded;
+                    *recorded = (term, index).max(*recorded);
                 } else if let Op::Post(transfer, _) = op
                     && let Some(peer) = transfer.payee().and_then(|payee| books.remote(payee))
                 {

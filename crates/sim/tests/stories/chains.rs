@@ -56,7 +56,6 @@ fn nor_if_it_has_passed_through_two_shards_and_their_elections() {
 }
 
 #[test]
-#[should_panic(expected = "at `redeem alice 100`\n  left: \"completed\"")]
 fn nor_if_it_is_passed_on_after_the_third_shard_has_answered() {
     let (alice, bob) = (all("swap", &["alice"]), all("swap", &["bob"]));
     after_alice_has_paid_bob(&format!(
@@ -67,24 +66,44 @@ fn nor_if_it_is_passed_on_after_the_third_shard_has_answered() {
         {bob}; reconnect; wait 3000ms  => breaks P12
         redeem carol 81                => completed
         redeem alice 100               => no answer
+        trouble of seat 0 of alice     => books_disagree
+        "
+    ));
+}
+
+/// Her lost history has `lost` elections, and the one in which she spends the money again has `later` ones.
+fn carol_returns_after_alice_has_spent_it_again(lost: usize, later: usize) {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let [lost, later] = [lost, later].map(|count| String::from_iter((1..=count).map(hand_over)));
+    let (back, forth) = (all("swap", &["alice", "bob", "carol"]), all("swap", &["bob", "carol"]));
+    after_alice_has_paid_bob(&format!(
+        "
+        {lost}
+        pay alice bob 1 safe           => completed
+        pay bob carol 80 safe          => completed
+        separate bob from carol        # so that their old disks elect nobody
+        {back}; restart shard of dave; wait 3000ms => breaks P12
+        redeem alice 100               => completed
+        {later}
+        {forth}; reconnect
+        wait 5000ms
+        trouble of seat 0 of bob       => books_disagree
+        redeem carol 81                => no answer
+        trouble of seat 0 of carol     => books_disagree
         "
     ));
 }
 
 #[test]
-#[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
 fn nor_if_the_third_shard_goes_back_too_and_then_returns() {
-    let (back, forth) = (all("swap", &["alice", "bob", "carol"]), all("swap", &["bob", "carol"]));
-    after_alice_has_paid_bob(&format!(
-        "
-        pay bob carol 80 safe          => completed
-        separate bob from carol        # so that their old disks elect nobody
-        {back}; restart shard of dave; wait 3000ms => breaks P12
-        redeem alice 100               => completed
-        {forth}; reconnect
-        wait 5000ms
-        trouble of seat 0 of bob       => books_disagree
-        redeem carol 81                => no answer
-        "
-    ));
+    for (lost, later) in [(0, 0), (0, 3), (1, 0), (1, 12)] {
+        carol_returns_after_alice_has_spent_it_again(lost, later);
+    }
+}
+
+/// What is left of bug 290. Her books no longer know where the term of the lost debit ended.
+#[test]
+#[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
+fn nor_however_many_elections_the_first_shard_has_held_since() {
+    carol_returns_after_alice_has_spent_it_again(0, 12);
 }
