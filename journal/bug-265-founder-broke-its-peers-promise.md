@@ -19,3 +19,5 @@ The first story, with the credit, ended in `books_disagree` after the fix. It is
 **Second reading.** It found no flaw, by reading alone. The exception is lost before the answer leaves, also when the question comes by way of a peer.
 That is kept only in memory. But a restarted replica is a founder again only after a new inquiry, whose answers tell of any commit that the other shard rests on.
 A founder that had already served when it was asked has a log of its own, which must fit, since the lineage of bug 264 does not name its leader.
+
+**A reading with tests.** It found no bug. `a_founder_whose_peers_have_promised_a_reconciliation_does_not_serve_without_one` fails if the fix is undone, and also if only a question that comes directly ends the exception.

@@ -15,3 +15,5 @@ The first offered books at index 100. The second began at index 90 under the sam
 
 **Second reading.** The argument took for granted that a piece has only events of the books that it names. That was not so, which is [bug 275](bug-275-piece-had-events-of-later-books.md) and older than this fix.
 Nothing else was found by reading, for a donor that lags, a gap in a stream, a notice as its first piece, and a source that moves back while forgotten events are kept.
+
+**A reading with tests.** It found no bug. Its test fails if the fix is undone. No test failed if any books became the source, or only those with more than the compared events. `books_that_lack_compared_events_do_not_become_their_source` now fails for both.

@@ -15,3 +15,5 @@ A shared server lends only a few copies at a time, so one hung disk could keep s
 
 **Second reading.** Nothing was found by reading. Pieces are taken before the timeout is looked at, so a stream whose read has just ended is not given up. Pages need no read, so the end of a loan cannot keep restarting them.
 A replica whose read hangs still keeps its own server's turn at fetching.
+
+**A reading with tests.** It found no bug. Its test fails if the asker answers during its read again. Five tests fail if it is silent but lets its stream time out.

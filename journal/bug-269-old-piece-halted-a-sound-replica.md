@@ -15,3 +15,6 @@ That follower got the right history and was elected. When the read ended, the as
 
 **Second reading.** Nothing was found by reading. Each fetch begins with an empty inbox, so a follower's piece cannot keep a later fetch from halting a replica that has diverged.
 A donor that led at both times, but in different terms, still halts the asker, as its piece would have done on arrival before the fix of bug 252.
+
+**A reading with tests.** It found no bug. Its test fails if the fix is undone, and `a_lost_event_is_found_in_what_was_read_in_the_background` fails if no piece can halt the asker.
+No test failed if only the latest piece decided, or if a follower's piece was remembered for the whole fetch. `a_followers_piece_speaks_for_no_leader_until_the_inbox_has_been_empty` now fails for both.

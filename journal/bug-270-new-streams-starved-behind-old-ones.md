@@ -13,3 +13,5 @@
 **Cost.** A dead donor is left later, by the time that the earlier pieces take to arrive. A path must still carry one piece within a second. No format changes.
 
 **Second reading.** Nothing was found by reading. Only a stream that is open and unanswered waits longer, and notices and refusals do not prolong it. An abandoned stream is never answered, so it stops at its window.
+
+**A reading with tests.** It found no bug. Its test fails if the fix is undone. No test fails if a stream that has been answered waits longer too, which would only delay its timeout.

@@ -16,3 +16,5 @@ By itself this fix made [bug 270](bug-270-new-streams-starved-behind-old-ones.md
 
 **Second reading.** Nothing was found by reading. Streams are opened only in a poll, and the number is kept after every poll, however the fetch then ends. A piece that a new stream takes over gets that stream's number, but see [bug 275](bug-275-piece-had-events-of-later-books.md).
 With the fixes of bugs 267 to 271, 48 cluster tests of real processes passed at their first run, among them those of damaged and old disks, a follower far behind, and moves. None of them slows a disk or a path during a comparison.
+
+**A reading with tests.** It found no bug. Its test fails if the fix is undone.

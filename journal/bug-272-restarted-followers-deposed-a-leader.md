@@ -35,3 +35,5 @@ That gives no lease, which after a stall needs a majority's answers to heartbeat
 **Seed 961012397 is another case of this bug.** A seat moved at 1,061 ms, and its new replica rejoined at 1,076 ms. The other follower restarted at 1,086 ms.
 The leader met it and stepped down at 1,087.7 ms, which was 0.7 ms before the new replica's first answer. The next term reverted payment 1:166. No handover took place, although the oracle's message names one.
 The seed passes with the fix, and fails in the same way when only the fix is undone. The 400 seeds after it pass too.
+
+**A reading with tests.** It found no bug. Both tests fail if the fix is undone. `followers_that_only_ever_restart_neither_renew_a_lease_nor_keep_a_leader` fails if meeting a process counts as hearing it, and also if the lease is kept across the restart.
