@@ -16,6 +16,7 @@ A link takes its frames in order, and each new link begins with all the position
 **What it leaves.** The third shard must have the money when it answers, which is [bug 290](bug-290-money-that-was-passed-on-late.md).
 
 **Tests.** `money_that_was_passed_on_is_not_spent_again` and `nor_if_it_has_passed_through_two_shards_and_their_elections` fail without the fix.
+The probe `money_that_was_passed_on_is_not_spent_twice` showed the bug on real processes, and now holds.
 
 **Cost.** Protocol 16. No format on disk changes. A frame with receipts can name every other shard, in 3 to 12 bytes each, and the log gets an op for each that is news.
 64 shards of three replicas ran on three servers and four busy cores, twice with each build. With all of 15,000 transfers a second across shards, the servers wrote and sent 40% more bytes.

@@ -57,6 +57,7 @@ The column "before" tells what happened before the fixes that its row names. The
 | A shard has lost the event that a cursor names | The stream goes on, and skips events | It ends with `cursor_expired` | [239](bug-239-cursor-from-a-lost-history.md) |
 | Large bodies on one HTTP/2 connection wait for the check of a token | Its other streams go on | They wait too, and the connection is closed if over 20 are cancelled meanwhile | [194](bug-194-token-keeps-header-buffers.md) |
 | Every volume of a shard has gone back past eight elections, and a shard that it has paid reboots | The second one serves | It waits for the true volumes | [278](bug-278-rollback-past-the-lineage.md) |
+| A shard has lost a commit that another has recorded, and one of the two reboots | It serves if their channel is sound | It needs `vouch`, unless a later commit has been recorded since | [290](bug-290-money-that-was-passed-on-late.md) |
 | A leader's majority restarts and cannot rejoin | It steps down at once | It steps down up to two election timeouts later, and holds no lease meanwhile | [272](bug-272-restarted-followers-deposed-a-leader.md) |
 | A seat is moved while another shard is away | It moves | Each shard keeps a majority of the seats that the absent one knows, or one if the others are down | [43](bug-43-shards-lose-each-other.md) |
 | More than 1,024 connections to a gateway have shown no token | All are read | Some wait, or are closed | [122](bug-122-gateway-memory-without-a-token.md), [163](bug-163-header-table-keeps-buffers.md) |
