@@ -52,5 +52,5 @@ Once it has answered an inquiry, it [takes none that was sent before](bug-149-la
 
 **A second reading of the second fix** tried witnesses that were wiped, log-only or in the middle of a move, power cuts after missed moves, shared servers with a dead machine, a second reboot, and broken paths.
 It found four ways to lose a commit, which are fixed: bugs [125](bug-125-floor-lowered-without-witnesses.md), [126](bug-126-credit-ahead-of-its-evidence.md), [127](bug-127-witness-forgets-what-it-heard.md) and [128](bug-128-replaced-witnesses.md).
-A wait that need not be is open as [bug 136](bug-136-one-way-paths-to-a-witness.md). Several older tests of the grace had come to pass merely because no other shard ever answered in them, and now run with answers and without `strict` too.
+A wait that need not be is partly open as [bug 136](bug-136-one-way-paths-to-a-witness.md). Several older tests of the grace had come to pass merely because no other shard ever answered in them, and now run with answers and without `strict` too.
 Those changes have been checked. With a grace that runs on while nobody is heard, the tests of the claim, the hung syncs, the pause, the cut and the splits all fail. They all fail, too, if testimony is ignored.

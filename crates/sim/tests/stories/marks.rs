@@ -105,6 +105,21 @@ stories! {
         balance alice                  => no answer
         it waits for good
     "
+    that_one_is_heard_over_one_way_paths_too: "
+        fund alice 100
+        fund bob 1
+        save seat 0 of alice; save seat 1 of alice; save seat 2 of alice
+        pay alice bob 80 safe          => completed
+        stop shard of alice
+        cut 0,1 of alice towards 0,1,2 of bob
+        cut 0,1,2 of bob towards 2 of alice
+        roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice
+        wait 10000ms
+        trouble of seat 0 of alice     => missing_commit
+        trouble of seat 2 of alice     => missing_commit
+        balance alice                  => no answer
+        it waits for good
+    "
     a_mere_majority_of_that_one_is_not_enough_since_it_may_have_gone_back_too: "
         fund alice 100
         fund bob 1
@@ -387,9 +402,8 @@ stories! {
     "
 }
 
-/// A known issue. Payments are relayed over these paths, but an answer goes back the way that its question came.
+/// No answer can go back the way that its question came.
 #[test]
-#[should_panic(expected = "left: \"awaits_shards\"")]
 fn a_shard_serves_after_a_reboot_although_its_paths_to_another_are_all_one_way() {
     tollgate_sim::tell(
         "
@@ -404,6 +418,41 @@ fn a_shard_serves_after_a_reboot_although_its_paths_to_another_are_all_one_way()
         trouble of seat 0 of alice     => none
         ",
     );
+}
+
+/// Only seat 1 of Bob's shard can be asked, and only its seat 2 can answer, to a replica that cannot ask.
+fn reboot_with_one_path_each_way(more_cuts: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100
+        fund bob 1
+        cut 0,1 of alice towards 0,1,2 of bob
+        cut 2 of alice towards 0,2 of bob
+        cut 0,1 of bob towards 0,1,2 of alice
+        cut 2 of bob towards 0,2 of alice
+        {more_cuts}
+        wait 3000ms
+        pay alice bob 10 safe          => completed
+        start seat 0 of alice; start seat 1 of alice; start seat 2 of alice
+        wait 10000ms
+        trouble of seat 0 of alice     => none
+        trouble of seat 1 of alice     => none
+        trouble of seat 2 of alice     => none
+        balance alice                  => final 90
+        ",
+    ));
+}
+
+#[test]
+fn and_although_the_replica_that_can_be_asked_cannot_answer() {
+    reboot_with_one_path_each_way("");
+}
+
+/// A known issue (bug 136). An answer passes through at most one peer on its way out of its shard.
+#[test]
+#[should_panic(expected = "left: \"awaits_shards\"")]
+fn even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third() {
+    reboot_with_one_path_each_way("cut 1 of bob from 2 of bob");
 }
 
 /// The promise of service within 10 s is missed here, since the absent shard may be the only one to know of a lost commit.
