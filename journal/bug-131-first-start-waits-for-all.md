@@ -1,6 +1,6 @@
 # Bug 131: a faulty replica holds up its shard's first start (open)
 
-**How it showed.** Seed 6001 of the liveness tests in `crates/consensus` misses the 10 s. Seats 0 and 1 are a good majority with syncs of a second. Seat 2 flaps, and its syncs take 2.5 s.
+**How it showed.** Seed 6001 of the liveness tests in `crates/consensus` misses the 10 s. Seats 0 and 1 are a good majority with syncs of a second. Seat 2 flaps, and its syncs take 2.5 s. The seed still fails at `9e4e05c`.
 
 | time | what happens |
 |---|---|

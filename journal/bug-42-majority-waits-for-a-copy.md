@@ -88,7 +88,12 @@ Each sync and each read of the donor took a second. One election was enough, so 
 | 3.2 to 8.2 | It copies 88 events, 16 in each read |
 | 9.2 | Its snapshot is saved, and it takes the last entries. The deadline passes during their sync |
 
-A replica that may evict would have taken the whole log, and the shard would not have waited for the copy. No change was tried on this seed. Asking a donor that is known to be down last would save a second here, but would not bound the copy.
+A replica that may evict would have taken the whole log, and the shard would not have waited for the copy.
+One change was tried, on `b2886fb`, and took effect only after the power cut. A replica that is rejoining asked the peers that had not reported lately last. The copy began a second sooner, and the seed passed.
+It was not kept. It does not bound the copy, so a history that is 16 events longer would miss the 10 s again, and under the real limits this shard would not have waited at all.
+By reading, it would also put the copy on the leader whenever a sound follower's report is late.
+
+At `6306e1d` this seed and the one before take other courses, and pass. Nothing was fixed for them, and the expected failures show the limit.
 
 ## Why no design avoids the rest
 

@@ -28,5 +28,6 @@ The expected failure took 9.2 s. But a faulty replica that kept restarting was t
 The skip cannot be left out, since such a replica may have voted against that very leader. So the attempt made the bug more frequent, and was taken out.
 
 Of the liveness seeds 1,000 to 12,999, only 12716 showed this bug after the fourth attempt. A leader whose disk hung lasted 3.5 s, a faulty replica won the next term, and the third term was wasted too. That seed has since taken another course.
+So have 8116 and 9540, which pass at `9e4e05c` although nothing was fixed for them.
 
 **Test.** `a_slow_majority_answers_within_10_s_although_both_others_win_and_fail` in `crates/consensus`, which is expected to fail. It takes 10.2 s. The random tests make no exception for it.
