@@ -181,9 +181,15 @@ class Caller:
         for ends in itertools.permutations(wallets, 2):
             expect(self.pay(*ends, 1), status="completed")
 
-    def stall(self, *shards):
-        """Pauses their followers, and returns the server of the first one's leader."""
+    def stall(self, *shards, via=()):
+        """Pauses their followers, and returns the server of the first one's leader.
+
+        The first gateway and those in `via` have then found the leaders. Any other may send a payment to a paused
+        seat that led before, and rightly calls nothing tentative while that sending is on its way.
+        """
         self.wait_for_first_seats()
+        for gateway, shard in itertools.product(via, shards):
+            self.insist("GET", f"/v1/wallets/{SHARDS + shard}", via=gateway)
         for server in {server for shard in shards for server in self.cluster.shards[shard][1:]}:
             server.pause()
         return self.cluster.shards[shards[0]][0]

@@ -96,7 +96,7 @@ def the_client_follows_a_lost_payment(it):
     payer, payee, third = it.wallet(1, 100), it.wallet(0), it.wallet(0)
     (client, _), heard = connect(it), []
     listen(client, heard, wallet=payee)
-    leader = it.stall(1)
+    leader = it.stall(1, via=(1, 2))
     gift = client.transfer(key="gift", payer=payer, payee=payee, amount=80, tier="instant")
     until(lambda: any(event.type == "pending" for event in heard), "the payee's stream showed it")
     for process in (*it.cluster.shards[1], *it.cluster.gateways):
@@ -108,9 +108,9 @@ def the_client_follows_a_lost_payment(it):
     until(lambda: any(event.type == "withdrawn" and event.id == gift.id for event in heard), "it was withdrawn")
     it.heal()
     # This funding outlasts every wait of the gateway's.
-    it.stall(1)
-    funding = client.transfer(key="funding", payer=payer, payee=payee, amount=80, tier="instant")
+    it.stall(1, via=(1, 2))
     threading.Timer(7, it.resume).start()
+    funding = client.transfer(key="funding", payer=payer, payee=payee, amount=80, tier="instant")
     spent = client.transfer(key="spend", payer=payee, payee=third, amount=80, after=[funding.id])
     assert (client.settle(funding).status, spent.status) in (("completed", "completed"), ("reverted", "rejected"))
 
