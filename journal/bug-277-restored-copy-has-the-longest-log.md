@@ -1,6 +1,6 @@
 # Bug 277: after a power cut, one restored copy with the longest log stops its shard (open)
 
-**This is open.** It is an outage, and a cost of the first fixes of [bug 182](bug-182-returning-disk-brings-a-credit-back.md). That entry names the cost, but it had no expected failure and was not among the known issues.
+**This is open** for a log whose end rests on another shard, and [fixed](#a-fix-for-a-log-whose-end-is-its-shards-own) for the rest. It is an outage, and a cost of the first fixes of [bug 182](bug-182-returning-disk-brings-a-credit-back.md). That entry names the cost, but it had no expected failure and was not among the known issues.
 
 **How it showed.** Seed 961023185 failed the liveness check at `f9f14b9`, in a run of 30,000 seeds. The power failed while the leader of shard 0 had nine entries, and its followers had eight and four.
 All three came back and claimed their seats, but elected nobody. The leader's folder was then replaced by a copy that had the same nine entries, but not the new claim.
@@ -16,7 +16,7 @@ Here the later holder had the very same log, so the wait protects nothing. But t
 - *Record with each claim where its log ended,* and spare a superseded disk whose log ends there too. That would cover this seed, but it changes the protocol and the folder format,
   and it would have to hold for every holder in between. The wait would remain whenever the later holder's log was shorter.
 
-**Test.** `a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy` is expected to fail. The story passes without the restore, and also if the replica is then started on an empty disk, as the runbook says.
+**Test.** `and_even_if_only_that_log_has_a_credit` is expected to fail. The story passes without the restore, and also if the replica is then started on an empty disk, as the runbook says.
 The simulator does not excuse this wait, so a new seed may run into it.
 
 **More seeds.** Three more of that run failed P10 for the same reason: a client still waited 10 s after healing. In each, the other rebooted shards had an answer from every shard but the one with the superseded disk.
@@ -33,3 +33,20 @@ At `a341b60` seed 977000166 fails in the same way: the rolled-back disk of 0.0 i
 
 **The first fix was then tried.** With no disk ever recorded as superseded, those three pass. But `a_disk_that_returns_after_its_seat_has_answered_brings_no_credit_back` ends in `books_disagree`, as was foreseen. So it was undone.
 The number 276 was given to this same bug, and is not used.
+
+## A fix for a log whose end is its shard's own
+
+**Fix.** A superseded disk that has every peer's report takes the longest log on a disk that is not superseded. If its own log holds that one's last entry, it reads the entries that follow.
+If it knows none of them to be committed, and none records another shard's commit, a credit or a report, the disk counts as merely old. A further claim to its seat makes it judge afresh.
+
+**Why it is safe.** Nothing is dropped, so no commit is lost. Up to that entry the log is one that the shard would have gone on with anyway.
+The rest names no commit of another shard, and changes nothing that the shard has received or settled. So the stand-in's answers have left out nothing that an asker needed. The reconciliation is unchanged.
+A peer's report counts only if that peer has heard of the latest holder of its own seat. Otherwise two superseded disks could speak for each other. That guard has no test of its own.
+
+**Tests.** `a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy` was expected to fail. It now passes, and checks the balances too.
+Seeds 961023185 and 961025173 failed before the fix and pass with it, and seed 961028432 had taken another course. The stories of bug 182 pass unchanged.
+
+**What is left.** The wait remains if that end rests on another shard, if the two logs have forked, or if the disk knows of a commit beyond the other log.
+To go on with such a credit, the shard would have to compare that disk's books with the payer's before it elects a leader. That is one more round between all shards, and was not built.
+
+**Cost.** No format changes.

@@ -363,18 +363,15 @@ fn a_disk_is_no_longer_superseded_once_it_has_a_leaders_log() {
     );
 }
 
-/// Bug 277, which is open. Seat 0 is given a copy that lacks only the claim which it made after a
-/// power cut. All replicas are up, two disks are sound, and no disk has forgotten an entry.
-#[test]
-#[should_panic(expected = "at `trouble of seat 1 of alice`\n  left: \"superseded_log\"")]
-fn a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy() {
-    tollgate_sim::tell(
+/// Only the leader of Alice's shard has its side of that `payment`, and a copy of its disk is put back.
+fn the_longest_log_is_restored_after_a_power_cut(payment: &str, balances: &str) {
+    tollgate_sim::tell(&format!(
         "
         fund alice 100
         fund bob 1
         wait 200ms
         isolate leader of alice
-        send alice bob 10 safe         # only seat 0 has the debit
+        send {payment} safe
         stop shard of alice; reconnect
         save seat 0 of alice
         separate alice from bob        # so that her shard claims its seats, but elects nobody
@@ -384,6 +381,19 @@ fn a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_
         reconnect
         wait 10000ms
         trouble of seat 1 of alice     => none
-        ",
-    );
+        balances                       => {balances}
+        "
+    ));
+}
+
+#[test]
+fn a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy() {
+    the_longest_log_is_restored_after_a_power_cut("alice bob 10", "alice 90, bob 11");
+}
+
+/// Bug 277, which is open for such a log.
+#[test]
+#[should_panic(expected = "at `trouble of seat 1 of alice`\n  left: \"superseded_log\"")]
+fn and_even_if_only_that_log_has_a_credit() {
+    the_longest_log_is_restored_after_a_power_cut("bob alice 1", "alice 101, bob 0");
 }
