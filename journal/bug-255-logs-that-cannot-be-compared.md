@@ -1,13 +1,13 @@
 # Bug 255: a shard whose logs cannot be compared holds up a reconciliation (open)
 
-**This is open.** It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
+**This is open** for refunds, and [fixed](#a-fix-for-a-log-that-another-one-holds) for most log-only replicas. It is an outage, and a cost of the fix of [bug 182](bug-182-returning-disk-brings-a-credit-back.md).
 
 **How it shows.** After a power cut, a shard that cannot reach some other one elects nobody. If one of its sound replicas is log-only, or a refund lies only in the unapplied end of its logs, a third shard cannot compare its books with them.
 That one then waits in `awaits_shards` too, until the path is mended or an operator vouches. The simulator does not excuse this wait, so a new seed may run into it.
 
 **Why it is left.** The log-only replica could be passed over, as a doubted one is since [bug 254](bug-254-doubted-log-only-witness.md). But it is the only one to know of a commit if its peers' volumes have gone back, so that would trade evidence for time. It was not built.
 
-**Test.** `a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard` is expected to fail.
+**Test.** `a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard` is expected to fail.
 
 **Second reading.** It agreed, by reading. No small fix is plainly safe, since whatever lets a shard go on with fewer logs rests on the other's promise to reconcile, and that does not cover what it has already served.
 
@@ -19,3 +19,19 @@ and it could not catch up, since a replica that is rejoining lends no snapshot. 
 
 - In seed 962021843, replica 2.3 was sound but log-only, with a known commit of 143. No peer lent it a snapshot, so it gave shard 0 no account.
 - In seed 962021548, shard 5 had applied a refund from shard 1, which lay only in the unapplied end of that shard's logs. So no account said that it had been written.
+
+## A fix for a log that another one holds
+
+**Fix.** A sound replica that gives no account is passed over if one that does has a log which ends with an entry of the same leader, at the same or a later index.
+
+**Why it is safe.** A leader is named by its term and its 64-bit nonce, so the first log is a prefix of the second. The second must rest on nothing that the asker lacks, and then neither does any prefix.
+No evidence is given up. If the log-only replica alone knows of a commit, its log is longer or ends with another leader, and the asker waits as before.
+
+**Tests.** `a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard` was expected to fail, and now passes, as does seed 962021843.
+
+**What is left.** The asker still waits if no log that was compared ends with that leader and reaches as far. Seed 962021548, with the refund, still fails. Two fixes for that were weighed by reading, and neither was built.
+
+- *Work out the refunds of the unapplied entries.* Whether a receipt is returned depends on the books, so this would apply uncommitted entries to a copy of them.
+- *Take a log that reaches the commit which the asker's books record.* That goes by terms and indexes, where the comparison goes by the receipts themselves. Trusting those created money in [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
+
+**Cost.** No format changes.

@@ -403,9 +403,32 @@ fn a_disk_that_returns_to_founders_brings_no_credit_back() {
     }
 }
 
-/// A known issue. Bob's shard has no leader, and one of its sound replicas has yet to fetch the books.
+/// Bug 255, which is open for such logs. Alice's shard has applied a refund that Bob's has yet to apply again.
 #[test]
 #[should_panic(expected = "at `pay alice carol 1 safe`\n  left: \"no answer\"")]
+fn a_refund_that_no_disk_knows_to_be_committed_holds_up_no_other_shard() {
+    tollgate_sim::tell(
+        "
+        fund alice 100; fund bob 1; fund carol 1
+        open erin beside bob
+        close erin                     => closed
+        wait 200ms
+        stall bob towards alice for 100ms
+        send alice erin 5 fast
+        cut 0,1,2 of alice towards 0,1,2 of bob   # so that no later entry records the commit
+        wait 200ms
+        balance alice                  => final 100
+        stop shard of alice; stop shard of bob; reconnect
+        separate bob from carol        # so that his shard elects nobody
+        restart shard of alice; restart shard of bob
+        wait 3000ms
+        pay alice carol 1 safe         => completed
+        ",
+    );
+}
+
+/// Bob's shard has no leader, and one of its sound replicas has yet to fetch the books.
+#[test]
 fn a_sound_disk_that_is_copying_the_history_holds_up_no_other_shard() {
     tollgate_sim::tell(
         "
