@@ -35,3 +35,6 @@ No evidence is given up. If the log-only replica alone knows of a commit, its lo
 - *Take a log that reaches the commit which the asker's books record.* That goes by terms and indexes, where the comparison goes by the receipts themselves. Trusting those created money in [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
 
 **Cost.** No format changes.
+
+**Changed test.** `so_is_one_whose_logs_cannot_be_compared_unapplied` had the same faults as the expected failure, and demanded the wait. Its log-only replica now has the longest log.
+It demands the same answers, and fails if that replica is passed over.

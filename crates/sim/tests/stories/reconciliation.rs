@@ -169,8 +169,11 @@ stories! {
         withhold history from seat 2 of bob
         start seat 2 of bob
         wait 2000ms
+        save seat 0 of bob; slow disks 0 of bob by 9000ms; cut 0 of bob from 1 of bob
+        send bob carol 1 safe; wait 100ms   # so that seat 2 has the longest log
+        stop shard of bob; slow disks of bob by 0ms; reconnect
         separate bob from carol        # so that his shard elects nobody
-        restart shard of alice; restart shard of bob
+        restart shard of alice; roll back seat 0 of bob; start seat 1 of bob; start seat 2 of bob
         wait 3000ms
         trouble of seat 0 of alice     => awaits_shards
         reconnect
