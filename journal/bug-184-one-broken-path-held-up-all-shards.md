@@ -28,3 +28,7 @@ It also still holds the others up if no third replica reaches both ends, or if o
 **Second reading.** The new incarnation is taken once at most, before any vote or acknowledgment, and keeps the tiebreak of the claim. So it neither flaps nor makes a second holder.
 The random tests of consensus were run on 600 other seeds with every replica naming processes at every step. Incarnations changed 28,009 times, and no promise was broken.
 A replaced process is not named, since the report must know of the latest holder. But naming had two gaps, which are [bug 197](bug-197-named-before-it-was-read.md) and [bug 198](bug-198-predecessor-outran-the-floor.md).
+
+**A later attempt.** Answers were counted although two replicas had not met, and although a disk with no evidence against it had not claimed its seat. Two of the three expected failures then passed.
+But four other stories failed, since a replica rejoined without a commit which the wait had saved. Among them were `a_witness_that_has_not_met_a_peer_may_yet_copy_a_credit_from_it`
+and `a_disk_that_returns_after_an_old_one_has_answered_without_a_claim_brings_no_credit_back`. So it was undone. A claim that a third replica relays was only weighed, since it needs the naming of processes again, with its bugs 197 and 198.

@@ -9,3 +9,7 @@ or if his books are from before lineages were kept and have recorded no commit o
 **Why it is open.** A longer list only moves the limit, and every shard keeps one for every other. To go on without proof is what caused bug 264, which created money.
 
 **Test.** `a_shard_that_has_gone_back_past_eight_elections_does_not_hold_up_its_witness` is expected to fail. With seven it passes.
+
+**What was tried.** A log was also taken to have gone back if the lineage was full, and the log ended in a term before all of its leaders. The expected failure then passed, and so did the other stories of the reconciliation.
+But a shard that serves again after the clocks have been turned back has such a log too, and Bob then redeemed money that Alice had spent. So it was undone.
+That story is now `no_credit_comes_back_although_the_clocks_have_gone_back_past_the_whole_lineage`.

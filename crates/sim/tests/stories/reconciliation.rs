@@ -562,6 +562,13 @@ fn no_credit_comes_back_although_elections_have_outrun_the_clocks() {
     bob_returns_after_alice_has_spent_it_again(&nine_quick_elections(), "");
 }
 
+/// Her new log then ends in a term before all that his lineage names, as one does that has only gone back.
+#[test]
+fn no_credit_comes_back_although_the_clocks_have_gone_back_past_the_whole_lineage() {
+    let turn = "turn the wall clocks back by 3600 seconds";
+    bob_returns_after_alice_has_spent_it_again(&nine_quick_elections(), turn);
+}
+
 #[test]
 fn wrong_clocks_at_one_power_cut_do_no_harm_at_later_ones() {
     let power_cut = "
