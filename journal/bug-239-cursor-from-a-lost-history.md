@@ -28,7 +28,7 @@ The simulator's streams now keep their terms across failovers and reconnections,
 **Cost.** Folders have format 12, so an upgrade goes by backup and restore. Backups have format 7, and those of format 6 are still read. The change to the protocol is part of version 15.
 A cursor is 1 to 7 characters longer for each shard. The books grow by 16 bytes for each leader, up to 64 KiB.
 
-**Limits.** The books keep the latest 4,096 terms, and a cursor from before those is not checked. Nor is one told apart whose term has been given again. Both are [bug 258](bug-258-lost-cursors-that-pass.md), where the second has been fixed.
+**Limits.** The books kept the latest 4,096 terms, and a cursor from before those was not checked. Nor was one told apart whose term had been given again. Both are [bug 258](bug-258-lost-cursors-that-pass.md), which has been fixed.
 
 **Also checked.** A backup of format 6 from the build before this fix was restored, and served its wallets and events. The events that such a backup brings have no known term, which does no harm, since every replica begins with them.
 

@@ -13,4 +13,4 @@ The simulator's oracle now checks the term in every such refusal.
 **Cost.** One more field in a refusal, as part of protocol 15.
 
 **Second reading.** It found no fault, by reading and by the tests of retention. A cursor from a lost history is refused as such before it can be told to skip forgotten events.
-The term is still 0 if the last forgotten event came from a backup of format 6, which every replica began with, or is older than the table ([bug 258](bug-258-lost-cursors-that-pass.md)).
+The term is still 0 if the last forgotten event came from a backup of format 6, which every replica began with. So it was if that event was older than the table, until [bug 258](bug-258-lost-cursors-that-pass.md) was fixed.

@@ -27,7 +27,7 @@ impl Backup {
         for event in self.events(shard)? {
             number += 1;
             match event?.fact {
-                Fact::Term(begun) => term = begun,
+                Fact::Term(begun, ..) => term = begun,
                 Fact::Transfer { transfer, step, .. } => {
                     for (id, change) in changes(books, &transfer, &step).into_iter().flatten() {
                         let is_known = books.wallet(id).is_some_and(|it| it.last_event >= number);

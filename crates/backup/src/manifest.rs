@@ -16,8 +16,8 @@ use crate::file::{PRIVATE, unwritable};
 const NAME: &str = "manifest.json";
 
 /// The version of everything in the folder, the encodings of books and events included.
-const FORMAT: u32 = 7;
-/// Its books differ only in that they do not say where terms began.
+const FORMAT: u32 = 8;
+/// The earlier formats differ only in that they say less of where terms began.
 const OLDEST_FORMAT: u32 = 6;
 
 /// What a backup holds.

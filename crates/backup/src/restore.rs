@@ -56,6 +56,7 @@ impl Backup {
         self.check_heir(cluster)?;
         let source = |node: Node| {
             let mut books = self.books(node.shard)?;
+            books.forget_terms();
             if cluster.restored_from != Some(self.origin(true)) {
                 books.revoke_tokens();
             }

@@ -174,7 +174,7 @@ fn transfer_of(event: &mut Event) -> &mut Transfer {
 /// Each of these is found by one check alone. The last event is a rejection, and moves nothing.
 #[tokio::test]
 async fn events_of_another_history_are_found_although_the_hashes_are_right() {
-    assert_is_refused(|events| events[5].fact = Fact::Term(TERM + 1)).await;
+    assert_is_refused(|events| events[5].fact = Fact::Term(TERM + 1, 0, Vec::new())).await;
     assert_is_refused(|events| events.swap(4, 5)).await;
     assert_is_refused(|events| transfer_of(&mut events[1]).amount = Amount(3)).await;
 }

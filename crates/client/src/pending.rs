@@ -33,7 +33,7 @@ impl PendingTracker {
                 FeedItem::Notice(Notice::Tentative, _) => {}
                 FeedItem::NoticesLost => self.withdraw_all(&mut items),
                 FeedItem::Event(_, event) => match &event.fact {
-                    Fact::Term(_) => self.withdraw_all(&mut items),
+                    Fact::Term(..) => self.withdraw_all(&mut items),
                     Fact::Transfer { transfer, step, .. } => {
                         if ends_pending(step) {
                             self.shown.swap_remove(transfer);
@@ -89,7 +89,7 @@ mod tests {
 
     #[test]
     fn a_new_term_or_a_loss_of_notices_withdraws_just_what_had_not_ended() {
-        for gap in [event(Fact::Term(2)), FeedItem::NoticesLost] {
+        for gap in [event(Fact::Term(2, 0, Vec::new())), FeedItem::NoticesLost] {
             let (transfer, step) = (payment("a"), Step::Credited);
             let credit = Fact::Transfer {
                 transfer,

@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use futures::{Stream, StreamExt, future::join_all, stream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tollgate_client::{Client, Error, PendingTracker};
-use tollgate_ledger::{Event, Fact, Nonce, ShardId, Term, Tier, WalletId};
+use tollgate_ledger::{ShardId, Tier, WalletId};
 use tollgate_wire::{Cursor, FeedItem, Refusal, Reply, Request};
 
 use crate::{
@@ -31,8 +31,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What following a shard yields.
 pub enum News {
-    /// With its leader's nonce, if it begins a term.
-    Item(FeedItem, Nonce),
+    Item(FeedItem),
     /// Everything through this event has been yielded, or does not concern the reader.
     Through(Cursor),
     /// The shard cannot be reached. Its events follow once it can.
@@ -198,7 +197,7 @@ impl Follower {
                 Ok(page) => {
                     (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
                     let items = self.pending.complete(page.items, limit.into());
-                    let news = items.into_iter().map(|item| news(item, &page.nonces));
+                    let news = items.into_iter().map(News::Item);
                     return (news.collect(), News::Through(page.cursor));
                 }
                 Err(problem) if !problem.is_transient() => {
@@ -215,16 +214,6 @@ impl Follower {
             }
         }
     }
-}
-
-fn news(item: FeedItem, nonces: &[(Term, Nonce)]) -> News {
-    let begun = match item {
-        FeedItem::Event(_, Event { fact: Fact::Term(term), .. }) => {
-            nonces.iter().find(|it| it.0 == term)
-        }
-        _ => None,
-    };
-    News::Item(item, begun.map_or(0, |it| it.1))
 }
 
 #[cfg(test)]

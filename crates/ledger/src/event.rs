@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Cap, Mark, Reason, Term, Transfer, TransferId, WalletId};
+use crate::{Cap, Mark, Nonce, Reason, Term, TermStart, Transfer, TransferId, WalletId};
 
 /// Set in a link to an earlier event if that link is part of a shared chain.
 pub(crate) const SHARED: u64 = 1 << 63;
@@ -34,7 +34,7 @@ pub struct Event {
 
 /// What an event says.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
-#[serde(from = "EncodedFact<Transfer, Step>")]
+#[serde(from = "EncodedFact<Transfer, Step, Vec<TermStart>>")]
 pub enum Fact {
     /// A transfer took a step.
     Transfer {
@@ -50,16 +50,19 @@ pub enum Fact {
         downgraded: Option<Cap>,
     },
     /// A new leader took office. Every attempt of an earlier term that has no event by now is lost.
-    Term(Term),
+    /// It has that leader's nonce, and the earlier starts that a [search](crate::TermSearch) finds here.
+    Term(Term, Nonce, Vec<TermStart>),
 }
 
 /// A [`Fact`] as it is stored and sent. A downgrade has a variant of its own, so that it adds no
 /// byte to other events.
 #[derive(Serialize, Deserialize)]
-enum EncodedFact<T, S> {
+enum EncodedFact<T, S, C> {
     Transfer(T, S, u64, u64),
-    Term(Term),
+    /// As backups of formats 6 and 7 have it.
+    BareTerm(Term),
     Downgraded(T, S, u64, u64, Cap),
+    Term(Term, Nonce, C),
 }
 
 impl Serialize for Fact {
@@ -73,19 +76,21 @@ impl Serialize for Fact {
                     }
                 }
             }
-            Self::Term(term) => EncodedFact::Term(term),
+            Self::Term(term, 0, ref children) if children.is_empty() => EncodedFact::BareTerm(term),
+            Self::Term(term, nonce, ref children) => EncodedFact::Term(term, nonce, children),
         };
         encoded.serialize(serializer)
     }
 }
 
-impl From<EncodedFact<Transfer, Step>> for Fact {
-    fn from(encoded: EncodedFact<Transfer, Step>) -> Self {
+impl From<EncodedFact<Transfer, Step, Vec<TermStart>>> for Fact {
+    fn from(encoded: EncodedFact<Transfer, Step, Vec<TermStart>>) -> Self {
         match encoded {
             EncodedFact::Transfer(transfer, step, payer_earlier, payee_earlier) => {
                 Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded: None }
             }
-            EncodedFact::Term(term) => Self::Term(term),
+            EncodedFact::BareTerm(term) => Self::Term(term, 0, Vec::new()),
+            EncodedFact::Term(term, nonce, children) => Self::Term(term, nonce, children),
             EncodedFact::Downgraded(transfer, step, payer_earlier, payee_earlier, cap) => {
                 let downgraded = Some(cap);
                 Self::Transfer { transfer, step, payer_earlier, payee_earlier, downgraded }

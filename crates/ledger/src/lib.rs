@@ -22,6 +22,7 @@ mod names;
 mod op;
 mod pages;
 mod table;
+mod terms;
 mod transfer;
 mod wallets;
 
@@ -39,5 +40,6 @@ pub use money::Amount;
 pub use names::{Attempt, BadName, Key, Nonce, ShardId, Term, TransferId, WalletId};
 pub use op::{Acceptance, Batch, Op, Stretch};
 pub use pages::{BadPage, Binder, PAGES};
+pub use terms::{TermSearch, TermStart};
 pub use transfer::{Kind, Reason, Status, Tier, Transfer};
 pub use wallets::Wallet;

@@ -9,6 +9,7 @@
 use crate::{
     Books, Escrowed, ShardId, Wallet, WalletId,
     books::Front,
+    terms::Terms,
     wallets::{BUCKETS, Wallets},
 };
 
@@ -31,9 +32,13 @@ impl Books {
                 crate::encode(&self.front, &mut page);
                 self.front.shared_chains.iter().for_each(|it| crate::encode(&it, &mut page));
                 // Books from a backup of format 6 have none, and must keep the digest that it lists.
-                let Front { term_starts, lineages, .. } = &self.front;
+                let Front { term_starts, lineages, terms, .. } = &self.front;
                 if !term_starts.is_empty() || !lineages.is_empty() {
                     crate::encode(&(END_OF_CHAINS, term_starts, lineages), &mut page);
+                }
+                // Likewise, those of format 7 have no tree of terms.
+                if *terms != Terms::default() {
+                    crate::encode(terms, &mut page);
                 }
             }
             Some(bucket) => {
@@ -86,8 +91,11 @@ impl Binder {
             let (chain, newest);
             (chain, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
             if chain == END_OF_CHAINS {
-                (self.front.term_starts, self.front.lineages) =
-                    postcard::from_bytes(rest).map_err(|_| BadPage)?;
+                ((self.front.term_starts, self.front.lineages), rest) =
+                    postcard::take_from_bytes(rest).map_err(|_| BadPage)?;
+                if !rest.is_empty() {
+                    self.front.terms = postcard::from_bytes(rest).map_err(|_| BadPage)?;
+                }
                 break;
             }
             (newest, rest) = postcard::take_from_bytes(rest).map_err(|_| BadPage)?;

@@ -105,11 +105,11 @@ fn equal_books_have_the_very_same_pages() {
 }
 
 #[test]
-fn the_starts_of_the_latest_terms_travel_with_the_books() {
+fn the_starts_of_terms_travel_with_the_books() {
     let before = books(1, (2..=5_000).map(|term| Op::Begin(2 * term, [0; 32], 0)));
     let after = bind(|number| before.page(number));
-    let terms = [904, 905, 5_000, 5_001].map(|event| after.term_of(event));
-    assert_eq!(terms, [None, Some(1_810), Some(10_000), Some(10_000)]);
+    assert!(after == before);
+    assert_eq!(after.last_leader(), (10_000, 0));
 }
 
 #[test]
@@ -135,18 +135,21 @@ fn so_do_the_lineages_and_an_older_one_replaces_none() {
 #[test]
 fn books_that_were_written_without_the_starts_of_terms_can_be_read() {
     let before = books(1, []);
-    // The end of the chains takes three bytes, a list of one term four, and no lineages one.
-    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 8 } else { 0 }].into();
+    // The end of the chains takes three bytes, a list of one term four, no lineages one and the tree five.
+    let cut = |number, page: Vec<u8>| page[..page.len() - if number == 0 { 13 } else { 0 }].into();
     let after = bind(|number| cut(number, before.page(number)));
-    assert_eq!((after.last_event(), after.term_of(1)), (1, None));
+    assert_eq!((after.last_event(), after.last_leader()), (1, (0, 0)));
 }
 
 /// A backup lists the digest that the earlier release gave, and that covers the first page.
 #[test]
 fn such_books_keep_their_pages_and_so_their_digest() {
     let before = books(1, []);
-    let mut front = before.page(0);
-    front.truncate(front.len() - 8);
-    let after = bind(|number| if number == 0 { front.clone() } else { before.page(number) });
-    assert_eq!(after.page(0), front);
+    // Format 6 has nothing after the chains, and format 7 lacks only the tree of terms.
+    for lacking in [13, 5] {
+        let mut front = before.page(0);
+        front.truncate(front.len() - lacking);
+        let after = bind(|number| if number == 0 { front.clone() } else { before.page(number) });
+        assert_eq!(after.page(0), front);
+    }
 }

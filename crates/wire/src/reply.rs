@@ -152,8 +152,6 @@ pub struct InstantDebit {
 pub struct Feed {
     /// In order.
     pub items: Vec<FeedItem>,
-    /// The nonce of each term that begins among them, for a reader that stops within the page.
-    pub nonces: Vec<(Term, Nonce)>,
     /// Where to go on.
     pub cursor: Cursor,
 }
@@ -235,7 +233,8 @@ pub enum Refusal {
     UndatedKey,
     #[error("the time in that key is too far in the future; check the clock that made it")]
     FutureKey,
-    /// With the [term](Cursor::term) and nonce of that event, for a reader that goes on from there.
+    /// With the [term](Cursor::term) and nonce of that event, for a reader of the feed that goes on
+    /// from there. A wallet's history gives zeros.
     #[error("the shard's events through number {0} are older than the retention, and are gone")]
     Forgotten(u64, Term, Nonce),
     #[error(

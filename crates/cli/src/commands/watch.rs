@@ -96,7 +96,7 @@ fn print(shard: ShardId, item: FeedItem, &Args { wallet, format, .. }: &Args) ->
         Fact::Transfer { transfer, step, .. } => {
             format.event(&api::Event::committed(place, transfer, step, wallet))
         }
-        Fact::Term(term) => {
+        Fact::Term(term, ..) => {
             let time = time(Some(event.at_ms));
             let text = "what it had not committed by now is reverted";
             let text = format!("{time}  term {term:<4}  shard {shard} has a new leader; {text}");

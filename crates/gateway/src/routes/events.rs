@@ -213,27 +213,26 @@ impl Reader {
 
     fn tell(&mut self, shard: ShardId, news: News) -> Option<sse::Event> {
         let event = match news {
-            News::Item(FeedItem::Notice(notice, transfer), _) => {
+            News::Item(FeedItem::Notice(notice, transfer)) => {
                 Event::notice(shard, notice, transfer)
             }
-            News::Item(FeedItem::Event(number, event), nonce) => {
+            News::Item(FeedItem::Event(number, event)) => {
                 // No feed leaves out the event that begins a term.
-                let next = Cursor { event: number, ..self.cursor.place(shard) };
-                let next = match event.fact {
-                    Fact::Term(term) => Cursor { term, nonce, ..next },
-                    Fact::Transfer { .. } => next,
-                };
+                let mut next = self.cursor.place(shard);
+                next.pass(number, &event);
                 self.cursor.advance(shard, next);
                 let place = Place { shard, number, at_ms: event.at_ms };
                 match event.fact {
-                    Fact::Term(term) => return Some(self.message("term", NewTerm { term, place })),
+                    Fact::Term(term, ..) => {
+                        return Some(self.message("term", NewTerm { term, place }));
+                    }
                     Fact::Transfer { transfer, step, .. } => {
                         Event::committed(place, transfer, step, self.wallet)
                     }
                 }
             }
             // The follower has withdrawn whatever they might have.
-            News::Item(FeedItem::NoticesLost, _) => return None,
+            News::Item(FeedItem::NoticesLost) => return None,
             News::Through(place) => {
                 self.cursor.advance(shard, place);
                 return None;

@@ -42,7 +42,9 @@ impl HistoryRead {
         let newest = books.wallet(wallet).ok_or(Refusal::NotFound)?.last_event;
         let forgotten = books.horizon().forgotten();
         match from {
-            Some(from) if (1..=forgotten).contains(&from) => Err(super::feed::forgotten(books)),
+            Some(from) if (1..=forgotten).contains(&from) => {
+                Err(Refusal::Forgotten(forgotten, 0, 0))
+            }
             Some(from) if from > newest => Err(strange_cursor()),
             _ => {
                 let (next, limit) = (from.unwrap_or(newest), limit.min(PAGE_EVENTS_MAX).into());

@@ -3,7 +3,8 @@
 use std::time::Instant;
 
 use tollgate_ledger::{
-    Archive, Event, Fact, Reason, ShardId, Status, Step, Transfer, TransferId, WalletId,
+    Archive, Event, Fact, Nonce, Reason, ShardId, Status, Step, Term, Transfer, TransferId,
+    WalletId,
 };
 use tollgate_replica::Session;
 use tollgate_wire::{Answer, Balance, Cursor, Feed, FeedItem, Refusal, Reply, Request, Response};
@@ -237,7 +238,7 @@ impl Oracle {
         feed: &Feed,
     ) -> Check {
         let is_due = |event: &Event| {
-            matches!(event.fact, Fact::Term(_)) || wallet.is_none_or(|id| concerns(event, id))
+            matches!(event.fact, Fact::Term(..)) || wallet.is_none_or(|id| concerns(event, id))
         };
         let ours = self.events(shard, after.event, feed.cursor.event).filter(|it| is_due(&it.1));
         let theirs = feed.items.iter().filter_map(|item| match item {
@@ -250,7 +251,19 @@ impl Oracle {
             "feed",
             "{after:?} of {wallet:?} was followed by {feed:?}"
         );
+        let Cursor { event, term, nonce, .. } = feed.cursor;
+        let leader = self.leader_of(shard, event);
+        ensure!((term, nonce) == leader, "feed", "{feed:?} ends in the term of {leader:?}");
         Ok(())
+    }
+
+    /// The term of an event and its leader's nonce, found without the books' own search.
+    pub(super) fn leader_of(&self, shard: ShardId, event: u64) -> (Term, Nonce) {
+        let begun = |number| match self.truth.archive(shard).read(number, 1).pop()?.fact {
+            Fact::Term(term, nonce, _) => Some((term, nonce)),
+            Fact::Transfer { .. } => None,
+        };
+        (1..=event).rev().find_map(begun).unwrap_or_default()
     }
 
     /// A shard's numbered events, after one number and through another.

@@ -30,8 +30,7 @@ impl Oracle {
                 &Refusal::Forgotten(through, term, nonce),
                 Request::Feed { after: Some(after), .. },
             ) => {
-                let has_its_term =
-                    self.truth.books(shard).leader_of(through) == Some((term, nonce));
+                let has_its_term = self.leader_of(shard, through) == (term, nonce);
                 let is_gone = after.event < through && through <= horizon.forgotten();
                 (is_gone && has_its_term, Some(Path::CursorExpired))
             }

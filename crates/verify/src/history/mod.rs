@@ -248,7 +248,7 @@ pub enum Step {
 impl From<&ledger::Event> for News {
     fn from(event: &ledger::Event) -> Self {
         let (transfer, step) = match &event.fact {
-            Fact::Term(term) => return Self::Term(*term),
+            Fact::Term(term, ..) => return Self::Term(*term),
             Fact::Transfer { transfer, step, .. } => (transfer, step),
         };
         let step = match step {

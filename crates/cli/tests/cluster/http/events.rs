@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use tollgate_ledger::{Tier, WalletId};
 use tollgate_local::Action;
-use tollgate_wire::{Node, ReplicaStatus};
+use tollgate_wire::{Node, ReplicaStatus, Request};
 
 use super::{Events, Http, has};
 use crate::harness::{Dev, Load, patiently, payment, until};
@@ -405,6 +405,48 @@ async fn a_cursor_from_a_history_that_its_shard_has_lost_expires_and_an_earlier_
 
     let mut events = http.events(&format!("shard=0&cursor={kept}")).await;
     assert_eq!(events.next("completed").await["kind"], "payment");
+}
+
+#[tokio::test]
+async fn cursors_are_told_apart_likewise_after_thousands_of_leaders() {
+    let (mut lost, mut kept, mut lost_end) = (String::new(), String::new(), 0);
+    let (dev, _, [alice, bob]) = lose_commits_after(async |dev, _| {
+        let http = Http::new(dev);
+        let mut whole = http.events("shard=0&cursor=start").await;
+        whole.next("completed").await;
+        (kept, lost) = (whole.last_id, http.events("shard=0").await.last_id);
+        lost_end = dev.client.feed(0, None, None).await.unwrap().cursor.event;
+    })
+    .await;
+    for _ in 0..lost_end {
+        dev.pay(alice, bob, 1, Tier::Safe).await;
+    }
+    let (mut leaders, mut term) = (0, 0);
+    while leaders < 4_100 {
+        _ = dev.client.ask(0, Request::HandOver(None)).await;
+        let feed = until(async || dev.client.feed(0, None, None).await, Result::is_ok).await;
+        let end = feed.unwrap().cursor;
+        leaders += usize::from(std::mem::replace(&mut term, end.term) < end.term);
+    }
+    // So that the events which lead to a cursor's term are read from disk.
+    for seat in [1, 2] {
+        dev.restart(Node { shard: 0, seat }).await;
+    }
+    dev.pay(alice, bob, 1, Tier::Safe).await;
+
+    let http = Http::new(&dev);
+    for filter in ["shard=0".into(), format!("wallet={alice}")] {
+        let mut events = http.events(&format!("{filter}&cursor={lost}")).await;
+        loop {
+            let message = events.message().await.unwrap();
+            assert!(message["number"].is_null(), "it skipped all before {message}");
+            if message["code"] == "cursor_expired" {
+                break;
+            }
+        }
+        let mut events = http.events(&format!("{filter}&cursor={kept}")).await;
+        assert_eq!(events.next("completed").await["kind"], "payment");
+    }
 }
 
 #[tokio::test]
