@@ -27,6 +27,8 @@ against P10 and [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md). Bu
 
 **Tests.** `nor_if_it_is_passed_on_after_the_third_shard_has_answered` and `nor_if_the_third_shard_goes_back_too_and_then_returns` were expected to fail, and now pass.
 `books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it` in `ledger` has the rule and its limits. `nor_however_many_elections_the_first_shard_has_held_since` is expected to fail.
+Random stories passed money through up to three shards, and then exchanged their disks among reboots and cuts. Before bugs 281 and 290 were fixed, 30 of 366 spent it twice, and afterwards none of 984 did.
+They held too few elections to reach what is still open.
 
 **Cost.** One position in each question and each answer, within protocol 16. After a shard has lost a commit that another has recorded, as by the override, a reboot of either ends in `books_disagree`, even if their channel is sound.
 `vouch` ends that, and it does not recur once the other has recorded a later commit.
