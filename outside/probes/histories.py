@@ -235,7 +235,7 @@ def money_that_was_passed_on_is_not_spent_twice(it):
     only_one_redeems(it, redemption(alice, 99), redemption(carol, 80))
 
 
-@alone("B1 B13 P1 P12", **SETUP, is_slow=True, open_bug=(290, "the same money"))
+@alone("B1 B13 P1 P12", **SETUP, is_slow=True)
 def money_that_was_passed_on_does_not_return_with_the_third_shard(it):
     """Bug 290. Her shard goes back too, and its true volumes return after Alice has spent the money again."""
     (alice, bob), cluster = begin(it), it.cluster
