@@ -8,19 +8,25 @@
 //! exactly the events that those books remember, or it knows that it lacks some, and then it neither
 //! leads nor lends. Otherwise a key could pay twice. Whatever else its archive has is from one history.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, HashSet},
+    sync::mpsc::{self, Sender},
+};
 
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use tollgate_consensus::{Disk, Limits, Record, Recovered};
 use tollgate_ledger::{
-    Amount, Batch, Event, Kind, MemoryArchive, Op, Reason, Transfer, TransferId,
+    Amount, Batch, Event, Horizon, Kind, Mark, MemoryArchive, Op, PendingRead, Query, Reason,
+    Transfer, TransferId,
 };
 
 use super::{tests::cluster, *};
-use crate::{PeerMessage, Snapshot};
+use crate::{PeerMessage, Snapshot, witnesses::short_nonce};
 
 const STEPS: u64 = 2_000;
 const STEP_MS: u64 = 20;
+const EVENT_MS: u64 = 50;
 const START_MS: u64 = 1_800_000_000_000;
 
 #[derive(Clone)]
@@ -44,8 +50,57 @@ impl Drive {
     }
 }
 
+/// An archive whose reads in the background end when the test says so.
+struct SlowArchive {
+    inner: MemoryArchive,
+    is_on_disk: bool,
+    reads: RefCell<Vec<Read>>,
+}
+
+type Read = (Vec<Query>, Sender<Vec<Vec<Event>>>);
+
+impl Archive for SlowArchive {
+    fn last(&self) -> u64 {
+        self.inner.last()
+    }
+
+    fn append(&mut self, event: Event) {
+        self.inner.append(event);
+    }
+
+    fn skip_to(&mut self, first: u64) {
+        self.inner.skip_to(first);
+    }
+
+    fn cut_back(&mut self, last: u64) {
+        self.inner.cut_back(last);
+    }
+
+    fn has_dropped_beyond(&self, horizon: &Horizon) -> bool {
+        self.inner.has_dropped_beyond(horizon)
+    }
+
+    fn find(&self, mark: Mark, id: &TransferId) -> Option<u64> {
+        self.inner.find(mark, id)
+    }
+
+    fn read(&self, from: u64, limit: usize) -> Vec<Event> {
+        self.inner.read(from, limit)
+    }
+
+    fn read_from_memory(&self, query: &Query) -> Option<Vec<Event>> {
+        self.inner.read_from_memory(query).filter(|_| !self.is_on_disk)
+    }
+
+    fn read_in_background(&self, queries: Vec<Query>) -> PendingRead {
+        let (results, pending) = mpsc::channel();
+        self.reads.borrow_mut().push((queries, results));
+        pending
+    }
+}
+
 struct Machine {
-    replica: Replica<MemoryArchive>,
+    replica: Replica<SlowArchive>,
     drive: Drive,
     /// An earlier state of its drive.
     backup: Drive,
@@ -76,6 +131,9 @@ struct Storm<'a> {
     crash_chance: f64,
     loss: f64,
     has_joiners: bool,
+    /// Whether an event's date follows from its number, and its key is one of a few. Two histories
+    /// then often have the same event in the same place.
+    has_lookalikes: bool,
     cluster: Arc<Cluster>,
     /// One for each seat, and then the joiner, if there is one.
     machines: Vec<Machine>,
@@ -117,6 +175,7 @@ impl<'a> Storm<'a> {
             crash_chance: *[0.0, 0.003, 0.02].choose(&mut rng).unwrap(),
             loss: *[0.0, 0.02, 0.2].choose(&mut rng).unwrap(),
             has_joiners: false,
+            has_lookalikes: false,
             rng,
             cluster: cluster.into(),
             machines: Vec::new(),
@@ -186,7 +245,7 @@ impl<'a> Storm<'a> {
         }
     }
 
-    fn boot(&mut self, seat: usize, drive: &Drive) -> Replica<MemoryArchive> {
+    fn boot(&mut self, seat: usize, drive: &Drive) -> Replica<SlowArchive> {
         let Snapshot { position: snapshot, books } = drive.snapshot.clone();
         let node = Node { shard: 0, seat: seat as u8 };
         let holder = self.cluster.placement(node).map(|placement| (node, placement));
@@ -194,8 +253,11 @@ impl<'a> Storm<'a> {
         let (cluster, machine) = (self.cluster.clone(), &placement.machine);
         let (recovered, entropy) = (drive.recover(), self.rng.random());
         let boot = Boot { cluster, node, books, snapshot, recovered, entropy };
-        let mut replica = Replica::on_machine(machine, boot, drive.archive.clone(), self.now)
-            .with_limits(self.limits);
+        let is_on_disk = self.has_lookalikes && self.rng.random();
+        let archive =
+            SlowArchive { inner: drive.archive.clone(), is_on_disk, reads: RefCell::default() };
+        let mut replica =
+            Replica::on_machine(machine, boot, archive, self.now).with_limits(self.limits);
         // It never takes office, since the test proposes the ops itself.
         replica.begun = Term::MAX;
         replica.replay();
@@ -215,7 +277,7 @@ impl<'a> Storm<'a> {
     /// Its drive as a power cut would leave it, which may take the newest events.
     fn drive(&mut self, seat: usize) -> Drive {
         let Machine { replica, drive, .. } = &self.machines[seat];
-        let mut archive = replica.archive().clone();
+        let mut archive = replica.archive().inner.clone();
         let kept = drive.snapshot.books.last_event().max(archive.dropped() + 1);
         if kept < archive.last() && self.rng.random() {
             archive.cut_back(self.rng.random_range(kept..archive.last()));
@@ -276,6 +338,9 @@ impl<'a> Storm<'a> {
     fn propose(&mut self, seat: usize) {
         let last = self.machines[seat].replica.consensus.last_index();
         let Some((mut books, mut archive)) = self.truth_at(seat, last) else { return };
+        if self.has_lookalikes {
+            return self.propose_lookalike(seat, books, archive);
+        }
         let (at_ms, mut ops) = (self.now_ms, Vec::new());
         for _ in 0..self.rng.random_range(1..4) {
             let (high, low) = (at_ms >> 16, at_ms & 0xffff);
@@ -288,6 +353,29 @@ impl<'a> Storm<'a> {
         ops.extend(self.rng.random_bool(0.3).then_some(Op::Forget(at_ms - self.retention_ms)));
         ops.retain(|op| books.apply(op, at_ms, &mut archive).is_ok());
         self.machines[seat].replica.consensus.propose(Batch { at_ms, ops }.encode().into());
+    }
+
+    fn propose_lookalike(&mut self, seat: usize, mut books: Books, mut archive: MemoryArchive) {
+        let consensus = &mut self.machines[seat].replica.consensus;
+        // Its own term would make it take office.
+        let (term, nonce) = (consensus.term() << 32, short_nonce(consensus.nonce()));
+        let number = books.last_event() + 1;
+        let mut ops = Vec::new();
+        if books.last_leader() == (term, nonce) {
+            let is_late = self.rng.random_bool(0.3);
+            let key = number + if is_late { self.rng.random_range(0..20) } else { 20 };
+            let date_ms = START_MS + key.saturating_sub(20) * EVENT_MS;
+            let (high, low, kind) = (date_ms >> 16, date_ms & 0xffff, u8::from(is_late));
+            let id = format!("1:{high:08x}-{low:04x}-7000-8000-{kind:012x}").parse().unwrap();
+            let transfer = Transfer { id, kind: Kind::Issue, amount: Amount(1) };
+            ops.push(Op::Reject(transfer, Reason::InsufficientFunds, None));
+        } else {
+            ops.push(Op::Begin(term, [0; 32], nonce));
+        }
+        let at_ms = START_MS + number * EVENT_MS;
+        ops.extend(self.rng.random_bool(0.3).then_some(Op::Forget(at_ms - self.retention_ms)));
+        ops.retain(|op| books.apply(op, at_ms, &mut archive).is_ok());
+        consensus.propose(Batch { at_ms, ops }.encode().into());
     }
 
     fn note_entry(&mut self, seat: usize, entry: &Entry) {
@@ -347,7 +435,7 @@ impl<'a> Storm<'a> {
         let Machine { replica, drive, saving, .. } = &mut self.machines[seat];
         let Some(snapshot) = saving.take() else { return };
         let position = snapshot.position;
-        replica.archive_mut().forget(snapshot.books.horizon());
+        replica.archive_mut().inner.forget(snapshot.books.horizon());
         drive.snapshot = snapshot;
         if !self.may_crash(seat, self.crash_chance * 10.0) {
             let replica = &mut self.machines[seat].replica;
@@ -359,8 +447,8 @@ impl<'a> Storm<'a> {
     fn check(&mut self, seat: usize) {
         let Machine { replica, checked, checked_event, .. } = &mut self.machines[seat];
         let after = std::mem::replace(checked_event, replica.archive().last());
-        let is_whole =
-            neighbours(replica.archive(), after).iter().all(|it| self.neighbours.contains(it));
+        let archive = &replica.archive().inner;
+        let is_whole = neighbours(archive, after).iter().all(|it| self.neighbours.contains(it));
         assert!(is_whole, "seat {seat} has joined two histories after event {after}");
         let applied = replica.applied;
         if checked.replace(applied) == Some(applied) {
@@ -376,7 +464,7 @@ impl<'a> Storm<'a> {
         }
         let (forgotten, last) = (books.horizon().forgotten(), books.last_event());
         let events = |archive: &MemoryArchive| archive.read(forgotten + 1, (last - forgotten) as _);
-        let ours = events(replica.archive());
+        let ours = events(&replica.archive().inner);
         assert!(ours == events(archive), "seat {seat} has other events at {applied:?}");
         for (_, id) in ours.iter().filter_map(|event| event.mark()) {
             assert_eq!(books.knows(id, replica.archive()), books.knows(id, archive));
@@ -400,6 +488,12 @@ impl<'a> Storm<'a> {
             if self.rng.random_bool(0.2) {
                 self.finish_saving(seat);
             }
+            let SlowArchive { inner, reads, .. } = self.machines[seat].replica.archive();
+            for (queries, results) in
+                reads.borrow_mut().extract_if(.., |_| self.rng.random_bool(0.3))
+            {
+                _ = results.send(inner.read_in_background(queries).recv().unwrap());
+            }
             // A donor makes one slice in each poll.
             for _ in 0..self.rng.random_range(1..200) {
                 self.poll(seat);
@@ -419,6 +513,11 @@ fn no_replica_has_wrong_books_or_events_however_its_donors_differ() {
 #[test]
 fn nor_does_a_joiner_before_or_after_it_takes_its_seat() {
     run_seeds(|storm| storm.has_joiners = true);
+}
+
+#[test]
+fn nor_if_its_histories_look_alike_and_its_disks_are_slow() {
+    run_seeds(|storm| (storm.has_lookalikes, storm.has_joiners) = (true, storm.rng.random()));
 }
 
 fn run_seeds(prepare: fn(&mut Storm)) {
