@@ -15,7 +15,8 @@
 //!
 //! Two histories can have the same event at the seam, since a resent payment may get the same number
 //! and date. So events that lie ahead of our books are asked for again and compared one by one, unless
-//! this process has [already done that](Compared) with a donor of the same history.
+//! this process has [already done that](Compared) with a donor of the same history. Those that our
+//! books have made are vouched for by [the leader of the last](BooksEnd), which the donor checks.
 //!
 //! The donor runs a window of pieces ahead of what we have taken, so that a long path does not limit
 //! the rate. After a loss we open a new stream from where we are, and ignore the rest of the old.
@@ -31,7 +32,7 @@ use std::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Archive, Binder, Event, PAGES, PendingRead, Query};
+use tollgate_ledger::{Archive, Binder, Books, Event, Nonce, PAGES, PendingRead, Query, Term};
 use tollgate_wire::Seat;
 
 use crate::{Snapshot, Urgency};
@@ -65,6 +66,8 @@ pub(crate) enum CatchUp {
         urgency: Urgency,
     },
     Piece(Piece),
+    /// Comes with a refusal: the books that the asker has named are of another history.
+    Parted(BooksEnd),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +77,7 @@ pub(crate) struct Ask {
     pub least_index: u64,
     /// The asker's last commit, which it may not have applied.
     pub committed: Position,
+    pub books_end: BooksEnd,
     pub last_event: u64,
     /// The snapshot being put together, and the next page of it.
     pub bound: Option<(Position, u32)>,
@@ -216,6 +220,35 @@ fn event(archive: &dyn Archive, number: u64) -> Option<Event> {
     (1..=archive.last()).contains(&number).then(|| archive.read(number, 1).pop()).flatten()
 }
 
+/// The last event of some books, and its leader or zeros if that is not known. Two histories in which one leader
+/// has made that event agree up to there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct BooksEnd {
+    event: u64,
+    leader: (Term, Nonce),
+}
+
+impl BooksEnd {
+    pub fn of(books: &Books) -> Self {
+        Self { event: books.last_event(), leader: books.last_leader() }
+    }
+
+    /// Whether `books` have this event too, or have forgotten it. Gives none if they have yet to
+    /// get that far, or if `archive` has dropped what would tell.
+    pub fn is_in(self, books: &Books, archive: &dyn Archive) -> Option<bool> {
+        if self.event < books.horizon().forgotten() {
+            return Some(true);
+        }
+        let mut search =
+            (self.event <= books.last_event()).then(|| books.search_term(self.event))?;
+        while let Some(number) = search.needs() {
+            search.take(&event(archive, number)?);
+        }
+        // Only events from a backup of an earlier format have no leader, and all histories share those.
+        Some(search.found().is_none_or(|start| (start.term, start.nonce) == self.leader))
+    }
+}
+
 /// This donor is of no use.
 pub(crate) struct GiveUp;
 
@@ -252,6 +285,7 @@ pub(crate) struct Fetch {
     /// What the donor is told.
     pub urgency: Urgency,
     pub committed: Position,
+    pub books_end: BooksEnd,
     pub compared: Compared,
     /// Whether we keep events that this donor has forgotten, and so could not show.
     keeps_uncompared: bool,
@@ -282,6 +316,7 @@ impl Fetch {
             donor,
             urgency: Urgency::Routine,
             committed: Position::default(),
+            books_end: BooksEnd::default(),
             compared: Compared::default(),
             keeps_uncompared: false,
             inbox: Inbox::default(),
@@ -377,6 +412,7 @@ impl Fetch {
             stream: self.streams,
             least_index,
             committed: self.committed,
+            books_end: self.books_end,
             last_event: self.compared.last_event,
             bound,
             urgency: self.urgency,

@@ -12,7 +12,7 @@ use tollgate_wire::{CopyProgress, Node, Seat, Trouble};
 use self::{schedule::Schedule, search::Search};
 use crate::{
     FetchTurn, Output, Snapshot, Urgency,
-    fetch::{CatchUp, Compared, Fetch, GiveUp, PIECE_TIMEOUT, Piece},
+    fetch::{BooksEnd, CatchUp, Compared, Fetch, GiveUp, PIECE_TIMEOUT, Piece},
     message::Body,
 };
 
@@ -233,7 +233,8 @@ impl Snapshots {
         out: &mut Output,
     ) {
         let least_index = consensus.least_useful_snapshot();
-        if let Some(Fetch { compared, .. }) = &mut self.fetch {
+        if let Some(Fetch { compared, books_end, .. }) = &mut self.fetch {
+            *books_end = BooksEnd::of(books);
             compared.last_event = compared.last_event.max(books.last_event());
         }
         if self.search.is_some() || self.fetch.is_some() {

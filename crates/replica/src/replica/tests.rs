@@ -128,6 +128,43 @@ fn a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping() {
     assert_eq!((consensus.mute(), consensus.last_index()), (Some(Mute::Diverged), 5));
 }
 
+/// No lineage reaches back to the asker's snapshot, and both histories have the same third event.
+#[test]
+fn so_does_one_whose_books_have_such_an_event_before_a_seam_that_fits() {
+    let reject = |id: &str| {
+        let transfer = Transfer { id: id.parse().unwrap(), kind: Kind::Issue, amount: Amount(1) };
+        Op::Reject(transfer, Reason::InsufficientFunds, None)
+    };
+    let [first, second] = [1, 2].map(|term| Op::Begin(term, [0; 32], 7));
+    let (lost, resent) = (reject("1:lost"), reject("2:resent"));
+    let (kept, stale) = ([&first, &second, &resent], [&first, &lost, &resent]);
+    for (own, is_lost) in [(&kept[..1], false), (&kept, false), (&stale, true)] {
+        let start = Instant::now();
+        let mut replicas =
+            [(0, 50, &kept[..]), (1, 50, &kept), (2, 5, own)].map(|(seat, index, ops)| {
+                let mut replica = start_from_snapshot(start, seat, index, "replaced");
+                let State { books, archive, .. } = &mut replica.state;
+                (*books, *archive) = (Books::new(0, 1), MemoryArchive::default());
+                ops.iter().for_each(|op| books.apply(op, 0, archive).unwrap());
+                replica
+            });
+        for now in (0..1_000).map(|step| start + step * Duration::from_millis(5)) {
+            for seat in 0..replicas.len() {
+                let (from, mut out) = (replicas[seat].node, Output::default());
+                replicas[seat].poll(now, 0, &mut out);
+                out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
+                out.snapshot.inspect(|it| replicas[seat].handle_snapshot_saved(now, it.position));
+                for (to, message) in out.peers {
+                    replicas[usize::from(to.seat)].handle_peer(now, from, message);
+                }
+            }
+        }
+        let [.., asker] = replicas;
+        assert_eq!(asker.applied.index == 5, is_lost, "a lost key counts as decided");
+        assert_eq!(asker.consensus.mute(), is_lost.then_some(Mute::Diverged));
+    }
+}
+
 /// A shard of three after five seconds. Seat 1 has dropped the one event of its books, seat 2 has a
 /// snapshot at `index` with an event about `key`, and only seat 1 can send it anything of a snapshot.
 fn beside_a_gap(index: u64, key: &str) -> [Replica<MemoryArchive>; 3] {
