@@ -20,6 +20,7 @@ A replica that has lost its snapshot and kept its archive copies as much as an e
 
 **Second reading.** The fix caused [bug 252](bug-252-comparison-held-up-commits.md), so the asker now reads in the background. It left [bug 261](bug-261-donor-changed-its-history-between-streams.md), whose fix also carries a comparison across a change of leader.
 Its test fails without either half of the fix. Nothing failed when the inheritance or the rule for forgotten events was taken out. Now `the_copy_ends_although_its_donors_keep_failing_under_one_leader` and `events_that_one_donor_has_forgotten_are_compared_with_the_next` do.
+[Bug 291](bug-291-joined-behind-forgotten-events.md) has since replaced that rule and its test. The asker's own books were [bug 284](bug-284-own-books-of-another-history.md).
 
 **Measured cost.** One of three servers was killed at 80% of a copy of about 4 million events, on `tmpfs`, and started again. Each row is one run, on cores that a build was using too.
 

@@ -9,7 +9,7 @@
 //! That holds unless a shard has lost commits, and one side still has them. Joining two histories
 //! would give right books and a wrong archive, which no digest shows and which pays resends twice.
 //! So each piece comes with a *seam*, the last event that both sides should have. If the donor has
-//! forgotten that one, the asker gives up all its own, so an archive holds one history. A seam does not help
+//! forgotten that one, the asker gives up all that the donor has forgotten, so an archive holds one history. A seam does not help
 //! an asker whose archive ends before the histories part, and which would give up its log for the wrong
 //! books. So each side also names its last commit, and the other checks that against its own history.
 //!
@@ -287,8 +287,6 @@ pub(crate) struct Fetch {
     pub committed: Position,
     pub books_end: BooksEnd,
     pub compared: Compared,
-    /// Whether we keep events that this donor has forgotten, and so could not show.
-    keeps_uncompared: bool,
     pub inbox: Inbox,
     stream: Option<Stream>,
     /// The number of the latest stream.
@@ -318,7 +316,6 @@ impl Fetch {
             committed: Position::default(),
             books_end: BooksEnd::default(),
             compared: Compared::default(),
-            keeps_uncompared: false,
             inbox: Inbox::default(),
             stream: None,
             streams: stream_base,
@@ -336,11 +333,6 @@ impl Fetch {
 
     pub fn latest_stream(&self) -> u32 {
         self.streams
-    }
-
-    /// What a transfer from another donor may go on from.
-    pub fn compared_for_good(&self) -> Compared {
-        if self.keeps_uncompared { Compared::default() } else { self.compared }
     }
 
     pub fn next_wake(&self) -> Instant {
@@ -442,12 +434,9 @@ impl Fetch {
             // Between two streams, a donor can have gone back, or over to another history. So can
             // one that had yet to make all the events that we have compared.
             let may_have_parted = is_first || earlier < Some(self.compared.last_event);
-            let is_in_doubt = |source: Position| {
-                !source.has_leader_of(piece.position)
-                    || (self.keeps_uncompared && piece.position.index < source.index)
-            };
+            let is_in_doubt = |source: Position| !source.has_leader_of(piece.position);
             if may_have_parted && self.compared.source.is_some_and(is_in_doubt) {
-                (self.compared, self.keeps_uncompared, self.stream) = Default::default();
+                (self.compared, self.stream) = Default::default();
                 return Ok(None);
             }
             // Books that have all those events replace even later ones, which their stream may not lead to.
@@ -480,11 +469,8 @@ impl Fetch {
                 }
                 let events = decode(&slices)?;
                 // Even if they follow our last event, the donor may have no seam to compare that with.
-                if oldest && first > archive.last().max(1) && !events.is_empty() {
+                if oldest && first > archive.last().clamp(1, next) && !events.is_empty() {
                     archive.skip_to(first);
-                    self.keeps_uncompared = false;
-                } else if first > next {
-                    self.keeps_uncompared = true;
                 }
                 for (number, event) in (first..).zip(events) {
                     if number > archive.last() {
@@ -560,7 +546,7 @@ mod tests {
                 let CatchUp::Piece(piece) = message else { panic!("{message:?}") };
                 let piece = Some(piece).filter(|piece| !piece.contradicts(archive, &[]))?;
                 if let Some(snapshot) = fetch.take(now, piece, archive).ok()? {
-                    *compared = fetch.compared_for_good();
+                    *compared = fetch.compared;
                     return Some(snapshot);
                 }
             }
@@ -671,6 +657,30 @@ mod tests {
         assert!(try_fetch(&behind, &mut archive, compared).is_none());
     }
 
+    /// The stale donor has forgotten the asker's second event, and has the same third one. Its fourth
+    /// has the key of that second one. Its books are never saved, and the log then feeds the asker's.
+    #[test]
+    fn no_event_is_appended_behind_those_that_the_donor_has_forgotten() {
+        let history = [(10, decide(10)), (30, decide(50)), (40, decide(40))];
+        let stale = state_after(&[
+            (10, decide(10)),
+            (30, decide(30)),
+            (30, Op::Forget(1)),
+            (40, decide(40)),
+            (50, decide(50)),
+            (60, Op::Forget(31)),
+        ]);
+        let (_, mut archive) = state_after(&history);
+        fetch(&stale, &mut archive);
+
+        let mut books = Books::new(0, 1);
+        for (at_ms, op) in history.iter().chain([&(70, decide(70))]) {
+            books.apply(op, *at_ms, &mut archive).unwrap();
+        }
+        let may_lead = !archive.has_dropped_beyond(books.horizon());
+        assert!(!may_lead || books.apply(&decide(50), 80, &mut archive).is_err(), "it pays twice");
+    }
+
     /// The donor falls silent before its pages, and comes back with the books of the other history.
     #[test]
     fn a_donor_that_has_gone_over_to_another_history_is_compared_again() {
@@ -756,7 +766,7 @@ mod tests {
         assert_eq!((piece.stream, piece.position.term), (2, 1));
         assert!(fetch.take(now, piece, &mut archive).is_ok());
 
-        try_fetch(&stale, &mut archive, &mut fetch.compared_for_good()).unwrap();
+        try_fetch(&stale, &mut archive, &mut fetch.compared).unwrap();
         assert_eq!(archive.read(1, 3), stale.1.read(1, 3), "the books are of another history");
     }
 

@@ -204,7 +204,7 @@ impl Snapshots {
         }
         fetch.compared.follow_log(consensus, piece.position);
         let outcome = fetch.take(now, piece, archive);
-        self.compared = fetch.compared_for_good();
+        self.compared = fetch.compared;
         match outcome {
             Ok(None) if fetch.disk_wait(now) > self.disk_patience => {
                 self.disk_patience *= 2;

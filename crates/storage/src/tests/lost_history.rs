@@ -173,6 +173,32 @@ fn a_skip_to_the_very_next_event_gives_up_the_earlier_ones_for_good() {
     }
 }
 
+/// A copy does that if its donor has forgotten only some of the events that lie ahead of the books.
+#[test]
+fn a_skip_within_the_archive_is_on_disk_with_the_next_event() {
+    for (first, appends) in [(72, true), (256, true), (257, false), (500, true), (500, false)] {
+        let root = ahead(70, 500);
+        let (mut opened, last) = (open(root.path()), 500 + u64::from(appends));
+        let mut kept = opened.archive.read(first, usize::MAX);
+        opened.archive.skip_to(first);
+        opened.archive.skip_to(2);
+        assert!(opened.archive.has_dropped_beyond(opened.books.horizon()));
+        if appends {
+            kept.push(Event { at_ms: 1, fact: Fact::Term(1, 0, Vec::new()) });
+            opened.archive.append(kept[kept.len() - 1].clone());
+            opened.archive.handle().make_durable(last).unwrap();
+        }
+        opened.snapshots.save(position(2), &opened.books).unwrap();
+        drop(opened);
+        let Single { archive, damage, books, .. } = open(root.path());
+        assert_eq!((damage, archive.last(), archive.read(first, usize::MAX)), (None, last, kept));
+        assert_eq!(archive.find(Mark::Decision, &id(first - 1)), Some(first));
+        // If nothing has been joined to them, the earlier events may come back, but only with their keys.
+        assert_eq!(archive.has_dropped_beyond(books.horizon()), appends);
+        assert_eq!(archive.find(Mark::Decision, &id(first - 2)).is_none(), appends);
+    }
+}
+
 /// What was found damaged, and the last event of the books.
 fn reopened(root: &Path) -> (Option<String>, u64) {
     let opened = open(root);
