@@ -640,7 +640,7 @@ mod tests {
 
     /// The first donor has forgotten the lost event, and the second one's books still remember its place.
     #[test]
-    fn events_that_one_donor_has_forgotten_are_compared_with_the_next() {
+    fn events_that_one_donor_has_forgotten_are_not_kept_for_the_next() {
         let history = [
             (10, decide(10)),
             (30, Op::Forget(1)),
@@ -654,7 +654,8 @@ mod tests {
         ahead.1.read(2, 2).into_iter().for_each(|event| archive.append(event));
         let compared = &mut Compared::default();
         try_fetch(&ahead, &mut archive, compared).unwrap();
-        assert!(try_fetch(&behind, &mut archive, compared).is_none());
+        let Snapshot { books, .. } = try_fetch(&behind, &mut archive, compared).unwrap();
+        assert!(archive.read(1, 1).is_empty() && archive.has_dropped_beyond(books.horizon()));
     }
 
     /// The stale donor has forgotten the asker's second event, and has the same third one. Its fourth
@@ -805,11 +806,14 @@ mod tests {
     }
 
     #[test]
-    fn events_that_a_donor_had_forgotten_are_compared_if_it_returns_with_older_books() {
+    fn events_that_a_donor_had_forgotten_are_gone_if_it_returns_with_older_books() {
         let (_, archive) = state_after(&[1, 2, 3, 4].map(|it| (it, decide(it))));
-        for (index, compared) in [(100, 5), (90, 0)] {
-            let streams: [&[Offer]; 2] = [&[((1, 100, 6), (3, 4))], &[((1, index, 5), (5, 5))]];
-            assert_eq!(compared_after(archive.clone(), &streams), compared);
+        for index in [100, 90] {
+            let (mut fetch, mut archive) = (Fetch::new(0, Instant::now(), 0), archive.clone());
+            take_stream(&mut fetch, &mut archive, &[((1, 100, 6), (3, 4))]);
+            assert_eq!(archive.dropped(), 2);
+            take_stream(&mut fetch, &mut archive, &[((1, index, 5), (5, 5))]);
+            assert_eq!(fetch.compared.last_event, 5);
         }
     }
 
