@@ -16,3 +16,4 @@ If they do not, or if the shard's feed ends before the cut, the backup begins ag
 **A second reading** looked for a sound backup that is now refused, with a cut that has no events, and with a retention, which never forgets the last event. It found none, by reading alone.
 It did find that a backup which the last release had joined was still restored: [bug 164](bug-164-joined-backup-was-restored.md).
 A checkpoint of the same number that is cut again after the loss fails the digest, so that backup ends with an error and has no manifest.
+The last event alone was not enough, which is [bug 285](bug-285-backup-pages-of-two-histories.md).

@@ -32,4 +32,4 @@ Its test fails without either half of the fix. Nothing failed when the inheritan
 | the same with 0.1 ms added, and the leader killed every 3 s | not measured | 25 s, and it never began again |
 
 A replica that crashes more often than one whole copy takes no longer finishes it. That breaks no promise: a replica must recover once faults end, and a shard does not wait for a copy until the log is full
-([bug 42](bug-42-majority-waits-for-a-copy.md)), where a restart now lengthens the wait. `docs/limits.md` says so. To resume safely, the replica would have to keep on its disk how far it has compared, which changes the folder's format.
+([bug 42](bug-42-majority-waits-for-a-copy.md)), where a restart now lengthens the wait. `docs/limits.md` says so. To resume safely, the replica would have to keep on its disk how far it has compared, which changes the folder's format. This is now [bug 283](bug-283-crashing-replica-never-finishes-a-copy.md).

@@ -15,3 +15,4 @@ A donor's read outlasted a stream and a change of leader. The asker took that pi
 
 **Second reading.** It found no fault, by reading. A piece is begun only before its last event, and no read goes beyond that, so the count of missing events cannot fall below zero.
 A piece of pages is never taken over, since only events are read in the background. The test fails with the fix taken out.
+The random copies now also run with histories that look alike and with slow reads. They found no fault in this fix, but they found [bug 284](bug-284-own-books-of-another-history.md).

@@ -46,8 +46,12 @@ The column "before" tells what happened before the fixes that its row names. The
 | One shard must reconcile at a first start | The others serve without asking | Those that it asks before their first commit must reconcile too | [265](bug-265-founder-broke-its-peers-promise.md) |
 | A leader returns within its lease, on an empty disk or without its mark | It rejoins at once | It waits until the lease is over. Beside a follower that has restarted, an election timeout may follow | [214](bug-214-twin-ended-the-lease.md), [263](bug-263-moved-seat-confirmed-a-twin.md) |
 | A server has heard no other machine for over 2 s | It goes on at once | It goes on a round trip later, or a second later if a machine that it asks is down. With an election timeout of 3 s, that made a failover take 4.55 s in place of 3.05 s | [31](bug-31-cluster-file-believed-and-unbounded.md) |
+<<<<<<< HEAD
 | A removed machine and a member accuse each other in a server's file check | The server believes whichever speaks next | It hears neither until a third machine or an operator settles it | [31](bug-31-cluster-file-believed-and-unbounded.md#two-machines-that-accuse-each-other) |
 | A replica restarts while it copies the history, or a joiner's copy breaks off across a change of leader | It goes on from the events on its disk | It fetches those events again, and compares them | [237](bug-237-equal-seam-in-two-histories.md), [261](bug-261-donor-changed-its-history-between-streams.md) |
+=======
+| A replica restarts while it copies the history, or a joiner's copy breaks off across a change of leader | It goes on from the events on its disk | It fetches those events again, and compares them. One that keeps crashing [never finishes](bug-283-crashing-replica-never-finishes-a-copy.md) | [237](bug-237-equal-seam-in-two-histories.md), [261](bug-261-donor-changed-its-history-between-streams.md) |
+>>>>>>> 2a90def (Show bug 283: a replica that keeps crashing never finishes its copy)
 | A copying replica's disk takes over 5 s for a read, or its donor dies on a slow path | It keeps its stream, or leaves the donor after a second | It opens a new stream after each window, or leaves the donor once the earlier pieces have arrived | [268](bug-268-hung-read-kept-a-loan.md), [270](bug-270-new-streams-starved-behind-old-ones.md) |
 | A seat's holder stalls just as its joiner is named | The seat moves at once | It moves up to four election timeouts later | [241](bug-241-short-stall-left-a-moved-folder.md), [260](bug-260-holder-held-up-its-move.md) |
 | A moved seat's folder holds entries that its new holder has not applied, or an operator's files | `up` deletes it | It takes its room until an operator deletes it | [205](bug-205-move-deleted-lost-commits.md), [242](bug-242-move-deleted-other-files.md), [259](bug-259-move-deleted-files-in-the-archive.md) |

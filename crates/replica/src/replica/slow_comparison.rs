@@ -325,3 +325,30 @@ fn the_copy_ends_although_new_streams_wait_behind_old_ones_on_a_slow_path() {
     }
     assert!(stuck.is_empty(), "{stuck:?}");
 }
+
+/// There are 16 pieces of events, and each life of the asker lasts for eight.
+#[test]
+#[should_panic(expected = "bug 283")]
+fn the_copy_of_the_events_ends_although_the_asker_keeps_crashing() {
+    let mut shard = Shard::after_a_broken_copy(0..0, 1);
+    shard.path = Some(VecDeque::new());
+    for life in 1..=20 {
+        let mut taken = 0;
+        for _ in 0..200 {
+            shard.run(10, None);
+            if taken < 8
+                && let Some((from, piece)) = shard.path.as_mut().and_then(VecDeque::pop_front)
+            {
+                shard.replicas[ASKER].handle_peer(shard.now, from, piece);
+                taken += 1;
+            }
+        }
+        // Its log and its archive survive, and all else that it knew of the copy is gone.
+        let asker = &mut shard.replicas[ASKER];
+        asker.snapshots = Snapshots::new(shard.now, asker.node, 3, u64::MAX >> 8, life << 16);
+        shard.path = Some(VecDeque::new());
+    }
+    let last = shard.replicas[ASKER].archive().last();
+    assert!(last > 0, "nothing was copied");
+    assert!(last == EVENTS, "bug 283: 20 lives have copied only {last} events");
+}
