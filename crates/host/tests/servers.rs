@@ -624,9 +624,12 @@ fn is_one_of_three_deceived(liar_removes_the_other: bool) -> bool {
     servers.run(SECOND / 2);
     servers.is_cut = Box::new(|node| node.seat == 0);
     servers.are_files_lost = false;
-    // The liar has a minute, unless its removal is known, since a real network then turns it away.
-    let end = servers.now + Duration::from_secs(60);
-    servers.run_until(|it| it.hosts[1].cluster().epoch() > it.cluster.epoch() || it.now > end);
+    // The liar may go on until its removal is known, since a real network then turns it away.
+    let has_news = (0..200 * SECOND).any(|_| {
+        servers.step();
+        servers.hosts[1].cluster().epoch() > servers.cluster.epoch()
+    });
+    assert!(has_news || liar_removes_the_other, "it has not taken a file that nobody disputes");
     servers.hosts[1].cluster().is_on(taken, "m2")
 }
 
