@@ -150,6 +150,37 @@ fn a_seat_that_has_moved_is_no_longer_heard_and_its_neighbours_are() {
     assert_eq!(all.networks[0].last_id, 2, "the connection was kept");
 }
 
+/// The host credits a refusal to the machine that has the seat now.
+#[test]
+fn a_refusal_is_passed_on_only_if_its_server_still_has_the_seat_that_was_dialled() {
+    for has_moved in [false, true] {
+        let (mut all, dialled) = (Shardlet::shared(), seat(0, 2));
+        let mut later = Cluster::clone(&all.networks[0].cluster);
+        let mut forged = later.clone();
+        (0..SHARDS).for_each(|shard| forged.move_seat(seat(shard, 0), "m2", 1 + shard, &[0; 32]));
+        all.networks[2].reconfigure(Instant::now(), forged.into());
+        later.move_seat(dialled, "m1", 1, &[0; 32]);
+
+        // The clock stands still, so the dial cannot time out.
+        let now = Instant::now();
+        all.networks[0].send(now, seat(0, 0), dialled, &"there?".into());
+        if has_moved {
+            all.networks[0].reconfigure(now, later.into());
+        }
+        let deadline = now + PATIENCE;
+        while all.networks[0].routes.values().any(|route| route.dialled.is_some()) {
+            assert!(Instant::now() < deadline, "it never happened");
+            for (network, received) in all.networks.iter_mut().zip(&mut all.received) {
+                network.wait(Instant::now() + Duration::from_micros(100)).unwrap();
+                received.extend(network.receive(now, 0));
+                network.flush(now);
+            }
+        }
+        let is_passed_on = all.received[0].iter().any(|it| matches!(it, Incoming::Cluster(..)));
+        assert_eq!(is_passed_on, !has_moved);
+    }
+}
+
 #[test]
 fn a_clone_of_a_shared_server_is_never_heard() {
     let mut all = Shardlet::shared();
