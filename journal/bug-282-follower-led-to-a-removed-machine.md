@@ -13,3 +13,7 @@ That is safe, since a removal is final and no replica that knows of it hears tha
 **Tests.** `a_follower_cannot_lead_a_client_to_a_machine_that_it_knows_to_be_removed` and `a_client_that_was_led_to_a_machine_leaves_it_when_it_hears_of_its_removal` fail without the fix.
 
 **Cost.** None in an honest cluster.
+
+**A second reading** found that the client read its sockets before it left removed machines. News from a caller, such as a gateway that watches its file, does not wake the client's task. So if an answer of the removed machine was the next thing to wake it, that answer was believed.
+The client now leaves first. `an_answer_that_comes_just_after_the_news_of_its_machines_removal_is_not_believed` fails without that. An answer that an honest former holder gives at that moment is lost, as on any broken connection.
+A client with an older file goes on as before, since it knows of no removal. One with a newer file loses only a leader on a removed machine, which no replica that knows of the removal would hear. Those two cases were only read.

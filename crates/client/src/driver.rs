@@ -144,6 +144,8 @@ impl Future for Task {
     fn poll(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
         let (task, now) = (self.get_mut(), Instant::now());
         let closed = task.take_orders(cx, now);
+        // This comes before the read, since news of a removal does not wake the task.
+        task.leave_former_holders(now);
         task.pool.read(cx, now, |node, incoming| {
             task.shards[usize::from(node.shard)].handle_incoming(now, node.seat, incoming);
             task.to_poll.mark_ready(node.shard.into());
@@ -151,7 +153,6 @@ impl Future for Task {
         while let Some((node, loss)) = task.pool.pop_lost() {
             task.lose(now, node, loss);
         }
-        task.leave_former_holders(now);
         task.to_poll.advance(now);
         while let Some(shard) = task.to_poll.pop_ready() {
             task.to_poll.schedule(shard, task.shards[shard].poll(now, &mut task.pool));

@@ -2,7 +2,7 @@
 //! the audit meet books that no real cluster would keep.
 
 use std::{
-    sync::{Arc, LazyLock},
+    sync::{Arc, LazyLock, OnceLock},
     time::Duration,
 };
 
@@ -237,6 +237,26 @@ async fn a_client_that_was_led_to_a_machine_leaves_it_when_it_hears_of_its_remov
     client.submit(transfer(1), Tier::Safe, false).settled().await.unwrap();
     client.learn_cluster(&removal);
     assert_reaches_no_leader(&client).await;
+}
+
+/// The news does not wake the client's task, so the answer is the first thing that it sees.
+#[tokio::test]
+async fn an_answer_that_comes_just_after_the_news_of_its_machines_removal_is_not_believed() {
+    let news = Arc::new(OnceLock::<(Client, Cluster)>::new());
+    let to_tell = news.clone();
+    let gone = replica(Ok(1), 0, move |request| {
+        let (client, removal) = to_tell.get().unwrap();
+        client.learn_cluster(removal);
+        completes(request)
+    });
+    let mut old = cluster(&[&[gone.await, 2, 3]]);
+    old.machines.push(Machine { name: "gone".into(), gateway_port: 4, ..old.machines[0].clone() });
+    old.shards[0].seats[0].machine = "gone".into();
+    let mut removal = old.clone();
+    removal.move_seat(Node { shard: 0, seat: 0 }, "here", DEAD, &[0; 32]);
+    removal.remove_machine("gone");
+    let (client, _) = news.get_or_init(|| (Client::new(old, Options::default()).unwrap(), removal));
+    assert_reaches_no_leader(client).await;
 }
 
 #[tokio::test]
