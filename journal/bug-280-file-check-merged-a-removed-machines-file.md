@@ -11,3 +11,7 @@ That broke the promise that a removed machine is not heard by a replica that kno
 **Test.** `a_server_that_hears_of_a_removal_during_its_file_check_drops_the_removed_machines_answer` fails without the fix.
 
 **Cost.** None.
+
+**A second reading** found the same gap outside a file check. A server's sockets follow a new cluster file only at the end of a turn. So if `up` brought the news of a removal, whatever the removed machine had sent for that same turn was still believed.
+A liar that floods the server could count on that. A message, a refusal or a newcomer is now dropped as soon as the server's own file has removed its machine, which only loses what the sockets would refuse a turn later.
+`a_removed_machine_is_not_heard_in_the_turn_that_brings_the_news` fails without that. The reading found no way in which either change could drop the word of a member.

@@ -113,10 +113,10 @@ impl FileCheck {
         }
     }
 
-    /// Drops the files of machines that `ours` has removed. That news may have come by another way
-    /// since they answered, and then the files of those who know have none and accuse nobody.
-    pub fn forget_removed(&mut self, ours: &Cluster) {
-        self.files.retain(|machine, _| !ours.has_removed(machine));
+    /// Drops the files of machines that are no longer believed. A removal may have become known by
+    /// another way since they answered, and then those who know have no news and accuse nobody.
+    pub fn retain_answers(&mut self, is_believed: impl Fn(&str) -> bool) {
+        self.files.retain(|machine, _| is_believed(machine));
     }
 
     /// The seats to ask now, or none if it is over. Rounds are counted, so a stall uses up only one.

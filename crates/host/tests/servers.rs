@@ -55,6 +55,7 @@ struct Servers {
     gossip: Vec<GossipFilter<u8>>,
     files_sent: usize,
     are_files_lost: bool,
+    last_lost_file: Option<Envelope>,
     /// How many questions of file checks have been sent.
     file_checks: usize,
     requests: u64,
@@ -96,6 +97,7 @@ impl Servers {
             gossip: (0..seats).map(|_| GossipFilter::default()).collect(),
             files_sent: 0,
             are_files_lost: false,
+            last_lost_file: None,
             file_checks: 0,
             requests: 0,
             overloaded: 0,
@@ -170,8 +172,9 @@ impl Servers {
             let is_file = message.cluster_file().is_some();
             self.files_sent += usize::from(is_file);
             self.file_checks += usize::from(message.is_file_check());
-            let is_lost = is_file && self.are_files_lost;
-            if !is_lost && !(self.is_cut)(from) && !(self.is_cut)(to) {
+            if is_file && self.are_files_lost {
+                self.last_lost_file = Some(Envelope { from, to, message });
+            } else if !(self.is_cut)(from) && !(self.is_cut)(to) {
                 self.hosts[usize::from(to.seat)].handle_peer(from, to, Box::new(message));
             }
         }
@@ -702,4 +705,59 @@ fn a_server_hears_neither_of_two_machines_that_accuse_each_other_until_it_knows_
     });
     assert!(steps <= 3 * SECOND, "it took {steps} steps");
     assert_eq!(**servers.hosts[1].cluster(), truth);
+}
+
+/// Bug 280. The driver turns a removed machine away only after the next poll.
+#[test]
+fn a_removed_machine_is_not_heard_in_the_turn_that_brings_the_news() {
+    for is_refusal in [false, true] {
+        let mut servers = Servers::new(1, 3, Pools::default());
+        let [taken, own, liar] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+        let mut truth = Cluster::clone(&servers.cluster);
+        let mut forged = truth.clone();
+        forged.move_seat(taken, "m2", 9, &[0; 32]);
+        truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
+        truth.move_seat(liar, "new", 9, &[0; 32]);
+        truth.remove_machine("m2");
+        servers.hosts[2].handle_cluster(&forged);
+        servers.are_files_lost = true;
+        servers.run_until(|it| it.last_lost_file.as_ref().is_some_and(|file| file.from == liar));
+        let lie = servers.last_lost_file.take().unwrap().message;
+        // Another machine has been heard in this turn, so no file check is due.
+        servers.hosts[1].handle_refusal(taken, Cluster::clone(&servers.cluster));
+
+        servers.hosts[1].handle_cluster(&truth);
+        if is_refusal {
+            servers.hosts[1].handle_refusal(liar, forged);
+        } else {
+            servers.hosts[1].handle_peer(liar, own, Box::new(lie));
+        }
+        servers.is_cut = Box::new(|_| true);
+        servers.run(SECOND);
+        assert_eq!(**servers.hosts[1].cluster(), truth, "it has believed the removed machine");
+    }
+}
+
+/// Bug 31.
+#[test]
+fn the_answer_that_ends_a_stalled_file_check_is_not_believed_if_its_machine_is_in_dispute() {
+    let mut servers = Servers::new(1, 3, Pools::default());
+    let [taken, _, liar] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    let mut truth = Cluster::clone(&servers.cluster);
+    let mut forged = truth.clone();
+    forged.move_seat(taken, "m2", 9, &[0; 32]);
+    forged.remove_machine("m0");
+    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
+    truth.move_seat(liar, "new", 9, &[0; 32]);
+    truth.remove_machine("m2");
+    servers.is_cut = Box::new(|_| true);
+    servers.run(3 * SECOND);
+    servers.hosts[1].handle_refusal(liar, forged.clone());
+    servers.hosts[1].handle_refusal(taken, truth);
+
+    servers.now += Duration::from_secs(3);
+    servers.hosts[1].note_read(servers.now);
+    servers.hosts[1].handle_refusal(liar, forged);
+    servers.run(3 * SECOND);
+    assert_eq!(servers.hosts[1].cluster(), &servers.cluster, "it has believed the removed machine");
 }
