@@ -181,10 +181,20 @@ A liar can have a member shut out only if that member has answered with the liar
 
 **The tests.** `even_if_the_removed_machine_says_that_the_other_was_removed` used to be expected to fail. `a_server_hears_neither_of_two_machines_that_accuse_each_other_until_it_knows_which_is_removed` covers a refusal, a long silence and the end of a dispute.
 Both fail without the fix. The case also ran once in each layout with real processes: of five machines, only the liar and the one that it accused answered the paused one for 15 s, and then the liar's successor resumed.
-Without the fix the accused machine lost its seat, or the paused one took the forged move. With it nobody was deceived, and the dispute was over about 4 s after the successor's return. That run is not kept, since a busy machine could miss the check's deadline.
+Without the fix the accused machine lost its seat, or the paused one took the forged move. With it nobody was deceived, and the dispute was over about 4 s after the successor's return.
+`a_paused_server_believes_neither_of_two_machines_that_accuse_each_other` keeps a shorter case with three real servers, and gives the check 6 s so that a busy machine does not miss its deadline.
 
 **The cost.** While the liar keeps answering and no third machine does, the server and the member that knows do not serve together, although they may be a good majority.
 No design can avoid that: the server gets the same answers if the two have changed roles, so whichever it chose could be the liar. A restart of the server forgets a dispute.
+
+**A second reading** found three ways around a dispute, and each now has a fix and a test.
+
+- If a server stalled for 2 s just after both had answered, the liar's next refusal ended that check and became the only answer to the next. A check now leaves out the files of machines in dispute. See `the_answer_that_ends_a_stalled_file_check_is_not_believed_if_its_machine_is_in_dispute`.
+- The liar could be heard in the very turn in which `up` ended the dispute ([bug 280](bug-280-file-check-merged-a-removed-machines-file.md)).
+- Its refusal could pass for its successor's ([bug 292](bug-292-refusal-credited-to-the-new-holder.md)).
+
+It found no dispute that an honest move, `replace` or `shrink` could begin with a member, since that takes a file which has removed the member. That was only read.
+The test of the two machines had been changed so that it could end with neither believed. That had cut the liar's time from 200 s to 60 s, and no longer demanded that an undisputed file be taken. Both are restored.
 
 **A further reading** of the same paths found two ways by which a removed machine was believed by one that knew of the removal: [bug 280](bug-280-file-check-merged-a-removed-machines-file.md) and [bug 282](bug-282-follower-led-to-a-removed-machine.md). Both are fixed.
 

@@ -281,6 +281,45 @@ async fn a_server_that_was_paused_during_a_removal_is_not_deceived(shared: Share
     told.check(&site.client()).await;
 }
 
+/// The servers run without `up`, so that only b's file check stands between it and the liar.
+#[tokio::test]
+async fn a_paused_server_believes_neither_of_two_machines_that_accuse_each_other() {
+    let site = Site::init_with(ALL, 1).await;
+    let (path, mut first) = (site.scratch.path(), site.cluster());
+    // The others then have 6 s to answer, which a busy machine may need.
+    let silence = Duration::from_secs(12);
+    first.settings.election_timeout_ms = silence.as_millis() as u64;
+    let [on_a, on_b, on_c] = ["a", "b", "c"].map(|name| nodes_on(&first, name)[0]);
+    let (mut truth, mut forged) = (first.clone(), first.clone());
+    let c = first.machine("c").unwrap().clone();
+    truth.add_machine(Machine { name: "d".into(), gateway_port: 12_449, ..c });
+    truth.move_seat(on_c, "d", 12_451, &[0; 32]);
+    truth.remove_machine("c");
+    forged.move_seat(on_a, "c", 12_450, &[0; 32]);
+    forged.remove_machine("a");
+    let start = async |name: &str, node, file: &Cluster| {
+        write_cluster(&path.join(format!("{name}.toml")), file).unwrap();
+        let flags = format!("--machine {name} --dir {name} --cluster {name}.toml");
+        let server = Daemon::start(site.command(&format!("server {flags} --secrets secrets")));
+        let client = Client::new(file.clone(), site.options()).unwrap();
+        until(async || client.ask_node(node, Request::Describe).await.is_ok(), |&ok| ok).await;
+        server
+    };
+    let mut b = start("b", on_b, &first).await;
+    b.signal(Signal::STOP);
+    let pause = sleep(silence + Duration::from_secs(1));
+    let _others = tokio::join!(start("a", on_a, &truth), start("c", on_c, &forged), pause);
+    b.signal(Signal::CONT);
+    b.prints("machines a and c each say that the other has been removed").await;
+
+    // Both go on calling meanwhile. Then an operator settles it.
+    sleep(Duration::from_secs(3)).await;
+    let saved = read_cluster(&path.join("b/cluster.toml")).unwrap();
+    assert_eq!(saved.shards, first.shards, "it has believed one of them");
+    write_cluster(&path.join("b.toml"), &truth).unwrap();
+    site.assert_undeceived("b").await;
+}
+
 #[tokio::test]
 async fn a_machine_without_a_replica_does_not_go_on_asking_only_the_removed_one() {
     let (mut site, load) = Site::init_with(ALL, 2).await.start().await;
