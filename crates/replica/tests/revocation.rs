@@ -99,6 +99,10 @@ impl Shard {
             let (replica, mut out) = (&mut self.replicas[seat], Output::default());
             replica.poll(self.now, 0, &mut out);
             out.writes.iter().for_each(|write| replica.handle_synced(write.number));
+            for file in out.moves {
+                let digest = file.digest();
+                replica.adopt_cluster(self.now, &file.into(), digest);
+            }
             out.books_to_sum.iter().for_each(|books| replica.handle_summed(books.cut()));
             self.answers.extend(out.clients.into_iter().map(|(_, it, _)| (it.request, it.result)));
             let from = replica.node();
@@ -142,8 +146,7 @@ impl Shard {
 
     fn ask(&mut self, session: Session, request: Request) -> Answer {
         let leader = self.leader();
-        // A change of settings must be asked for twice.
-        if matches!(request, Request::Set(_)) {
+        if request.is_asked_twice() {
             self.send(leader, session, request.clone());
         }
         let request = self.send(leader, session, request);
@@ -166,7 +169,7 @@ impl Shard {
     /// Sends `seat` every request with the revoked token, and then lets it catch up.
     fn assert_powerless_at(mut self, seat: usize) {
         let before = self.state();
-        let repeats = requests().into_iter().filter(|it| matches!(it, Request::Set(_)));
+        let repeats = requests().into_iter().filter(Request::is_asked_twice);
         let all = requests().into_iter().chain(repeats);
         let sent = Vec::from_iter(all.map(|it| (self.send(seat, THIEF, it.clone()), it)));
         self.is_paused = false;

@@ -71,7 +71,8 @@ impl Oracle {
         caller: (Session, u64),
         result: &Result<Reply, Refusal>,
     ) -> Check {
-        let was_refused = matches!(result, Err(Refusal::Invalid(_) | Refusal::NotLeader(_)));
+        let was_refused =
+            matches!(result, Err(Refusal::Invalid(_) | Refusal::NotLeader(_) | Refusal::Undecided));
         if was_refused || result.is_ok() {
             let orders = &mut self.seats.joiner_orders;
             let was_unused = orders.extract_if(.., |it| it.caller == caller).count() > 0;
