@@ -464,3 +464,49 @@ fn a_change_of_settings_that_was_held_up_does_not_undo_a_later_one() {
         assert_eq!(shard.state(), before);
     }
 }
+
+/// Bug 294. Neither naming a joiner nor calling it off ends a generation, so either could undo the other.
+#[test]
+fn an_order_about_a_joiner_that_was_held_up_does_not_undo_a_later_one() {
+    const GIVEN_UP: Session = 3;
+    let to = |machine: &str| {
+        Request::CopyAndMove(Move { seat: 2, generation: 0, machine: machine.into(), port: 2 })
+    };
+    for orders in [&["d", "c"][..], &["d", "c", "d"]] {
+        for had_asked_once in [false, true] {
+            let mut shard = Shard::start();
+            let (leader, now) = (shard.leader(), shard.now);
+            shard.replicas[leader].handle_call(now, GIVEN_UP, Call::Token(Some("operator".into())));
+            let held_up = orders.len() - 2;
+            for (place, machine) in orders.iter().enumerate() {
+                if had_asked_once && place == held_up {
+                    shard.send(leader, GIVEN_UP, to(machine));
+                }
+                assert_eq!(shard.ask(OPERATOR, to(machine)), Ok(Reply::Done));
+                shard.run(1);
+            }
+            let before = shard.state();
+            shard.send(leader, GIVEN_UP, to(orders[held_up]));
+            shard.run(1);
+            assert_eq!(shard.state(), before);
+        }
+    }
+}
+
+/// Each is answered in turn, and so asks again just after the others have. In every round one is taken.
+#[test]
+fn operators_who_change_settings_at_once_all_succeed() {
+    let set = |session| Request::Set(vec![("caps.amount".into(), Some(session))]);
+    let mut shard = Shard::start();
+    let (leader, now) = (shard.leader(), shard.now);
+    let mut waiting = Vec::from_iter(10..20);
+    for &session in &waiting {
+        shard.replicas[leader].handle_call(now, session, Call::Token(Some("operator".into())));
+    }
+    for _ in 0..2 * waiting.len() {
+        let sent = Vec::from_iter(waiting.iter().map(|&it| (it, shard.send(leader, it, set(it)))));
+        let is_refused = |&(_, number): &_| shard.answer(number) == Err(Refusal::Undecided);
+        waiting = sent.into_iter().filter(is_refused).map(|(session, _)| session).collect();
+    }
+    assert_eq!(waiting, []);
+}

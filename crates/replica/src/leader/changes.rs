@@ -1,4 +1,4 @@
-//! Keeping a change of settings that was held up from undoing a later one.
+//! Keeping a change of settings or of joiner that was held up from undoing a later one.
 //!
 //! A client sends a request again if its first sending goes unanswered, and that sending may still
 //! arrive, long after the command has ended. So a change must be asked for twice on one connection,
@@ -7,25 +7,23 @@
 
 use std::collections::VecDeque;
 
-use tollgate_wire::Refusal;
+use tollgate_wire::{Refusal, Request};
 
 use crate::Session;
 
 /// How many changes may wait to be asked for again. One that is forgotten starts over.
 const ASKED_MAX: usize = 64;
 
-type Change = (String, Option<u64>);
-
 #[derive(Default)]
-pub(super) struct Overrides {
+pub(super) struct Changes {
     /// What has been asked for once since the last change was proposed.
-    asked: VecDeque<(Session, Vec<Change>)>,
+    asked: VecDeque<(Session, Request)>,
 }
 
-impl Overrides {
-    /// Succeeds if the changes are to be proposed now.
-    pub fn admit(&mut self, session: Session, changes: &[Change]) -> Result<(), Refusal> {
-        let request = (session, changes.to_vec());
+impl Changes {
+    /// Succeeds if the change is to be proposed now.
+    pub fn admit(&mut self, session: Session, change: Request) -> Result<(), Refusal> {
+        let request = (session, change);
         if self.asked.contains(&request) {
             self.asked.clear();
             return Ok(());
