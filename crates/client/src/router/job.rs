@@ -102,6 +102,10 @@ impl Job {
         !matches!(self.order.route, Route::Seat(_))
     }
 
+    pub fn is_change(&self) -> bool {
+        self.is_for_leader() && self.order.request.is_asked_twice()
+    }
+
     /// Whether a healthy leader would answer at once. A read of the feed waits for news.
     pub fn is_urgent(&self) -> bool {
         self.is_for_leader() && !matches!(self.order.request, Request::Feed { .. })

@@ -74,6 +74,10 @@ impl Jobs {
         self.for_leader() < self.len()
     }
 
+    pub fn awaits_change(&self) -> bool {
+        self.all.iter().any(|(_, job)| job.flight.is_some() && job.is_change())
+    }
+
     pub fn awaited(&self) -> Awaited {
         match (self.flying, self.urgent) {
             (0, _) => Awaited::Nothing,

@@ -225,8 +225,12 @@ impl Router {
 
     /// Does what is due, and sends what can be sent.
     pub fn poll(&mut self, now: Instant) {
-        for job in self.jobs.expire(now) {
-            self.fail(&job, Error::unknown(self.why_late(&job)));
+        let expired = self.jobs.expire(now);
+        for job in &expired {
+            self.fail(job, Error::unknown(self.why_late(job)));
+        }
+        if expired.iter().any(Job::is_change) {
+            self.abandon_change(now);
         }
         self.hang_up_on_silence(now);
         self.poll_breaker(now);
@@ -369,7 +373,11 @@ impl Router {
 
     /// Sends the leader all that is ready, and all that an earlier one still owes.
     fn serve(&mut self, now: Instant, leader: Seat) {
-        if self.served.replace(leader) != Some(leader) {
+        if self.served != Some(leader) {
+            if self.jobs.awaits_change() {
+                self.abandon_change(now);
+            }
+            self.served = Some(leader);
             self.jobs.recall();
         }
         let mut sent = false;
@@ -421,10 +429,22 @@ impl Router {
         for seat in self.seats() {
             let silent_since = self.lines[usize::from(seat)].silent_since;
             if silent_since.is_some_and(|since| since + SILENCE_MAX <= now) {
-                self.handle_lost(now, seat, Loss::Broken("it does not answer".into()));
-                self.actions.push_back(Action::HangUp(seat));
+                self.hang_up(now, seat);
             }
         }
+    }
+
+    /// Gives up the connection that a change was sent on. Were it sent there again, both sendings
+    /// could be held up, and would pass for [asking twice](Request::is_asked_twice).
+    fn abandon_change(&mut self, now: Instant) {
+        if let Some(seat) = self.served {
+            self.hang_up(now, seat);
+        }
+    }
+
+    fn hang_up(&mut self, now: Instant, seat: Seat) {
+        self.handle_lost(now, seat, Loss::Broken("it does not answer".into()));
+        self.actions.push_back(Action::HangUp(seat));
     }
 
     fn fail(&mut self, job: &Job, error: Error) {

@@ -809,3 +809,28 @@ fn a_payment_whose_ticket_is_kept_back_fails_only_in_doubt() {
         assert_eq!(stage.router.outstanding(), 0);
     }
 }
+
+/// Bug 295. Two sendings that are held up on one connection would be taken as asking twice.
+#[test]
+fn a_change_is_not_sent_again_on_a_connection_that_has_left_it_unanswered() {
+    let change = || order(Request::Set(vec![("caps.amount".into(), Some(5))]), Route::Leader);
+    for changes_leader in [false, true] {
+        let mut stage = Stage::new(10);
+        stage.give(change());
+        let first = stage.only_sent();
+        stage.respond(&first, Err(Refusal::Undecided));
+        stage.wait(50);
+        assert_eq!((stage.only_sent().seat, &stage.hang_ups[..]), (0, &[][..]));
+        if changes_leader {
+            stage.elect(1, 2);
+            stage.wait(500);
+        } else {
+            stage.wait(DEADLINE_MS);
+            stage.give(change());
+        }
+        assert_eq!(stage.hang_ups, [0]);
+        let again = stage.only_sent();
+        stage.respond(&again, Ok(Reply::Done));
+        assert_eq!(stage.replies.last(), Some(&Ok(Reply::Done)));
+    }
+}
