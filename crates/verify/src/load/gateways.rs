@@ -59,12 +59,14 @@ impl Gateways {
         join_all(self.pools.iter().map(Pool::fill)).await;
     }
 
-    /// Sends a request about a wallet on `shard`: a POST of `json`, or else a GET.
+    /// Sends a request about a wallet on `shard`: a POST of `json`, or else a GET. Calls `on_resend`
+    /// before a second sending, if the first may have had an effect.
     pub async fn request(
         &self,
         shard: ShardId,
         path: &str,
         json: Option<&str>,
+        on_resend: impl FnOnce(),
     ) -> Result<Answered, Unanswered> {
         let first = self.choice().pick(shard, Instant::now());
         let mut first_answer = pin!(self.ask(first, path, json).fuse());
@@ -77,6 +79,9 @@ impl Gateways {
             },
             () = self.silence(first), if self.pools.len() > 1 => true,
         };
+        if was_sent {
+            on_resend();
+        }
         let second = self.choice().instead_of(first, Instant::now());
         // The first may only have been slow, and the second be the one that hangs.
         let answer = tokio::select! {

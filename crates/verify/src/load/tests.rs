@@ -16,7 +16,10 @@ use tollgate_wire::{
 };
 
 use super::*;
-use crate::{check::Rule, history::Recorder};
+use crate::{
+    check::{Rule, check},
+    history::{Header, Outcome, Record, Recorder, Sent, Stage, Told},
+};
 
 const SHARDS: u16 = 2;
 
@@ -217,4 +220,42 @@ async fn a_spend_from_another_client_does_not_hurry_its_funding() {
     };
     let (same, other) = tokio::join!(hurries(false), hurries(true));
     assert!(same > 0 && other == 0, "{other} hurries, and {same} from the same client");
+}
+
+/// Bug 296. Each gateway takes the payment and hangs up. Had one of them given a ticket, the other's
+/// sending could have superseded that attempt, and the checker must not call that a violation.
+#[tokio::test]
+async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
+    let (recorder, recording) = Recorder::start_keeping(None, false, true).unwrap();
+    let client = Client::new(cluster(&Arc::default()).await, Options::default()).unwrap();
+    let mut rig = Rig::new(client, Options::default(), recorder);
+    for _ in 0..2 {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        rig.gateways.push(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                tokio::spawn(async move { socket.read_u8().await });
+            }
+        });
+    }
+    let (id, kind) = ("1:a".parse().unwrap(), Kind::Payment("2".parse().unwrap()));
+    let (transfer, call) = (Transfer { id, kind, amount: Amount(5) }, rig.recorder.next_call());
+    let sent =
+        Sent { at_us: 0, call, transfer, tier: Tier::Instant, downgrade: true, after: vec![] };
+    rig.recorder.record(|| Record::Header(Header::new(SHARDS, &Settings::default(), false)));
+    rig.recorder.record(|| Record::Sent(sent.clone()));
+    let (via, mut news) = Via::new(&rig, false).unwrap();
+    via.connect().await;
+    via.send(0, sent, false);
+    news.recv().await.unwrap();
+
+    for (outcome, ticket_term) in [(Stage::Tentative.into(), Some(1)), (Outcome::SUPERSEDED, None)]
+    {
+        let (at_us, depends_on) = (rig.clock.now_us(), Vec::new());
+        let told =
+            Told { at_us, call, outcome, downgraded: None, ticket_term, depends_on, resent: false };
+        rig.recorder.record(|| Record::Told(told));
+    }
+    let verdict = check(recording.finish().await.unwrap().records);
+    assert_eq!(verdict.count, 0, "{verdict}");
 }

@@ -16,7 +16,7 @@ use super::{
     gateways::{Answered, Gateways},
     pool::Unanswered,
 };
-use crate::history::{Failed, Outcome, Sent, Stage, Told, spelling};
+use crate::history::{Failed, Outcome, Record, Recorder, Sent, Stage, Told, spelling};
 
 /// What was heard of the request in a slot. The lane fills in a call's number.
 pub enum News {
@@ -32,6 +32,7 @@ const FOLLOW_UP_GAP_US: u64 = 100_000;
 pub struct Via {
     client: Client,
     clock: Clock,
+    recorder: Recorder,
     /// With none, transfers go straight to the leaders.
     gateways: Option<Arc<Gateways>>,
     other: Option<OtherClient>,
@@ -72,7 +73,8 @@ impl Via {
         let has_other = needs_other_client && gateways.is_none();
         let other = has_other.then(|| OtherClient::new(rig)).transpose()?;
         let (news, arrivals) = mpsc::unbounded_channel();
-        Ok((Self { client: rig.client.clone(), clock: rig.clock, gateways, other, news }, arrivals))
+        let (client, recorder) = (rig.client.clone(), rig.recorder.clone());
+        Ok((Self { client, clock: rig.clock, recorder, gateways, other, news }, arrivals))
     }
 
     /// Opens its connections, so that no transfer has to wait for a handshake.
@@ -92,10 +94,10 @@ impl Via {
             let tell = move |step| _ = news.send(News::Transfer(slot, heard(step, clock.now_us())));
             return submit(client, sent, tell);
         };
-        let client = self.client.clone();
+        let (client, recorder) = (self.client.clone(), self.recorder.clone());
         tokio::spawn(async move {
             let shard = client.shard_of(sent.transfer.id.wallet);
-            let (answer, ticket) = match post(&gateways, shard, &sent, clock).await {
+            let (answer, ticket) = match post(&gateways, shard, &sent, clock, &recorder).await {
                 Ok((told, ticket)) => (Ok(told), ticket),
                 Err((code, no_effect)) => {
                     (Err(Failed { at_us: clock.now_us(), call: 0, code, no_effect }), None)
@@ -214,9 +216,11 @@ struct Problem {
 async fn post(
     gateways: &Gateways,
     shard: ShardId,
-    Sent { transfer, tier, downgrade, after, .. }: &Sent,
+    sent: &Sent,
     clock: Clock,
+    recorder: &Recorder,
 ) -> Posted {
+    let Sent { transfer, tier, downgrade, after, .. } = sent;
     let (TransferId { wallet, key }, amount) = (&transfer.id, transfer.amount);
     let to = transfer.payee().map_or(0, |payee| payee.get());
     let after = match &after[..] {
@@ -226,11 +230,14 @@ async fn post(
     let body = format!(
         r#"{{"key":"{key}","from":{wallet},"to":{to},"amount":{amount},"tier":"{tier}","downgrade":{downgrade}{after}}}"#
     );
-    let Answered { answer, is_resend } =
-        gateways.request(shard, "/v1/transfers", Some(&body)).await.map_err(|why| match why {
-            Unanswered::Unsent => ("unreachable".into(), true),
-            Unanswered::Lost => ("timeout".into(), false),
-        })?;
+    // Either sending may start an attempt, so each is a call. The answer goes under the first.
+    let again = || Sent { at_us: clock.now_us(), call: recorder.next_call(), ..sent.clone() };
+    let on_resend = || recorder.record(|| Record::Sent(again()));
+    let answered = gateways.request(shard, "/v1/transfers", Some(&body), on_resend).await;
+    let Answered { answer, is_resend } = answered.map_err(|why| match why {
+        Unanswered::Unsent => ("unreachable".into(), true),
+        Unanswered::Lost => ("timeout".into(), false),
+    })?;
     let posted =
         read(&answer, clock.now_us()).unwrap_or_else(|_| Err(("bad_answer".into(), false)));
     // That a resend had no effect says nothing of the sending before it.
@@ -279,7 +286,7 @@ async fn get(
     shard: ShardId,
     wallet: WalletId,
 ) -> Result<Option<Balance>, SmolStr> {
-    let answered = gateways.request(shard, &format!("/v1/wallets/{wallet}"), None).await;
+    let answered = gateways.request(shard, &format!("/v1/wallets/{wallet}"), None, || ()).await;
     let answered = answered.map_err(|why| match why {
         Unanswered::Unsent => "unreachable",
         Unanswered::Lost => "timeout",
