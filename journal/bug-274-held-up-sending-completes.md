@@ -30,3 +30,9 @@ Its first answer may be `reverted`, or an error at the deadline. After such an e
 
 The first version kept the ticket back only after a sending that was never answered. But `Deposed` and `Undecided` leave doubt too, and the next to answer may be a replaced leader of an earlier term, whose clock is slow.
 So the second reader made any doubt enough, which needs no new state and is the Python client's rule. The test of `resent` now answers the resend `debited`, since `tentative` is no longer passed on.
+
+**A later reading,** of the fix as it landed, found no way to a ticket while an earlier sending of the same call is in doubt. It followed every way in which the router gives up a sending, and the Python client's tries, single and in a batch.
+The five drills pass at their small size in both layouts. The load generator's own resend to a second gateway was missing from its history, which is [bug 296](bug-296-unrecorded-resend-to-a-second-gateway.md).
+
+The changes to existing tests are as strict. The test of `resent` asserts the same for the same refusals, and the `tentative` answer that it lost has a test of its own.
+The checker excuses less than before, and each history that it used to accept for the library's resend must now be refused. The probe lost only its mark as an expected failure.
