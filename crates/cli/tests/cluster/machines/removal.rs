@@ -312,8 +312,8 @@ async fn a_paused_server_believes_neither_of_two_machines_that_accuse_each_other
     b.signal(Signal::CONT);
     b.prints("machines a and c each say that the other has been removed").await;
 
-    // Both go on calling meanwhile. Then an operator settles it.
-    sleep(Duration::from_secs(3)).await;
+    // Each gossips with b every 4 s meanwhile. Then an operator settles it.
+    sleep(Duration::from_secs(9)).await;
     let saved = read_cluster(&path.join("b/cluster.toml")).unwrap();
     assert_eq!(saved.shards, first.shards, "it has believed one of them");
     write_cluster(&path.join("b.toml"), &truth).unwrap();
