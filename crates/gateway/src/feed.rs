@@ -79,16 +79,22 @@ pub async fn date_of_guess(client: &Client, shards: &[ShardId]) -> Result<u64, P
     date_ms.ok_or_else(|| Problem::new(Code::Unavailable, "no shard's leader answers"))
 }
 
-/// The place before the oldest event that a shard keeps. If it cannot say, following will tell.
-pub async fn beginning(client: &Client, shard: ShardId) -> Cursor {
-    let client = client.with_deadline(LEADER_WAIT);
-    let page = client.feed_up_to(shard, Some(Cursor::default()), None, 1).await;
-    match page.as_ref().map_err(|error| error.refusal()) {
-        Err(Some(&Refusal::Forgotten(event, term, nonce))) => {
-            Cursor { event, term, nonce, ..Cursor::default() }
+/// The place before the oldest event that a shard keeps. Its leader may have to read its disk.
+pub async fn beginning(client: &Client, shard: ShardId) -> Result<Cursor, Problem> {
+    let Err(error) = client.feed_up_to(shard, Some(Cursor::default()), None, 1).await else {
+        return Ok(Cursor::default());
+    };
+    match error.refusal() {
+        Some(&Refusal::Forgotten(event, term, nonce)) => {
+            Ok(Cursor { event, term, nonce, ..Cursor::default() })
         }
-        _ => Cursor::default(),
+        _ => Err(error.into()),
     }
+}
+
+/// The same for a shard without a leader. It is a guess, which following will correct.
+pub async fn before_beginning(client: &Client, shard: ShardId) -> Cursor {
+    beginning(&client.with_deadline(LEADER_WAIT), shard).await.unwrap_or_default()
 }
 
 /// The feeds that one gateway follows.

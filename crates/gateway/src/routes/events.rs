@@ -160,7 +160,8 @@ async fn starts(
         if must_guess { Some(feed::date_of_guess(client, &answered).await?) } else { None };
     let start = async |(shard, end): (ShardId, Result<Cursor, Problem>)| {
         let place = match (resumed, &end) {
-            _ if from_start => feed::beginning(client, shard).await,
+            (_, Ok(_)) if from_start => feed::beginning(client, shard).await?,
+            (_, Err(_)) if from_start => feed::before_beginning(client, shard).await,
             (Some(resumed), _) => resumed.place(shard),
             (None, Ok(end)) => *end,
             (None, Err(_)) => feed::before_end(client, shard).await,
@@ -169,9 +170,10 @@ async fn starts(
             Some(resumed) if !from_start => resumed.guessed_at_ms(shard),
             Some(_) | None => date_ms.filter(|_| end.is_err()),
         };
-        Start { cursor: Cursor { notice: end.unwrap_or_default().notice, ..place }, guessed_at_ms }
+        let cursor = Cursor { notice: end.unwrap_or_default().notice, ..place };
+        Ok(Start { cursor, guessed_at_ms })
     };
-    Ok(join_all(shards.zip(ends).map(start)).await)
+    join_all(shards.zip(ends).map(start)).await.into_iter().collect()
 }
 
 fn heartbeat() -> Interval {

@@ -17,7 +17,7 @@ use uuid::Builder;
 use super::{Http, has};
 use crate::{
     backup::{add, replace, rows},
-    harness::{Daemon, Dev, patiently, payment, until},
+    harness::{BINARY, Daemon, Dev, patiently, payment, until},
 };
 
 /// It takes the lead back once it can, so the last answers come from its repaired disk.
@@ -370,4 +370,68 @@ async fn a_stream_that_begins_after_forgotten_events_gives_the_same_cursors_as_a
     assert!(ends.contains(&events.last_id), "the place before the oldest event");
     events.next("completed").await;
     assert!(ends.contains(&events.last_id), "the oldest event");
+}
+
+/// A library that makes a process's next read of a file slow, if the file `SLOW` exists.
+const SLOW_READ: &str = r#"
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pread64(int file, void *bytes, size_t count, off_t offset) {
+    if (!unlink(SLOW))
+        sleep(2);
+    return syscall(SYS_pread64, file, bytes, count, offset);
+}
+"#;
+
+/// The leader reads its archive to find the term of the last forgotten event.
+#[tokio::test]
+async fn a_stream_from_the_start_does_not_expire_if_the_leaders_disk_is_slow() {
+    let kept = TempDir::new().unwrap();
+    let dir = kept.path().display();
+    fs::write(kept.path().join("slow.c"), SLOW_READ).unwrap();
+    let script = format!("#!/bin/sh\nLD_PRELOAD={dir}/slow.so exec {BINARY} \"$@\"\n");
+    fs::write(kept.path().join("script"), script).unwrap();
+    let build = format!(
+        r#"cc -shared -fPIC -DSLOW='"{dir}/slow"' -o slow.so slow.c && install script tollgate"#
+    );
+    assert!(Command::new("sh").args(["-c", &build]).current_dir(&kept).status().unwrap().success());
+    let start = async |hours| {
+        Dev::start_with(1, 1, |config| {
+            (config.binary, config.dir) = (kept.path().join("tollgate"), kept.path().join("dev"));
+            (config.settings.retention_hours, config.settings.snapshot_bytes) =
+                (Some(hours), 1_024);
+        })
+        .await
+    };
+    let dev = start(0.001).await;
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let read_from_zero = async || {
+        dev.client.submit(payment(alice, bob, 1), Tier::Fast, false);
+        dev.client.history(alice, Some(2), 1).await
+    };
+    let is_forgotten = |error: &Error| matches!(error.refusal(), Some(Refusal::Forgotten(..)));
+    until(read_from_zero, |page| page.as_ref().is_err_and(is_forgotten)).await.unwrap_err();
+    dev.stop().await;
+
+    // A full block of events, two snapshots and a restart leave the second term's start only on disk.
+    let (dev, node) = (start(1.0).await, Node { shard: 0, seat: 0 });
+    let pay = async || _ = dev.pay(alice, bob, 1, Tier::Safe).await;
+    for _ in 0..128 {
+        pay().await;
+    }
+    let snapshot = || fs::read(dev.dir_of(node).join("snapshot")).ok();
+    for _ in 0..2 {
+        let before = snapshot();
+        until(pay, |()| snapshot() != before).await;
+    }
+    dev.restart(node).await;
+    pay().await;
+
+    fs::write(kept.path().join("slow"), "").unwrap();
+    let mut events = Http::new(&dev).events("cursor=start").await;
+    let mut first = json!({"type": "cursor"});
+    while matches!(first["type"].as_str(), Some("cursor" | "stalled")) {
+        first = events.message().await.unwrap();
+    }
+    assert!(first["code"].is_null(), "{first}");
 }
