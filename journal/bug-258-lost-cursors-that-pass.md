@@ -59,6 +59,17 @@ The one that asserted the table's limit now compares the whole books.
 **Cost.** Protocol 16, folder format 13 and backup format 8, so an upgrade goes by backup and restore. Backups of formats 6 and 7 are still read. The event that begins a term grows by about 15 bytes.
 Each page from an earlier term takes up to one more read for each doubling of the count of terms, which is 13 after 5,000 leaders. The books grow by at most 64 starts.
 
+**Second reading.** Somebody who did not write this fix tried to break it, and found [bug 297](bug-297-start-expires-on-a-slow-disk.md): the gateway did not allow for the time that the new reads take.
+They found no lost cursor that passes, and no other sound one that is refused.
+
+- `the_check_agrees_with_a_list_of_every_events_leader` asks about every event of 60 random histories, with sound and forged cursors, while leaders, a restore and the horizon change the books.
+- By hand, the build before this fix had six leaders and wrote a backup of format 7. That was restored, and so was the restored cluster's own backup of format 8. Each had more failovers and a wiped follower.
+  Streams of the shard and of a wallet were resumed from every cursor, 309 in all, with leaders being killed during the first of them. All gave just the later events, and the exports and audits passed.
+- `cursors_are_told_apart_likewise_after_thousands_of_leaders` fails on the commit before the fix, since the lost cursor is given event 117. It waits only for conditions. It takes over a minute, so `cargo quick-test` leaves it out.
+- The changes to existing tests are as strict as what they replace. The books are compared whole, `ledger/tests/terms.rs` bounds their size, and the simulator's oracle checks more than before.
+- The rest was only read. A backup of format 6 is restored like one of format 7, since a restore begins a new tree. A read that fails stops the replica, and one that finds nothing means that the horizon has passed the reader.
+  A term's children are all earlier than itself, so every search ends, and a cursor chooses only which path it takes.
+
 **What else was considered.** The first was built, and the others were only thought through.
 
 - *Keep every term's start.* The first test then passes, but the books grow with every election, which P11 forbids. After a million leaders their first page had 8 MB, and it must fit a frame of 64 MiB.
