@@ -12,3 +12,5 @@ The shard had decided one of their keys again, and that event was waiting for th
 **Test.** `a_key_that_was_given_up_in_an_unwritten_batch_does_not_hide_its_later_decision` in `storage`, which fails without the fix.
 
 **Cost.** None.
+
+**Second reading.** The order of the batches holds, and a write that has both decisions keeps the later. Since the fix of bug 291 one batch can have both, which was [bug 300](bug-300-given-up-key-in-the-same-batch.md).

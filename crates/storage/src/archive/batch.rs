@@ -86,6 +86,7 @@ impl Batch {
         self.ends.push(self.encoded.len() as u32);
     }
 
+    /// The latest event with this key, since an earlier one may be of a history that a skip has given up.
     pub fn find(&self, key: &IndexKey) -> Option<u64> {
         if key.date > self.high {
             return None;
@@ -93,7 +94,8 @@ impl Batch {
         (self.probes(key.hash()).map(|place| self.slots[place]).take_while(|&slot| slot != FREE))
             .filter(|slot| slot & !PLACE == tag(key.hash()))
             .map(|slot| self.first + u64::from(slot & PLACE))
-            .find(|&number| key.leads_to(&self.decode(number)))
+            .filter(|&number| key.leads_to(&self.decode(number)))
+            .max()
     }
 
     /// The slot at which the search for a key with this hash starts.

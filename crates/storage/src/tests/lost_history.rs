@@ -199,6 +199,23 @@ fn a_skip_within_the_archive_is_on_disk_with_the_next_event() {
     }
 }
 
+/// Both decisions are in the batch that takes events, and then in one write.
+#[test]
+fn a_key_that_a_skip_within_the_archive_gave_up_does_not_hide_its_later_decision() {
+    let root = ahead(70, 70);
+    let mut opened = open(root.path());
+    issue(&mut opened.books.clone(), &mut opened.archive, 70..80);
+    let decisions = opened.archive.read(71, 2);
+    opened.archive.skip_to(75);
+    decisions.into_iter().for_each(|event| opened.archive.append(event));
+    let find =
+        |archive: &crate::DiskArchive| [70, 71].map(|it| archive.find(Mark::Decision, &id(it)));
+    assert_eq!(find(&opened.archive), [Some(81), Some(82)], "the keys would pay again");
+    opened.archive.handle().make_durable(82).unwrap();
+    drop(opened);
+    assert_eq!(find(&open(root.path()).archive), [Some(81), Some(82)]);
+}
+
 /// What was found damaged, and the last event of the books.
 fn reopened(root: &Path) -> (Option<String>, u64) {
     let opened = open(root);
