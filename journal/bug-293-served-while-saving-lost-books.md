@@ -14,3 +14,7 @@ No such save begins later in the term: those books either contradict its first c
 **Test.** `a_replica_does_not_serve_while_it_saves_books_that_its_shard_has_lost` in `replica` fails without the fix.
 
 **Cost.** A shard that has lost commits and elects such a replica waits for that save. No format changes.
+
+**Second reading.** The fix compared only the indexes. If the shard's new history grew past the lost books during their save, the replica served all the same.
+Now a term also waits for the save of books that its commits contradict. The end of that save stops the replica for the same reason, so no replica waits that could have led for long.
+`nor_if_it_has_applied_more_entries_than_those_books_have` fails without that. In a shard with one history neither condition can hold, and each wait ends with the save.

@@ -143,10 +143,9 @@ impl Snapshots {
         self.fetched.as_ref().map(|fetched| &fetched.books)
     }
 
-    /// Whether a peer's books from beyond `applied` may be on their way to the disk.
-    pub fn is_saving_beyond(&self, applied: Position) -> bool {
-        let is_beyond = self.fetched.as_ref().is_some_and(|it| it.position.index > applied.index);
-        is_beyond && self.saving_since.is_some()
+    /// The position of a peer's books that may be on their way to the disk.
+    pub fn saving_fetched(&self) -> Option<Position> {
+        self.saving_since.and(self.fetched.as_ref()).map(|fetched| fetched.position)
     }
 
     pub fn is_frozen(&self) -> bool {
