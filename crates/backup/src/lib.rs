@@ -27,6 +27,7 @@ pub use file::create_empty;
 pub use manifest::{Manifest, ShardManifest};
 use tollgate_client::Checkpoint;
 use tollgate_ledger::{Binder, Books, Cut, Event, ShardId, Totals};
+use tollgate_wire::Cursor;
 
 use crate::file::{Part, Reader};
 
@@ -56,20 +57,22 @@ impl Backup {
     /// Reads all of it, and gives the checkpoint as added up anew from its books. Events that do
     /// not lead to their books are an error, unless the manifest already names a flaw.
     pub fn verify(&self) -> Result<Checkpoint> {
-        match self.read_back()? {
+        match self.read_back(&[])? {
             (_, Some(shard)) if self.manifest.flaw.is_none() => bail!(history::refusal(shard)),
             (checkpoint, _) => Ok(checkpoint),
         }
     }
 
-    /// Gives the checkpoint, and the first shard whose events do not lead to its books.
-    fn read_back(&self) -> Result<(Checkpoint, Option<ShardId>)> {
+    /// Gives the checkpoint, and the first shard whose events do not lead to its books. If their
+    /// `ends` are known, each must name the leader of its books' last event.
+    fn read_back(&self, ends: &[Cursor]) -> Result<(Checkpoint, Option<ShardId>)> {
         let (mut cuts, mut misfit) = (Vec::new(), None);
         for (shard, listed) in (0..).zip(&self.manifest.shards) {
             let books = self.books(shard)?;
             let cut = books.cut();
             ensure!(cut.digest == listed.digest, "shard {shard}'s books are not those it cut");
-            if !self.events_lead_to(&books)? {
+            let differs = |end: &Cursor| (end.term, end.nonce) != books.last_leader();
+            if !self.events_lead_to(&books)? || ends.get(usize::from(shard)).is_some_and(differs) {
                 misfit.get_or_insert(shard);
             }
             cuts.push(cut);

@@ -7,7 +7,8 @@
 //! A shard that loses commits meanwhile gives their numbers to other events. So a cursor at the
 //! cut's last event is fetched before its books, whose digest shows that the shard still had that
 //! history. Each page of events goes on from the cursor of the one before, which the shard refuses
-//! if it is of another history, and the last must end at an event of the same leader.
+//! if it is of another history, and the last must end at an event of the same leader. Two histories
+//! can also be served by turns, so the books that are read back must name that leader too.
 
 use std::{mem, path::Path, time::Duration};
 
@@ -37,7 +38,7 @@ impl Backup {
     /// that was committed before the call, and has been read back when this returns.
     pub async fn take(client: &Client, dir: &Path) -> Result<(Self, Checkpoint)> {
         create_empty(dir)?;
-        let (checkpoint, shards) = fetch(client, dir).await?;
+        let (checkpoint, shards, ends) = fetch(client, dir).await?;
         let manifest = Manifest {
             cluster: client.cluster().id.clone(),
             checkpoint: checkpoint.number,
@@ -48,7 +49,7 @@ impl Backup {
         let mut backup = Self { dir: dir.into(), manifest };
         let finish = move || {
             // A cluster keeps such a history for good, and a flawed backup is better than none.
-            let (checkpoint, misfit) = backup.read_back()?;
+            let (checkpoint, misfit) = backup.read_back(&ends)?;
             backup.manifest.flaw = flaw(&checkpoint.cuts).or(misfit.map(history::flaw));
             backup.manifest.write(&backup.dir)?;
             Ok((backup, checkpoint))
@@ -57,8 +58,11 @@ impl Backup {
     }
 }
 
-/// Gives the checkpoint that it got, and what it wrote for each shard.
-async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardManifest>)> {
+/// Gives the checkpoint that it got, and for each shard what it wrote and where its events end.
+async fn fetch(
+    client: &Client,
+    dir: &Path,
+) -> Result<(Checkpoint, Vec<ShardManifest>, Vec<Cursor>)> {
     let patient = &client.with_deadline(client.deadline().max(PIECE_DEADLINE_MIN));
     let mut is_claimed = false;
     for _ in 0..TRIES_MAX {
@@ -84,7 +88,7 @@ async fn fetch(client: &Client, dir: &Path) -> Result<(Checkpoint, Vec<ShardMani
         };
         let shards =
             checkpoint.cuts.iter().zip(books.into_iter().zip(events)).map(describe).collect();
-        return Ok((checkpoint, shards));
+        return Ok((checkpoint, shards, ends.into_iter().map(|(_, end)| end).collect()));
     }
     bail!(
         "checkpoints are gone before they can be fetched; raise checkpoint_interval_ms, or any retention"

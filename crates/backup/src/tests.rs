@@ -179,6 +179,18 @@ async fn events_of_another_history_are_found_although_the_hashes_are_right() {
     assert_is_refused(|events| transfer_of(&mut events[1]).amount = Amount(3)).await;
 }
 
+/// One leader gave the books, and its rival in the same term gave the cursor and all events.
+#[tokio::test]
+async fn so_are_events_that_fit_but_end_with_another_leader_than_the_books() {
+    let dir = backup().await;
+    let backup = Backup::open(dir.path()).unwrap();
+    let (term, nonce) = backup.books(1).unwrap().last_leader();
+    let end = Cursor { term, nonce, ..Cursor::default() };
+    assert_eq!(backup.read_back(&[end, end]).unwrap().1, None);
+    let rival = Cursor { nonce: nonce + 1, ..end };
+    assert_eq!(backup.read_back(&[end, rival]).unwrap().1, Some(1));
+}
+
 /// Both histories lead to the very same books.
 #[tokio::test]
 #[should_panic(expected = "two histories passed for one")]
