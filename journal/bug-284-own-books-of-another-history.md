@@ -16,3 +16,7 @@ If they have it from another, the donor says so. An asker that hears this from i
 The older variants date each event by the clock, so no two of their histories ever had the same seam.
 
 **Cost.** A request is about 15 bytes longer, and there is one new message, both in protocol 16. For each request, the donor's thread may read one event for each doubling of the number of terms.
+
+**Second reading.** No way was found to join two histories, or to stop a replica of a shard that has only one. `a_shard_with_one_history_refuses_no_copy_for_good_and_stops_no_replica` runs the random copies with retention, crashes, partitions and moves, and no disk that goes back. No replica may diverge, and all must catch up in the end.
+By reading, a restored cluster's books pass, since its first events have no leader in any history. A donor with fewer events than the asker's lost books only refuses, and says why once it has as many. That asker serves nothing meanwhile.
+The older variants of the random copies draw the same numbers and make the same checks as before.

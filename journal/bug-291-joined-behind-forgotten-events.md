@@ -15,3 +15,6 @@ The write that takes the donor's first event to the disk also says what was give
 Two tests demanded that such events be compared with a later donor's, and now demand that they are gone.
 
 **Cost.** If that copy breaks off, the replica shows `missing_history` until its books have reached the donor's horizon. If that horizon was lost, it can take until the shard's own has passed it. No format changes.
+
+**Second reading.** The fix caused [bug 300](bug-300-given-up-key-in-the-same-batch.md). The two changed tests are as strict as before: no event that was never compared may serve books that remember its place.
+In a shard with one history, every replica loses `missing_history` once the faults end. `a_shard_with_one_history_refuses_no_copy_for_good_and_stops_no_replica` demands that of the random copies.

@@ -134,6 +134,10 @@ struct Storm<'a> {
     /// Whether an event's date follows from its number, and its key is one of a few. Two histories
     /// then often have the same event in the same place.
     has_lookalikes: bool,
+    /// Whether no disk goes back or is trusted, so that the shard has only one history.
+    is_sound: bool,
+    /// Whether the faults and the payments have ended.
+    is_calm: bool,
     cluster: Arc<Cluster>,
     /// One for each seat, and then the joiner, if there is one.
     machines: Vec<Machine>,
@@ -176,6 +180,8 @@ impl<'a> Storm<'a> {
             loss: *[0.0, 0.02, 0.2].choose(&mut rng).unwrap(),
             has_joiners: false,
             has_lookalikes: false,
+            is_sound: false,
+            is_calm: false,
             rng,
             cluster: cluster.into(),
             machines: Vec::new(),
@@ -295,10 +301,18 @@ impl<'a> Storm<'a> {
         crashes
     }
 
+    /// A move is then not committed, or it might leave a majority with new disks.
+    fn has_mute_seat(&self) -> bool {
+        let is_mute =
+            |it: &Machine| it.replica.consensus.mute().is_some() || it.drive.verdict == Disk::Lost;
+        self.machines[..self.seats()].iter().any(is_mute)
+    }
+
     fn cause_trouble(&mut self) {
         let seats = self.machines.len();
         let seat = self.rng.random_range(0..seats);
         match self.rng.random_range(0..400) {
+            16..20 | 23..60 | 63 | 64 if self.is_sound => {}
             0..6 => self.machines[seat].side = self.rng.random_range(0..4),
             6..10 => self.machines[seat].side = 0,
             10..16 => self.machines[seat].backup = self.drive(seat),
@@ -322,6 +336,7 @@ impl<'a> Storm<'a> {
                 }
                 self.machines[seat].side = 2;
             }
+            65..75 if self.is_sound && self.has_mute_seat() => {}
             65..75 if self.has_joiners => self.advance_move(seat),
             _ => {}
         }
@@ -450,6 +465,8 @@ impl<'a> Storm<'a> {
         let archive = &replica.archive().inner;
         let is_whole = neighbours(archive, after).iter().all(|it| self.neighbours.contains(it));
         assert!(is_whole, "seat {seat} has joined two histories after event {after}");
+        let has_diverged = replica.consensus.mute() == Some(Mute::Diverged);
+        assert!(!(self.is_sound && has_diverged), "seat {seat} has diverged");
         let applied = replica.applied;
         if checked.replace(applied) == Some(applied) {
             return;
@@ -474,7 +491,9 @@ impl<'a> Storm<'a> {
     fn step(&mut self) {
         self.now += Duration::from_millis(STEP_MS);
         self.now_ms += STEP_MS;
-        self.cause_trouble();
+        if !self.is_calm {
+            self.cause_trouble();
+        }
         for (from, to, message) in self.late.extract_if(.., |_| self.rng.random_bool(0.05)) {
             if let Some(machine) = self.machines.get_mut(to) {
                 machine.replica.handle_peer(self.now, from, message);
@@ -482,7 +501,7 @@ impl<'a> Storm<'a> {
         }
         for seat in 0..self.machines.len() {
             let leads = self.machines[seat].replica.consensus.role() == consensus::Role::Leader;
-            if leads && self.rng.random_bool(0.3) {
+            if leads && !self.is_calm && self.rng.random_bool(0.3) {
                 self.propose(seat);
             }
             if self.rng.random_bool(0.2) {
@@ -503,6 +522,20 @@ impl<'a> Storm<'a> {
             }
         }
     }
+
+    /// Ends all faults, after which every replica must catch up and have its whole history.
+    fn settle(&mut self) {
+        (self.is_calm, self.crash_chance, self.loss) = (true, 0.0, 0.0);
+        self.machines.iter_mut().for_each(|machine| machine.side = 0);
+        (0..STEPS).for_each(|_| self.step());
+        let replicas = || self.machines[..self.seats()].iter().map(|it| &it.replica);
+        let last = replicas().map(|it| it.consensus.commit_index()).max();
+        let all = Vec::from_iter(replicas().map(|it| (it.consensus.mute(), it.applied.index)));
+        for replica in replicas() {
+            let state = (replica.consensus.mute(), replica.is_missing_history());
+            assert_eq!((state, Some(replica.applied.index)), ((None, false), last), "{all:?}");
+        }
+    }
 }
 
 #[test]
@@ -520,6 +553,14 @@ fn nor_if_its_histories_look_alike_and_its_disks_are_slow() {
     run_seeds(|storm| (storm.has_lookalikes, storm.has_joiners) = (true, storm.rng.random()));
 }
 
+#[test]
+fn a_shard_with_one_history_refuses_no_copy_for_good_and_stops_no_replica() {
+    run_seeds(|storm| {
+        (storm.is_sound, storm.has_lookalikes, storm.has_joiners) =
+            (true, true, storm.rng.random());
+    });
+}
+
 fn run_seeds(prepare: fn(&mut Storm)) {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..60".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
@@ -527,7 +568,12 @@ fn run_seeds(prepare: fn(&mut Storm)) {
     let fails = |&seed: &u64| {
         let mut storm = Storm::new(seed, &mut tally);
         prepare(&mut storm);
-        let run = std::panic::AssertUnwindSafe(|| (0..STEPS).for_each(|_| storm.step()));
+        let run = std::panic::AssertUnwindSafe(|| {
+            (0..STEPS).for_each(|_| storm.step());
+            if storm.is_sound {
+                storm.settle();
+            }
+        });
         std::panic::catch_unwind(run).is_err()
     };
     let failed: Vec<u64> = (first.parse().unwrap()..end.parse().unwrap()).filter(fails).collect();
