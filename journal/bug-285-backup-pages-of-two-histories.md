@@ -15,6 +15,6 @@ Otherwise the backup begins again with a new checkpoint, as it did.
 
 **Cost.** None. No format changes.
 
-**Second reading.** By reading, a shard with one history gives the same leader on both ways, also after a restore and across a change of leader. The tests of backups on real processes pass.
+**Second reading.** By reading, a shard with one history gives the same leader on both ways, also after a restore and across a change of leader. `backup::but_changes_of_leader_before_and_during_a_backup_are_no_flaw` shows the latter with real processes.
 One gap was left: only the order of the requests tied the first cursor to the books. Two leaders of different histories can be alive at once, and one could give the books while the other gave the cursor and all events. That has not been staged.
 Now the books that are read back must name the cursor's leader too, or the backup names its flaw. `so_are_events_that_fit_but_end_with_another_leader_than_the_books` in `backup` tests that check.

@@ -383,6 +383,41 @@ async fn nor_if_only_its_middle_pages_are_from_the_other() {
     assert_eq!((missing, &backup.manifest().flaw), (0, &None), "those keys would pay again");
 }
 
+/// Its cursors are from earlier terms than that of the leader which checks them.
+#[tokio::test]
+async fn but_changes_of_leader_before_and_during_a_backup_are_no_flaw() {
+    let dev = Dev::start(1, 3).await;
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let pay_and_fail_over = async || {
+        let submit = |_| dev.client.submit(payment(alice, bob, 1), Tier::Safe, false);
+        for handle in Vec::from_iter((0..3_000).map(submit)) {
+            handle.acknowledged().await.unwrap();
+        }
+        let leader = until(async || dev.client.leader(0), Option::is_some).await.unwrap();
+        dev.kill(leader).await;
+        dev.resume(leader).await;
+        dev.caught_up(leader).await;
+    };
+    for _ in 0..3 {
+        pay_and_fail_over().await;
+    }
+
+    let dir = dev.folder().path().join("backup");
+    let mut take = pin!(Backup::take(&dev.client, &dir));
+    poll_fn(|cx| {
+        if fs::metadata(dir.join("shard-0.events")).is_ok_and(|it| it.len() > 0) {
+            return Poll::Ready(());
+        }
+        take.as_mut().poll(cx).map(|it| panic!("it ended too soon: {:?}", it.err()))
+    })
+    .await;
+    pay_and_fail_over().await;
+
+    let (backup, checkpoint) = patiently(take).await.unwrap();
+    assert_eq!(backup.manifest().flaw, None);
+    assert!(checkpoint.cuts[0].last_event < 12_000, "it began again with another checkpoint");
+}
+
 /// Writes the backup `joined` in `dir`. An earlier release could write its like, with all hashes right.
 async fn join_two_histories(dir: &Path) {
     let mut manifests = Vec::new();
