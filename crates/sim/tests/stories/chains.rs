@@ -107,3 +107,39 @@ fn nor_if_the_third_shard_goes_back_too_and_then_returns() {
 fn nor_however_many_elections_the_first_shard_has_held_since() {
     carol_returns_after_alice_has_spent_it_again(0, 12);
 }
+
+/// Her lost history has `lost` elections, and the clocks give the other only the next term. `meanwhile` comes before Carol's return.
+fn carol_returns_to_a_term_that_has_not_jumped(lost: usize, meanwhile: &str, trouble: &str) {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let lost = String::from_iter((1..=lost).map(hand_over));
+    let (back, forth) = (all("swap", &["alice", "bob", "carol"]), all("swap", &["bob", "carol"]));
+    after_alice_has_paid_bob(&format!(
+        "
+        stop the wall clocks
+        {lost}
+        pay alice bob 1 safe           => completed
+        pay bob carol 80 safe          => completed
+        separate bob from carol        # so that their old disks elect nobody
+        {back}; restart shard of dave; wait 3000ms => breaks P12
+        restart the client
+        redeem alice 100               => completed
+        term of alice                  => 2
+        stop shard of bob; stop shard of carol; reconnect
+        {meanwhile}
+        {forth}; wait 5000ms
+        redeem carol 81                => no answer
+        trouble of seat 0 of carol     => {trouble}
+        "
+    ));
+}
+
+#[test]
+fn nor_if_the_first_shard_has_gone_on_in_a_lower_term() {
+    carol_returns_to_a_term_that_has_not_jumped(5, "", "books_disagree");
+}
+
+#[test]
+fn nor_if_it_has_done_so_and_now_has_no_leader() {
+    let reboot = "separate alice from dave; restart shard of alice";
+    carol_returns_to_a_term_that_has_not_jumped(5, reboot, "awaits_shards");
+}
