@@ -8,7 +8,32 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Batch, Books, Channel, Head, Op, ShardId, Term};
+use tollgate_ledger::{Batch, Books, Channel, Head, Nonce, Op, ShardId, Term};
+
+/// The last commit and the last leader of another shard that are recorded here.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub commit: (Term, u64),
+    pub leader: (Term, Nonce),
+}
+
+impl Record {
+    pub fn of(books: &Books, peer: ShardId) -> Self {
+        let channel = books.channel(peer);
+        Self { commit: (channel.peer_term, channel.peer_index), leader: books.last_leader_of(peer) }
+    }
+
+    /// As the books do, it keeps the first leader that it hears of in a term.
+    pub fn followed_by(self, next: Self) -> Self {
+        let leader = if next.leader.0 > self.leader.0 { next.leader } else { self.leader };
+        Self { commit: self.commit.max(next.commit), leader }
+    }
+
+    /// Whether the `books` of that shard are from another history.
+    pub fn contradicts(&self, books: &Books) -> bool {
+        books.have_gone_on_without(self.commit) || books.had_another_leader(self.leader)
+    }
+}
 
 /// One replica's side of a channel, with all that it holds, committed or not.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -19,25 +44,25 @@ pub(crate) struct Account {
     reported: u64,
     /// It has written the last receipt that the asker's shard has applied.
     has_written: bool,
-    /// The last commit of the asker's shard that it records.
-    pub recorded: (Term, u64),
+    /// What it records of the asker's shard.
+    pub recorded: Record,
     /// One of the two shards has gone on without a commit that the other has recorded. Money that was
     /// passed on through a third shard shows only in that.
     pub has_parted: bool,
 }
 
 impl Account {
-    /// That of a leader which serves. It has sent only what is in its `channel`.
+    /// That of a leader which serves. It has sent only what is in its `books`.
     pub fn of_leader(
-        channel: &Channel,
-        (received, reported, relayed): (Head, u64, (Term, u64)),
-        theirs: Head,
+        books: &Books,
+        (received, reported, proposed): (Head, u64, Record),
+        (peer, theirs): (ShardId, Head),
     ) -> Self {
         Self {
             received,
             reported,
-            has_written: channel.may_have_delivered(theirs),
-            recorded: relayed.max((channel.peer_term, channel.peer_index)),
+            has_written: books.channel(peer).may_have_delivered(theirs),
+            recorded: Record::of(books, peer).followed_by(proposed),
             has_parted: false,
         }
     }
@@ -68,7 +93,7 @@ pub(crate) struct Tail {
 struct Additions {
     received: Option<Head>,
     reported: u64,
-    recorded: (Term, u64),
+    recorded: Record,
     /// Refunds are left out, since only applying shows them. The heads after one then match none of
     /// the peer's, which waits for a leader.
     written: Vec<Head>,
@@ -95,7 +120,7 @@ impl Tail {
             received: added.received.unwrap_or(channel.received),
             reported: added.reported.max(channel.settled()),
             has_written: channel.may_have_delivered(theirs) || added.written.contains(&theirs),
-            recorded: added.recorded.max((channel.peer_term, channel.peer_index)),
+            recorded: Record::of(books, peer).followed_by(added.recorded),
             has_parted: false,
         })
     }
@@ -115,7 +140,13 @@ impl Tail {
                     channels.entry(peer).or_default().reported = report.through.sequence;
                 } else if let Op::Witness(peer, term, index) = op {
                     let recorded = &mut channels.entry(peer).or_default().recorded;
-                    *recorded = (term, index).max(*recorded);
+                    recorded.commit = recorded.commit.max((term, index));
+                } else if let Op::Lineage(peer, lineage) = &op
+                    && let Some(latest) = lineage.first()
+                {
+                    let recorded = &mut channels.entry(*peer).or_default().recorded;
+                    let leader = (latest.term, latest.nonce);
+                    *recorded = recorded.followed_by(Record { leader, ..*recorded });
                 } else if let Op::Post(transfer, _) = op
                     && let Some(peer) = transfer.payee().and_then(|payee| books.remote(payee))
                 {

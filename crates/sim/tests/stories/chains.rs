@@ -101,11 +101,16 @@ fn nor_if_the_third_shard_goes_back_too_and_then_returns() {
     }
 }
 
-/// What is left of bug 290. Her books no longer know where the term of the lost debit ended.
+#[test]
+fn nor_if_the_first_shard_has_held_four_thousand_elections_since() {
+    carol_returns_after_alice_has_spent_it_again(0, 3_999);
+}
+
+/// Bug 290, which is open. Her books no longer know of the term of the lost debit.
 #[test]
 #[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
 fn nor_however_many_elections_the_first_shard_has_held_since() {
-    carol_returns_after_alice_has_spent_it_again(0, 12);
+    carol_returns_after_alice_has_spent_it_again(0, 4_200);
 }
 
 /// Her lost history has `lost` elections, and the clocks give the other only the next term. `meanwhile` comes before Carol's return.
@@ -142,4 +147,62 @@ fn nor_if_the_first_shard_has_gone_on_in_a_lower_term() {
 fn nor_if_it_has_done_so_and_now_has_no_leader() {
     let reboot = "separate alice from dave; restart shard of alice";
     carol_returns_to_a_term_that_has_not_jumped(5, reboot, "awaits_shards");
+}
+
+#[test]
+fn nor_if_it_has_given_the_lost_term_again() {
+    carol_returns_to_a_term_that_has_not_jumped(1, "", "books_disagree");
+}
+
+/// Bug 290, which is open. The receipt arrives after Carol's shard has answered Alice's, and before it answers Bob's.
+#[test]
+#[should_panic(expected = "at `redeem alice 100`\n  left: \"completed\"")]
+fn nor_if_the_receipt_that_passes_it_on_is_held_up() {
+    let swap = all("swap", &["alice", "bob"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        stall bob towards carol for 2000ms
+        pay bob carol 80 fast          => debited
+        stall bob towards carol for 3000ms
+        {swap}; wait 5000ms            => breaks P12
+        redeem carol 81                => completed
+        redeem alice 100               => no answer
+        "
+    ));
+}
+
+/// Bug 290, which is open. Each shard passes the money to one that has answered Alice's, and goes back before it answers.
+#[test]
+#[should_panic(expected = "at `redeem alice 100`\n  left: \"completed\"")]
+fn nor_if_it_keeps_ahead_of_both_questions() {
+    let [alice, bob, dave] = ["alice", "bob", "dave"].map(|name| all("swap", &[name]));
+    let save = all("save", &["dave"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        {save}; separate alice from bob
+        {alice}; wait 1000ms
+        pay bob dave 80 safe           => completed
+        {bob}; reconnect; separate alice from dave; wait 2000ms => breaks P12
+        pay dave carol 80 safe         => completed
+        {dave}; reconnect; wait 3000ms
+        redeem carol 81                => completed
+        redeem alice 100               => no answer
+        "
+    ));
+}
+
+/// Carol's books record only a term of Alice's shard that it has long forgotten.
+#[test]
+fn a_quiet_channel_holds_up_no_return_from_a_power_cut() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections = String::from_iter((1..=4_200).map(hand_over));
+    after_alice_has_paid_bob(&format!(
+        "
+        pay bob carol 80 safe          => completed
+        {elections}
+        restart shard of alice; restart shard of bob; restart shard of carol; restart shard of dave
+        wait 3000ms
+        balances                       => alice 20, bob 1, carol 81, dave 1
+        "
+    ));
 }
