@@ -18,7 +18,7 @@ A link takes its frames in order, and each new link begins with all the position
 **Tests.** `money_that_was_passed_on_is_not_spent_again` and `nor_if_it_has_passed_through_two_shards_and_their_elections` fail without the fix.
 The probe `money_that_was_passed_on_is_not_spent_twice` showed the bug on real processes, and now holds.
 
-**Cost.** Protocol 16. No format on disk changes. A frame with receipts can name every other shard, in 3 to 12 bytes each, and the log gets an op for each that is news.
+**Cost.** Protocol 16. No format on disk changes. A frame with receipts can name every other shard, in about 10 to 25 bytes each, and the log gets an op for each that is news.
 64 shards of three replicas ran on three servers and four busy cores, twice with each build. With all of 15,000 transfers a second across shards, the servers wrote and sent 40% more bytes.
 With the `brief` mix at 10,000 a second, the runs differed more than the builds did, and so did the CPU time in both cases. The cost grows with the number of shards, and more were not measured.
-A shard can now record a later term of another before their link has told it that term's lineage. Until it next records a commit of that shard, it then waits as in [bug 278](bug-278-rollback-past-the-lineage.md).
+A shard can now record a later term of another before their link has told it that term's lineage. Until it next records a commit on that shard's own word, it then waits as in [bug 278](bug-278-rollback-past-the-lineage.md) if that shard goes back past that term's beginning.

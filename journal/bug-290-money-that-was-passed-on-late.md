@@ -16,19 +16,41 @@ Two shards disagree if one has *gone on without* a commit that the other records
 A backup can name a term that began just after its cut, so the gap that a restore leaves among the terms does not count.
 Only what a log holds or is about to hold is compared. A first version also used what a replica remembered of frames, and stopped a shard over a frame that nobody had taken.
 
-**What is still open.** The books know where their last seven leaders' entries ended, and which of their last 4,096 terms they have had. So the second story still creates money if Alice's shard lost only the end of a term and has held eight elections since.
-By reading, so it does if her shard has given the lost term again, which takes wrong clocks or quick reboots as in [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
-So does the first, if Bob's receipt is held up on its way until Carol's shard has answered Alice's twice, and still arrives before it has answered Bob's.
-All of these need every volume of at least two shards to go back.
+**Second fix.** The first knew only where the last seven leaders' entries ended, and missed a term that was given twice, as with the wrong clocks of [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
+The books now keep the ends of all the 4,096 terms that they list. And each recorded commit travels with its leader's nonce, which is logged ahead of the credits as a lineage of one. Two shards disagree if one gave that term to another leader.
+That cannot stop a shard that has lost nothing either. The nonce was read from the entry that began the term, and that entry is in every later state of the books. The second reading also found [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md).
 
-**What else was considered, and not built.** A shard could wait whenever the other can no longer tell. But a quiet channel's record is often that old, so sound clusters would not return from a power cut.
-Keeping more leaders only moves the limit. Or a rebooted shard could wait until all others have been reconciled with each other. That would close every case, but one broken path or one shard that has gone back would then hold up all the rest,
-against P10 and [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md). Bug 182 began with a milder form of that wait, and the simulator missed its deadlines.
+## What is still open
+
+Money can still be created in three cases. Each needs every volume of at least two shards to go back, and each has a story that is expected to fail.
+
+1. Carol's true volumes return after Alice's shard has held more than 4,096 elections: `nor_however_many_elections_the_first_shard_has_held_since`.
+2. Bob's receipt is held up until Carol's shard has answered Alice's twice, and arrives before it has answered Bob's: `nor_if_the_receipt_that_passes_it_on_is_held_up`.
+3. The money keeps ahead of the questions. Bob pays Dave, whose shard has answered the first, and goes back. Dave pays Carol, whose shard has answered the second, and goes back too: `nor_if_it_keeps_ahead_of_both_questions`.
+
+The last two have one cause. Alice's shard hears the others at different moments, so their answers are no consistent snapshot.
+
+**What was tried.** A shard may wait on evidence that another has gone back, but power cuts, broken paths and quiet channels alone must not hold it up. Four rules were built, and run against the stories.
+
+| rule | closes | how it failed |
+|---|---|---|
+| A record that is older than every listed term counts as lost | 1 | A sound cluster with a quiet channel did not return from a power cut. That story is `a_quiet_channel_holds_up_no_return_from_a_power_cut` |
+| A leader that answers raises the fences of all its links | 2 | Each question opens every link of the cluster again. Five stories of roll calls failed, in which no disk goes back, and case 3 stayed |
+| A shard's answer does not count while it knows that it lacks a commit, unless the asker records one too | nothing | It stops case 3 only if a shard that went back can reach a witness, so the story now cuts those paths. And one such shard would hold up rebooted ones that it has never paid |
+| Only a leader's answer counts, so a shard that went back cannot answer before it has asked | 2 and 3 | One broken path after a power cut holds up every shard, as in `shards_that_reboot_together_compare_what_their_logs_would_commit`. So does one shard that has gone back, which is [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md) |
+
+In cases 2 and 3, Alice's shard hears just what it would after an honest power cut with a broken path. So it has no evidence to wait on, and only a further round of questions could bring any.
+It would have to ask all shards again, with fences, until none had rebooted or been elected since the last round. That slows every return from a power cut, and was not built.
+In case 1, books of a bounded size cannot tell an old commit from a lost one. A witness that renewed its record every few terms would wait only after missing 4,096 elections, but it would wait then although nothing was lost.
+
+## Tests and cost
 
 **Tests.** `nor_if_it_is_passed_on_after_the_third_shard_has_answered` and `nor_if_the_third_shard_goes_back_too_and_then_returns` were expected to fail, and now pass.
-`books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it` in `ledger` has the rule and its limits. `nor_however_many_elections_the_first_shard_has_held_since` is expected to fail.
+`books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it` in `ledger` has the rule and its limits.
+`nor_if_the_first_shard_has_held_four_thousand_elections_since` and `nor_if_it_has_given_the_lost_term_again` fail without the second fix.
 Random stories passed money through up to three shards, and then exchanged their disks among reboots and cuts. Before bugs 281 and 290 were fixed, 30 of 366 spent it twice, and afterwards none of 984 did.
-They held too few elections to reach what is still open.
+They reached none of the cases that were found later.
 
-**Cost.** One position in each question and each answer, within protocol 16. After a shard has lost a commit that another has recorded, as by the override, a reboot of either ends in `books_disagree`, even if their channel is sound.
-`vouch` ends that, and it does not recur once the other has recorded a later commit.
+**Cost.** One position and one leader in each question and each answer, and a leader with each position that receipts name, within protocol 16. The books grow by up to 64 KiB, within folder format 13 and backup format 8.
+After a shard has lost a commit that another has recorded, as by the override, a reboot of either ends in `books_disagree`, even if their channel is sound.
+`vouch` ends that, and it does not recur once the other has recorded a later commit, or a later term if the lost one was given again.

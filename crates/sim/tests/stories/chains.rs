@@ -177,14 +177,15 @@ fn nor_if_the_receipt_that_passes_it_on_is_held_up() {
 fn nor_if_it_keeps_ahead_of_both_questions() {
     let [alice, bob, dave] = ["alice", "bob", "dave"].map(|name| all("swap", &[name]));
     let save = all("save", &["dave"]);
+    let unwarned = "reconnect; separate bob from carol; separate bob from dave";
     after_alice_has_paid_bob(&format!(
         "
         {save}; separate alice from bob
         {alice}; wait 1000ms
         pay bob dave 80 safe           => completed
-        {bob}; reconnect; separate alice from dave; wait 2000ms => breaks P12
+        {bob}; {unwarned}; separate alice from dave; wait 2000ms => breaks P12
         pay dave carol 80 safe         => completed
-        {dave}; reconnect; wait 3000ms
+        {dave}; {unwarned}; separate dave from carol; wait 3000ms
         redeem carol 81                => completed
         redeem alice 100               => no answer
         "
