@@ -60,3 +60,10 @@ A whole fix would need the route discovery that links have, before there are lea
 **Tests.** `a_shard_serves_after_a_reboot_although_its_paths_to_another_are_all_one_way`, `and_although_the_replica_that_can_be_asked_cannot_answer` and `that_one_is_heard_over_one_way_paths_too` fail without the fix.
 The last shows that a lost commit is found out over such paths. `even_if_that_replica_reaches_the_one_that_can_answer_only_through_a_third` and
 `every_shard_is_heard_within_10_s_although_only_one_replica_of_each_reaches_the_others` are expected to fail. The simulator's check of liveness still excuses a wait for one-way paths, in `lacks_a_witness`.
+
+**A second reading** looked at the fix together with those of bugs 287 and 290, and found no fault. It was by reading, and by running the stories again.
+- A relayed answer counts only at the replica that it names, for an inquiry of the same name, and for the shard of the connection that brought it. Answers could already overtake each other on different paths, and no rule rests on their order.
+- The commit that a question now carries for bug 290 comes from the books of the replica that sends it. Those equal the books of the one that judges the answer, for the same reason as the receipts do.
+- Only a question that comes from its own asker makes a witness ask back at once, so a peer that is merely named gets no such question. A joiner can neither ask nor pass on.
+- A question is passed on at most twice within the witness's shard, and an answer loses its `via` on the way, so neither can circle.
+- Each replica sends at most one more question at each repeat, and only after it has gone round the direct paths. The answers use only pairs of replicas between two shards of which one is still unheard.
