@@ -394,6 +394,45 @@ async fn a_move_gives_up_once_its_destination_has_been_taken_out() {
 }
 
 #[tokio::test]
+async fn shrink_calls_off_an_interrupted_move_to_the_machine_that_it_takes_out() {
+    let (site, load) = Site::init_with(ALL, 1).await.start().await;
+    let add = format!("move 9.0 --to {}", site.spec("d"));
+    site.run(&add).await.says(1, "there is no replica 9.0");
+    let order = Move { seat: 2, generation: 0, machine: "d".into(), port: 12_401 };
+    let (client, request) = (site.client(), Request::CopyAndMove(order));
+    until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
+    site.run("shrink d").await.says(0, "The move of replica 0.2 is called off");
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_command_is_not_done_if_a_seat_has_reached_the_machine_that_it_has_just_taken_out() {
+    let (site, load) = Site::init_with(ALL, 2).await.start().await;
+    let add = format!("move 9.0 --to {}", site.spec("d"));
+    site.run(&add).await.says(1, "there is no replica 9.0");
+    let (mut crossed, node) = (site.cluster(), Node { shard: 0, seat: 2 });
+    crossed.move_seat(node, "d", 12_401, &[0; 32]);
+
+    // These are the steps of `shrink d`. A move that was under way takes effect between them.
+    let file = |name| Some(site.scratch.path().join(name));
+    let (cluster, ca) = (file("cluster.toml"), file("secrets/ca.pem"));
+    let remote = Remote { url: String::new(), cluster, token: site.options().token, ca };
+    let pace = Pace { parallel: 1, at_once: false };
+    let mut reshaper = Reshaper::connect(&remote, pace, drop).await.unwrap();
+    reshaper.remove_machine("d").await.unwrap();
+    let (client, request) = (site.client(), Request::reconfigure(crossed));
+    until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
+    for name in MACHINES {
+        let saved = async || read_cluster(&site.scratch.path().join(name).join("cluster.toml"));
+        until(saved, |it| it.as_ref().is_ok_and(|it| it.is_on(node, "d"))).await.unwrap();
+    }
+    timeout(PATIENCE, reshaper.announce_removal(&["d".into()])).await.unwrap();
+    let error = reshaper.check_filled().await.unwrap_err();
+    assert!(error.to_string().contains("0.2 on d"), "{error}");
+    load.finish().await;
+}
+
+#[tokio::test]
 async fn a_machine_whose_peers_have_all_moved_learns_the_cluster_file_from_its_own_replica() {
     let (mut site, load) = Site::found_with_spares().await;
     // Its replica runs on and hears of the moves, but `up` does not.
