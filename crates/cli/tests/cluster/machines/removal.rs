@@ -286,11 +286,12 @@ async fn a_server_that_was_paused_during_a_removal_is_not_deceived(shared: Share
 async fn a_paused_server_believes_neither_of_two_machines_that_accuse_each_other() {
     let site = Site::init_with(ALL, 1).await;
     let (path, mut first) = (site.scratch.path(), site.cluster());
-    // The others then have 6 s to answer, which a busy machine may need.
-    let silence = Duration::from_secs(12);
-    first.settings.election_timeout_ms = silence.as_millis() as u64;
     let [on_a, on_b, on_c] = ["a", "b", "c"].map(|name| nodes_on(&first, name)[0]);
     let (mut truth, mut forged) = (first.clone(), first.clone());
+    // A file check gives up after half of this, so the others have 30 s to answer b's. Their own
+    // checks must stay short, since they send no file until those have ended.
+    let silence = Duration::from_secs(60);
+    first.settings.election_timeout_ms = silence.as_millis() as u64;
     let c = first.machine("c").unwrap().clone();
     truth.add_machine(Machine { name: "d".into(), gateway_port: 12_449, ..c });
     truth.move_seat(on_c, "d", 12_451, &[0; 32]);
@@ -316,6 +317,10 @@ async fn a_paused_server_believes_neither_of_two_machines_that_accuse_each_other
     sleep(Duration::from_secs(9)).await;
     let saved = read_cluster(&path.join("b/cluster.toml")).unwrap();
     assert_eq!(saved.shards, first.shards, "it has believed one of them");
+    let client = Client::new(first, site.options()).unwrap();
+    let status = until(async || client.ask_node(on_b, Request::Status).await, Result::is_ok).await;
+    let Ok(Reply::Status(status)) = status else { panic!("{status:?}") };
+    assert_eq!(status.silent.len(), 2, "it has heard one of them");
     write_cluster(&path.join("b.toml"), &truth).unwrap();
     site.assert_undeceived("b").await;
 }
