@@ -15,3 +15,6 @@ That broke the promise that a removed machine is not heard by a replica that kno
 **A second reading** found the same gap outside a file check. A server's sockets follow a new cluster file only at the end of a turn. So if `up` brought the news of a removal, whatever the removed machine had sent for that same turn was still believed.
 A liar that floods the server could count on that. A message, a refusal or a newcomer is now dropped as soon as the server's own file has removed its machine, which only loses what the sockets would refuse a turn later.
 `a_removed_machine_is_not_heard_in_the_turn_that_brings_the_news` fails without that. The reading found no way in which either change could drop the word of a member.
+
+**A third reading** looked for harm to an honest move, `replace` or `shrink`, and found none. The former holder of a seat is heard as before unless its machine is removed, and a removal is final, so the sockets refuse all that is dropped.
+The closer look at messages in a turn that changes the file begins no file check, since somebody has been heard in that turn. A removed machine still learns of its removal from a member's refusal. That was only read.

@@ -17,3 +17,6 @@ That is safe, since a removal is final and no replica that knows of it hears tha
 **A second reading** found that the client read its sockets before it left removed machines. News from a caller, such as a gateway that watches its file, does not wake the client's task. So if an answer of the removed machine was the next thing to wake it, that answer was believed.
 The client now leaves first. `an_answer_that_comes_just_after_the_news_of_its_machines_removal_is_not_believed` fails without that. An answer that an honest former holder gives at that moment is lost, as on any broken connection.
 A client with an older file goes on as before, since it knows of no removal. One with a newer file loses only a leader on a removed machine, which no replica that knows of the removal would hear. Those two cases were only read.
+
+**A third reading** looked for harm from the new order in an honest move, and found none. Reading a socket never changes the client's file, so no news is acted on later than before.
+A request whose answer is dropped counts as in doubt and is sent again, and a tentative transfer is asked about by its ticket. At worst an instant transfer then waits for its commit. That was only read.

@@ -10,3 +10,6 @@ The server took that file for the word of the new holder. So a removed machine c
 **Test.** `a_refusal_is_passed_on_only_if_its_server_still_has_the_seat_that_was_dialled` fails without the fix.
 
 **Cost.** None beyond that further dial.
+
+**A second reading** looked for an honest refusal that would now be lost for good, and found none. A server that has missed a move or its own removal still has the old holder in its file, so it gets the refusal as before.
+If it learns during the dial that the other machine has another layout than it assumed, it loses that one refusal, and the next dial brings it. Those cases were only read. The test passed 4,907 runs on overloaded cores.

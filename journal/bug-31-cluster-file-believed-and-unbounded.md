@@ -182,7 +182,8 @@ A liar can have a member shut out only if that member has answered with the liar
 **The tests.** `even_if_the_removed_machine_says_that_the_other_was_removed` used to be expected to fail. `a_server_hears_neither_of_two_machines_that_accuse_each_other_until_it_knows_which_is_removed` covers a refusal, a long silence and the end of a dispute.
 Both fail without the fix. The case also ran once in each layout with real processes: of five machines, only the liar and the one that it accused answered the paused one for 15 s, and then the liar's successor resumed.
 Without the fix the accused machine lost its seat, or the paused one took the forged move. With it nobody was deceived, and the dispute was over about 4 s after the successor's return.
-`a_paused_server_believes_neither_of_two_machines_that_accuse_each_other` keeps a shorter case with three real servers, and gives the check 6 s so that a busy machine does not miss its deadline.
+`a_paused_server_believes_neither_of_two_machines_that_accuse_each_other` keeps a shorter case with three real servers. A file check gives up after a time by design, so the test cannot wait for a condition there. It gives the check 30 s, which costs a pause of a minute.
+Only the paused server has that long timeout. When all three had it, the other two were still in their own file checks at the end, and the test passed even if a dispute shut nobody out. It now fails then, and also demands that neither is heard.
 
 **The cost.** While the liar keeps answering and no third machine does, the server and the member that knows do not serve together, although they may be a good majority.
 No design can avoid that: the server gets the same answers if the two have changed roles, so whichever it chose could be the liar. A restart of the server forgets a dispute.
@@ -195,6 +196,7 @@ No design can avoid that: the server gets the same answers if the two have chang
 
 It found no dispute that an honest move, `replace` or `shrink` could begin with a member, since that takes a file which has removed the member. That was only read.
 The test of the two machines had been changed so that it could end with neither believed. That had cut the liar's time from 200 s to 60 s, and no longer demanded that an undisputed file be taken. Both are restored.
+A reader who had not written that compared it with the original: the liar has its 200 s and the same assertions hold. Only a server that believes neither of two accusers may now end without news.
 
 **A further reading** of the same paths found two ways by which a removed machine was believed by one that knew of the removal: [bug 280](bug-280-file-check-merged-a-removed-machines-file.md) and [bug 282](bug-282-follower-led-to-a-removed-machine.md). Both are fixed.
 
