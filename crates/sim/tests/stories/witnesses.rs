@@ -397,3 +397,41 @@ fn a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_
 fn and_even_if_only_that_log_has_a_credit() {
     the_longest_log_is_restored_after_a_power_cut("bob alice 1", "alice 101, bob 0");
 }
+
+/// Seats 0 and 1 alone have a credit whose debit is lost, and seat 0 has one more entry of its shard's own.
+/// Both disks return, and seat 0 hears that they are superseded while seat 1 still says that it is sound.
+#[test]
+fn one_superseded_disk_cannot_speak_for_the_log_of_another() {
+    let each = |step: &str| {
+        Vec::from_iter((0..5).map(|seat| format!("{step} seat {seat} of alice"))).join("; ")
+    };
+    let (save_alice, roll_back_alice) = (each("save"), each("roll back"));
+    tollgate_sim::tell(&format!(
+        "
+        five seats
+        fund alice 100; fund bob 1; fund carol 1
+        wait 200ms
+        {save_alice}
+        isolate leader of bob; reconnect; cut 0,1 of bob from 2,3,4 of bob
+        send alice bob 80 safe; wait for an entry at seat 1 of bob; wait 100ms
+        cut 0 of bob from 1 of bob; send bob carol 1 safe; wait for an entry at seat 0 of bob
+        restart the client
+        stop shard of alice; stop shard of bob; reconnect
+        separate bob from carol        # so that his shard elects nobody yet
+        save seat 0 of bob; save seat 1 of bob
+        wipe seat 0 of bob; start seat 2 of bob; start seat 3 of bob; start seat 4 of bob; wipe seat 1 of bob
+        {roll_back_alice}; wait 3000ms => breaks P12
+        balance alice                  => final 100
+        cut 0,1 of bob from 2,3,4 of bob; roll back seat 0 of bob; roll back seat 1 of bob
+        wait 500ms                     # the two meet
+        reconnect; cut 0 of bob towards 1 of bob; cut 1 of bob from 2,3,4 of bob
+        wait 500ms
+        reconnect
+        wait 5000ms
+        trouble of seat 2 of bob       => superseded_log
+        vouch for seat 2 of bob; vouch for seat 3 of bob; vouch for seat 4 of bob
+        wait 5000ms
+        balances                       => alice 100, bob 1, carol 1
+        "
+    ));
+}
