@@ -733,3 +733,61 @@ fn nor_if_that_leader_has_yet_to_commit_in_its_term() {
         wait 3000ms",
     );
 }
+
+/// The same with a leader that is elected after a reboot, and gets as far as `lead`. It is not reconciled, so it
+/// and one follower make the promise. It stays in place, since an operator wrongly vouches for the other.
+fn bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(sync: &str, lead: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        set rejoin_grace_ms 20000      # so that the vouched disk waits too
+        fund alice 100; fund bob 1; fund carol 1; fund dave 1
+        pay alice bob 1 safe           => completed
+        wait 200ms
+        save seat 0 of bob; save seat 1 of bob; save seat 2 of bob
+        slow disks of alice by {sync}; restart shard of alice
+        wait for an entry at seat 0 of alice; {lead}
+        reconnect; cut off seat 0 of alice; hold elections at seat 0 of alice; slow disks of alice by 0ms
+        save seat 1 of alice; save seat 2 of alice
+        wait 3000ms
+        restart the client
+        redeem alice 1                 => completed
+        pay alice bob 80 safe          => completed
+        stop shard of bob; stop seat 1 of alice; stop seat 2 of alice
+        restart shard of carol; restart shard of dave
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob; roll back seat 2 of alice
+        wait 100ms; vouch for seat 2 of alice; wait 100ms
+        roll back seat 1 of alice; reconnect; separate bob from carol; separate alice from dave
+        cut 0 of alice towards 2 of alice   # they have met, and seat 2 has yet to copy the leader's log
+        wait 3000ms
+        trouble of seat 1 of alice     => awaits_shards
+        stop shard of bob; reconnect; separate alice from dave; cut 0 of alice towards 2 of alice
+        swap seat 0 of bob; swap seat 1 of bob; swap seat 2 of bob
+        wait 5000ms
+        restart the client
+        redeem bob 82                  => no answer
+        trouble of seat 0 of bob       => awaits_shards
+        reconnect; wait 3000ms         => breaks P12
+        restart the client
+        redeem alice 90                => completed
+        trouble of seat 0 of bob       => books_disagree
+        "
+    ));
+}
+
+/// It has heard Bob's shard before the payment, and waits only for Dave's.
+#[test]
+fn no_credit_comes_back_on_the_promise_of_a_leader_that_has_asked_already() {
+    bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(
+        "20ms",
+        "separate alice from dave; wait 1000ms",
+    );
+}
+
+/// Its followers are vouched for, so it may serve before it has committed anything.
+#[test]
+fn nor_on_that_of_one_whose_followers_have_let_it_serve() {
+    bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(
+        "500ms",
+        "vouch for seat 1 of alice; vouch for seat 2 of alice; wait 300ms",
+    );
+}
