@@ -677,6 +677,32 @@ fn a_shard_that_has_just_reconciled_survives_its_leader_without_asking_again() {
     );
 }
 
+/// Bug 279, which is open if the next leader is lost too before its followers have heard of a commit.
+#[test]
+#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
+fn and_the_next_leader_too() {
+    tollgate_sim::tell(
+        "
+        five seats
+        fund alice 100
+        fund bob 1
+        slow disks of alice by 20ms
+        restart shard of alice
+        wait for an entry at seat 2 of alice   # which begins the term
+        wait for an entry at seat 2 of alice   # which ends the reconciliation
+        cut 0 of alice towards 1,2,3,4 of alice
+        separate alice from bob
+        wait 50ms
+        leader of alice                => seat 0
+        stop seat 0 of alice
+        wait for an entry at seat 2 of alice   # which begins the term of seat 1
+        stop seat 1 of alice
+        wait 10000ms
+        redeem alice 1                 => completed
+        ",
+    );
+}
+
 /// A leader of Alice's shard stays in place, and never hears that its successor has paid Bob 80. Her followers go back
 /// and hear his old disks. While they wait for Dave's shard, they promise Bob's true disks a reconciliation.
 fn bob_returns_while_a_replaced_leader_is_in_place(replace: &str) {
