@@ -817,3 +817,73 @@ fn nor_on_that_of_one_whose_followers_have_let_it_serve() {
         "vouch for seat 1 of alice; vouch for seat 2 of alice; wait 300ms",
     );
 }
+
+/// After `before`, seat 2 of Bob's shard hears no more of his leader, which takes a credit and then wins two more
+/// terms. The other seats forget all that, and reconcile with Alice's old disks in a lower term. Seat 2 has a mark,
+/// and is killed before it has written that term's commit. Then the disk with the credit returns.
+fn a_disk_returns_with_a_forgotten_term(before: &str) {
+    let win_a_term = "
+        launch seat 0 of bob; hold elections at seat 1 of bob; slow disks 1 of bob by 100ms; reconnect; cut 0,1 of bob from 2 of bob
+        wait for an entry at seat 0 of bob; cut 0 of bob from 1 of bob
+        wait 200ms";
+    let story = |draws: usize, answer: &str| {
+        let restarts = restarts(draws);
+        tollgate_sim::tell(&format!(
+            "
+            stop the wall clocks
+            fund alice 100; fund bob 1; fund carol 1; fund dave 1
+            pay alice bob 1 safe           => completed
+            {restarts}wait 200ms
+            {before}
+            cut 0,1 of bob towards 2 of bob; hold elections at seat 2 of bob; slow disks of bob by 0ms
+            wait 500ms
+            save seat 0 of alice; save seat 1 of alice; save seat 2 of alice; save seat 1 of bob
+            cut 0 of bob from 1 of bob; cut 0,1 of bob from 2 of bob; send alice bob 80 safe
+            wait 1000ms
+            restart the client; stop shard of alice
+            {win_a_term}{win_a_term}
+            stop seat 0 of bob; stop seat 1 of bob; slow disks of bob by 0ms; slow disks 0 of bob by 200ms
+            reconnect; separate bob from carol; cut 0 of bob from 2 of bob; start seat 0 of bob; roll back seat 1 of bob
+            wait 1000ms
+            reconnect; separate bob from carol; wait 150ms; cut 0 of bob towards 1,2 of bob   # it is syncing its claim
+            wait 600ms
+            stop seat 0 of bob; slow disks of bob by 0ms; save seat 0 of bob
+            restart shard of carol; restart shard of dave; reconnect; separate bob from carol
+            wipe seat 0 of bob; roll back seat 0 of alice; roll back seat 1 of alice; roll back seat 2 of alice; wait 3000ms => breaks P12
+            restart the client
+            redeem alice 90                => completed
+            slow disks of bob by 20ms; reconnect; wait for an entry at seat 2 of bob; wait 1ms; slow disks 2 of bob by 3000ms
+            wait 1000ms
+            kill seat 2 of bob; slow disks of bob by 0ms; swap seat 0 of bob; launch seat 1 of bob; launch seat 2 of bob
+            wait 8000ms
+            restart the client
+            redeem bob 80                  => {answer}
+            "
+        ))
+    };
+    // Chance decides whether its claim outranks its stand-in's, and whether it is then elected.
+    let is_elected = |draws| {
+        let is_elected = std::panic::catch_unwind(|| story(draws, "no answer")).is_ok();
+        if !is_elected {
+            story(draws, "rejected, insufficient_funds");
+        }
+        is_elected
+    };
+    assert!((0..64).any(is_elected));
+}
+
+#[test]
+fn a_disk_with_a_forgotten_term_is_not_reconciled_by_its_peers_marks() {
+    a_disk_returns_with_a_forgotten_term("");
+}
+
+/// Seat 2 has only the entry that ended an earlier reconciliation, and gets its mark with the next leader's commit.
+#[test]
+fn nor_by_a_mark_that_the_next_leaders_commit_has_given() {
+    a_disk_returns_with_a_forgotten_term(
+        "slow disks of bob by 20ms
+        restart shard of bob
+        wait for an entry at seat 2 of bob
+        wait for an entry at seat 2 of bob",
+    );
+}

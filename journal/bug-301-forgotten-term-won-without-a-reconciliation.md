@@ -1,0 +1,22 @@
+# Bug 301: a disk with a forgotten term won an election, and served without a reconciliation
+
+**How it showed.** By reading the fix of [bug 279](bug-279-reconciled-but-not-told.md), and then in a story. The leader of Bob's shard takes a credit of 80, and wins two more terms without a commit. Seat 2 hears none of that.
+The other two volumes go back, and so do all of Alice's. The wall clocks are wrong, so his shard reconciles in a term below the forgotten ones, and she redeems the 80.
+Seat 2 has a mark, and is killed before it has written that term's commit. The disk with the credit then returns, with a claim that nobody had heard of. It wins with seat 2's vote and serves at once, so Bob redeems the same 80.
+The bug is older than the fix of bug 279. But that fix gave a mark to a replica that had none before, so one story created money where it used to end in `books_disagree`.
+
+**Cause.** A reconciled majority was taken to have the reconciled term's commit on disk, and so to refuse such a log. Two ways to be counted did not need that.
+
+- A disk without a mark was reconciled if a majority of its peers had marks, whatever it held.
+- A leader counted the word of a follower that had only refused its entries, or had answered a heartbeat from before their logs parted.
+
+**Fix.** The peers' marks reconcile a disk only if it has a commit of the latest term in which any of them has one. Otherwise it waits for a commit of a leader that may serve.
+And a follower says that it is reconciled only in answer to entries or a heartbeat that show the leader to hold all its commits.
+
+**Why it is safe.** Both rules only withhold that word, so a leader reconciles wherever it did before. Once a leader has served after a reboot, a majority has one of its commits on disk, and none of those speaks for a leader that lacks it.
+A disk that takes the place of one of them is reconciled only with such a commit, or by a leader's floor, which a majority has synced without it. So those that are reconciled without such a commit stay a minority.
+
+**Tests.** In `a_disk_with_a_forgotten_term_is_not_reconciled_by_its_peers_marks` and `nor_by_a_mark_that_the_next_leaders_commit_has_given` both redemptions complete without the fix, and also with only its first rule.
+
+**Cost.** A rebooted replica that had missed a whole term, or an empty one, is unreconciled until its first commit if it rejoins while there is no leader. If its shard loses a marked replica just then, the next leader may have to reconcile.
+The README lists that wait with bug 279. No format changes.
