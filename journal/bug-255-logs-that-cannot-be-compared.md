@@ -38,3 +38,7 @@ No evidence is given up. If the log-only replica alone knows of a commit, its lo
 
 **Changed test.** `so_is_one_whose_logs_cannot_be_compared_unapplied` had the same faults as the expected failure, and demanded the wait. Its log-only replica now has the longest log.
 It demands the same answers, and fails if that replica is passed over.
+
+**Second reading of that fix.** It found no fault. In 540 generated stories a log-only replica was a witness while the disks of both shards were exchanged, and each ran with and without the fix. The 250 that read both balances never saw the credit beside a missing debit.
+In some, the old code had waited and the new one lost a payment, or let its money be spent twice. Nine of those were looked at. Every disk that knew of the payment had gone back, and the old code did the same once that replica was not log-only. So the wait had rested on no evidence.
+The changed test is as strict as before. It passes with and without the fix, and fails if every replica without an account is passed over.

@@ -41,7 +41,7 @@ If it knows none of them to be committed, and none records another shard's commi
 
 **Why it is safe.** Nothing is dropped, so no commit is lost. Up to that entry the log is one that the shard would have gone on with anyway.
 The rest names no commit of another shard, and changes nothing that the shard has received or settled. So the stand-in's answers have left out nothing that an asker needed. The reconciliation is unchanged.
-A peer's report counts only if that peer has heard of the latest holder of its own seat. Otherwise two superseded disks could speak for each other. That guard has no test of its own.
+A peer's report counts only if that peer has heard of the latest holder of its own seat. Otherwise two superseded disks could speak for each other. `one_superseded_disk_cannot_speak_for_the_log_of_another` ends in `books_disagree` without that guard.
 
 **Tests.** `a_shard_serves_after_a_power_cut_although_its_longest_log_is_restored_from_a_copy` was expected to fail. It now passes, and checks the balances too.
 Seeds 961023185 and 961025173 failed before the fix and pass with it, and seed 961028432 had taken another course. The stories of bug 182 pass unchanged.
@@ -50,3 +50,8 @@ Seeds 961023185 and 961025173 failed before the fix and pass with it, and seed 9
 To go on with such a credit, the shard would have to compare that disk's books with the payer's before it elects a leader. That is one more round between all shards, and was not built.
 
 **Cost.** No format changes.
+
+**Second reading.** It found no fault. In 1,080 generated stories a minority held the end of a log, with credits and payments of its own in any order, and its disks were put back while others were exchanged, restarted or cut off.
+Each ran with and without the fix, and none lost an acknowledged payment or created money. The fix changed the course of about one in ten.
+By reading, the old wait could save a commit by chance, if a second of three disks had gone back too. The same disks lose it if the superseded log is no longer than the others.
+Seed 977000166 still fails, and belongs to what is left. The leader of shard 0 took a report from shard 1 just before the power failed, and only its superseded disk has an entry 19.

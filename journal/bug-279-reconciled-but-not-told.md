@@ -1,4 +1,6 @@
-# Bug 279: a shard that lost its leader just after a reconciliation had to reconcile again
+# Bug 279: a shard that lost its leader just after a reconciliation had to reconcile again (open)
+
+**This is open** if the next leader is lost too, and fixed for the loss of one. It is an outage.
 
 **How it showed.** Seed 962020825 failed the liveness check at `cb1a046`, in a run of 30,000 seeds. The leader of shard 2 ended a reconciliation with entry 20, which all three replicas synced.
 It was cut off 22 ms later, before seat 1 had heard of the commit. Seat 1 was then elected with seat 2, held a second reconciliation, and waited for two shards that it could no longer reach. Nothing was lost.
@@ -20,3 +22,13 @@ and a disk of its successor then returned and committed it, together with a cred
 
 **Cost.** No message changes. A shard that is reconciling waits for the other's leader while most of that one's replicas hold such an entry.
 A shard reconciles again if the next leader is also lost before it has told of a commit. Its replicas then cannot tell whether that leader has served.
+
+**What is left.** That second reconciliation waits for every other shard, so a shard that has served can be held up by one that is away. `and_the_next_leader_too` is expected to fail.
+It passes without the limit of two leaders, but that limit is a defence against the story of the first version, so it stays. The fix of [bug 301](bug-301-forgotten-term-won-without-a-reconciliation.md) can cause the same wait.
+
+**Second reading.** It broke the fix with a story that was written by hand. A follower that the next leader's commit has reconciled need not have that commit on disk, and so can vote for a log from a forgotten term.
+That created money where the shard used to wait. But a follower that had simply kept its mark did the same without this fix, so the cause was mended as bug 301, and the fix stays.
+In 540 generated stories, some followers held the entry while disks were exchanged. The fix made none of them lose a commit or create money that it did not lose or create without the fix.
+
+**Another seed.** Seed 980101738 with `--cancels` failed the liveness check at `6306e1d`. Entry 101 ended a reconciliation of shard 0, and seat 2 held it, but was not reconciled when its leader and seat 3 went down.
+The very next leader then had only two reconciled replicas of five, and waited for shard 1. That is the case which was fixed. Later changes have given the seed another course.

@@ -14,6 +14,9 @@ All the answers name the same processes, so that majority includes one which has
 The wait ends by itself. A leader that hears no majority steps down, and one that does commits, and then answers as a leader.
 
 **Tests.** In `no_credit_comes_back_on_a_promise_that_does_not_bind_the_leader_in_place` both redemptions complete without the fix. `nor_if_that_leader_has_yet_to_commit_in_its_term` fails with only its first half.
-Since the fix of [bug 288](bug-288-replaced-leader-reconciled-its-followers.md) that leader steps down first, so these rules are a second defence, which the stories no longer reach.
+Since the fix of [bug 288](bug-288-replaced-leader-reconciled-its-followers.md) that leader steps down first, so those two stories no longer reach these rules.
 
 **Cost.** A rebooted shard can wait until such a leader has stepped down or committed, and then for its next question. No format changes.
+
+**Second reading.** The rules are still needed. A leader that is not reconciled makes the promise itself, so one rebooted follower completes the majority, and the leader stays in place if an operator wrongly vouches for the other.
+Both redemptions complete in `no_credit_comes_back_on_the_promise_of_a_leader_that_has_asked_already` without the first rule, and in `nor_on_that_of_one_whose_followers_have_let_it_serve` without the second.

@@ -21,3 +21,7 @@ It demands the same answers, and still fails if the last index of [bug 264](bug-
 In the two stories of [bug 287](bug-287-leader-outlived-its-followers-promise.md) the leader now steps down, so the promise holds. Bob's redemption then completes and Alice's does not, where it was the other way round. They still allow only one.
 
 **Cost.** A shard whose majority reboots so quickly that its leader is still in place now holds an election and a reconciliation, as it does after a slower reboot. No format changes.
+
+**Second reading.** It found no fault in the fix or in its argument. A leader notes a greeting as it meets the sender, and steps down before it writes its next report.
+The changed tests are as strict as before. The story of bug 264 creates money if the last index is ignored. The first story of bug 287 fails without this fix, and creates money if the rules of bug 287 are taken out too.
+Those rules have [stories of their own](bug-287-leader-outlived-its-followers-promise.md) again. A disk that returns with a forgotten term was found to need no replaced leader, which is [bug 301](bug-301-forgotten-term-won-without-a-reconciliation.md).
