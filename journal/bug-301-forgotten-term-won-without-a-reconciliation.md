@@ -16,7 +16,7 @@ And a follower says that it is reconciled only in answer to entries or a heartbe
 **Why it is safe.** Both rules only withhold that word, so a leader reconciles wherever it did before. Once a leader has served after a reboot, a majority has one of its commits on disk, and none of those speaks for a leader that lacks it.
 A disk that takes the place of one of them is reconciled only with such a commit, or by a leader's floor, which a majority has synced without it. So those that are reconciled without such a commit stay a minority.
 
-**Tests.** In `a_disk_with_a_forgotten_term_is_not_reconciled_by_its_peers_marks` and `nor_by_a_mark_that_the_next_leaders_commit_has_given` both redemptions complete without the fix, and also with only its first rule.
+**Tests.** In `a_disk_with_a_forgotten_term_is_not_reconciled_by_its_peers_marks` and `nor_by_a_mark_that_the_next_leaders_commit_has_given` both redemptions complete without the fix, and also with only one of its two rules.
 
 **Cost.** A rebooted replica that had missed a whole term, or an empty one, is unreconciled until its first commit if it rejoins while there is no leader. If its shard loses a marked replica just then, the next leader may have to reconcile.
 The README lists that wait with bug 279. No format changes.
