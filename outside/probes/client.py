@@ -109,8 +109,8 @@ def the_client_follows_a_lost_payment(it):
     it.heal()
     # This funding outlasts every wait of the gateway's.
     it.stall(1, via=(1, 2))
-    threading.Timer(7, it.resume).start()
     funding = client.transfer(key="funding", payer=payer, payee=payee, amount=80, tier="instant")
+    threading.Timer(7, it.resume).start()
     spent = client.transfer(key="spend", payer=payee, payee=third, amount=80, after=[funding.id])
     assert (client.settle(funding).status, spent.status) in (("completed", "completed"), ("reverted", "rejected"))
 
