@@ -5,12 +5,15 @@ Alice is on shard 0 and Bob on shard 1. Each shard has servers of its own in bot
 """
 
 import contextlib
+import itertools
+import json
+import shutil
 import time
 from pathlib import Path
 
 from testbed import disks, hardware
 
-from .caller import STEADY, alone, expect, new_key, until
+from .caller import RECOVERY_LIMIT_S, STEADY, alone, expect, new_key, until
 
 # A checkpoint would be recorded by every shard, and each would then be a witness of the lost history.
 SETUP = {"may_cut": True, "is_apart": True, "settings": [*STEADY, "checkpoint_interval_ms=3600000"]}
@@ -263,3 +266,77 @@ def only_one_redeems(it, *requests):
         redeemed |= {request[2]["from"] for request in requests if it.ask(*request).get("status") == "completed"}
         assert len(redeemed) < 2, "Alice and Carol have redeemed the same money"
         time.sleep(0.2)
+
+
+def issue_under_new_leaders(it, wallet, count):
+    """Returns the keys."""
+    keys = [new_key() for _ in range(count)]
+    for key in keys:
+        for server in it.cluster.shards[0]:
+            server.kill()
+        it.heal()
+        expect(it.insist("POST", "/v1/issues", {"key": key, "to": wallet, "amount": 1}), status="completed")
+    return keys
+
+
+def transfers_after(it, cursor, wallet):
+    """Yields the cursor and the event of each transfer in a wallet's stream, and its problem if it has one."""
+    stream = it.send("GET", f"/v1/events?cursor={cursor}&wallet={wallet}")
+    deadline = time.monotonic() + RECOVERY_LIMIT_S
+    if stream.status != 200:
+        yield cursor, json.load(stream)
+    for line in stream:
+        assert time.monotonic() < deadline, "the stream gave neither the next transfer nor a problem"
+        if line.startswith(b"id:"):
+            cursor = line[3:].strip().decode()
+        elif line.startswith(b"data:") and (event := json.loads(line[5:])).keys() & {"key", "code"}:
+            yield cursor, event
+
+
+def cursors_of(it, wallet, keys):
+    """These must be the wallet's first transfers."""
+    read = list(itertools.islice(transfers_after(it, "start", wallet), len(keys)))
+    assert [event.get("key") for _, event in read] == keys, read
+    return [cursor for cursor, _ in read]
+
+
+@alone("F9 D13", **SETUP, is_slow=True)
+def only_the_cursors_of_a_lost_history_expire(it):
+    """Bug 258. Each cursor is from a term of its own, which the leader must look for in its archive."""
+    wallet, servers = it.wallet(0), it.cluster.servers
+    kept = issue_under_new_leaders(it, wallet, 5)
+    power_off(servers)
+    keep_in_use(servers, "old")
+    lost = issue_under_new_leaders(it, wallet, 2)
+    cursors = cursors_of(it, wallet, kept + lost)
+    power_off(servers)
+    put_in(servers, "old")
+    it.cluster.stop()
+    later = issue_under_new_leaders(it, wallet, 6)
+    for cursor, key in zip(cursors, kept[1:] + later[:1]):
+        expect(next(transfers_after(it, cursor, wallet))[1], key=key)
+    for cursor in cursors[len(kept) :]:
+        expect(next(transfers_after(it, cursor, wallet))[1], code="cursor_expired")
+
+
+def found_again(it):
+    """Returns the term of shard 0."""
+    power_off(it.cluster.servers)
+    for server in it.cluster.servers:
+        shutil.rmtree(server.folder)
+        it.cluster.format(server)
+    it.cluster.stop()
+    it.heal()
+    return it.status()["shards"][0]["term"]
+
+
+@alone("F9 D13", replicas=1, is_slow=True)
+def a_cursor_expires_though_its_term_is_given_again(it):
+    """Bug 258. A lone replica begins with the same term each time that it is founded."""
+    term, wallet = found_again(it), it.wallet(0)
+    (cursor,) = cursors_of(it, wallet, [it.issue(wallet, 1)["key"]])
+    assert found_again(it) == term, "the hard case did not come up"
+    it.insist("POST", "/v1/wallets", {"id": wallet})
+    for _ in range(5):
+        expect(it.issue(wallet, 1), status="completed")
+    expect(next(transfers_after(it, cursor, wallet))[1], code="cursor_expired")
