@@ -54,3 +54,16 @@ They reached none of the cases that were found later.
 **Cost.** One position and one leader in each question and each answer, and a leader with each position that receipts name, within protocol 16. The books grow by up to 64 KiB, within folder format 13 and backup format 8.
 After a shard has lost a commit that another has recorded, as by the override, a reboot of either ends in `books_disagree`, even if their channel is sound.
 `vouch` ends that, and it does not recur once the other has recorded a later commit, or a later term if the lost one was given again.
+
+## Second reading of the first fix, and of bug 281
+
+It found bug 299 and the third open case, and no false alarm. The second fix and that of bug 299 have had no second reader.
+
+- **Restores.** Real processes were restored from backups of formats 6, 7 and 8, and from a backup of a restored cluster. They returned from three power cuts each, with payments passed on and an election in between.
+  No real backup named a term that began after its cut, so a build added such a record while it restored. That did no harm.
+- **The override** on every replica, with nothing lost, was followed by two power cuts, and both ended by themselves.
+- **Elections.** `a_quiet_channel_holds_up_no_return_from_a_power_cut` has 4,200. A term that never committed is never recorded, since only a leader that serves sends frames.
+- **Moves and retention** touch neither the list of terms nor the records. That was read, and 3,000 seeds from 970500000 passed.
+- **Bounds.** Only receipts bring positions along, and a position causes no receipt. After payments round a ring, the logs of an idle cluster did not grow in 20 s.
+  With 1,024 shards the positions add under 32 KiB to a frame, whose limit is 64 MiB. But each frame can then cost its receiver an op or two for every shard, which was not measured.
+- **The changed probe** has only lost its mark as an expected failure, and so is stricter. It fails on a build of protocol 15, and holds now.
