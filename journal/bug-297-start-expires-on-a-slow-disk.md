@@ -21,3 +21,15 @@ A dismissed reader still gets no event and no notice. It may now get the refusal
 
 **Cost.** If a shard fails just between those two requests, or its reads take longer than the deadline of five seconds, a request with `cursor=start` gets a 503 and must be sent again.
 Without forgotten events, such a stream used to open and then wait for that shard.
+The 503 is for the whole stream, also if its other shards are well, and it recurs for as long as the reads are that slow. Those shards can be read with `?shard=`.
+
+**Second reading.** Somebody who did not write the fix tried to break it. They found no stream that skips an event or expires without cause.
+
+- `nor_does_a_dismissed_reader_move_on_whenever_the_horizon_passes_it` puts a dismissal and a move of the horizon between any two steps of a sound and of a forged cursor. Each gets the right refusal, or an empty page with its cursor unchanged.
+- On real processes with two shards, every read of a file was made slow, in one run each. With 0.9 s a read the stream opened after 1.8 s, and with 2 s after 4 s. Both gave the other shard's events at once, and said `stalled` for the one that had forgotten some.
+  Its events followed in the first run, and had not after 12 s in the second, since the search and the page must fit [one deadline](../docs/limits.md#size-and-growth).
+  With 7 s a read the request got its 503 after 5 s, twice, and the stream opened once the disk was quick again. None of them expired.
+- The rest was only read. A leader checks for revocation before each step, so the longer check shows a revoked token nothing. `tollgate watch` needs no such wait, since it goes on from the refusal whenever that comes.
+  If the horizon moves on before the first page, the stream expires. That is right, since it has then missed events that were kept when it opened.
+
+A slow shard's start could be marked as a guess in place of the 503. That was not done, since a guess may skip events that are forgotten meanwhile.
