@@ -1,4 +1,4 @@
-# Bug 136: after a reboot, a shard waits for one to which all its paths are one-way
+# Bug 136: after a reboot, a shard waits for one to which all its paths are one-way (partly open)
 
 **This is fixed in part.**
 

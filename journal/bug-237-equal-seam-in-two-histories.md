@@ -19,7 +19,7 @@ Nothing is discarded that was not before, and a comparison can only fail if ther
 A replica that has lost its snapshot and kept its archive copies as much as an empty one. No format changes. A term in each event would avoid this cost, and would change the formats of the folder and the backup.
 
 **Second reading.** The fix caused [bug 252](bug-252-comparison-held-up-commits.md), so the asker now reads in the background. It left [bug 261](bug-261-donor-changed-its-history-between-streams.md), whose fix also carries a comparison across a change of leader.
-Its test fails without either half of the fix. Nothing failed when the inheritance or the rule for forgotten events was taken out. Now `the_copy_ends_although_its_donors_keep_failing_under_one_leader` and `events_that_one_donor_has_forgotten_are_compared_with_the_next` do.
+Its test fails without either half of the fix. Nothing failed when the inheritance or the rule for forgotten events was taken out. Now `the_copy_ends_although_its_donors_keep_failing_under_one_leader` and a test of forgotten events do. Since [bug 291](bug-291-joined-behind-forgotten-events.md) that one is `events_that_one_donor_has_forgotten_are_not_kept_for_the_next`.
 [Bug 291](bug-291-joined-behind-forgotten-events.md) has since replaced that rule and its test. The asker's own books were [bug 284](bug-284-own-books-of-another-history.md).
 
 **Measured cost.** One of three servers was killed at 80% of a copy of about 4 million events, on `tmpfs`, and started again. Each row is one run, on cores that a build was using too.

@@ -12,7 +12,7 @@ By itself that would begin more honest copies again. So later books of another l
 A log that ends in a leader's entry is the beginning of that leader's log, and positions bear a nonce. In any other case the comparison begins again, which discards nothing.
 
 **Tests.** In `replica`, `a_donor_that_has_gone_over_to_another_history_is_compared_again` fails without the first part, and `and_although_its_leader_changes_with_each_donor` without the second.
-`a_donor_that_lags_behind_the_comparison_is_checked_in_every_piece` and `events_that_a_donor_had_forgotten_are_compared_if_it_returns_with_older_books` guard the other two rules.
+`a_donor_that_lags_behind_the_comparison_is_checked_in_every_piece` and `events_that_a_donor_had_forgotten_are_gone_if_it_returns_with_older_books` guard the other two rules.
 [Bug 291](bug-291-joined-behind-forgotten-events.md) has since replaced the last rule and its test.
 
 **Cost.** A joiner has no log, so it compares again if its stream breaks off across a change of leader, now even with the same donor. No format changes.
