@@ -17,7 +17,8 @@ struct Answers {
 }
 
 impl Handle {
-    /// The answer at the tier asked for, or an error by the deadline.
+    /// The answer at the tier asked for, or an error by the deadline. An instant transfer that had
+    /// to be sent again in doubt gets a committed status instead, which may be `Reverted`.
     pub async fn acknowledged(&self) -> Result<Outcome, Error> {
         self.0.first.wait().await.clone()
     }

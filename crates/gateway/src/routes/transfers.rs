@@ -32,8 +32,9 @@ const WAIT_MS_MAX: u64 = 60_000;
 
 /// Pay from one wallet to another
 ///
-/// Answers once the transfer has reached its tier, or has been rejected. Sending the same transfer
-/// again never pays twice, and gives its present status. Needs the `transfer` scope.
+/// Answers once the transfer has reached its tier, or has been rejected. If the gateway had to resend
+/// an instant one, it may wait for a committed status, which can be `reverted`. Sending the same
+/// transfer again never pays twice, and gives its present status. Needs the `transfer` scope.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers", request_body = TransferRequest,
     params(IdempotencyKey),
     responses((status = 200, description = "Decided, perhaps as rejected", body = Outcome,
