@@ -13,4 +13,13 @@ It also kept the connection to a leader that it had left, and could return to th
 
 **Cost.** One more connection is made in those two cases. Transfers that share the client are sent again with it, and no gateway sends such a change.
 
-**What it does not cover.** A program that gives the library the same change twice at once has asked twice itself. No command does that.
+**Second reading.** Somebody who did not write the fix found two more ways for a program that uses the library to leave two sendings on one connection. No command takes either.
+The program could give the same change again while the first was under way, as it does if it stops waiting and repeats the call. Or the change could fail without passing its deadline, when the circuit breaker opened or most seats turned out to be strangers.
+
+Now a change waits while an equal one is in flight, and the router hangs up in those two failures too. These are all the ways in which an unanswered change leaves the router, so a connection never carries two equal ones.
+A change that waits has not been sent, and keeps its deadline. It costs such a program a round trip and 10 ms.
+The tests are `a_change_waits_until_an_equal_one_has_been_answered` and `a_change_that_fails_with_its_whole_shard_takes_its_connection_with_it`.
+An order for one named seat is never repeated by the router, so a program that sends a change in that way speaks the protocol by itself.
+
+Hanging up harms no other order for the leader, as `hanging_up_for_a_change_loses_no_other_order` shows. A tentative payment is looked up by its ticket, a debited one and a read of the feed are asked again, the token is shown again, and an unanswered payment gets no ticket.
+By reading, only that replica's stream is closed, unless its whole server has been silent for three seconds. A question to that one replica fails as in doubt, as with any lost connection.

@@ -78,6 +78,13 @@ impl Jobs {
         self.all.iter().any(|(_, job)| job.flight.is_some() && job.is_change())
     }
 
+    /// Whether a job is a change, and an equal one is in flight. The two would pass for asking twice.
+    pub fn awaits_equal_change(&self, slot: Slot) -> bool {
+        let job = &self.all[slot];
+        let is_equal = |it: &Job| it.flight.is_some() && it.order.request == job.order.request;
+        job.is_change() && self.all.iter().any(|(_, it)| is_equal(it))
+    }
+
     pub fn awaited(&self) -> Awaited {
         match (self.flying, self.urgent) {
             (0, _) => Awaited::Nothing,

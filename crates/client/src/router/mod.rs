@@ -219,7 +219,7 @@ impl Router {
         if matches!(error.kind, ErrorKind::Mismatch(_))
             && self.lines.iter().filter(is_stranger).count() > self.lines.len() / 2
         {
-            self.fail_all(&error, |job| job.is_for_leader() && !job.is_acknowledged());
+            self.fail_unacknowledged(now, &error);
         }
     }
 
@@ -382,8 +382,12 @@ impl Router {
         }
         let mut sent = false;
         while let Some(slot) = self.jobs.pop_ready() {
-            self.send(slot, leader);
-            sent = true;
+            if self.jobs.awaits_equal_change(slot) {
+                self.jobs.pause(now, slot);
+            } else {
+                self.send(slot, leader);
+                sent = true;
+            }
         }
         if sent {
             self.scout.expect(now, self.jobs.awaited());
@@ -421,7 +425,7 @@ impl Router {
         }
         if has_opened {
             let error = Error::unknown(self.why_unreachable());
-            self.fail_all(&error, |job| job.is_for_leader() && !job.is_acknowledged());
+            self.fail_unacknowledged(now, &error);
         }
     }
 
@@ -458,6 +462,13 @@ impl Router {
         for job in self.jobs.remove_all(doomed) {
             self.fail(&job, error.clone());
         }
+    }
+
+    fn fail_unacknowledged(&mut self, now: Instant, error: &Error) {
+        if self.jobs.awaits_change() {
+            self.abandon_change(now);
+        }
+        self.fail_all(error, |job| job.is_for_leader() && !job.is_acknowledged());
     }
 
     fn why_late(&self, job: &Job) -> ErrorKind {

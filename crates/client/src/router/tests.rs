@@ -834,3 +834,78 @@ fn a_change_is_not_sent_again_on_a_connection_that_has_left_it_unanswered() {
         assert_eq!(stage.replies.last(), Some(&Ok(Reply::Done)));
     }
 }
+
+fn change(amount: u64) -> Order {
+    order(Request::Set(vec![("caps.amount".into(), Some(amount))]), Route::Leader)
+}
+
+/// Bug 295. A caller that has stopped waiting may give the same change again while it is under way.
+#[test]
+fn a_change_waits_until_an_equal_one_has_been_answered() {
+    let mut stage = Stage::new(10);
+    stage.give(change(5));
+    stage.give(change(5));
+    for result in [Err(Refusal::Undecided), Ok(Reply::Done)].iter().cycle().take(4) {
+        stage.wait(50);
+        let sent = stage.only_sent();
+        stage.respond(&sent, result.clone());
+    }
+    assert_eq!((stage.replies, stage.hang_ups), (vec![Ok(Reply::Done); 2], vec![]));
+}
+
+/// Bug 295. A deadline is not the only way for a change to fail while it is on its way.
+#[test]
+fn a_change_that_fails_with_its_whole_shard_takes_its_connection_with_it() {
+    for meets_strangers in [false, true] {
+        let mut stage = Stage::new(10);
+        stage.router = Router::new(0, 5, 10).with_circuit_breaker(stage.now);
+        stage.give(Order { deadline: Duration::from_secs(60), ..change(5) });
+        stage.only_sent();
+        if meets_strangers {
+            (1..4).for_each(|seat| stage.lose(seat, Loss::Mismatch("another cluster".into())));
+        }
+        stage.opinions = [None; 5];
+        while stage.replies.is_empty() {
+            stage.wait(10);
+        }
+        assert_eq!(stage.hang_ups, [0]);
+    }
+}
+
+#[test]
+fn hanging_up_for_a_change_loses_no_other_order() {
+    let (mut stage, token) = (Stage::new(10), Token::from("operator"));
+    let patient = |request| Order {
+        token: Some(token.clone().into()),
+        deadline: Duration::from_secs(60),
+        ..order(request, Route::Leader)
+    };
+    let pay = |key| Request::Submit {
+        transfer: transfer(key),
+        tier: Tier::Instant,
+        downgrade: true,
+        after: Vec::new(),
+    };
+    let feed = Request::Feed { after: None, wallet: None, limit: 0 };
+    for request in [pay(1), pay(2), pay(3), feed.clone()] {
+        stage.give(patient(request));
+    }
+    let first = std::mem::take(&mut stage.sent);
+    stage.answer(&first[0], tentative(1));
+    stage.answer(&first[1], Status::Debited);
+    stage.give(Order { token: Some(token.clone().into()), ..change(5) });
+    stage.only_sent();
+    stage.tokens[0] = None;
+    stage.wait(DEADLINE_MS + 100);
+    assert_eq!(stage.hang_ups, [0]);
+    assert_eq!(stage.replies, [Err(Error::unknown(ErrorKind::Deadline))]);
+
+    let again = std::mem::take(&mut stage.sent);
+    assert!(again.iter().all(|it| it.token.as_ref() == Some(&token)));
+    assert!(matches!(again[0].request, Request::Lookup { ticket: Some(_), .. }));
+    assert!(matches!(again[1].request, Request::Submit { tier: Tier::Safe, .. }));
+    assert_eq!((&again[2].request, &again[3].request, again.len()), (&pay(3), &feed, 4));
+    stage.answer(&again[2], tentative(3));
+    again[..3].iter().for_each(|sent| stage.answer(sent, Status::Completed));
+    assert_eq!(stage.told(), ["tentative", "debited", "completed", "completed", "completed"]);
+}
