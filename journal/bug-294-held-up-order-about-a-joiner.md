@@ -13,3 +13,11 @@ The leader would go on to move the seat by itself. In the same way a call-off th
 Those tests' replicas now also take the cluster file of a move that they have committed, as their host would have them do.
 
 **Cost.** A move with a copy takes one more round trip and 10 ms. No format or message changes.
+
+**Second reading.** Somebody who did not write the fix found no fault in it. The cluster tests of `move`, `expand`, `replace`, `shrink` and `set` pass with it, and so do the probes that hold up each write of a command.
+
+The rest was by reading. An order that changes nothing does not make the leader forget one that was asked for once. That is harmless to a command that succeeded: its resend can have found nothing to change only after another change or a move, and either disarms the sending that was held up.
+A command that failed or was interrupted may still take effect, as any request in doubt may.
+
+The changes to existing tests are as strict. A leader answers a proposed order only with `Done` or `Deposed`, so `Undecided` does mean that nothing was proposed.
+The oracle used to let such an order excuse a later entry. Now it does not, and it also fails if that order was committed. The revoked token sends its order twice, so that it is not refused merely for asking once.

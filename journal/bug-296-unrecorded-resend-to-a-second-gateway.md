@@ -12,3 +12,6 @@ The checker is unchanged, and a payment that was sent once is judged as before.
 **Test.** `a_resend_to_a_second_gateway_is_a_call_of_its_own`.
 
 **Cost.** One more record for each such resend.
+
+**Second reading.** Somebody who did not write the fix ran its test, and read each rule of the checker that looks at a transfer's calls. None demands that a call be answered, so the new record raises no alarm.
+The rules that it relaxes are those that F5 relaxes for a caller's resend. An answer that is filed under the earlier call is only taken to be older than it may be, which accuses nobody.
