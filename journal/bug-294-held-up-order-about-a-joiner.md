@@ -20,4 +20,4 @@ The rest was by reading. An order that changes nothing does not make the leader 
 A command that failed or was interrupted may still take effect, as any request in doubt may.
 
 The changes to existing tests are as strict. A leader answers a proposed order only with `Done` or `Deposed`, so `Undecided` does mean that nothing was proposed.
-The oracle used to let such an order excuse a later entry. Now it does not, and it also fails if that order was committed. The revoked token sends its order twice, so that it is not refused merely for asking once.
+The oracle used to let such an order excuse a later entry. Now it does not, and it also fails if that order was committed. With a leader that proposes an order as it refuses it, 9 of 30 seeds fail. The revoked token sends its order twice, so that it is not refused merely for asking once.
