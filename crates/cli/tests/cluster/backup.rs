@@ -22,7 +22,7 @@ use tollgate_client::{Client, Options};
 use tollgate_ledger::{Amount, Kind, Reason, Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, FaultRequest, birth, read_cluster};
 use tollgate_wire::{
-    Cluster, Node, Refusal, Reply,
+    Cluster, Feed, Node, Refusal, Reply,
     frame::{self, ServerFrame, Welcome},
 };
 
@@ -208,9 +208,9 @@ async fn machines_are_restored_one_at_a_time_and_only_from_the_same_sound_backup
     join_all(machines.map(|machine| machine.stop(rustix::process::Signal::TERM))).await;
 }
 
-/// Stands between clients and the replica at `port`, and holds up each page of events, as a slow disk
-/// would. Gives its own port.
-async fn delay_events(port: u16, delay: Duration) -> u16 {
+/// Stands between clients and the replica at `port`. It holds up each page of events, as a slow disk
+/// would, and lets `change` rewrite it. Gives its own port.
+async fn relay_events(port: u16, delay: Duration, change: fn(&mut Feed)) -> u16 {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let own_port = listener.local_addr().unwrap().port();
     let pass_on = move |client: TcpStream| async move {
@@ -228,19 +228,23 @@ async fn delay_events(port: u16, delay: Duration) -> u16 {
         while from_replica.read_buf(&mut inbound).await? > 0 {
             loop {
                 let mut rest = &inbound[..];
-                let is_page = if is_greeted {
-                    frame::decode(&mut rest, 1 << 24).unwrap().map(|frame: ServerFrame| {
-                        let ServerFrame::Response(_, response) = frame else { return false };
-                        matches!(response.result, Ok(Reply::Feed(_)))
+                let page = if is_greeted {
+                    frame::decode(&mut rest, 1 << 24).unwrap().map(|mut frame: ServerFrame| {
+                        let ServerFrame::Response(_, response) = &mut frame else { return None };
+                        let Ok(Reply::Feed(feed)) = &mut response.result else { return None };
+                        change(feed);
+                        Some(frame)
                     })
                 } else {
-                    frame::decode::<Welcome>(&mut rest, 1 << 24).unwrap().map(|_| false)
+                    frame::decode::<Welcome>(&mut rest, 1 << 24).unwrap().map(|_| None)
                 };
-                let Some(is_page) = is_page else { break };
+                let Some(page) = page else { break };
                 is_greeted = true;
-                let frame = inbound.drain(..inbound.len() - rest.len()).collect();
+                let mut frame: Vec<_> = inbound.drain(..inbound.len() - rest.len()).collect();
                 let frames = frames.clone();
-                if is_page {
+                if let Some(page) = page {
+                    frame.clear();
+                    frame::encode(&page, &mut frame);
                     tokio::spawn(async move {
                         tokio::time::sleep(delay).await;
                         frames.send(frame)
@@ -266,7 +270,7 @@ async fn a_backup_waits_for_a_page_that_takes_longer_than_the_deadline() {
     dev.wallet(0, 100).await;
     let (mut cluster, deadline) = (Cluster::clone(&dev.client.cluster()), Duration::from_secs(3));
     let port = &mut cluster.shards[0].seats[0].port;
-    *port = delay_events(*port, deadline + Duration::from_millis(500)).await;
+    *port = relay_events(*port, deadline + Duration::from_millis(500), |_| ()).await;
     let client = Client::new(cluster, Options::default()).unwrap().with_deadline(deadline);
 
     let (_, checkpoint) = Backup::take(&client, &dev.folder().path().join("backup")).await.unwrap();
