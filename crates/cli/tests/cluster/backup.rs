@@ -1,6 +1,7 @@
 //! Backups taken under load, the clusters restored from them, and their exports.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     fs,
     future::poll_fn,
@@ -19,10 +20,10 @@ use tokio::{
 };
 use tollgate_backup::Backup;
 use tollgate_client::{Client, Options};
-use tollgate_ledger::{Amount, Kind, Reason, Status, Tier, Transfer, WalletId};
+use tollgate_ledger::{Amount, Fact, Kind, Reason, Status, Tier, Transfer, WalletId};
 use tollgate_local::{Action, FaultRequest, birth, read_cluster};
 use tollgate_wire::{
-    Cluster, Feed, Node, Refusal, Reply,
+    Cluster, Feed, FeedItem, Node, Refusal, Reply,
     frame::{self, ServerFrame, Welcome},
 };
 
@@ -420,6 +421,56 @@ async fn but_changes_of_leader_before_and_during_a_backup_are_no_flaw() {
     let (backup, checkpoint) = patiently(take).await.unwrap();
     assert_eq!(backup.manifest().flaw, None);
     assert!(checkpoint.cuts[0].last_event < 12_000, "it began again with another checkpoint");
+}
+
+/// Backups are taken until the shard has forgotten the event that began its leader's term.
+#[tokio::test]
+async fn nor_is_a_retention() {
+    let dev = Dev::start_with(1, 3, |config| config.settings.retention_hours = Some(0.003)).await;
+    let (alice, bob) = (dev.wallet(0, 100_000).await, dev.wallet(0, 0).await);
+    let leader = until(async || dev.client.leader(0), Option::is_some).await.unwrap();
+    dev.kill(leader).await;
+    dev.pay(alice, bob, 1, Tier::Safe).await;
+    let paid = dev.client.take_checkpoint().await.unwrap().cuts[0].last_event;
+
+    let (kept, tries) = (TempDir::new().unwrap(), Cell::new(0));
+    let forgotten = async || {
+        dev.pay(alice, bob, 1, Tier::Safe).await;
+        let dir = kept.path().join(tries.replace(tries.get() + 1).to_string());
+        // So short a retention may outrun a backup, which then fails.
+        let taken = Backup::take(&dev.client, &dir).await;
+        let (backup, checkpoint) = taken.map_err(|error| format!("{error:#}"))?;
+        assert_eq!(backup.manifest().flaw, None);
+        Ok::<_, String>(checkpoint.cuts[0].forgotten)
+    };
+    until(forgotten, |it| it.as_ref().is_ok_and(|&forgotten| forgotten >= paid)).await.unwrap();
+}
+
+/// The relay stands for a rival in the leader's term, whose transfers differ only in their keys. It
+/// gives every cursor and event, and the leader gives the books.
+#[tokio::test]
+async fn a_backup_names_its_flaw_if_all_of_its_events_are_from_another_leader() {
+    let dev = Dev::start(1, 1).await;
+    dev.wallet(0, 100).await;
+    let as_rival = |feed: &mut Feed| {
+        feed.cursor.nonce ^= 1;
+        for item in &mut feed.items {
+            let FeedItem::Event(number, event) = item else { continue };
+            match &mut event.fact {
+                Fact::Term(_, nonce, _) => *nonce ^= 1,
+                Fact::Transfer { transfer, .. } => {
+                    transfer.id.key = number.to_string().parse().unwrap();
+                }
+            }
+        }
+    };
+    let mut cluster = Cluster::clone(&dev.client.cluster());
+    let port = &mut cluster.shards[0].seats[0].port;
+    *port = relay_events(*port, Duration::ZERO, as_rival).await;
+    let client = Client::new(cluster, Options::default()).unwrap();
+
+    let (backup, _) = Backup::take(&client, &dev.folder().path().join("backup")).await.unwrap();
+    assert!(backup.manifest().flaw.is_some(), "the true keys would pay again");
 }
 
 /// Writes the backup `joined` in `dir`. An earlier release could write its like, with all hashes right.
