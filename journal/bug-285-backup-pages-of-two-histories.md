@@ -18,3 +18,7 @@ Otherwise the backup begins again with a new checkpoint, as it did.
 **Second reading.** By reading, a shard with one history gives the same leader on both ways, also after a restore and across a change of leader. `backup::but_changes_of_leader_before_and_during_a_backup_are_no_flaw` shows the latter with real processes.
 One gap was left: only the order of the requests tied the first cursor to the books. Two leaders of different histories can be alive at once, and one could give the books while the other gave the cursor and all events. That has not been staged.
 Now the books that are read back must name the cursor's leader too, or the backup names its flaw. `so_are_events_that_fit_but_end_with_another_leader_than_the_books` in `backup` tests that check.
+
+**Second reading of that check.** Nothing was found. `backup::a_backup_names_its_flaw_if_all_of_its_events_are_from_another_leader` takes a real backup through a relay that rewrites every cursor and event as a rival's, and fails without the check.
+An honest backup cannot fail it. One op records a leader both for cursors and for the books, a cut always follows such an op, and a shard never forgets its last event.
+`backup::nor_is_a_retention` takes backups after a change of leader, until the event that began the term is forgotten, and none has a flaw.

@@ -14,3 +14,4 @@ The shard had decided one of their keys again, and that event was waiting for th
 **Cost.** None.
 
 **Second reading.** The order of the batches holds, and a write that has both decisions keeps the later. Since the fix of bug 291 one batch can have both, which was [bug 300](bug-300-given-up-key-in-the-same-batch.md).
+The comparison with a plain map that is described there fails without either fix, and finds nothing with both.

@@ -18,3 +18,6 @@ No such save begins later in the term: those books either contradict its first c
 **Second reading.** The fix compared only the indexes. If the shard's new history grew past the lost books during their save, the replica served all the same.
 Now a term also waits for the save of books that its commits contradict. The end of that save stops the replica for the same reason, so no replica waits that could have led for long.
 `nor_if_it_has_applied_more_entries_than_those_books_have` fails without that. In a shard with one history neither condition can hold, and each wait ends with the save.
+
+**Second reading of that change.** Nothing was found, by reading. `contradicts` is sure only up to the last entry that is committed and on the replica's own disk, but no later entry is ever applied.
+So the two conditions leave no index out. A trial that stalled the new leader's log applied nothing more, and did not serve. The wait ends in the same call that stops the replica.

@@ -13,3 +13,7 @@ By reading, a replica that had caught up by the log and been elected before that
 **Test.** `a_key_that_a_skip_within_the_archive_gave_up_does_not_hide_its_later_decision` in `storage` fails without the fix. It tries dated and undated keys, in memory and after one write that has both decisions.
 
 **Cost.** The search for a key that is found goes on to the next free slot, as that for a new key always did.
+
+**Second reading.** Nothing was found. `a_key_leads_to_its_latest_decision_through_skips_cuts_merges_and_crashes` in `storage` compares the archive on disk with a plain map.
+It mixes both kinds of skip, cuts, stalled writes, merges, a retention and crashes, and decides given-up keys again. Its crashes drop the archive's memory, and lose nothing that reached a file.
+It passed on 1,200 more seeds. Its first seed fails without this fix, and also without that of bug 286.
