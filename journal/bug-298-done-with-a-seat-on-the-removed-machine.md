@@ -16,4 +16,10 @@ The second calls the command's steps itself and puts the move between them, sinc
 **Cost.** One more request to each replica. A machine with a joiner cannot be removed while that joiner's shard has no leader, as was already so for one with a seat.
 
 **Two operators.** If a move that another operator has only just ordered is committed after the last check, it is that operator's command which fails ([bug 84](bug-84-move-to-a-removed-machine.md)).
-If such a move takes a machine's last seat away, `shrink` may wait for that machine to confirm the removal until its timeout. It then exits with 1, and can be run again.
+If such a move took a machine's last seat away, `shrink` waited until its timeout for that machine to confirm the removal. It now stops waiting for a machine that no replica answers for, once it knows that machine to have no seat.
+That is the rule which already held for a machine with no seat at the start, and the last check still names the seat. `a_removal_does_not_wait_for_a_machine_whose_last_seat_has_left_it_meanwhile` fails without this.
+
+**Second reading.** No fault was found in the fix, apart from that wait. The reproductions of bugs 16 and 40 still pass.
+`replace_calls_off_a_move_although_its_destination_and_its_source_are_both_dead` takes out both machines of an interrupted move, and runs the command again.
+`a_machine_stays_until_the_shard_of_its_joiner_has_a_leader_to_call_that_move_off` shows the cost: the command fails within seconds, names the shard and removes nothing, and it succeeds once that shard has a leader.
+Calling off a move is itself a move of the seat to its present machine (D48), which a shard without a leader cannot make (D45).

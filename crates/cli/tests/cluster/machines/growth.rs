@@ -17,7 +17,8 @@ use tollgate_wire::{Cluster, Machine, Move, Node, Reply, Request, Role, Trouble}
 
 use super::{MACHINES, NONE, Shared, Site};
 use crate::harness::{
-    Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, payment, processes_in, until,
+    Daemon, Load, PATIENCE, has_balanced_leaders, in_both_layouts, patiently, payment,
+    processes_in, until,
 };
 
 const NEW: [&str; 3] = ["d", "e", "f"];
@@ -430,6 +431,89 @@ async fn a_command_is_not_done_if_a_seat_has_reached_the_machine_that_it_has_jus
     let error = reshaper.check_filled().await.unwrap_err();
     assert!(error.to_string().contains("0.2 on d"), "{error}");
     load.finish().await;
+}
+
+#[tokio::test]
+async fn a_removal_does_not_wait_for_a_machine_whose_last_seat_has_left_it_meanwhile() {
+    let (site, load) = Site::init_with(ALL, 1).await.start().await;
+    let add = format!("move 9.0 --to {}", site.spec("d"));
+    site.run(&add).await.says(1, "there is no replica 9.0");
+    let (mut crossed, node) = (site.cluster(), Node { shard: 0, seat: 2 });
+    crossed.move_seat(node, "d", 12_401, &[0; 32]);
+
+    // These are the steps of `shrink d`. Somebody else's move takes effect between them.
+    let file = |name| Some(site.scratch.path().join(name));
+    let (cluster, ca) = (file("cluster.toml"), file("secrets/ca.pem"));
+    let remote = Remote { url: String::new(), cluster, token: site.options().token, ca };
+    let pace = Pace { parallel: 1, at_once: false };
+    let mut reshaper = Reshaper::connect(&remote, pace, drop).await.unwrap();
+    reshaper.remove_machine("d").await.unwrap();
+    let (client, request) = (site.client(), Request::reconfigure(crossed));
+    until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
+    until(async || client.ask_node(node, Request::Describe).await.is_err(), |&it| it).await;
+    timeout(PATIENCE, reshaper.announce_removal(&["d".into()])).await.expect("it still waits");
+    let error = patiently(reshaper.check_filled()).await.unwrap_err();
+    assert!(error.to_string().contains("0.2 on d"), "{error}");
+
+    site.run("shrink d").await.says(0, "Done");
+    site.healthy().await;
+    load.finish().await;
+}
+
+impl Site {
+    /// Adds machine d, which never starts, and leaves a move of replica 0.`seat` to it unfinished.
+    async fn interrupt_move_to_dead_machine(&self, seat: u8) {
+        let add = format!("move 9.0 --to {}", self.spec("d"));
+        self.run(&add).await.says(1, "there is no replica 9.0");
+        let order = Move { seat, generation: 0, machine: "d".into(), port: 12_401 };
+        let (client, request) = (self.client(), Request::CopyAndMove(order));
+        until(async || client.ask(0, request.clone()).await, Result::is_ok).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn replace_calls_off_a_move_although_its_destination_and_its_source_are_both_dead() {
+    let (mut site, load) = Site::init_with(ALL, 1).await.start().await;
+    site.interrupt_move_to_dead_machine(2).await;
+    let source = site.machine_of_seat(2);
+    site.stop(&source, Signal::KILL).await;
+    until(async || site.client().ask(0, Request::Grants).await, Result::is_ok).await.unwrap();
+    site.run("replace d").await.says(0, "is called off").says(0, "Done");
+    for command in ["replace d", "shrink d"] {
+        site.run(command).await.says(0, "Done");
+    }
+    site.run(&format!("replace {source}")).await.says(0, "Done");
+    site.healthy().await;
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn a_machine_stays_until_the_shard_of_its_joiner_has_a_leader_to_call_that_move_off() {
+    let (site, load) = Site::init_with(NONE, 2).await.start().await;
+    load.finish().await;
+    site.interrupt_move_to_dead_machine(2).await;
+    let node = Node { shard: 0, seat: 2 };
+    for name in MACHINES {
+        let saved = async || read_cluster(&site.scratch.path().join(name).join("cluster.toml"));
+        until(saved, |it| it.as_ref().is_ok_and(|it| it.joiner_of(node).is_some())).await.unwrap();
+    }
+    let mut processes = processes_in(site.scratch.path());
+    processes.retain(|(_, line)| line.contains("replica --shard 0 ") && !line.contains("--seat 2"));
+    assert_eq!(processes.len(), 2);
+    let signal = |signal| {
+        let pids = processes.iter().map(|(pid, _)| Pid::from_raw(pid.cast_signed()).unwrap());
+        pids.for_each(|pid| kill_process(pid, signal).unwrap());
+    };
+    signal(Signal::STOP);
+    let refused = site.run("shrink d").await;
+    signal(Signal::CONT);
+    let says_why = refused.stderr.contains("cannot move replica 0.2");
+    assert!(refused.code != Some(0) && says_why, "{refused:?}");
+    assert!(site.cluster().has_member("d"));
+
+    site.healthy().await;
+    site.run("shrink d").await.says(0, "Done");
+    assert!(site.cluster().has_removed("d") && site.cluster().generation(node) == Some(0));
 }
 
 #[tokio::test]
