@@ -22,3 +22,6 @@ They restart and are replaced, their answers are lost, late and repeated, and an
 
 **Second reading.** No fault was found in the fix. Without the check of the anchor, three unit tests and 40 of the 500 seeds fail. Late, relayed and garbled answers, and those that cross the end of a term, were followed by reading.
 Two older tests had been loosened for the fix. One demands an exact complete index again, both from a lost history and from the leader's own. The case that the other had lost is now `a_copy_is_whole_although_a_log_that_has_parted_answers_too`.
+
+A further reading looked for a lost commit or logs that diverge, and found neither. It followed a copy into the log and its evicted part, the commit index that a leader takes from an answer, and an answer that reaches a follower.
+The seeded test also passed 20,000 fresh seeds, the first 5,000 from each of 974000000, 974010000, 974020000 and 974030000.
