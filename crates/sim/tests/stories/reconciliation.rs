@@ -703,6 +703,48 @@ fn and_the_next_leader_too() {
     );
 }
 
+/// Seat 0 of Alice's shard is put out of date by `fault`, and rejoins while there is no leader. Seat 2 then fails.
+/// Seat 1 has run all along, and no majority has rebooted.
+fn alice_loses_a_replica_after_a_rejoin_without_a_leader(fault: &str) {
+    tollgate_sim::tell(&format!(
+        "
+        fund alice 100
+        fund bob 1
+        {fault}
+        wait 3000ms
+        replicas serving alice         => 3
+        stop seat 2 of alice; separate alice from bob; allow elections at seat 1 of alice
+        wait 10000ms
+        redeem alice 1                 => completed
+        "
+    ));
+}
+
+/// This wait came with the fix of bug 301, and is open as a part of bug 279.
+#[test]
+#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
+fn a_disk_that_was_emptied_between_two_leaders_does_not_make_its_shard_ask_the_others() {
+    alice_loses_a_replica_after_a_rejoin_without_a_leader(
+        "hold elections at seat 1 of alice; hold elections at seat 2 of alice
+        wipe seat 0 of alice; wait 1ms; hold elections at seat 0 of alice",
+    );
+}
+
+/// The same wait.
+#[test]
+#[should_panic(expected = "at `redeem alice 1`\n  left: \"no answer\"")]
+fn nor_does_a_rebooted_one_that_has_missed_a_term() {
+    alice_loses_a_replica_after_a_rejoin_without_a_leader(
+        "hand over leader of alice to seat 1
+        wait 500ms
+        stop seat 0 of alice; hand over leader of alice to seat 2
+        wait 500ms
+        leader of alice                => seat 2
+        hold elections at seat 1 of alice; launch seat 2 of alice; wait 1ms; hold elections at seat 2 of alice
+        start seat 0 of alice; wait 1ms; hold elections at seat 0 of alice",
+    );
+}
+
 /// A leader of Alice's shard stays in place, and never hears that its successor has paid Bob 80. Her followers go back
 /// and hear his old disks. While they wait for Dave's shard, they promise Bob's true disks a reconciliation.
 fn bob_returns_while_a_replaced_leader_is_in_place(replace: &str) {
