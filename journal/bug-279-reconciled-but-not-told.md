@@ -24,7 +24,7 @@ and a disk of its successor then returned and committed it, together with a cred
 A shard reconciles again if the next leader is also lost before it has told of a commit. Its replicas then cannot tell whether that leader has served.
 
 **What is left.** That second reconciliation waits for every other shard, so a shard that has served can be held up by one that is away. `and_the_next_leader_too` is expected to fail.
-It passes without the limit of two leaders, but that limit is a defence against the story of the first version, so it stays. The fix of [bug 301](bug-301-forgotten-term-won-without-a-reconciliation.md) can cause the same wait.
+It passes without the limit of two leaders, but that limit is a defence against the story of the first version, so it stays. The fix of bug 301 can cause [the same wait](bug-301-forgotten-term-won-without-a-reconciliation.md#the-wait-that-it-added), even if no majority has rebooted. That has two expected failures of its own, and seed 981001464.
 
 **Second reading.** It broke the fix with a story that was written by hand. A follower that the next leader's commit has reconciled need not have that commit on disk, and so can vote for a log from a forgotten term.
 That created money where the shard used to wait. But a follower that had simply kept its mark did the same without this fix, so the cause was mended as bug 301, and the fix stays.
