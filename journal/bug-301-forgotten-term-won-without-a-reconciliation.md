@@ -26,11 +26,11 @@ The README lists that wait with bug 279. No format changes.
 **This is open**, as a part of [bug 279](bug-279-reconciled-but-not-told.md). It is an outage that the code did not have before this fix, and it needs no reboot of a majority.
 
 **How it showed.** Seed 981001464 failed the liveness check at `f6b2154`. The leader of shard 1, in seat 1, was wiped at 17.00 s. The empty disk took its floor from its two marked peers at 17.28 s, just before they elected seat 0.
-It had no commit of their term 6, so it was unreconciled. Seat 0 was cut off at 17.33 s, before it had told either follower of a commit in term 7. Seat 1 copied the books and the log from seat 2, and elected it at 18.39 s.
+It had no commit of their term 6, so it was unreconciled. Seat 0 was cut off at 17.33 s, before either follower had a commit of term 7. Seat 1 copied the books and the log from seat 2, and elected it at 18.39 s.
 Only seat 2 was reconciled, so it asked the other shards. Seat 0 then went down for good, and shard 4 stayed out of reach for 10 s. Nothing was lost.
 
 **Tests.** `a_disk_that_was_emptied_between_two_leaders_does_not_make_its_shard_ask_the_others` and `nor_does_a_rebooted_one_that_has_missed_a_term` are expected to fail.
-Both pass without the first rule of the fix, as does the seed. In both, the wait ends when the path is mended, or when an operator vouches for the disk that rejoined.
+Both pass without the first rule of the fix, and the seed then takes another course. In both, the wait ends when the path is mended, or when an operator vouches for the disk that rejoined.
 
 **Why it is left.** The rule is applied once, when the disk takes its floor. In the seed, that disk later copied a commit of term 6, so the wait protected nothing.
 It could count as reconciled from then on. But that commit would have to be on its disk first, and its peers' marks would speak for it long after they were heard, when their disks may have been exchanged.
