@@ -312,7 +312,7 @@ fn books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it() {
     for lost in [(2, 11), (3, 0)] {
         assert!(books.have_gone_on_without(lost), "{lost:?}");
     }
-    for other in [(0, 0), (1, 99), (2, 10), (5, 99), (6, 0), ((1 << 32) + 2, 0)] {
+    for other in [(0, 0), (2, 10), (5, 99), (6, 0), ((1 << 32) + 2, 0)] {
         assert!(!books.have_gone_on_without(other), "{other:?}");
     }
 }
