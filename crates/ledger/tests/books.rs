@@ -309,11 +309,26 @@ fn books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it() {
     for op in [first, succeed, second, restored] {
         books.apply(&op, 0, &mut archive).unwrap();
     }
-    for lost in [(2, 11), (3, 0)] {
+    for lost in [(1, 99), (2, 11), (3, 0)] {
         assert!(books.have_gone_on_without(lost), "{lost:?}");
     }
     for other in [(0, 0), (2, 10), (5, 99), (6, 0), ((1 << 32) + 2, 0)] {
         assert!(!books.have_gone_on_without(other), "{other:?}");
+    }
+}
+
+#[test]
+fn a_term_before_the_first_that_books_list_is_lost_unless_they_could_have_forgotten_it() {
+    // The books of a backup of format 6 list no term either.
+    for epoch in [0, 1 << 32] {
+        let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+        for count in 1..=4_100 {
+            books.apply(&Op::Begin(epoch + 1 + count, [0; 32], 1), 0, &mut archive).unwrap();
+            assert_eq!(books.have_gone_on_without((epoch + 1, 9)), count < 4_096);
+            for sound in [(0, 0), (epoch.min(7), 0), (epoch + 2, 9)] {
+                assert!(!books.have_gone_on_without(sound), "{sound:?} after {count} terms");
+            }
+        }
     }
 }
 

@@ -154,6 +154,28 @@ fn nor_if_it_has_given_the_lost_term_again() {
     carol_returns_to_a_term_that_has_not_jumped(1, "", "books_disagree");
 }
 
+/// The cluster is founded again, and a slow disk spoils the first election of Alice's new shard. Then the other shards' true volumes return.
+#[test]
+fn nor_if_the_lost_term_is_before_the_first_that_it_knows() {
+    let [save, swap] = ["save", "swap"].map(|verb| all(verb, &["bob", "carol", "dave"]));
+    let found = all("found", &["alice", "bob", "carol", "dave"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        pay bob carol 80 safe          => completed
+        term of alice                  => 1
+        wait 200ms
+        {save}
+        separate bob from carol        # so that their new disks elect nobody
+        {found}; slow disks 0 of alice by 700ms; wait 4500ms; slow disks of alice by 0ms; wait 6000ms => breaks P12
+        term of alice                  => 2
+        {swap}; reconnect; wait 5000ms
+        restart the client
+        redeem carol 81                => no answer
+        trouble of seat 0 of carol     => books_disagree
+        "
+    ));
+}
+
 /// Bug 290, which is open. The receipt arrives after Carol's shard has answered Alice's, and before it answers Bob's.
 #[test]
 #[should_panic(expected = "at `redeem alice 100`\n  left: \"completed\"")]

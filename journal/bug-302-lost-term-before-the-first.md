@@ -1,0 +1,17 @@
+# Bug 302: a lost commit passed a reconciliation if its term was before the first that the books list
+
+**How it showed.** In the second reading of [bug 290](bug-290-money-that-was-passed-on-late.md), and then in a story. Alice pays Bob 80 in term 1, and he pays them to Carol. The cluster is then founded again.
+A slow disk spoils the first election of Alice's shard, which begins in term 2. The true volumes of the other shards then return. Carol's was reconciled, and she redeemed money whose debit and issue were lost.
+By reading, the same holds for a cluster that is restored twice from a backup of format 6 under one cluster file, since those books list no terms. Alice would then have the 80 again.
+
+**Cause.** A term before the first in the books' list was taken for one that they had forgotten. But they forget none until they list 4,096.
+
+**Fix.** Until the list is full, such a term counts as lost if the first listed one is of the same epoch, which means that no restore lies between them.
+
+**Why it is safe.** It only adds a condition, and a shard that has lost nothing meets it. A recorded commit comes from a leader that served, so its term has begun in every later state of the books.
+The list lacks such a term only if it has overflowed, or if the term was before a restore from format 6, and so in an earlier epoch. No folder of an earlier format is opened. Term 0, which stands for no commit, is spared.
+
+**Tests.** `nor_if_the_lost_term_is_before_the_first_that_it_knows` fails without the fix. `a_term_before_the_first_that_books_list_is_lost_unless_they_could_have_forgotten_it` in `ledger` has the rule and its limits.
+`books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it` demanded the wrong answer for such a term, and now demands the right one.
+
+**Cost.** None beyond that of bug 290. No format changes.
