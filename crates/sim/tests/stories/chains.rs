@@ -214,6 +214,28 @@ fn nor_if_it_keeps_ahead_of_both_questions() {
     ));
 }
 
+/// Carol's shard knows the leader that paid Bob only through his, since that leader has been replaced.
+#[test]
+fn a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to() {
+    let swap = all("swap", &["alice"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        hand over leader of alice to seat 1
+        wait 500ms
+        pay alice bob 1 safe           => completed
+        hand over leader of alice to seat 2
+        wait 500ms
+        pay bob carol 80 safe          => completed
+        wait 500ms
+        {swap}; restart shard of carol; wait 5000ms
+        trouble of seat 0 of alice     => missing_commit
+        redeem carol 81                => completed
+        {swap}; wait 3000ms
+        balances                       => alice 19, bob 2, carol 0, dave 1
+        "
+    ));
+}
+
 /// Carol's books record only a term of Alice's shard that it has long forgotten.
 #[test]
 fn a_quiet_channel_holds_up_no_return_from_a_power_cut() {
