@@ -96,7 +96,7 @@ fn carol_returns_after_alice_has_spent_it_again(lost: usize, later: usize) {
 
 #[test]
 fn nor_if_the_third_shard_goes_back_too_and_then_returns() {
-    for (lost, later) in [(0, 0), (0, 3), (1, 0), (1, 12)] {
+    for (lost, later) in [(0, 0), (0, 3), (0, 12), (1, 0), (1, 12)] {
         carol_returns_after_alice_has_spent_it_again(lost, later);
     }
 }
