@@ -57,7 +57,7 @@ After a shard has lost a commit that another has recorded, as by the override, a
 
 ## Second reading of the first fix, and of bug 281
 
-It found bug 299 and the third open case, and no false alarm. The second fix and that of bug 299 have had no second reader.
+It found bug 299 and the third open case, and no false alarm.
 
 - **Restores.** Real processes were restored from backups of formats 6, 7 and 8, and from a backup of a restored cluster. They returned from three power cuts each, with payments passed on and an election in between.
   No real backup named a term that began after its cut, so a build added such a record while it restored. That did no harm.
@@ -67,3 +67,16 @@ It found bug 299 and the third open case, and no false alarm. The second fix and
 - **Bounds.** Only receipts bring positions along, and a position causes no receipt. After payments round a ring, the logs of an idle cluster did not grow in 20 s.
   With 1,024 shards the positions add under 32 KiB to a frame, whose limit is 64 MiB. But each frame can then cost its receiver an op or two for every shard, which was not measured.
 - **The changed probe** has only lost its mark as an expected failure, and so is stricter. It fails on a build of protocol 15, and holds now.
+
+## Second reading of the second fix
+
+It found [bug 302](bug-302-lost-term-before-the-first.md), in which a lost commit still passed, and [bug 303](bug-303-lineage-through-a-third-shard.md), a wait. It found no wait in a cluster that had lost nothing. The runs below had both fixes.
+
+- **Power cuts.** 600 random stories passed money round, and then cut the power of some or all shards, up to three times. They had three or five seats, replicas that lagged, were empty, log-only or moved, and clocks that were stopped or turned. Every shard served again by itself.
+- **Restores.** Real processes were restored from backups of formats 6, 7 and 8, the first two taken by earlier builds, and then from a backup of each restored cluster. Each returned from three power cuts, the first before any payment.
+  By reading, a backup that was taken after a shard had lost a recorded commit keeps that record. So the cost above outlasts its restore.
+- **Money.** In 500 random stories Alice spent the money again before Carol's true volumes returned, among elections, wrong clocks, reboots, cuts and exchanged disks. Carol's shard waited in 499.
+  In the other, two of Alice's true volumes returned as well. Her first history then went on with a balance of 20, and the third replica stopped as diverged. So her second redemption was lost, as is any commit that a majority forgets and no other shard has recorded.
+- **The changed expected failure** went from 12 elections to 4,200, because the fix moved the limit from 7 to 4,096. Its steps and the answer that it expects are the same, and it fails only at Carol's redemption.
+  The same story must pass with 3,999 elections, and now also with the original 12. So nothing is demanded less strictly.
+- **Time.** The three stories with thousands of elections take 3 to 4 s each, and all 333 stories 10 to 13 s on four cores. So `cargo quick-test` need not skip them.

@@ -14,3 +14,6 @@ Without a leader all the replicas answer, and most are sound, so one of those ha
 **Tests.** `nor_if_the_first_shard_has_gone_on_in_a_lower_term` and `nor_if_it_has_done_so_and_now_has_no_leader` fail without the fix.
 
 **Cost.** No format changes. If the override has left a shard in a term below a commit that it has lost, a shard that records that commit and reboots needs `vouch`. It already did if the term was higher.
+
+**Second reading.** It found no wait in a cluster that had lost nothing, in [the runs that bug 290 lists](bug-290-money-that-was-passed-on-late.md#second-reading-of-the-second-fix), which include stopped clocks and restores from formats 6 and 7.
+But logs that have only gone back were not spared if their commit was known only through a third shard, which is [bug 303](bug-303-lineage-through-a-third-shard.md).

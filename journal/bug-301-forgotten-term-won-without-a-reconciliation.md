@@ -35,3 +35,12 @@ Both pass without the first rule of the fix, and the seed then takes another cou
 **Why it is left.** The rule is applied once, when the disk takes its floor. In the seed, that disk later copied a commit of term 6, so the wait protected nothing.
 It could count as reconciled from then on. But that commit would have to be on its disk first, and its peers' marks would speak for it long after they were heard, when their disks may have been exchanged.
 That would be one more way to be reconciled, and the first version of the last such way [created money](bug-279-reconciled-but-not-told.md). It was weighed by reading, and not built.
+
+## Second reading
+
+It found no fault besides that wait.
+
+- A leader now keeps a follower's word once it has it. By reading, that cannot go stale: a replica becomes unreconciled only at its first floor, before it appends, and the leader forgets what it knew of a seat whose process is new.
+- The word is not withheld for long, since an answer that lets the term's first entry commit also shows that the leader holds the follower's commits.
+- In 400 random stories, another shard was away while a replica missed up to three terms, and returned rebooted or empty as its peers were killed and started. Its shard served every time, without the other one. They lost no replica for good, as that wait needs.
+  The 600 stories of power cuts that [bug 290 lists](bug-290-money-that-was-passed-on-late.md#second-reading-of-the-second-fix) ended by themselves too. No new story attacked this fix for money.
