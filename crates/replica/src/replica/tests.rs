@@ -203,9 +203,9 @@ fn a_follower_that_has_dropped_events_which_its_books_need_lends_no_books() {
     assert_eq!(asker.applied().index, 5, "it took the books, and kept an event of another history");
 }
 
-/// The save trims its archive to the lost books' horizon, and the replica hears of that only afterwards.
-#[test]
-fn a_replica_does_not_serve_while_it_saves_books_that_its_shard_has_lost() {
+/// Seat 2 saves books that its shard loses meanwhile, and must never serve. After each turn, `step`
+/// acts on it and says whether it has won as far as the test needs.
+fn save_lost_books(mut step: impl FnMut(&mut Replica<MemoryArchive>) -> bool) {
     let (mut now, mut is_saving, mut has_won) = (Instant::now(), false, false);
     let mut replicas = [(0, 50), (1, 50), (2, 5)]
         .map(|(seat, index)| start_from_snapshot(now, seat, index, "kept"));
@@ -232,49 +232,28 @@ fn a_replica_does_not_serve_while_it_saves_books_that_its_shard_has_lost() {
                 replicas[seat].trust_disk();
             }
         }
-        has_won |= replicas[2].applied.index > 5;
+        has_won |= step(&mut replicas[2]);
         assert!(!replicas[2].is_leader(), "it would pay the dropped keys again");
     }
     assert!(is_saving && has_won);
 }
 
+/// The save trims its archive to the lost books' horizon, and the replica hears of that only afterwards.
+#[test]
+fn a_replica_does_not_serve_while_it_saves_books_that_its_shard_has_lost() {
+    save_lost_books(|saver| saver.applied.index > 5);
+}
+
 /// The shard's new history has grown past those books before the replica wins.
 #[test]
 fn nor_if_it_has_applied_more_entries_than_those_books_have() {
-    let (mut now, mut is_saving, mut has_won) = (Instant::now(), false, false);
-    let mut replicas = [(0, 50), (1, 50), (2, 5)]
-        .map(|(seat, index)| start_from_snapshot(now, seat, index, "kept"));
-    for _ in 0..4_000 {
-        now += Duration::from_millis(5);
-        for seat in 0..replicas.len() {
-            let (from, mut out) = (replicas[seat].node, Output::default());
-            replicas[seat].poll(now, 0, &mut out);
-            out.writes.iter().for_each(|write| replicas[seat].handle_synced(write.number));
-            for (to, message) in out.peers {
-                if !matches!(message.0, Body::CatchUp(CatchUp::Seam(_))) {
-                    replicas[usize::from(to.seat)].handle_peer(now, from, message);
-                }
-            }
-            if seat == 2 && out.snapshot.is_some() {
-                is_saving = true;
-                for seat in [0, 1] {
-                    replicas[usize::from(seat)] = start_from_snapshot(now, seat, 5, "kept");
-                    replicas[usize::from(seat)].consensus.retire();
-                }
-            }
-            if is_saving {
-                replicas[seat].trust_disk();
-            }
-        }
+    save_lost_books(|saver| {
         // It leads already, so its own entries stand for those of an earlier leader.
-        let saver = &mut replicas[2];
         if saver.applied.index > 5 && saver.consensus.last_index() < 100 {
             saver.consensus.propose(Batch { at_ms: 0, ops: Vec::new() }.encode().into());
         }
-        has_won |= saver.applied.index == 100;
-        assert!(!saver.is_leader(), "it would pay the dropped keys again");
-    }
-    assert!(is_saving && has_won);
+        saver.applied.index == 100
+    });
 }
 
 #[test]
