@@ -575,16 +575,23 @@ fn a_bare_majority_makes_one_file_check_each_and_commits_within_2_s_of_meeting_a
     assert_eq!(servers.file_checks, 2 * (1 + 4));
 }
 
+/// The file that replaces the machine of seat `liar`, and one in which that machine takes seat 0.
+fn truth_and_forgery(servers: &Servers, liar: u8) -> (Cluster, Cluster) {
+    let (name, mut truth) = (format!("m{liar}"), Cluster::clone(&servers.cluster));
+    let mut forged = truth.clone();
+    forged.move_seat(Node { shard: 0, seat: 0 }, &name, 9, &[0; 32]);
+    truth.add_machine(Machine { name: "new".into(), ..truth.machines[usize::from(liar)].clone() });
+    truth.move_seat(Node { shard: 0, seat: liar }, "new", 9, &[0; 32]);
+    truth.remove_machine(&name);
+    (truth, forged)
+}
+
 #[test]
 fn a_server_that_returns_from_a_partition_does_not_believe_the_removed_machine_that_it_hears_first()
 {
     let mut servers = Servers::new(1, 5, Pools::default());
-    let (taken, mut truth) = (Node { shard: 0, seat: 0 }, Cluster::clone(&servers.cluster));
-    let mut forged = truth.clone();
-    forged.move_seat(taken, "m4", 9, &[0; 32]);
-    truth.add_machine(Machine { name: "new".into(), ..truth.machines[4].clone() });
-    truth.move_seat(Node { shard: 0, seat: 4 }, "new", 9, &[0; 32]);
-    truth.remove_machine("m4");
+    let taken = Node { shard: 0, seat: 0 };
+    let (truth, forged) = truth_and_forgery(&servers, 4);
     servers.is_cut = Box::new(|node| node.seat >= 3);
     servers.hosts[0].handle_cluster(&truth);
     servers.run(3 * SECOND);
@@ -605,15 +612,11 @@ fn a_server_that_returns_from_a_partition_does_not_believe_the_removed_machine_t
 /// which it hears first, although machine 0 answers in time.
 fn is_one_of_three_deceived(liar_removes_the_other: bool) -> bool {
     let mut servers = Servers::new(1, 3, Pools::default());
-    let (taken, mut truth) = (Node { shard: 0, seat: 0 }, Cluster::clone(&servers.cluster));
-    let mut forged = truth.clone();
-    forged.move_seat(taken, "m2", 9, &[0; 32]);
+    let taken = Node { shard: 0, seat: 0 };
+    let (truth, mut forged) = truth_and_forgery(&servers, 2);
     if liar_removes_the_other {
         forged.remove_machine("m0");
     }
-    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
-    truth.move_seat(Node { shard: 0, seat: 2 }, "new", 9, &[0; 32]);
-    truth.remove_machine("m2");
     servers.is_cut = Box::new(|node| node.seat > 0);
     servers.hosts[0].handle_cluster(&truth);
     servers.run(3 * SECOND);
@@ -650,12 +653,8 @@ fn even_if_the_removed_machine_says_that_the_other_was_removed() {
 #[test]
 fn a_server_that_hears_of_a_removal_during_its_file_check_drops_the_removed_machines_answer() {
     let mut servers = Servers::new(1, 3, Pools::default());
-    let (taken, mut truth) = (Node { shard: 0, seat: 0 }, Cluster::clone(&servers.cluster));
-    let mut forged = truth.clone();
-    forged.move_seat(taken, "m2", 9, &[0; 32]);
-    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
-    truth.move_seat(Node { shard: 0, seat: 2 }, "new", 9, &[0; 32]);
-    truth.remove_machine("m2");
+    let taken = Node { shard: 0, seat: 0 };
+    let (truth, forged) = truth_and_forgery(&servers, 2);
     servers.is_cut = Box::new(|node| node.seat > 0);
     servers.hosts[0].handle_cluster(&truth);
     servers.run(3 * SECOND);
@@ -675,14 +674,9 @@ fn a_server_that_hears_of_a_removal_during_its_file_check_drops_the_removed_mach
 #[test]
 fn a_server_hears_neither_of_two_machines_that_accuse_each_other_until_it_knows_which_is_removed() {
     let mut servers = Servers::new(1, 3, Pools::default());
-    let [taken, own, liar] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
-    let mut truth = Cluster::clone(&servers.cluster);
-    let mut forged = truth.clone();
-    forged.move_seat(taken, "m2", 9, &[0; 32]);
+    let [own, liar] = [1, 2].map(|seat| Node { shard: 0, seat });
+    let (truth, mut forged) = truth_and_forgery(&servers, 2);
     forged.remove_machine("m0");
-    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
-    truth.move_seat(liar, "new", 9, &[0; 32]);
-    truth.remove_machine("m2");
     servers.is_cut = Box::new(|node| node.seat > 0);
     servers.hosts[0].handle_cluster(&truth);
     servers.run(3 * SECOND);
@@ -713,12 +707,7 @@ fn a_removed_machine_is_not_heard_in_the_turn_that_brings_the_news() {
     for is_refusal in [false, true] {
         let mut servers = Servers::new(1, 3, Pools::default());
         let [taken, own, liar] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
-        let mut truth = Cluster::clone(&servers.cluster);
-        let mut forged = truth.clone();
-        forged.move_seat(taken, "m2", 9, &[0; 32]);
-        truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
-        truth.move_seat(liar, "new", 9, &[0; 32]);
-        truth.remove_machine("m2");
+        let (truth, forged) = truth_and_forgery(&servers, 2);
         servers.hosts[2].handle_cluster(&forged);
         servers.are_files_lost = true;
         servers.run_until(|it| it.last_lost_file.as_ref().is_some_and(|file| file.from == liar));
@@ -743,13 +732,8 @@ fn a_removed_machine_is_not_heard_in_the_turn_that_brings_the_news() {
 fn the_answer_that_ends_a_stalled_file_check_is_not_believed_if_its_machine_is_in_dispute() {
     let mut servers = Servers::new(1, 3, Pools::default());
     let [taken, _, liar] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
-    let mut truth = Cluster::clone(&servers.cluster);
-    let mut forged = truth.clone();
-    forged.move_seat(taken, "m2", 9, &[0; 32]);
+    let (truth, mut forged) = truth_and_forgery(&servers, 2);
     forged.remove_machine("m0");
-    truth.add_machine(Machine { name: "new".into(), ..truth.machines[2].clone() });
-    truth.move_seat(liar, "new", 9, &[0; 32]);
-    truth.remove_machine("m2");
     servers.is_cut = Box::new(|_| true);
     servers.run(3 * SECOND);
     servers.hosts[1].handle_refusal(liar, forged.clone());
