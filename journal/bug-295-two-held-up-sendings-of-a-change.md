@@ -24,3 +24,13 @@ An order for one named seat is never repeated by the router, so a program that s
 Hanging up harms no other order for the leader, as `hanging_up_for_a_change_loses_no_other_order` shows. A tentative payment is looked up by its ticket, a debited one and a read of the feed are asked again, the token is shown again, and an unanswered payment gets no ticket.
 By reading, only that replica's stream is closed, unless its whole server has been silent for three seconds. A question to that one replica fails as in doubt, as with any lost connection.
 All cluster tests pass with these changes, and in a run from outside under load, eight commands that move seats finished while machines or the command died.
+
+**Reading of the second fix.** Somebody who wrote neither fix found no fault in it. With only the hang-up for a majority of strangers taken out, `a_change_that_fails_with_its_whole_shard_takes_its_connection_with_it` fails.
+A throwaway test gave one router 400,000 changes of two values in 20,000 random stories, with refusals, lost connections, strangers, elections and silence, and with the circuit breaker in half of them.
+Every call ended, the router never asked to be woken at once, every error was in doubt, and no connection had two equal changes unanswered. Without that hang-up, its second story fails.
+
+The rest was by reading. A change that waits is looked at every 10 ms, and ends at its deadline like any other. The hang-up for strangers cannot recur, since it reports a broken connection and not a stranger.
+If a change expires while it waits, the router hangs up although it was never sent. That only makes the other orders be sent again.
+
+A caller that stops waiting does not withdraw its call, before or after these fixes. The router goes on with it until it is answered or its deadline passes, so it is concurrent with that caller's later changes and may be taken after them. `Client::ask` now says so.
+One command does stop waiting: a move that gives way to another seat's. Its order then lives for at most two seconds, and asks for a move that the command still means to make.
