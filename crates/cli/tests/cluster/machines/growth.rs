@@ -516,6 +516,95 @@ async fn a_machine_stays_until_the_shard_of_its_joiner_has_a_leader_to_call_that
     assert!(site.cluster().has_removed("d") && site.cluster().generation(node) == Some(0));
 }
 
+impl Site {
+    /// Signals a replica that has a process of its own.
+    fn signal_replica(&self, Node { shard, seat }: Node, signal: Signal) {
+        let words = [format!("replica --shard {shard} "), format!("--seat {seat}")];
+        let mut processes = processes_in(self.scratch.path());
+        processes.retain(|(_, line)| words.iter().all(|it| line.contains(it)));
+        assert_eq!(processes.len(), 1);
+        kill_process(Pid::from_raw(processes[0].0.cast_signed()).unwrap(), signal).unwrap();
+    }
+
+    /// A cluster in which only the log of 0.0 has a move of 0.2 to machine d, while 0.1 and 0.2 are
+    /// paused. None if 0.0 was not seen to log that move as the leader.
+    async fn with_uncommitted_move() -> Option<Self> {
+        let (site, load) = Self::init_with(NONE, 2).await.start().await;
+        load.finish().await;
+        let add = format!("move 9.0 --to {}", site.spec("d"));
+        site.run(&add).await.says(1, "there is no replica 9.0");
+        let client = site.client().with_deadline(Duration::from_millis(500));
+        let [leader, followers @ ..] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+        let uncommitted_as_leader = async || match client.ask_node(leader, Request::Status).await {
+            Ok(Reply::Status(it)) if it.role == Role::Leader => {
+                Some(it.last_index - it.applied_index)
+            }
+            _ => None,
+        };
+        let knows_d = |it: &_| matches!(it, Ok(Reply::Cluster(copy)) if copy.has_member("d"));
+        until(async || client.ask_node(leader, Request::Describe).await, knows_d).await.unwrap();
+
+        followers.into_iter().for_each(|node| site.signal_replica(node, Signal::STOP));
+        let order = Move { seat: 2, generation: 0, machine: "d".into(), port: 12_401 };
+        let ask = async || client.ask_node(leader, Request::Move(order.clone())).await;
+        let (_, again) = (ask().await, ask().await);
+        let is_proposed = again.is_err_and(|it| it.to_string().contains("is being committed"));
+        if is_proposed && uncommitted_as_leader().await == Some(1) {
+            until(uncommitted_as_leader, Option::is_none).await;
+            return Some(site);
+        }
+        followers.into_iter().for_each(|node| site.signal_replica(node, Signal::CONT));
+        None
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a seat reached the removed machine after the command was done")]
+async fn shrink_is_not_done_while_a_shard_without_a_leader_has_logged_a_move_to_its_machine() {
+    let site = patiently(async {
+        loop {
+            if let Some(site) = Site::with_uncommitted_move().await {
+                break site;
+            }
+        }
+    })
+    .await;
+    let shrunk = site.run("shrink d").await;
+
+    // No majority is without 0.0 now, so every leader has the move.
+    let [first, second, moved] = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    site.signal_replica(second, Signal::CONT);
+    let client = site.client();
+    let has_moved = |it: &_| matches!(it, Ok(Reply::Cluster(copy)) if copy.is_on(moved, "d"));
+    until(async || client.ask_node(first, Request::Describe).await, has_moved).await.unwrap();
+    site.signal_replica(moved, Signal::CONT);
+
+    // The same command mends it.
+    site.run("shrink d").await.says(0, "Done");
+    site.healthy().await;
+    assert!(
+        shrunk.code != Some(0),
+        "a seat reached the removed machine after the command was done"
+    );
+}
+
+#[tokio::test]
+async fn a_dead_machine_is_replaced_while_a_shard_that_has_no_seat_on_it_is_down() {
+    let (mut site, load) = Site::init_with(NONE, 2).await.start().await;
+    load.finish().await;
+    let mut moving = Daemon::start(site.command(&format!("move 1.2 --to {}", site.spec("d"))));
+    moving.prints("Waiting for d").await;
+    site.up("d", "");
+    assert_eq!(moving.ended().await, Some(0));
+    site.stop("d", Signal::KILL).await;
+
+    let nodes = [0, 1, 2].map(|seat| Node { shard: 0, seat });
+    nodes.into_iter().for_each(|node| site.signal_replica(node, Signal::STOP));
+    let replaced = site.run("replace d").await;
+    nodes.into_iter().for_each(|node| site.signal_replica(node, Signal::CONT));
+    replaced.says(0, "Done");
+}
+
 #[tokio::test]
 async fn a_machine_whose_peers_have_all_moved_learns_the_cluster_file_from_its_own_replica() {
     let (mut site, load) = Site::found_with_spares().await;
