@@ -21,4 +21,4 @@ The probe `money_that_was_passed_on_is_not_spent_twice` showed the bug on real p
 **Cost.** Protocol 16. No format on disk changes. A frame with receipts can name every other shard, in about 10 to 25 bytes each, and the log gets an op for each that is news.
 64 shards of three replicas ran on three servers and four busy cores, twice with each build. With all of 15,000 transfers a second across shards, the servers wrote and sent 40% more bytes.
 With the `brief` mix at 10,000 a second, the runs differed more than the builds did, and so did the CPU time in both cases. The cost grows with the number of shards, and more were not measured.
-A shard could also record a later term of another without that term's lineage, and then waited if that shard went back past the term's beginning. That was [bug 303](bug-303-lineage-through-a-third-shard.md).
+A shard can also record a later term of another without that term's lineage, and then waits if that shard goes back past the term's beginning. That is [bug 303](bug-303-lineage-through-a-third-shard.md).

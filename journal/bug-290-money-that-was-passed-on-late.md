@@ -17,7 +17,7 @@ A backup can name a term that began just after its cut, so the gap that a restor
 Only what a log holds or is about to hold is compared. A first version also used what a replica remembered of frames, and stopped a shard over a frame that nobody had taken.
 
 **Second fix.** The first knew only where the last seven leaders' entries ended, and missed a term that was given twice, as with the wrong clocks of [bug 264](bug-264-log-that-went-on-passes-for-an-old-one.md).
-The books now keep the ends of all the 4,096 terms that they list. And each recorded commit travels with its leader's nonce, which is logged ahead of the credits, since [bug 303](bug-303-lineage-through-a-third-shard.md) with its whole lineage. Two shards disagree if one gave that term to another leader.
+The books now keep the ends of all the 4,096 terms that they list. And each recorded commit travels with its leader's nonce, which is logged ahead of the credits as a lineage of one. Two shards disagree if one gave that term to another leader.
 That cannot stop a shard that has lost nothing either. The nonce was read from the entry that began the term, and that entry is in every later state of the books. The second reading also found [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md).
 
 ## What is still open
@@ -51,7 +51,7 @@ In case 1, books of a bounded size cannot tell an old commit from a lost one. A 
 Random stories passed money through up to three shards, and then exchanged their disks among reboots and cuts. Before bugs 281 and 290 were fixed, 30 of 366 spent it twice, and afterwards none of 984 did.
 They reached none of the cases that were found later.
 
-**Cost.** One position and one leader in each question and each answer, and the lineages that receipts bring, within protocol 16. The books grow by up to 64 KiB, within folder format 13 and backup format 8.
+**Cost.** One position and one leader in each question and each answer, and a leader with each position that receipts name, within protocol 16. The books grow by up to 64 KiB, within folder format 13 and backup format 8.
 After a shard has lost a commit that another has recorded, as by the override, a reboot of either ends in `books_disagree`, even if their channel is sound.
 `vouch` ends that, and it does not recur once the other has recorded a later commit, or a later term if the lost one was given again.
 
@@ -70,7 +70,7 @@ It found bug 299 and the third open case, and no false alarm.
 
 ## Second reading of the second fix
 
-It found [bug 302](bug-302-lost-term-before-the-first.md), in which a lost commit still passed, and [bug 303](bug-303-lineage-through-a-third-shard.md), a wait. It found no wait in a cluster that had lost nothing. The runs below had both fixes.
+It found [bug 302](bug-302-lost-term-before-the-first.md), in which a lost commit still passed, and [bug 303](bug-303-lineage-through-a-third-shard.md), a wait. It found no wait in a cluster that had lost nothing. The runs below had both fixes, though that of bug 303 has since been undone.
 
 - **Power cuts.** 600 random stories passed money round, and then cut the power of some or all shards, up to three times. They had three or five seats, replicas that lagged, were empty, log-only or moved, and clocks that were stopped or turned. Every shard served again by itself.
 - **Restores.** Real processes were restored from backups of formats 6, 7 and 8, the first two taken by earlier builds, and then from a backup of each restored cluster. Each returned from three power cuts, the first before any payment.

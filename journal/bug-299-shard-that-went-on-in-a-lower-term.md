@@ -16,4 +16,4 @@ Without a leader all the replicas answer, and most are sound, so one of those ha
 **Cost.** No format changes. If the override has left a shard in a term below a commit that it has lost, a shard that records that commit and reboots needs `vouch`. It already did if the term was higher.
 
 **Second reading.** It found no wait in a cluster that had lost nothing, in [the runs that bug 290 lists](bug-290-money-that-was-passed-on-late.md#second-reading-of-the-second-fix), which include stopped clocks and restores from formats 6 and 7.
-But logs that have only gone back were not spared if their commit was known only through a third shard, which is [bug 303](bug-303-lineage-through-a-third-shard.md).
+But logs that have only gone back are not spared if their commit is known only through a third shard, which is [bug 303](bug-303-lineage-through-a-third-shard.md).

@@ -1,16 +1,20 @@
-# Bug 303: a shard that went back past one election held up a rebooted shard that knew its leader only through a third
+# Bug 303: a shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open)
 
 **How it showed.** In the second reading of [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md), and then in a story. Alice's shard holds an election, pays Bob, and holds another. Bob pays Carol.
-Every volume of Alice's shard goes back past the first election, and Carol's shard reboots. It waited until her true volumes returned. No path was broken, nothing was lost, and no answer was wrong.
+Every volume of Alice's shard goes back past the first election, and Carol's shard reboots. It waits until her true volumes return. No path is broken, nothing is lost, and no answer is wrong.
 [Bug 281](bug-281-money-that-was-passed-on.md) had listed that wait as a cost.
 
-**Cause.** Logs that have [only gone back](bug-240-rolled-back-shard-holds-up-its-witness.md) are known by the lineage of the recorded commit. A third shard passed on only the latest leader of that lineage.
+**Cause.** Logs that have [only gone back](bug-240-rolled-back-shard-holds-up-its-witness.md) are known by the lineage of the recorded commit. A third shard passes on only the latest leader of that lineage.
 
-**Fix.** It passes on the whole lineage, once on each link and again when that changes. The rule that let a shard's own link complete a lineage of one is gone.
+**What was tried.** In `abcc7d4` it passed on the whole lineage, once on each link and again when that changed. That ended the wait. The receiver then concluded what it would have if that leader had told it directly.
 
-**Why it is safe.** The lineage is copied from books in which it is committed, and is the very one that its leader told of. So the receiver concludes what it would if that leader had told it directly.
-Its first leader is still compared for [bug 290](bug-290-money-that-was-passed-on-late.md), and is logged ahead of the credits: a link takes its frames in order, and each new link begins with all the lineages.
+**Why it was undone.** The second reading found that this conclusion can itself be wrong, which is [bug 305](bug-305-two-histories-pay-two-shards.md). Let Alice pay the same 80 to Dave on her old disks, which then go back once more.
+With the fix Carol and Dave both redeemed them, and without it Carol's shard waits. So the fix ended a wait, and created money in a case that had been right.
 
-**Test.** `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` fails without the fix. The limit of eight elections stays, as [bug 278](bug-278-rollback-past-the-lineage.md).
+The reading found no other fault. A lineage is replaced only by one of a later term, and a shard takes none while it reconciles.
+By arithmetic, 1,024 shards would have added up to 250 KiB to the first receipts on each link. That fits a frame and the log, but is about five times as much as before.
 
-**Cost.** Within protocol 16. A link's first receipts bring up to eight leaders of each third shard, in about 120 bytes, and so do the first after each election there. Other frames no longer name any leader.
+**Tests.** `a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to` is expected to fail. `it_must_do_so_if_it_has_paid_that_money_to_a_fourth` fails with the fix.
+
+**The removed test.** `110d0b0` removed `the_lineage_of_a_leader_that_a_third_shard_has_named_is_completed_only_by_its_own`, and put nothing in its place.
+The fix had removed its rule, but no other test of the books showed that a namesake cannot replace a lineage. It is back as it was.

@@ -331,3 +331,16 @@ fn a_term_before_the_first_that_books_list_is_lost_unless_they_could_have_forgot
         }
     }
 }
+
+#[test]
+fn the_lineage_of_a_leader_that_a_third_shard_has_named_is_completed_only_by_its_own() {
+    let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
+    let stretch = |term, nonce, end| tollgate_ledger::Stretch { term, nonce, end };
+    let [own, namesake] = [7, 8].map(|it| vec![stretch(5, it, None), stretch(3, it, Some(20))]);
+    books.apply(&Op::Witness(1, 5, 30), 0, &mut archive).unwrap();
+    for lineage in [&own[..1], &namesake, &own, &own[..1]] {
+        books.apply(&Op::Lineage(1, lineage.to_vec()), 0, &mut archive).unwrap();
+        assert_eq!(books.last_leader_of(1), (5, 7));
+    }
+    assert_eq!(books.lineage_of(1), own);
+}

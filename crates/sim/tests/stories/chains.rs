@@ -214,8 +214,9 @@ fn nor_if_it_keeps_ahead_of_both_questions() {
     ));
 }
 
-/// Carol's shard knows the leader that paid Bob only through his, since that leader has been replaced.
+/// Bug 303, which is open. Carol's shard knows the leader that paid Bob only through his, since that leader has been replaced.
 #[test]
+#[should_panic(expected = "at `redeem carol 81`\n  left: \"no answer\"")]
 fn a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_to() {
     let swap = all("swap", &["alice"]);
     after_alice_has_paid_bob(&format!(
@@ -232,6 +233,31 @@ fn a_shard_that_has_gone_back_does_not_hold_up_one_that_its_money_was_passed_on_
         redeem carol 81                => completed
         {swap}; wait 3000ms
         balances                       => alice 19, bob 2, carol 0, dave 1
+        "
+    ));
+}
+
+/// The same, but Alice has meanwhile paid the money to Dave in another history. The fix of bug 303 let Carol redeem it too.
+#[test]
+fn it_must_do_so_if_it_has_paid_that_money_to_a_fourth() {
+    let (swap, save) = (all("swap", &["alice", "bob", "carol"]), all("save", &["alice"]));
+    after_alice_has_paid_bob(&format!(
+        "
+        hand over leader of alice to seat 1
+        wait 500ms
+        pay alice bob 1 safe           => completed
+        hand over leader of alice to seat 2
+        wait 500ms
+        pay bob carol 80 safe          => completed
+        wait 500ms
+        separate bob from carol        # so that their old disks elect nobody
+        {swap}; {save}; restart shard of dave; wait 3000ms => breaks P12
+        pay alice dave 80 safe         => completed
+        {swap}; reconnect; wait 5000ms
+        redeem dave 81                 => completed
+        restart the client
+        redeem carol 81                => no answer
+        trouble of seat 0 of carol     => awaits_shards
         "
     ));
 }
