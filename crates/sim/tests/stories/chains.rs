@@ -277,3 +277,35 @@ fn a_quiet_channel_holds_up_no_return_from_a_power_cut() {
         "
     ));
 }
+
+/// On her old disks Alice pays the 80 to Carol. Then Bob's true disks return, and hers are exchanged for those last saved.
+fn alice_pays_carol_in_another_history(meanwhile: &str) {
+    let swap = all("swap", &["alice", "bob"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        separate bob from carol        # so that his old disks elect nobody
+        {swap}
+        {meanwhile}
+        restart shard of dave; wait 3000ms => breaks P12
+        pay alice carol 80 safe        => completed
+        {swap}; reconnect; wait 5000ms
+        redeem carol 81                => completed
+        restart the client
+        redeem bob 81                  => no answer
+        "
+    ));
+}
+
+/// Bug 305, which is open. Her true disks fit Bob's, and Carol's record keeps them from electing a leader.
+#[test]
+#[should_panic(expected = "at `redeem bob 81`\n  left: \"completed\"")]
+fn two_shards_do_not_both_serve_money_from_two_histories_of_a_third() {
+    alice_pays_carol_in_another_history("");
+}
+
+/// Bug 305, which is open. Her disks go back to before both payments.
+#[test]
+#[should_panic(expected = "at `redeem bob 81`\n  left: \"completed\"")]
+fn nor_if_the_third_has_gone_back_past_both() {
+    alice_pays_carol_in_another_history(&all("save", &["alice"]));
+}
