@@ -15,3 +15,12 @@ The list lacks such a term only if it has overflowed, or if the term was before 
 `books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it` demanded the wrong answer for such a term, and now demands the right one.
 
 **Cost.** None beyond that of bug 290. No format changes.
+
+**Second reading.** It found no way for the fix to stop a cluster that has lost nothing.
+
+- **First starts.** In 40 stories a cluster was founded again with disks of one shard slowed by up to 900 ms, and then had one or two power cuts. The shards that were checked showed no trouble afterwards.
+- **A full list.** A shard with a quiet channel held 4,092 elections, and then seven power cuts took its list past 4,096 terms. All shards served after each.
+- **Restores,** by reading. Format 7 has had the same limit of 4,096 since it first listed terms, and nothing else shortens the list. Books of format 6 list none.
+  A restore begins an epoch above that of every shard in its backup, so the first term that such books list is never of the epoch of an earlier record. A restore of a restore keeps the list.
+- **The changed test** is as strict. `f404c7b` took the commit `(1, 99)` out of those that must pass, and the fix added it to those that must count as lost.
+  Those books begin in term 2, so no leader of theirs served in term 1. That a forgotten term must pass is now demanded of books that have really forgotten it.
