@@ -559,7 +559,6 @@ impl Site {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a seat reached the removed machine after the command was done")]
 async fn shrink_is_not_done_while_a_shard_without_a_leader_has_logged_a_move_to_its_machine() {
     let site = patiently(async {
         loop {
@@ -602,7 +601,14 @@ async fn a_dead_machine_is_replaced_while_a_shard_that_has_no_seat_on_it_is_down
     nodes.into_iter().for_each(|node| site.signal_replica(node, Signal::STOP));
     let replaced = site.run("replace d").await;
     nodes.into_iter().for_each(|node| site.signal_replica(node, Signal::CONT));
-    replaced.says(0, "Done");
+
+    // The repair is made, but the command cannot know what the silent shard has logged.
+    replaced
+        .says(1, "these shards have no leader, and may yet commit a move to a removed machine: 0;");
+    let cluster = site.cluster();
+    assert!(cluster.has_removed("d") && nodes_on(&cluster, "d").is_empty());
+    site.healthy().await;
+    site.run("replace d").await.says(0, "Done");
 }
 
 #[tokio::test]
