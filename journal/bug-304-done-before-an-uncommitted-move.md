@@ -1,6 +1,4 @@
-# Bug 304: `shrink` says "Done" although a shard without a leader has logged a move to the machine that it removes
-
-**This bug is open.**
+# Bug 304: `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed
 
 **How it showed.** By reading the fix of [bug 298](bug-298-done-with-a-seat-on-the-removed-machine.md), and then with real processes. A leader logs a move to machine d that has no joiner, as for a dead replica or with `--at-once`.
 It loses its majority before the entry commits, and that command fails or is interrupted. `shrink d` then removes d through another shard's leader, says "Done" and exits with 0.
@@ -12,19 +10,15 @@ No data is lost.
 
 **Cause.** The command goes by the cluster file, and an uncommitted entry is in no copy of it. A move with a joiner is not affected once the command can see that joiner, which an earlier entry has named.
 
-**The way out.** Run the same `shrink` again once every shard has a leader. It finds the seat, and moves it to a living machine. The test checks that too.
+**Fix.** `shrink` and `replace` do all their work as before. Their last check then asks each shard's leader for a linearizable read, waits until that leader has saved its cluster file, and fetches the file again.
+A move that the leader has inherited is then in it, and the command names that seat. If a shard has no leader for 10 s, the command names the shard and exits with 1. Running it again completes it.
 
-**An attempt that failed.** The command's last check asked each shard's leader for a linearizable read, and failed without one. The test below then no longer showed the bug.
-But `replace` of a dead machine then failed while a shard that had no seat on it was down. That works today, and `a_dead_machine_is_replaced_while_a_shard_that_has_no_seat_on_it_is_down` now checks it.
-No check in `shrink` or `replace` can do both: a shard that is silent looks the same with and without such an entry. The attempt was undone, since it would refuse a repair in every such outage for the sake of a rare one.
+**Why it is safe.** No server has changed, and the check only withholds "Done". A leader that serves has committed or dropped every entry of its predecessors, and it refuses a move to a machine that it knows to be removed.
 
-**What has not been built.**
+**Tests.** `shrink_is_not_done_while_a_shard_without_a_leader_has_logged_a_move_to_its_machine` was expected to fail, and now passes. It goes on only with a cluster whose leader was seen to log the move,
+and keeps the old holder paused until the move has committed, so that no leader can be elected without that entry.
 
-- Every move could name a joiner first. But a leader names one only if the other shards know a majority of its seats, so some dead replicas could no longer be replaced while another shard is away.
-  A replica that sees a joiner take its seat also frees its folder, which `--at-once` does not make it do today.
-- Replicas could skip a committed move to a machine that has been removed. But they hear of a removal outside the log and at different times, so they could disagree on who has the seat.
+**Changed test.** `a_dead_machine_is_replaced_while_a_shard_that_has_no_seat_on_it_is_down` demanded "Done" beside a silent shard. No command can say that truly, since such a shard looks the same with and without the entry.
+It now demands that the repair is made all the same, that the shard is named, and that the command says "Done" once the shard is back.
 
-**The test** is `shrink_is_not_done_while_a_shard_without_a_leader_has_logged_a_move_to_its_machine`, which is expected to fail. It goes on only with a cluster whose leader was seen to log the move.
-It keeps the old holder paused until the move has committed, so that no leader can be elected without that entry.
-
-**Cost.** None, since only tests and documents have changed.
+**Cost.** Two more requests to each shard. While any shard has no leader, `shrink` and `replace` still move the seats and remove the machine, but take up to 10 s longer and must be run again afterwards.

@@ -88,7 +88,7 @@ pub async fn shrink(ShrinkArgs { mut machines, common }: ShrinkArgs) -> Result<E
                 reshaper.remove_machine(name).await?;
             }
             reshaper.announce_removal(&named).await;
-            reshaper.check_filled().await
+            reshaper.check_removed().await
         })
         .await
 }
@@ -107,7 +107,7 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
         .reshape(async |reshaper| {
             if is_gone(reshaper.cluster(), &machine) {
                 reshaper.announce_removal(&[machine]).await;
-                return reshaper.check_filled().await;
+                return reshaper.check_removed().await;
             }
             reshaper.machine(&machine)?;
             let mut to = None;
@@ -124,7 +124,7 @@ pub async fn replace(ReplaceArgs { machine, with, common }: ReplaceArgs) -> Resu
             reshaper.finish_moves().await?;
             reshaper.remove_machine(&machine).await?;
             reshaper.announce_removal(&[machine]).await;
-            reshaper.check_filled().await
+            reshaper.check_removed().await
         })
         .await
 }
