@@ -315,6 +315,7 @@ impl Books {
                 checkpoint: 6,
                 diverged: false,
                 keeps_mark: true,
+                is_reconciled: true,
                 leader: Some(LeaderStatus { halted: self.halted, ..LeaderStatus::default() }),
                 counters: Default::default(),
             })),

@@ -49,6 +49,8 @@ pub struct ReplicaStatus {
     pub diverged: bool,
     /// Whether its server keeps a mark outside the volume. If not, each restart counts as a reboot.
     pub keeps_mark: bool,
+    /// False if it has rejoined, but gets no mark until it has a commit of a leader that serves.
+    pub is_reconciled: bool,
     /// What it goes by: the cluster file's settings when it started, and its books' overrides.
     pub settings: Settings,
     /// The names of the settings that are overridden.
@@ -57,6 +59,13 @@ pub struct ReplicaStatus {
     pub leader: Option<LeaderStatus>,
     /// Since it started.
     pub counters: Counters,
+}
+
+impl ReplicaStatus {
+    /// Whether it has rejoined and earned its mark, so that its shard can count on it after a restart too.
+    pub fn has_settled_in(&self) -> bool {
+        self.role != Role::Rejoining && self.is_reconciled
+    }
 }
 
 /// A shard's speculation and escrow, now.

@@ -489,6 +489,7 @@ fn a_former_leader_does_not_answer_for_the_present_one() {
             checkpoint: 0,
             diverged: false,
             keeps_mark: true,
+            is_reconciled: true,
             leader,
             counters: Counters::default(),
         }))

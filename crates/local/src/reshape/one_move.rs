@@ -216,14 +216,15 @@ impl OneMove {
         }
     }
 
-    /// Waits until the replica has rejoined, and has applied all that its leader had by then.
+    /// Waits until the replica has rejoined and earned its mark, and has applied all that its leader
+    /// had by then.
     pub async fn catch_up(&self) -> Result<()> {
         let (node, mut goal) = (self.node, Goal::default());
         loop {
             let clash = "somebody else has moved a replica to the same port; run this again";
             self.client.cluster().check_addresses([node]).ok().context(clash)?;
             let statuses = self.statuses().await;
-            let own = statuses.iter().find(|it| it.node == node && it.role != Role::Rejoining);
+            let own = statuses.iter().find(|it| it.node == node && it.has_settled_in());
             let own = own.map(|own| own.applied_index);
             let leaders = survey::leader_among(statuses).map(|leader| leader.applied_index);
             if goal.is_reached(own, leaders) {

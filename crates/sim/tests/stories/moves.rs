@@ -14,6 +14,22 @@ stories! {
         pay alice bob 10 safe          => completed
         leader of alice                => seat 0
     "
+    a_replica_that_has_settled_in_after_a_move_has_its_mark: "
+        set strict true
+        fund alice 100
+        fund bob 1
+        stop seat 1 of alice
+        move seat 1 of alice
+        wait for a move of alice
+        wait 1000ms
+        # There is no leader, so the empty disk takes its floor from its peers.
+        hold elections at seat 2 of alice; launch seat 0 of alice; wipe seat 1 of alice
+        wait for seat 1 of alice to settle in
+        kill seat 0 of alice; kill seat 1 of alice; kill seat 2 of alice
+        launch seat 0 of alice; launch seat 1 of alice
+        wait 10000ms
+        redeem alice 1                 => completed
+    "
     a_strict_shard_returns_from_a_power_cut_just_after_a_move_has_committed: "
         set strict true
         fund alice 100
