@@ -24,7 +24,7 @@ That is the rule which already held for a machine with no seat at the start, and
 `a_machine_stays_until_the_shard_of_its_joiner_has_a_leader_to_call_that_move_off` shows the cost: the command fails within seconds, names the shard and removes nothing, and it succeeds once that shard has a leader.
 Calling off a move is itself a move of the seat to its present machine (D48), which a shard without a leader cannot make (D45).
 
-**What it does not cover.** A move without a joiner that is still uncommitted in a shard without a leader is in no cluster file, and can commit after "Done". That is [bug 304](bug-304-done-before-an-uncommitted-move.md), which is open.
+**What it does not cover.** A move without a joiner that is still uncommitted in a shard without a leader is in no cluster file, and can commit after "Done". That is [bug 304](bug-304-done-before-an-uncommitted-move.md), which has since been fixed.
 
 **A second reading of the change to that wait** (a99403f) found no fault. Its test was run again and passed, and the rest is by reading.
 The new line applies only if none of the machine's replicas has answered, so one that answers and has not heard is still waited for. The client's copy of the file only gains moves, so an old copy cannot end the wait early.

@@ -80,7 +80,7 @@ The column "before" tells what happened before the fixes that its row names. The
 | A stream resumes from an earlier term | Its cursor is checked in memory | Each page first takes up to one read of the history for each doubling of the number of terms, which is 13 after 5,000 leaders. It stalls while those reads and the page take over 5 s | [258](bug-258-lost-cursors-that-pass.md) |
 | A stream asks for `cursor=start`, and one shard's leader answers but cannot read its oldest event or its term in 5 s | The stream opens, and expires if that shard has forgotten events | The request gets a 503, even if its other shards are well | [297](bug-297-start-expires-on-a-slow-disk.md) |
 | A seat is moved while another shard is away | It moves | Each shard keeps a majority of the seats that the absent one knows, or one if the others are down | [43](bug-43-shards-lose-each-other.md) |
-| A machine is taken out while some shard has no leader | The command says "Done" | It does the same work, but exits with 1 and must be run again | [304](bug-304-done-before-an-uncommitted-move.md) |
+| A machine is taken out while some shard cannot commit | The command says "Done" | It does the same work, but exits with 1 and must be run again | [304](bug-304-done-before-an-uncommitted-move.md) |
 | More than 1,024 connections to a gateway have shown no token | All are read | Some wait, or are closed | [122](bug-122-gateway-memory-without-a-token.md), [163](bug-163-header-table-keeps-buffers.md) |
 
 The slower failover is probably why a cascade on shared servers, where other leaders die too, now takes unrelated traffic's p99 to 627 ms. It was 157 ms in an earlier run on another day. We have not measured the two side by side.

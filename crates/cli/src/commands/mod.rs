@@ -70,10 +70,14 @@ pub enum Command {
     /// Add machines, and spread the replicas and leaders over all of them
     Expand(relocate::ExpandArgs),
     /// Spread the replicas of some machines over the rest, and take those machines out
+    ///
+    /// If some shard cannot commit, it does all that it can and exits with 1. Run it again later.
     Shrink(relocate::ShrinkArgs),
     /// Move replicas to another machine
     Move(relocate::MoveArgs),
     /// Move every replica off a machine, and take it out of the cluster
+    ///
+    /// If some shard cannot commit, it does all that it can and exits with 1. Run it again later.
     Replace(relocate::ReplaceArgs),
     /// Make new certificates for machines whose hosts have changed
     Certify(certify::Args),

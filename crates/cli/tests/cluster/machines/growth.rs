@@ -587,6 +587,61 @@ async fn shrink_is_not_done_while_a_shard_without_a_leader_has_logged_a_move_to_
     );
 }
 
+/// A library that holds up a process's syncs for as long as the folder `HUNG` has a file with its ID.
+/// Every sync is slow, since a server waits for a fast disk without doing anything else.
+const HUNG_SYNCS: &str = r#"
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int fdatasync(int file) {
+    char path[4096];
+    snprintf(path, sizeof path, "%s/%d", getenv("HUNG"), getpid());
+    usleep(SLOW_MS * 1000);
+    while (!access(path, F_OK))
+        usleep(20000);
+    return syscall(SYS_fdatasync, file);
+}
+"#;
+
+/// Such a leader still serves reads, since they need no disk.
+#[tokio::test]
+async fn nor_while_a_leader_waits_for_its_followers_disks_to_commit_that_move() {
+    let mut site = Site::init_with(NONE, 2).await;
+    let dir = site.scratch.path().to_owned();
+    fs::write(dir.join("hung.c"), HUNG_SYNCS).unwrap();
+    let mut build = std::process::Command::new("cc");
+    build.args(["-shared", "-fPIC", "-o", "hung.so", "hung.c"]).current_dir(&dir);
+    build.arg(format!("-DSLOW_MS={}", site.cluster().settings.election_timeout_ms / 3 + 1));
+    assert!(build.status().unwrap().success());
+    let hung = dir.join("hung");
+    fs::create_dir(&hung).unwrap();
+    for name in MACHINES {
+        let line = format!("up --machine {name} --dir {name} --process-per-replica --found");
+        let mut up = site.command(&line);
+        up.env("LD_PRELOAD", dir.join("hung.so")).env("HUNG", &hung);
+        site.machines.insert(name, Daemon::start(up));
+    }
+    site.healthy().await;
+    site.run(&format!("move 9.0 --to {}", site.spec("d"))).await.says(1, "there is no replica 9.0");
+    let client = site.client().with_deadline(Duration::from_millis(500));
+    let leader = Node { shard: 0, seat: 0 };
+    let knows_d = |it: &_| matches!(it, Ok(Reply::Cluster(copy)) if copy.has_member("d"));
+    until(async || client.ask_node(leader, Request::Describe).await, knows_d).await.unwrap();
+
+    // Whoever leads by now, shard 0 can commit nothing without these two.
+    for (pid, line) in processes_in(&dir) {
+        if line.contains("replica --shard 0 ") && !line.contains("--seat 0") {
+            fs::write(hung.join(pid.to_string()), "").unwrap();
+        }
+    }
+    let order = Move { seat: 2, generation: 0, machine: "d".into(), port: 12_401 };
+    _ = client.ask_node(leader, Request::Move(order)).await;
+    let shrunk = site.run("shrink d").await;
+    fs::remove_dir_all(hung).unwrap();
+    shrunk.says(1, "may yet commit a move to a removed machine: 0");
+}
+
 #[tokio::test]
 async fn a_dead_machine_is_replaced_while_a_shard_that_has_no_seat_on_it_is_down() {
     let (mut site, load) = Site::init_with(NONE, 2).await.start().await;
