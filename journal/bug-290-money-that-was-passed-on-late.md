@@ -1,4 +1,4 @@
-# Bug 290: money that was passed on can be spent again if the third shard takes it late, or returns late (partly open)
+# Bug 290: money that was passed on was spent again if the third shard took it late, or returned late
 
 **How it showed.** In two variants of the story of [bug 281](bug-281-money-that-was-passed-on.md), in which Alice pays Bob 80 and he pays them to Carol.
 
@@ -20,9 +20,9 @@ Only what a log holds or is about to hold is compared. A first version also used
 The books now keep the ends of all the 4,096 terms that they list. And each recorded commit travels with its leader's nonce, which is logged ahead of the credits as a lineage of one. Two shards disagree if one gave that term to another leader.
 That cannot stop a shard that has lost nothing either. The nonce was read from the entry that began the term, and that entry is in every later state of the books. The second reading also found [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md).
 
-## What is still open
+## Three more cases
 
-Money can still be created in three cases. Each needs every volume of at least two shards to go back, and each has a story that is expected to fail.
+Money could still be created in three cases. Each needs every volume of at least two shards to go back.
 
 1. Carol's true volumes return after Alice's shard has held more than 4,096 elections: `nor_however_many_elections_the_first_shard_has_held_since`.
 2. Bob's receipt is held up until Carol's shard has answered Alice's twice, and arrives before it has answered Bob's: `nor_if_the_receipt_that_passes_it_on_is_held_up`.
@@ -30,7 +30,7 @@ Money can still be created in three cases. Each needs every volume of at least t
 
 The last two have one cause. Alice's shard hears the others at different moments, so their answers are no consistent snapshot.
 
-**What was tried.** A shard may wait on evidence that another has gone back, but power cuts, broken paths and quiet channels alone must not hold it up. Four rules were built, and run against the stories.
+**What was tried first.** A shard may wait on evidence that another has gone back, but power cuts, broken paths and quiet channels alone must not hold it up. Four rules were built, and run against the stories.
 
 | rule | closes | how it failed |
 |---|---|---|
@@ -40,8 +40,31 @@ The last two have one cause. Alice's shard hears the others at different moments
 | Only a leader's answer counts, so a shard that went back cannot answer before it has asked | 2 and 3 | One broken path after a power cut holds up every shard, as in `shards_that_reboot_together_compare_what_their_logs_would_commit`. So does one shard that has gone back, which is [bug 240](bug-240-rolled-back-shard-holds-up-its-witness.md) |
 
 In cases 2 and 3, Alice's shard hears just what it would after an honest power cut with a broken path. So it has no evidence to wait on, and only a further round of questions could bring any.
-It would have to ask all shards again, with fences, until none had rebooted or been elected since the last round. That slows every return from a power cut, and was not built.
-In case 1, books of a bounded size cannot tell an old commit from a lost one. A witness that renewed its record every few terms would wait only after missing 4,096 elections, but it would wait then although nothing was lost.
+In case 1, books of a bounded size cannot tell an old commit from a lost one.
+
+**Third fix, for cases 2 and 3.** A reconciliation is now a double collect. It asks all the shards in rounds, until each has answered two in a row through the same leader or the same processes.
+Each round names the shards that answered the last one without a leader, and a leader raises its fence against each of those, once for each set of their processes.
+[`docs/disks.md`](../docs/disks.md#reconciliation) has the argument. The last round must meet every condition that the only one had to, and a fence only makes a link open again.
+A first version demanded the same processes even under one leader. A follower that kept crashing then held it up for good, with seeds 970700373, 970700812 and 970701908.
+
+**Fourth fix, for case 1.** A record that is older than all the 4,096 listed terms counts as lost, unless it is from before a restore. Each link opens with the term that its sender began 64 leaders ago, and the receiver renews an older record.
+Renewal hides no lost commit, since only a leader that serves takes frames, and a shard that records a lost commit does not serve unless it is vouched for.
+A first version renewed after eight terms. Bystanders then became witnesses in three stories that need none, so those no longer reached their cases.
+
+**Fifth fix.** An attack on the third found a fourth case. With wrong clocks, Alice's shard can ask in a term below the lost one, and its books then took Carol's record for one that they had yet to reach.
+This is [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md) with the other shard asking. A record of a later term than the asker's now counts as lost. A shard that has lost nothing meets one only at a leader that has been replaced, which cannot serve anyway.
+
+**Their tests.** The three stories above now pass. In that of case 2 the fence keeps the receipt out, so Alice has the money and Carol does not. In `nor_if_it_arrives_between_two_rounds` it is the other way round.
+The fourth case is `nor_if_it_is_passed_on_late_and_the_first_shard_asks_in_a_lower_term`.
+`no_credit_comes_back_on_the_promise_of_a_leader_that_has_asked_already` has a new end, since that leader's second round now finds Bob's true disks, and the commit is no longer lost.
+
+**Their cost.** No format on disk changes, and the messages change within protocol 16.
+
+- A reconciliation takes two rounds or more, so every other shard must stay in reach for both, and a one-way path must be found twice. A shard that has both a restart and a new leader in every round holds it up.
+- A question grows by about 11 bytes for each shard that had no leader.
+- A shard that has missed some 4,000 elections of another needs `vouch` after a reboot of either, as in `a_shard_that_has_missed_all_those_elections_waits_until_it_is_vouched_for`.
+  Earlier releases renewed nothing, so that can also follow an upgrade across a reboot.
+- Each shard logs two more ops for every 64 elections of another.
 
 ## Tests and cost
 

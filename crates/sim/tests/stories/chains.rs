@@ -106,9 +106,8 @@ fn nor_if_the_first_shard_has_held_four_thousand_elections_since() {
     carol_returns_after_alice_has_spent_it_again(0, 3_999);
 }
 
-/// Bug 290, which is open. Her books no longer know of the term of the lost debit.
+/// Her books no longer know of the term of the lost debit.
 #[test]
-#[should_panic(expected = "at `redeem carol 81`\n  left: \"completed\"")]
 fn nor_however_many_elections_the_first_shard_has_held_since() {
     carol_returns_after_alice_has_spent_it_again(0, 4_200);
 }
@@ -176,26 +175,45 @@ fn nor_if_the_lost_term_is_before_the_first_that_it_knows() {
     ));
 }
 
-/// Bug 290, which is open. The receipt arrives after Carol's shard has answered Alice's, and before it answers Bob's.
+/// The receipt arrives after Carol's shard has answered Alice's, and before it answers Bob's.
 #[test]
-#[should_panic(expected = "at `redeem alice 100`\n  left: \"completed\"")]
 fn nor_if_the_receipt_that_passes_it_on_is_held_up() {
-    let swap = all("swap", &["alice", "bob"]);
+    let (swap, bob) = (all("swap", &["alice", "bob"]), all("swap", &["bob"]));
     after_alice_has_paid_bob(&format!(
         "
         stall bob towards carol for 2000ms
         pay bob carol 80 fast          => debited
         stall bob towards carol for 3000ms
         {swap}; wait 5000ms            => breaks P12
-        redeem carol 81                => completed
-        redeem alice 100               => no answer
+        redeem carol 81                => refused, FundsPending
+        redeem alice 100               => completed
+        {bob}; wait 10000ms
+        trouble of seat 0 of bob       => books_disagree
+        redeem carol 81                => refused, FundsPending
         "
     ));
 }
 
-/// Bug 290, which is open. Each shard passes the money to one that has answered Alice's, and goes back before it answers.
+/// Alice's shard has had Carol's answer to its reconciliation by then, and waits for Dave's.
 #[test]
-#[should_panic(expected = "at `redeem alice 100`\n  left: \"completed\"")]
+fn nor_if_it_arrives_between_two_rounds() {
+    let swap = all("swap", &["alice", "bob"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        stall bob towards carol for 2000ms
+        pay bob carol 80 fast          => debited
+        stall bob towards carol for 3000ms
+        slow disks of alice by 20ms; {swap}; wait 10ms; wait for an entry at seat 0 of alice; separate alice from dave; wait 5000ms => breaks P12
+        redeem carol 81                => completed
+        reconnect; wait 3000ms
+        redeem alice 100               => no answer
+        trouble of seat 0 of alice     => books_disagree
+        "
+    ));
+}
+
+/// Each shard passes the money to one that has answered Alice's, and goes back before it answers.
+#[test]
 fn nor_if_it_keeps_ahead_of_both_questions() {
     let [alice, bob, dave] = ["alice", "bob", "dave"].map(|name| all("swap", &[name]));
     let save = all("save", &["dave"]);
@@ -274,6 +292,82 @@ fn a_quiet_channel_holds_up_no_return_from_a_power_cut() {
         restart shard of alice; restart shard of bob; restart shard of carol; restart shard of dave
         wait 3000ms
         balances                       => alice 20, bob 1, carol 81, dave 1
+        "
+    ));
+}
+
+/// The clocks give Alice's shard a term below the one that Carol's books come to record.
+#[test]
+fn nor_if_it_is_passed_on_late_and_the_first_shard_asks_in_a_lower_term() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let lost = String::from_iter((1..=5).map(hand_over));
+    let (alice, bob) = (all("swap", &["alice"]), all("swap", &["bob"]));
+    after_alice_has_paid_bob(&format!(
+        "
+        stop the wall clocks; separate alice from carol; separate alice from dave
+        {lost}
+        pay alice bob 1 safe           => completed
+        stop shard of alice; reconnect; separate alice from bob
+        {alice}; wait 1000ms
+        pay bob carol 80 safe          => completed
+        {bob}; reconnect; wait 3000ms  => breaks P12
+        restart the client
+        redeem carol 81                => completed
+        redeem alice 100               => no answer
+        "
+    ));
+}
+
+/// Carol's shard has not renewed its record, so nothing shows that Alice's still has that commit.
+#[test]
+fn a_shard_that_has_missed_all_those_elections_waits_until_it_is_vouched_for() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections = String::from_iter((1..=4_200).map(hand_over));
+    let vouch = all("vouch for", &["carol"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        pay bob carol 80 safe          => completed
+        separate alice from carol
+        {elections}
+        restart shard of carol; reconnect; wait 3000ms
+        trouble of seat 0 of carol     => books_disagree
+        {vouch}; wait 3000ms
+        restart shard of alice; restart shard of carol; wait 3000ms
+        balances                       => alice 20, bob 1, carol 81, dave 1
+        "
+    ));
+}
+
+/// Payments and elections elsewhere cause no third round.
+#[test]
+fn the_rounds_end_while_other_shards_pay_and_elect() {
+    let busy = |turn| {
+        format!(
+            "pay bob carol 1 safe => completed\nhand over leader of dave to seat {}\nwait 20ms\n",
+            turn % 3
+        )
+    };
+    let busy = String::from_iter((1..=60).map(busy));
+    after_alice_has_paid_bob(&format!(
+        "
+        restart shard of alice
+        {busy}
+        trouble of seat 0 of alice     => none
+        redeem alice 20                => completed
+        "
+    ));
+}
+
+/// Dave's shard is slow to answer, so a follower of Bob's restarts in every round.
+#[test]
+fn and_while_a_follower_keeps_restarting() {
+    let turn =
+        "stall dave towards alice for 50ms; stop seat 2 of bob; start seat 2 of bob; wait 45ms; ";
+    let turns = turn.repeat(60);
+    after_alice_has_paid_bob(&format!(
+        "
+        restart shard of alice
+        {turns} trouble of seat 0 of alice => none
         "
     ));
 }
