@@ -804,7 +804,11 @@ fn nor_if_that_leader_has_yet_to_commit_in_its_term() {
 
 /// The same with a leader that is elected after a reboot, and gets as far as `lead`. It is not reconciled, so it
 /// and one follower make the promise. It stays in place, since an operator wrongly vouches for the other.
-fn bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(sync: &str, lead: &str) {
+fn bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(
+    sync: &str,
+    lead: &str,
+    end: &str,
+) {
     tollgate_sim::tell(&format!(
         "
         set rejoin_grace_ms 20000      # so that the vouched disk waits too
@@ -834,10 +838,7 @@ fn bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(sync: &str,
         restart the client
         redeem bob 82                  => no answer
         trouble of seat 0 of bob       => awaits_shards
-        reconnect; wait 3000ms         => breaks P12
-        restart the client
-        redeem alice 90                => completed
-        trouble of seat 0 of bob       => books_disagree
+        {end}
         "
     ));
 }
@@ -848,6 +849,14 @@ fn no_credit_comes_back_on_the_promise_of_a_leader_that_has_asked_already() {
     bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(
         "20ms",
         "separate alice from dave; wait 1000ms",
+        "
+        reconnect; wait 3000ms
+        restart the client
+        redeem alice 90                => no answer
+        trouble of seat 1 of alice     => missing_commit
+        redeem bob 82                  => no answer
+        it waits for good
+        ",
     );
 }
 
@@ -857,6 +866,12 @@ fn nor_on_that_of_one_whose_followers_have_let_it_serve() {
     bob_returns_while_a_vouched_disk_keeps_a_replaced_leader_in_place(
         "500ms",
         "vouch for seat 1 of alice; vouch for seat 2 of alice; wait 300ms",
+        "
+        reconnect; wait 3000ms         => breaks P12
+        restart the client
+        redeem alice 90                => completed
+        trouble of seat 0 of bob       => books_disagree
+        ",
     );
 }
 
