@@ -57,13 +57,13 @@ This is [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md) with the other 
 **Their tests.** The three stories above now pass. In that of case 2 the fence keeps the receipt out, so Alice has the money and Carol does not. In `nor_if_it_arrives_between_two_rounds` it is the other way round.
 The fourth case is `nor_if_it_is_passed_on_late_and_the_first_shard_asks_in_a_lower_term`.
 `no_credit_comes_back_on_the_promise_of_a_leader_that_has_asked_already` has a new end, since that leader's second round now finds Bob's true disks, and the commit is no longer lost.
+The test of bug 302 in `ledger` demanded that a forgotten term pass, and now demands that it does not.
 
 **Their cost.** No format on disk changes, and the messages change within protocol 16.
 
 - A reconciliation takes two rounds or more, so every other shard must stay in reach for both, and a one-way path must be found twice. A shard that has both a restart and a new leader in every round holds it up.
 - A question grows by about 11 bytes for each shard that had no leader.
 - A shard that has missed some 4,000 elections of another needs `vouch` after a reboot of either, as in `a_shard_that_has_missed_all_those_elections_waits_until_it_is_vouched_for`.
-  Earlier releases renewed nothing, so that can also follow an upgrade across a reboot.
 - Each shard logs two more ops for every 64 elections of another.
 
 ## Tests and cost

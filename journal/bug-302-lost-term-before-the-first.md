@@ -11,7 +11,7 @@ By reading, the same holds for a cluster that is restored twice from a backup of
 **Why it is safe.** It only adds a condition, and a shard that has lost nothing meets it. A recorded commit comes from a leader that served, so its term has begun in every later state of the books.
 The list lacks such a term only if it has overflowed, or if the term was before a restore from format 6, and so in an earlier epoch. No folder of an earlier format is opened. Term 0, which stands for no commit, is spared.
 
-**Tests.** `nor_if_the_lost_term_is_before_the_first_that_it_knows` fails without the fix. `a_term_before_the_first_that_books_list_is_lost_unless_they_could_have_forgotten_it` in `ledger` has the rule and its limits.
+**Tests.** `nor_if_the_lost_term_is_before_the_first_that_it_knows` fails without the fix. `a_term_before_the_first_that_books_list_is_lost_unless_it_came_before_a_restore` in `ledger` has the rule and its limits.
 `books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it` demanded the wrong answer for such a term, and now demands the right one.
 
 **Cost.** None beyond that of bug 290. No format changes.

@@ -318,14 +318,16 @@ fn books_have_gone_on_without_a_commit_only_if_their_own_leaders_show_it() {
 }
 
 #[test]
-fn a_term_before_the_first_that_books_list_is_lost_unless_they_could_have_forgotten_it() {
+fn a_term_before_the_first_that_books_list_is_lost_unless_it_came_before_a_restore() {
     // The books of a backup of format 6 list no term either.
     for epoch in [0, 1 << 32] {
         let (mut books, mut archive) = (Books::new(0, 2), MemoryArchive::default());
         for count in 1..=4_100 {
             books.apply(&Op::Begin(epoch + 1 + count, [0; 32], 1), 0, &mut archive).unwrap();
-            assert_eq!(books.have_gone_on_without((epoch + 1, 9)), count < 4_096);
-            for sound in [(0, 0), (epoch.min(7), 0), (epoch + 2, 9)] {
+            assert!(books.have_gone_on_without((epoch + 1, 9)));
+            assert_eq!(books.have_gone_on_without((epoch + 2, 9)), count > 4_096);
+            let oldest_listed = epoch + 2 + count.saturating_sub(4_096);
+            for sound in [(0, 0), (epoch.min(7), 0), (oldest_listed, 9)] {
                 assert!(!books.have_gone_on_without(sound), "{sound:?} after {count} terms");
             }
         }
