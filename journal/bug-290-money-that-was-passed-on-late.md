@@ -51,11 +51,9 @@ A first version demanded the same processes even under one leader. A follower th
 Renewal hides no lost commit, since only a leader that serves takes frames, and a shard that records a lost commit does not serve unless it is vouched for.
 A first version renewed after eight terms. Bystanders then became witnesses in three stories that need none, so those no longer reached their cases.
 
-**Fifth fix.** An attack on the third found a fourth case. With wrong clocks, Alice's shard can ask in a term below the lost one, and its books then took Carol's record for one that they had yet to reach.
-This is [bug 299](bug-299-shard-that-went-on-in-a-lower-term.md) with the other shard asking. A record of a later term than the asker's now counts as lost. A shard that has lost nothing meets one only at a leader that has been replaced, which cannot serve anyway.
+An attack on the third fix found [bug 307](bug-307-asker-in-a-lower-term.md).
 
 **Their tests.** The three stories above now pass. In that of case 2 the fence keeps the receipt out, so Alice has the money and Carol does not. In `nor_if_it_arrives_between_two_rounds` it is the other way round.
-The fourth case is `nor_if_it_is_passed_on_late_and_the_first_shard_asks_in_a_lower_term`.
 `no_credit_comes_back_on_the_promise_of_a_leader_that_has_asked_already` has a new end, since that leader's second round now finds Bob's true disks, and the commit is no longer lost.
 The test of bug 302 in `ledger` demanded that a forgotten term pass, and now demands that it does not.
 

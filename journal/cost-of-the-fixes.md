@@ -61,7 +61,7 @@ The column "before" tells what happened before the fixes that its row names. The
 | Large bodies on one HTTP/2 connection wait for the check of a token | Its other streams go on | They wait too, and the connection is closed if over 20 are cancelled meanwhile | [194](bug-194-token-keeps-header-buffers.md) |
 | Every volume of a shard has gone back past eight elections, and a shard that it has paid reboots | The second one serves | It waits for the true volumes | [278](bug-278-rollback-past-the-lineage.md) |
 | A shard has lost a commit that another has recorded, and one of the two reboots | It serves if their channel is sound | It needs `vouch`, unless a later commit has been recorded since, or a later term if the lost one was given again | [290](bug-290-money-that-was-passed-on-late.md) |
-| The override has left a shard in a term below such a commit, and the other one reboots | It serves if their channel is sound | It needs `vouch` | [299](bug-299-shard-that-went-on-in-a-lower-term.md) |
+| The override has left a shard in a term below such a commit, and one of the two reboots | It serves if their channel is sound | It needs `vouch` | [299](bug-299-shard-that-went-on-in-a-lower-term.md), [307](bug-307-asker-in-a-lower-term.md) |
 | Every volume of a shard goes back past the start of a term that a rebooted shard knows only through a third | The second one serves | It waits for the true volumes | [281](bug-281-money-that-was-passed-on.md), [303](bug-303-lineage-through-a-third-shard.md) |
 | A cluster of three or more shards returns from a reboot | Each shard reconciles in one round | It takes two or more, and every other shard must answer each | [290](bug-290-money-that-was-passed-on-late.md) |
 | A shard has missed some 4,000 elections of another, and one of the two reboots | It serves | It needs `vouch` | [290](bug-290-money-that-was-passed-on-late.md) |
