@@ -101,3 +101,17 @@ It found [bug 302](bug-302-lost-term-before-the-first.md), in which a lost commi
 - **The changed expected failure** went from 12 elections to 4,200, because the fix moved the limit from 7 to 4,096. Its steps and the answer that it expects are the same, and it fails only at Carol's redemption.
   The same story must pass with 3,999 elections, and now also with the original 12. So nothing is demanded less strictly.
 - **Time.** The three stories with thousands of elections take 3 to 4 s each, and all 333 stories 10 to 13 s on four cores. So `cargo quick-test` need not skip them.
+
+## Second reading of the third and fourth fixes
+
+It looked above all for harm to a cluster that has lost nothing, and found none beyond the costs above. It covered [bug 307](bug-307-asker-in-a-lower-term.md) too.
+
+- **The rounds ended** in stories with a crashing leader, a shard that kept rebooting, flapping seats, 10% of frames lost, syncs of 400 ms and one-way paths.
+- **The fences** reverted nothing in streams of instant payments between other shards, also while the asker could not hear one of them.
+  By reading, a link remembers only the last processes that it was told of. Two askers that name different ones, and that both keep asking, make it open again at each question.
+- **Old records.** Ten power cuts among 140 elections all ended by themselves. A shard held no election of its own in two minutes without another, whether it served or waited, so an outage alone does not use up the 4,096 terms.
+  Restores were only read, but for the tests of backups. Every record in a backup is of an earlier epoch, and so is spared once the restored shard has had a leader.
+- **Real processes** passed the quick probes and the `witnesses` faults in both layouts, and the 61 cluster tests of disks, marks, backups, rollbacks and halted channels. So did 400 seeds from 976900000.
+- **The changed tests** are as strict as before. The story of case 2 still lets only one of the two redeem, and now also after Bob's true disks return.
+  `no_credit_comes_back_on_the_promise_of_a_leader_that_has_asked_already` still fails at Bob's redemption without the first rule of bug 287. The test of bug 302 keeps all its sound records but the forgotten one, and adds the oldest that is listed.
+  Without renewal, `a_quiet_channel_holds_up_no_return_from_a_power_cut` fails.

@@ -18,3 +18,5 @@ By arithmetic, 1,024 shards would have added up to 250 KiB to the first receipts
 
 **The removed test.** `110d0b0` removed `the_lineage_of_a_leader_that_a_third_shard_has_named_is_completed_only_by_its_own`, and put nothing in its place.
 The fix had removed its rule, but no other test of the books showed that a namesake cannot replace a lineage. It is back as it was.
+
+**A reading of the undoing** found no fault. The code of the books and of the leader is again exactly what it was before the fix.
