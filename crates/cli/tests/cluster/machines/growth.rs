@@ -560,14 +560,14 @@ impl Site {
 
 #[tokio::test]
 async fn shrink_is_not_done_while_a_shard_without_a_leader_has_logged_a_move_to_its_machine() {
-    let site = patiently(async {
-        loop {
-            if let Some(site) = Site::with_uncommitted_move().await {
-                break site;
-            }
+    // Each attempt queues behind other tests for a turn, so attempts are counted instead of time.
+    let mut attempts = 0..20;
+    let site = loop {
+        attempts.next().expect("the leader never logged the move");
+        if let Some(site) = Site::with_uncommitted_move().await {
+            break site;
         }
-    })
-    .await;
+    };
     let shrunk = site.run("shrink d").await;
 
     // No majority is without 0.0 now, so every leader has the move.
