@@ -231,7 +231,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [133](bug-133-restored-clusters-began-alike.md) | One restored cluster believed the first snapshot of another |
 | [134](bug-134-restore-of-an-unbalanced-backup.md) | `restore` founded a cluster on books that did not add up, and said nothing |
 | [135](bug-135-slow-inquiry-round-cuts.md) | An inquiry got round broken paths too slowly |
-| [136](bug-136-one-way-paths-to-a-witness.md) | After a reboot, a shard waits for one to which all its paths are one-way (open) |
+| [136](bug-136-one-way-paths-to-a-witness.md) | After a reboot, a shard waits for one to which all its paths are one-way (partly open) |
 | [137](bug-137-escrow-of-a-halted-channel.md) | A halted channel went on taking payments |
 | [138](bug-138-detour-ends-a-later-call.md) | Behind two hubs, overdrafts that overlapped were not declined |
 | [139](bug-139-guess-dated-by-one-clock.md) | A stream skipped events in silence if its first gateway's clock was ahead |
@@ -352,7 +352,7 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [255](bug-255-logs-that-cannot-be-compared.md) | A shard whose logs cannot be compared holds up a reconciliation (open) |
 | [256](bug-256-old-backups-did-not-verify.md) | A sound backup of format 6 failed its check |
 | [257](bug-257-cursor-after-forgotten-events.md) | A cursor from just after forgotten events named no term |
-| [258](bug-258-lost-cursors-that-pass.md) | Two kinds of cursor from a lost history passed for sound (one is fixed, and one is open) |
+| [258](bug-258-lost-cursors-that-pass.md) | Two kinds of cursor from a lost history passed for sound |
 | [259](bug-259-move-deleted-files-in-the-archive.md) | `up` still deleted an operator's files that lay deeper in a moved seat's folder |
 | [260](bug-260-holder-held-up-its-move.md) | A holder that got heartbeats but no entries could hold up its seat's move without bound |
 | [261](bug-261-donor-changed-its-history-between-streams.md) | A copy trusted its comparison after its donor had gone over to another history |
@@ -368,8 +368,36 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [271](bug-271-fetches-shared-stream-numbers.md) | A late piece of an earlier fetch could pass for one of the current stream |
 | [272](bug-272-restarted-followers-deposed-a-leader.md) | A quick restart of its followers deposed a sound leader |
 | [273](bug-273-checker-overlooked-held-up-sending.md) | Two more rules did not know of the client's own resends |
-| [274](bug-274-held-up-sending-completes.md) | A payment that its caller sent once can complete after a new term has written it off (open) |
+| [274](bug-274-held-up-sending-completes.md) | A payment that its caller sent once could complete after a new term had written it off |
 | [275](bug-275-piece-had-events-of-later-books.md) | A piece that outlasted its stream had events of later books than it named |
 | [277](bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard (open) |
 | [278](bug-278-rollback-past-the-lineage.md) | A shard that has gone back past eight elections holds up its rebooted witness (open) |
-| [279](bug-279-reconciled-but-not-told.md) | A shard that loses its leader just after a reconciliation must reconcile again (open) |
+| [279](bug-279-reconciled-but-not-told.md) | A shard that lost its leader just after a reconciliation had to reconcile again (open) |
+| [280](bug-280-file-check-merged-a-removed-machines-file.md) | A server that knew of a removal still merged the removed machine's file |
+| [281](bug-281-money-that-was-passed-on.md) | Money that had been passed on was spent again when two shards went back together |
+| [282](bug-282-follower-led-to-a-removed-machine.md) | A follower could lead a client to a machine that the client knew to be removed |
+| [283](bug-283-crashing-replica-never-finishes-a-copy.md) | A replica that keeps crashing never finishes its copy of the history (open) |
+| [284](bug-284-own-books-of-another-history.md) | A copy joined two histories if the asker's own books were of the lost one |
+| [285](bug-285-backup-pages-of-two-histories.md) | A backup still joined two histories if its last event fitted |
+| [286](bug-286-given-up-key-hid-a-later-one.md) | An event that a copy had given up hid a later decision of the same key |
+| [287](bug-287-leader-outlived-its-followers-promise.md) | A leader that was still in place served although its followers had promised a reconciliation |
+| [288](bug-288-replaced-leader-reconciled-its-followers.md) | A replaced leader told its rebooted followers that they were reconciled |
+| [289](bug-289-held-up-set.md) | A `tollgate set` that was held up could undo a later one |
+| [290](bug-290-money-that-was-passed-on-late.md) | Money that was passed on was spent again if the third shard took it late, or returned late |
+| [291](bug-291-joined-behind-forgotten-events.md) | A copy appended a stale donor's events behind own events that the donor had forgotten |
+| [292](bug-292-refusal-credited-to-the-new-holder.md) | A refusal was credited to the new holder of the seat that had been dialled |
+| [293](bug-293-served-while-saving-lost-books.md) | A replica served while it saved fetched books that its shard had lost |
+| [294](bug-294-held-up-order-about-a-joiner.md) | An order to move a seat that was held up could start a move again that had been called off |
+| [295](bug-295-two-held-up-sendings-of-a-change.md) | Two sendings that were held up on one connection counted as asking twice |
+| [296](bug-296-unrecorded-resend-to-a-second-gateway.md) | The checker could raise a false alarm about a load that had turned to a second gateway |
+| [297](bug-297-start-expires-on-a-slow-disk.md) | A stream from `cursor=start` expired if its leader's disk was slow |
+| [298](bug-298-done-with-a-seat-on-the-removed-machine.md) | `shrink` said "Done" although a seat had just reached the machine that it removed |
+| [299](bug-299-shard-that-went-on-in-a-lower-term.md) | Money that was passed on was spent again if the first shard went on in a lower term |
+| [300](bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
+| [301](bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation (open) |
+| [302](bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
+| [303](bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
+| [304](bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
+| [305](bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it (open) |
+| [306](bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
+| [307](bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |

@@ -36,3 +36,5 @@ These held. An `admin` token that is not root may make every one of these reques
 Both kinds of move go through `seat_to_move`, which refuses a machine that is no member, and so does a joiner's move when its copy is judged.
 The changed test is as strict as before about the repair, which it now checks in the cluster file, and it still demands "Done" in the end.
 The faults `moves` and the probe `a_replaced_machine_stays_out` passed in both layouts.
+
+**A reading of that second fix** found no fault. An empty change of settings alters no setting, and each retry begins again with the cluster file. The change of the test's wait for a turn leaves its assertions as they were.
