@@ -65,6 +65,7 @@ The column "before" tells what happened before the fixes that its row names. The
 | Every volume of a shard goes back past the start of a term that a rebooted shard knows only through a third | The second one serves | It waits for the true volumes | [281](bug-281-money-that-was-passed-on.md), [303](bug-303-lineage-through-a-third-shard.md) |
 | A cluster of three or more shards returns from a reboot | Each shard reconciles in one round | It takes two or more, and every other shard must answer each | [290](bug-290-money-that-was-passed-on-late.md) |
 | A shard has missed some 4,000 elections of another, and one of the two reboots | It serves | It needs `vouch` | [290](bug-290-money-that-was-passed-on-late.md) |
+| A shard reboots, and no lineage joins its record of a third shard to another's | It serves | It asks in one more round, and waits if that shard neither serves nor shows both commits | [305](bug-305-two-histories-pay-two-shards.md) |
 | After a power cut, the longest log is on a disk that was put back, and its end rests on another shard | It serves | It waits for an operator to take that disk out | [182](bug-182-returning-disk-brings-a-credit-back.md), [277](bug-277-restored-copy-has-the-longest-log.md) |
 | Most of a shard's machines have rebooted, and its paths to another are very few or all one-way | It serves | It searches for a way, which has taken up to 74 s at 64 shards, and finds none that needs two relays. After a long wait, each replica sends one more question at each repeat | [102](bug-102-long-election-timeout-eats-the-grace.md), [136](bug-136-one-way-paths-to-a-witness.md) |
 | Most of a shard's machines reboot so quickly that its leader is still in place | That leader serves on | It steps down, and the shard holds an election and a reconciliation | [288](bug-288-replaced-leader-reconciled-its-followers.md) |
@@ -118,5 +119,6 @@ These are the changes since `6306e1d`.
 | A change of settings, or an order about a joiner, is first answered `Undecided` and must be sent again on the same connection | Protocol | [289](bug-289-held-up-set.md), [294](bug-294-held-up-order-about-a-joiner.md) |
 | A reconciliation's questions and answers each carry one more position and leader, and so does each commit that receipts name | Protocol | [290](bug-290-money-that-was-passed-on-late.md) |
 | A reconciliation's questions name the shards that had no leader, and each link opens with the term before which records are renewed | Protocol | [290](bug-290-money-that-was-passed-on-late.md) |
+| A leader's answer to a reconciliation names its records of third shards, and a question those that are in doubt | Protocol | [305](bug-305-two-histories-pay-two-shards.md) |
 | The books keep where each of the latest 4,096 terms ended in the log, in up to 64 KiB more | Folder, backup | [290](bug-290-money-that-was-passed-on-late.md) |
 | The load generator records its resend to a second gateway as a call of its own | Histories of `tollgate bench` | [296](bug-296-unrecorded-resend-to-a-second-gateway.md) |

@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tollgate_consensus::{Consensus, Position};
-use tollgate_ledger::{Batch, Books, Channel, Head, Nonce, Op, ShardId, Term};
+use tollgate_ledger::{Batch, Books, Channel, Head, Nonce, Op, ShardId, Stretch, Term};
+
+use crate::witnesses::short_nonce;
 
 /// The last commit and the last leader of another shard that are recorded here.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +35,37 @@ impl Record {
     pub fn contradicts(&self, books: &Books) -> bool {
         books.have_gone_on_without(self.commit) || books.had_another_leader(self.leader)
     }
+
+    /// Whether it is known to lie on the way to a `later` record, of which that is the `lineage`.
+    pub fn leads_to(&self, later: &Self, lineage: &[Stretch]) -> bool {
+        let (term, index) = self.commit;
+        let has_it = |it: &Stretch| {
+            (it.term, it.nonce) == self.leader && it.end.is_some_and(|end| index <= end)
+        };
+        let is_of_later = lineage.first().is_some_and(|it| (it.term, it.nonce) == later.leader);
+        let are_named = self.leader.0 == term && later.leader.0 == later.commit.0;
+        let is_on_the_way =
+            self.leader == later.leader || (is_of_later && lineage.iter().any(has_it));
+        term == 0 || self.precedes_restore(later.commit.0) || (are_named && is_on_the_way)
+    }
+
+    /// Whether a replica of that shard has this commit, in its `books` or in the rest of its log.
+    pub fn is_held(&self, (applied, books): (Position, &Books), consensus: &Consensus) -> bool {
+        let (term, index) = self.commit;
+        let is_its_leader =
+            |it: Position| self.leader.0 != term || self.leader.1 == short_nonce(it.nonce);
+        // Entries that it only relays are not its own.
+        let positions = consensus.unapplied_after(applied).map(|entry| entry.position);
+        let mut rest = positions.filter(|&it| consensus.can_continue(it));
+        self.precedes_restore(consensus.last_position().term)
+            || (self.commit <= (applied.term, applied.index) && !self.contradicts(books))
+            || rest.any(|it| it.term == term && it.index >= index && is_its_leader(it))
+    }
+
+    /// The upper half of a term counts restores, and a restore gives all shards one history.
+    fn precedes_restore(&self, term: Term) -> bool {
+        self.commit.0 >> 32 < term >> 32
+    }
 }
 
 /// One replica's side of a channel, with all that it holds, committed or not.
@@ -49,6 +82,8 @@ pub(crate) struct Account {
     /// One of the two shards has gone on without a commit that the other has recorded. Money that was
     /// passed on through a third shard shows only in that.
     pub has_parted: bool,
+    /// It lacks one of the commits that the question has put in doubt.
+    pub lacks_doubted: bool,
 }
 
 impl Account {
@@ -64,6 +99,7 @@ impl Account {
             has_written: books.channel(peer).may_have_delivered(theirs),
             recorded: Record::of(books, peer).followed_by(proposed),
             has_parted: false,
+            lacks_doubted: false,
         }
     }
 
@@ -122,6 +158,7 @@ impl Tail {
             has_written: channel.may_have_delivered(theirs) || added.written.contains(&theirs),
             recorded: Record::of(books, peer).followed_by(added.recorded),
             has_parted: false,
+            lacks_doubted: false,
         })
     }
 
