@@ -390,16 +390,111 @@ fn alice_pays_carol_in_another_history(meanwhile: &str) {
     ));
 }
 
-/// Bug 305, which is open. Her true disks fit Bob's, and Carol's record keeps them from electing a leader.
+/// Bug 305. Her true disks fit Bob's, and Carol's record keeps them from electing a leader.
 #[test]
-#[should_panic(expected = "at `redeem bob 81`\n  left: \"completed\"")]
 fn two_shards_do_not_both_serve_money_from_two_histories_of_a_third() {
     alice_pays_carol_in_another_history("");
 }
 
-/// Bug 305, which is open. Her disks go back to before both payments.
+/// Bug 305. Her disks go back to before both payments.
 #[test]
-#[should_panic(expected = "at `redeem bob 81`\n  left: \"completed\"")]
 fn nor_if_the_third_has_gone_back_past_both() {
     alice_pays_carol_in_another_history(&all("save", &["alice"]));
+}
+
+/// No lineage reaches back to the fork, so only Alice's logs could show that the two records share a history.
+#[test]
+fn nor_if_the_second_history_has_had_many_leaders() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections = String::from_iter((1..=12).map(hand_over));
+    alice_pays_carol_in_another_history(&format!(
+        "restart shard of dave; wait 3000ms => breaks P12\n{elections}"
+    ));
+}
+
+/// Carol's is the shard that returns. Alice's has her history, and elects a leader which Bob's keeps from serving.
+#[test]
+fn nor_if_the_third_has_a_leader_that_fits_the_one_which_returns() {
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| all("swap", &[name]));
+    let hold = all("hold elections at", &["alice", "carol"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        wait 500ms; separate bob from carol
+        {alice}; {bob}; restart shard of dave; wait 3000ms => breaks P12
+        pay alice carol 80 safe        => completed
+        {alice}; {bob}; {carol}; reconnect
+        {hold}; wait 5000ms
+        restart the client
+        redeem bob 81                  => completed
+        {alice}; {carol}; wait 5000ms
+        restart the client
+        redeem carol 81                => no answer
+        trouble of seat 0 of alice     => books_disagree
+        trouble of seat 0 of carol     => books_disagree
+        "
+    ));
+}
+
+/// Bob's and Carol's records of Alice's shard are too far apart for a lineage, and nothing is lost.
+#[test]
+fn records_that_are_far_apart_hold_up_no_return_from_a_power_cut() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections = String::from_iter((1..=12).map(hand_over));
+    after_alice_has_paid_bob(&format!(
+        "
+        {elections}
+        pay alice carol 10 safe        => completed
+        restart shard of bob; wait 3000ms
+        redeem bob 1                   => completed
+        restart shard of alice; restart shard of bob; restart shard of carol; restart shard of dave
+        separate alice from dave; wait 3000ms
+        restart the client
+        redeem bob 1                   => completed
+        redeem carol 1                 => completed
+        reconnect; wait 3000ms
+        balances                       => alice 10, bob 79, carol 10, dave 1
+        "
+    ));
+}
+
+/// Both payees' shards return at once, so neither serves when the other asks.
+#[test]
+fn nor_if_both_payees_reconcile_at_once() {
+    let swap = all("swap", &["alice", "bob"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        separate bob from carol
+        {swap}; restart shard of dave; wait 3000ms => breaks P12
+        pay alice carol 80 safe        => completed
+        slow disks of bob by 20ms; slow disks of carol by 20ms
+        {swap}; restart shard of carol; reconnect
+        wait for an entry at seat 0 of carol; separate carol from dave; wait 5000ms
+        restart the client
+        redeem bob 81                  => no answer
+        reconnect; wait 5000ms
+        restart the client
+        redeem carol 81                => no answer
+        "
+    ));
+}
+
+/// Alice's books cannot tell whether they have what Carol's record, so the wait of her shard is also that of Bob's.
+#[test]
+fn a_forgotten_record_holds_up_a_third_shard_only_while_it_holds_up_its_own() {
+    let hand_over = |turn| format!("hand over leader of alice to seat {}\nwait 50ms\n", turn % 3);
+    let elections = String::from_iter((1..=4_200).map(hand_over));
+    let vouch = all("vouch for", &["alice"]);
+    after_alice_has_paid_bob(&format!(
+        "
+        pay bob carol 10 safe          => completed
+        separate alice from carol
+        {elections}
+        restart shard of bob; wait 3000ms
+        redeem bob 1                   => completed
+        restart shard of alice; restart shard of bob; reconnect; wait 3000ms
+        trouble of seat 0 of alice     => books_disagree
+        {vouch}; wait 3000ms
+        balances                       => alice 20, bob 70, carol 11, dave 1
+        "
+    ));
 }
