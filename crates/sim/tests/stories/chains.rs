@@ -493,6 +493,7 @@ fn a_forgotten_record_holds_up_a_third_shard_only_while_it_holds_up_its_own() {
         redeem bob 1                   => completed
         restart shard of alice; restart shard of bob; reconnect; wait 3000ms
         trouble of seat 0 of alice     => books_disagree
+        trouble of seat 0 of bob       => books_disagree
         {vouch}; wait 3000ms
         balances                       => alice 20, bob 70, carol 11, dave 1
         "
