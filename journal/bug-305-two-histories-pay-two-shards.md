@@ -30,3 +30,13 @@ A first version took the records only from leaders that serve. Two payees that r
 - A shard that has gone back holds up a rebooted one whose record of it no lineage joins to another shard's. Such records may be from two histories.
 - A shard that needs `vouch` after a reboot, because another records a commit that it has lost or a term that it has forgotten, can hold up a rebooted third until then.
   The second takes some 4,000 missed elections, but no loss: `a_forgotten_record_holds_up_a_third_shard_only_while_it_holds_up_its_own`. To let such a record pass would let the money be spent twice.
+
+**A second reading** looked for harm to honest clusters, and found none beyond those costs.
+
+- **On real processes**, `outside/power-cuts`, the faults `witnesses` and the probes `histories` and `strays` passed in both layouts. So did a restore of five shards that was followed by payments and three reboots of everything, each of which took under a second.
+  After one power cut under 3,000 transfers a second, 64 shards on ten shared servers all served within 4.4 s on a busy machine. That was not timed without the fix. None of these runs makes the bug's own case.
+- **Rounds.** Doubts are adopted once in a reconciliation and then kept, so they begin one round at most. That round is repeated only for the same restarts as any other.
+- **Bad answers.** A record of an unknown shard, or of the asker's own, is ignored, and nothing is indexed by what an answer says. The sender of a frame that is too large does not panic.
+- **Size, by arithmetic alone.** At 1,024 shards an answer has at most about 150 KiB. The doubts that a replica tells its peers have about 40 MiB if every shard records another term of every other, and a frame may have 64 MiB.
+  But the bytes of a whole cluster's reconciliation now grow with the cube of its shards: some 25 GiB in each round at 1,024 if all record each other, against 6 MiB at 64. Answers that overflow a queue are lost and asked for again, so a cluster of that size may return more slowly.
+- **Tests.** The two expected failures lost only their marks. They and the three new stories of two histories each fail without the fix, at the second redemption. The story of a forgotten record passed without it, and now also demands the third shard's wait.

@@ -66,6 +66,7 @@ The column "before" tells what happened before the fixes that its row names. The
 | A cluster of three or more shards returns from a reboot | Each shard reconciles in one round | It takes two or more, and every other shard must answer each | [290](bug-290-money-that-was-passed-on-late.md) |
 | A shard has missed some 4,000 elections of another, and one of the two reboots | It serves | It needs `vouch` | [290](bug-290-money-that-was-passed-on-late.md) |
 | A shard reboots, and no lineage joins its record of a third shard to another's | It serves | It asks in one more round, and waits if that shard neither serves nor shows both commits | [305](bug-305-two-histories-pay-two-shards.md) |
+| A shard needs `vouch` after a reboot, because another records a commit that it has lost or a term that it has forgotten | A rebooted third shard can serve | That can wait for the `vouch` too | [305](bug-305-two-histories-pay-two-shards.md) |
 | After a power cut, the longest log is on a disk that was put back, and its end rests on another shard | It serves | It waits for an operator to take that disk out | [182](bug-182-returning-disk-brings-a-credit-back.md), [277](bug-277-restored-copy-has-the-longest-log.md) |
 | Most of a shard's machines have rebooted, and its paths to another are very few or all one-way | It serves | It searches for a way, which has taken up to 74 s at 64 shards, and finds none that needs two relays. After a long wait, each replica sends one more question at each repeat | [102](bug-102-long-election-timeout-eats-the-grace.md), [136](bug-136-one-way-paths-to-a-witness.md) |
 | Most of a shard's machines reboot so quickly that its leader is still in place | That leader serves on | It steps down, and the shard holds an election and a reconciliation | [288](bug-288-replaced-leader-reconciled-its-followers.md) |
