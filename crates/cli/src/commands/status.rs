@@ -20,9 +20,9 @@ use crate::{
 
 /// A follower that is fed lazily is always a few entries behind; that is not worth showing.
 const LAG_SHOWN_MIN: u64 = 100;
-/// How long a check waits for links. A new leader takes a moment to open them, and replicas to hear
-/// each other again.
-const LINK_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a check waits. A new leader takes a moment to open its links, and replicas to hear
+/// each other again. One that has just rejoined takes a heartbeat to earn its mark.
+const PATIENCE: Duration = Duration::from_secs(3);
 const FIGURES: [&str; 5] = ["TERM", "WALLETS", "EXPOSURE", "PENDING", "ESCROW"];
 
 #[derive(clap::Args)]
@@ -45,8 +45,8 @@ fn plain(text: impl Display) -> Cell {
 pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
     let client = remote.connect().await?;
     let (mut status, start) = (tollgate_gateway::status(&client).await?, Instant::now());
-    while check && lacks_only_links(&status) && start.elapsed() < LINK_PATIENCE {
-        sleep(LINK_PATIENCE / 10).await;
+    while check && is_nearly_healthy(&status) && start.elapsed() < PATIENCE {
+        sleep(PATIENCE / 10).await;
         status = tollgate_gateway::status(&client).await?;
     }
     let named = client.cluster().machines.len() > 1;
@@ -55,11 +55,11 @@ pub async fn run(Args { check, format, remote }: Args) -> Result<Exit> {
     Ok(Exit::unless(status.healthy || !check))
 }
 
-fn lacks_only_links(status: &ClusterStatus) -> bool {
+fn is_nearly_healthy(status: &ClusterStatus) -> bool {
     let replicas = status.shards.iter().flat_map(|shard| &shard.replicas);
     let troubles = Vec::from_iter(replicas.filter_map(|replica| replica.trouble.as_ref()));
     (!troubles.is_empty() || status.shards.iter().any(|shard| !shard.links_down.is_empty()))
-        && troubles.iter().all(|trouble| trouble.code == "unheard")
+        && troubles.iter().all(|trouble| matches!(&*trouble.code, "unheard" | "catching_up"))
 }
 
 fn table(status: &ClusterStatus, named: bool) -> String {
