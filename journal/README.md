@@ -394,10 +394,10 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [298](bug-298-done-with-a-seat-on-the-removed-machine.md) | `shrink` said "Done" although a seat had just reached the machine that it removed |
 | [299](bug-299-shard-that-went-on-in-a-lower-term.md) | Money that was passed on was spent again if the first shard went on in a lower term |
 | [300](bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
-| [301](bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation (open) |
+| [301](bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation (fixed, but the wait that this added is open) |
 | [302](bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
 | [303](bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
 | [304](bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
-| [305](bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it (open) |
+| [305](bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
 | [306](bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
 | [307](bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |

@@ -1,4 +1,4 @@
-# Bug 301: a disk with a forgotten term won an election, and served without a reconciliation
+# Bug 301: a disk with a forgotten term won an election, and served without a reconciliation (fixed, but the wait that this added is open)
 
 **How it showed.** By reading the fix of [bug 279](bug-279-reconciled-but-not-told.md), and then in a story. The leader of Bob's shard takes a credit of 80, and wins two more terms without a commit. Seat 2 hears none of that.
 The other two volumes go back, and so do all of Alice's. The wall clocks are wrong, so his shard reconciles in a term below the forgotten ones, and she redeems the 80.

@@ -34,3 +34,5 @@ The gateway now reports an unreconciled replica that has no other trouble as `ca
 The test is `a_shard_is_not_healthy_until_a_replica_that_has_rejoined_has_earned_its_mark`.
 
 The mark also waits for the write that records the start. That write is issued as soon as there is a leader and the disk has rested, and an empty disk has synced it with its first entries.
+
+**A reading of the change to the health check** found no fault. It only withholds "healthy", and for no longer than a move would wait.

@@ -1,28 +1,28 @@
 # What the fixes of the numbered bugs cost together
 
-Each bug's own entry says what its fix cost. This one compares `22038bf` with `06a5e93`. A later comparison follows the table. Nothing was done to win any of it back.
+Each bug's own entry says what its fix cost. This one compares `22038bf` with `e47284e`, which lacks only the fix of bug 305 and the rest of 306. Neither of those touches a payment's path. Nothing was done to win any of it back.
 
 ## Speed
 
 The two commits ran in turns, three times each, on one quiet machine with 32 cores. Each run was `tollgate dev --rtt 1ms` and 15 s of `tollgate bench`, without TLS. The cells give the range of the three runs.
 
-| | `22038bf` | `06a5e93` |
+| | `22038bf` | `e47284e` |
 |---|---|---|
 | **16 shards on 5 servers, the `wallet` mix at 20,000 a second** | | |
-| instant, p99 | 2.1 to 2.2 ms | 2.1 to 2.2 ms |
-| fast, p99 | 5.6 to 5.7 ms | 5.8 to 5.9 ms |
-| safe, p99 | 10.5 to 10.7 ms | **11.0 to 11.3 ms** |
-| reads, p99 | 5.5 to 5.6 ms | 5.7 to 5.8 ms |
-| declines, median | 8.2 to 8.3 ms | **11.8 to 12.0 ms** |
-| declines, p99 | 11.1 ms | **15.0 to 15.2 ms** |
-| the machine's CPU, with the load generator | 97 to 105 s | 103 to 108 s |
+| instant, p99 | 2.1 to 2.2 ms | 2.2 ms |
+| fast, p99 | 5.7 to 5.8 ms | **5.9 to 6.0 ms** |
+| safe, p99 | 10.6 to 10.9 ms | **11.3 to 11.6 ms** |
+| reads, p99 | 5.5 to 5.7 ms | 5.7 to 5.8 ms |
+| declines, median | 8.3 to 8.4 ms | **11.8 ms** |
+| declines, p99 | 11.1 to 11.3 ms | **15.2 to 15.3 ms** |
 | **One shard of 3, the `brief` mix, offered 600,000 a second** | | |
-| completed a second | 304,000 to 347,000 | **269,000 to 300,000** |
+| completed a second | 247,000 to 312,000 | 254,000 to 296,000 |
 
-Declines are 3.6 ms slower, which fits the read index of [bug 58](bug-58-roll-call-trusted-the-lease.md). The p99 of fast and safe payments is 3 to 4% higher, and one overloaded shard does 11% less by the medians. We have not traced those two to any one fix.
-An earlier comparison with `8b3e903`, which had most fixes up to bug 104, found the same p99s as `22038bf` and 5% less for the overloaded shard. Nothing was measured on real machines.
+Declines are 3.5 ms slower, which fits the read index of [bug 58](bug-58-roll-call-trusted-the-lease.md). By the medians, the p99 is 4% higher for instant and fast payments and 7% for safe ones, and one overloaded shard does 12% less, although those ranges overlap.
+We have not traced these to any one fix. Nothing was measured on real machines.
 
-The same runs later compared `56f1807` with `f9f14b9`, which adds most fixes from bug 209 to bug 263. At 20,000 a second, the ranges of every p99 overlapped. The overloaded shard did 298,000 to 319,000 a second before, and 244,000 to 315,000 after.
+Earlier comparisons with `22038bf` found the same p99s and 5% less for the overloaded shard at `8b3e903`, which had most fixes up to bug 104. At `06a5e93` the p99s of fast and safe payments were 3 to 4% higher, and that shard did 11% less.
+The same runs compared `56f1807` with `f9f14b9`, which adds most fixes from bug 209 to bug 263. At 20,000 a second, the ranges of every p99 overlapped. The overloaded shard did 298,000 to 319,000 a second before, and 244,000 to 315,000 after.
 Its medians differ by 3%, which three such runs cannot tell from noise.
 
 Of the fixes since `6306e1d`, two add work to ordinary payments. With that of [bug 281](bug-281-money-that-was-passed-on.md), 64 shards on three servers wrote and sent 40% more bytes when every transfer crossed shards. That cost grows with the number of shards.
