@@ -401,3 +401,4 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 | [305](bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
 | [306](bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
 | [307](bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |
+| [308](bug-308-restart-after-two-moves.md) | A restart just after two of three seats have moved can leave a shard without a leader (open) |

@@ -49,3 +49,10 @@ fn a_lot_goes_in_the_turn_that_shortens_its_timeout() {
 fn a_sending_that_was_held_up_outlives_no_ticket() {
     passes(Mode::default(), 960_028_216..960_028_217);
 }
+
+/// Bug 308. One seat moves while the new holder of another is still behind, and that one restarts.
+#[test]
+#[should_panic(expected = "10 s after healing, a client still waits: FollowUp(8:283")]
+fn a_shard_survives_a_restart_just_after_two_of_its_seats_have_moved() {
+    passes(Mode::default(), 982_020_052..982_020_053);
+}
