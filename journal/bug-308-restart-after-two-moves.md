@@ -4,7 +4,7 @@
 
 **Cause, as far as the trace shows.** Seat 2 had moved, and its new holder rejoined at 3,992 ms with a log that was still behind. At 4,435 ms seat 1 moved too. At 4,603 ms the server of seat 2 was killed, and it started again 100 ms later.
 From then on both new holders report the doubt `Forgot` and ask for a floor. Their logs end at entries 37 and 38. Seat 0 is sound and has all 47 entries, but one sound disk of three is no majority.
-So the second move was committed while the first new holder could not yet survive a restart as a voter. We have not found which check let it through, or whether the fixes of bugs 301 and 306 bear on it.
+So the second move was committed while the first new holder could not yet survive a restart as a voter. We have not found which check let it through. The seed fails at `f6b2154` too. It passes at `6306e1d`, where it may only take another course.
 
 **What was tried.** No fix. The bug was found after the last change to the product. A leader could refuse a move until every other new holder has synced its log up to its floor.
 
