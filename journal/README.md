@@ -34,7 +34,7 @@ in the repository.
 | **Disk** | |
 | [storage](storage.md) | A log of our own that tells a crash from damage, and an archive written in bulk |
 | [shared-log](shared-log.md) | One log holds all of a server's replicas, and it is ours extended, since `raft-engine` cannot tell a power cut from damage |
-| [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB. It has since [been replaced](bug-33-archive-slows-with-history.md) |
+| [archive-engine](archive-engine.md) | `lsm-tree`, measured against RocksDB. It has since [been replaced](bugs/bug-33-archive-slows-with-history.md) |
 | [shared-archives](shared-archives.md) | The archives of a server share threads and memory, never make it wait, and fail one at a time |
 | [archive-cost](archive-cost.md) | What the archive costs the replicas' thread, and how reads of the disk left it |
 | [random-keys](random-keys.md) | One Bloom filter over all keys that are not UUIDv7, and sorted files of their fingerprints behind it |
@@ -86,319 +86,319 @@ and [whether the new limits refuse honest traffic](limits-and-honest-traffic.md)
 
 | bug | |
 |---|---|
-| [1](bug-01-silent-rollback.md) | With the default settings, one rolled-back volume lost a safe payment |
-| [2](bug-02-lost-events-kept.md) | After `trust-disk`, a new key paid on every resend |
-| [3](bug-03-old-copies.md) | Old copies of most of a shard's folders rolled it back, even under `strict` |
-| [4](bug-04-rejected-without-every-word.md) | A funded spend was rejected for good |
-| [5](bug-05-founded-again.md) | `up --found` on lost disks began a shard afresh |
-| [6](bug-06-witness-forgets.md) | A witness that had just restarted missed the credit at the end of its log |
-| [7](bug-07-two-histories.md) | After a wrongly trusted disk, the stale history could win, or the new leader be ignored |
-| [8](bug-08-op-depended-on-archive.md) | With a retention, one damaged snapshot made a recent key pay twice |
-| [9](bug-09-rejected-for-a-doomed-spend.md) | A safe payment was rejected because of an instant one that was about to be reverted |
-| [10](bug-10-healthy-with-hung-disks.md) | `status --check` passed while the cluster could not spare a machine |
-| [11](bug-11-batch-outruns-its-funding.md) | A Python batch sent a salary whose funding had not been decided |
-| [12](bug-12-exit-code-follows-output.md) | The exit code told what became of the output, and not of the money |
-| [13](bug-13-clock-ahead-sticks.md) | A clock that was ahead for a second misdated a shard for a year |
-| [14](bug-14-events-before-opening.md) | A wallet's stream and history missed events from before it was opened |
-| [15](bug-15-conflict-waits-for-payee.md) | A reused key got no 409 while the first payee's shard was down |
-| [16](bug-16-shrink-says-done.md) | `shrink` said "Done" while a seat was unfilled |
-| [17](bug-17-tokenless-lockout.md) | Idle connections without a token locked every client out |
-| [18](bug-18-certificate-chain.md) | One TLS handshake stopped a server for 13 s |
-| [19](bug-19-log-fills-disk.md) | Greetings from a stranger filled the data disk |
-| [20](bug-20-http2-memory.md) | 200 HTTP/2 connections took a gateway to 2.5 GB |
-| [21](bug-21-uncounted-work.md) | Key updates and long greetings stalled a server into elections |
-| [22](bug-22-newcomers-starve.md) | Large frames without a token kept new connections out |
-| [23](bug-23-gateway-strangers.md) | Callers without a token held up a gateway in three ways |
-| [24](bug-24-revoked-token-spreads-cluster-file.md) | A revoked token ended the cluster through one follower that was cut off |
-| [25](bug-25-revoked-token-trusts-disk.md) | A revoked root token had an empty disk trusted, and a safe payment was lost |
-| [26](bug-26-stale-leader-serves-revoked-token.md) | A paused leader gave a revoked token every balance and the shard's secret |
-| [27](bug-27-revoked-token-keeps-places.md) | A revoked token kept a gateway's streams and its budget for batches |
-| [28](bug-28-full-token-list.md) | After 10,000 tokens, root could not be revoked and no token could be made |
-| [29](bug-29-restore-revives-token.md) | A restore revived a revoked token |
-| [30](bug-30-gateway-forges-cluster-file.md) | A gateway's certificate was enough to fake a revocation and end the cluster |
-| [31](bug-31-cluster-file-believed-and-unbounded.md) | A removed machine undid its removal, and the cluster file's fields had no bounds (open) |
-| [32](bug-32-data-readable-by-all.md) | Data folders and exports were readable by every user |
-| [32](bug-32-python-error-shows-token.md) | An error showed the token |
-| [33](bug-33-archive-slows-with-history.md) | The archive slowed with the square of its history, and outgrew its memory |
-| [34](bug-34-override-reused-terms.md) | After `trust-disk` with every replica up, the term went back |
-| [35](bug-35-stuck-archive.md) | A replica whose archive was stuck was elected, and never replaced |
-| [36](bug-36-one-wrong-clock.md) | With a retention, one wrong clock of five stopped a shard |
-| [37](bug-37-move-before-save.md) | Under `strict`, a power cut as a seat moved left its shard without a leader |
-| [38](bug-38-dead-claim.md) | The claim of a dead process stopped the real disk for good |
-| [39](bug-39-dead-shard-fills-desk.md) | Payments to dead shards made a healthy one refuse everything |
-| [40](bug-40-shrink-and-dead-machines.md) | `shrink` could not take out dead machines, and waited for one that died meanwhile |
-| [41](bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s (open) |
-| [42](bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy (open) |
-| [43](bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
-| [43](bug-43-same-port.md) | Two moves picked one port, and both hung |
-| [43](bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met |
-| [43](bug-43-slow-joiner.md) | A joiner that copied more slowly than its shard wrote never got its seat |
-| [43](bug-43-up-never-learns.md) | `up` never learnt the cluster file from its own replicas |
-| [44](bug-44-election-storm.md) | An overloaded host never calmed down |
-| [45](bug-45-halted-channel.md) | No command repairs a halted channel (no fix) |
-| [45](bug-45-hung-snapshot.md) | A hung snapshot let the log grow without limit |
-| [45](bug-45-lineage-grows.md) | The lineage grows while a seat is away (open) |
-| [45](bug-45-memory-levels-off.md) | Memory seemed to leak, and levels off (no bug) |
-| [45](bug-45-slow-backup-page.md) | One slow page failed a whole backup |
-| [45](bug-45-unexplained-hang.md) | The set-up that did not finish (not reproduced) |
-| [46](bug-46-doubt-without-end.md) | The doubt about a capped payment never ended |
-| [47](bug-47-oracle-excused-absent-shards.md) | The oracle took a leader's word that a shard was absent |
-| [48](bug-48-tests-and-leader-balancing.md) | Three tests failed when a leader left a slow machine |
-| [49](bug-49-simulator-blind.md) | The simulator saved the cluster file at once, and its archives were never full |
-| [50](bug-50-checks-blind-to-resends.md) | Two rules did not know of the client's own resends, and two seeds were untraced |
-| [51](bug-51-documents-contradicted.md) | The documents contradicted each other in thirteen places |
-| [52](bug-52-foreign-archive.md) | A replica believed any archive that was long enough |
-| [53](bug-53-stale-leader-shows-balances.md) | A replaced leader showed a revoked token any balance |
-| [54](bug-54-errors-quote-a-token.md) | Two errors quoted a token |
-| [55](bug-55-token-hides-behind-decoy.md) | A stolen admin token hid behind a decoy |
-| [56](bug-56-status-mixes-holders.md) | Just after a move, the status showed the old replica under the new machine's name |
-| [57](bug-57-gateway-shows-cached-sums.md) | With no leader, a gateway showed a revoked token the sum of all balances |
-| [58](bug-58-roll-call-trusted-the-lease.md) | A replaced leader could get a funded payment rejected |
-| [59](bug-59-refusal-ended-the-lease.md) | A firewall could end a leader's lease behind its back |
-| [60](bug-60-clone-made-no-claim.md) | A clone of a whole volume counted beside its original |
-| [61](bug-61-gateway-log-flood.md) | A caller without a token wrote a gateway's log without limit |
-| [62](bug-62-followers-crowd-out-tickets.md) | Those who followed payments to a dead shard kept other tickets out |
-| [63](bug-63-founded-witnesses.md) | `up --found` could still begin a shard afresh beside a disk that knew better |
-| [64](bug-64-handover-to-the-same-follower.md) | A leader whose archive was stuck chose the same hopeless successor for ever |
-| [65](bug-65-joiner-with-lost-history.md) | A replacement that had copied a lost history was elected |
-| [66](bug-66-task-for-each-refusal.md) | Refused streams of HTTP/2 still took a gateway's memory |
-| [67](bug-67-undated-keys-deleted-early.md) | A kill and then a power cut left an honest archive damaged |
-| [68](bug-68-snapshot-ahead-of-a-skip.md) | A snapshot could get ahead of an archive that had skipped |
-| [69](bug-69-index-unchecked-after-cut.md) | After a cut, a lost index went unnoticed |
-| [70](bug-70-follower-with-a-gap.md) | A follower that lacked part of its history looked healthy, and lent its books |
-| [71](bug-71-hold-back-deadlock.md) | The fix of bug 7 could stop a shard that needed a log-only replica |
-| [72](bug-72-no-handover-on-slow-disks.md) | On slow disks, a leader with a stuck archive never handed over |
-| [73](bug-73-deleted-mark-stayed-gone.md) | A mark that was deleted while its server ran stayed gone |
-| [74](bug-74-held-payment-overtaken.md) | A payment that was held for the lease was overtaken, and rejected |
-| [75](bug-75-hub-timed-out-across-zones.md) | Across zones, a hub timed out on every poll |
-| [76](bug-76-later-overdraft-ends-hub-call.md) | A later overdraft ended the wait of earlier ones for their hub |
-| [77](bug-77-override-during-start.md) | `trust-disk` passed over replicas that were still loading |
-| [78](bug-78-descriptors-for-greetings.md) | Greetings could take the descriptors that are left for files |
-| [79](bug-79-claim-that-cannot-be-outbid.md) | A garbled claim set off a storm of reports |
-| [80](bug-80-violation-exits-0.md) | A violation exited with 0 into a closed pipe |
-| [81](bug-81-followers-cut-apart.md) | `status --check` passed while two followers could not reach each other |
-| [82](bug-82-done-at-the-last-moment.md) | `shrink` said "Done" if the machine of an unfilled seat came up at the last moment |
-| [83](bug-83-shrink-behind-a-hung-disk.md) | `shrink` waited behind one of its own machines whose disk hung |
-| [84](bug-84-move-to-a-removed-machine.md) | A move waited for a machine that had been removed |
-| [85](bug-85-name-erases-the-list.md) | A token's name could erase lines of `token list` |
-| [86](bug-86-grace-runs-out-while-cut-off.md) | The grace that a claim began ran out while no witness could be asked |
-| [87](bug-87-hopeless-successor-among-slow-disks.md) | A hopeless successor was still chosen for ever if it alone was caught up |
-| [88](bug-88-lost-commit-refutes-every-restart.md) | A stale replacement's commit kept every later restart of its shard waiting |
-| [89](bug-89-revoked-client-keeps-its-spare.md) | A client whose token was revoked kept its spare connection |
-| [90](bug-90-mixed-archives.md) | An archive believed files that came from another |
-| [91](bug-91-handover-behind-a-slow-commit.md) | A stuck leader's handover never got as far as asking its successor |
-| [92](bug-92-halted-channel-crowds-out-tickets.md) | Those who followed payments over a halted channel kept other tickets out |
-| [93](bug-93-clone-at-a-first-start.md) | At a first start, a clone still counted beside its original |
-| [94](bug-94-never-took-part.md) | A replica that had never taken part did not count toward a majority |
-| [95](bug-95-failed-leaders-on-slow-disks.md) | On slow disks, faulty replicas that win elections can use up the 10 s (open) |
-| [96](bug-96-missing-wallet-into-a-closed-pipe.md) | `wallet show` of a missing wallet exited with 0 into a closed pipe |
-| [97](bug-97-order-blames-the-user.md) | `trust-disk` and `vouch` blamed the user for a full disk |
-| [98](bug-98-orders-overlook-starting-servers.md) | An order still overlooked two kinds of starting replica |
-| [99](bug-99-grace-runs-out-in-a-sync-or-a-pause.md) | The grace still ran out unheard during a slow sync or a pause |
-| [100](bug-100-shrink-behind-a-stuck-archive.md) | `shrink` waits behind one of its own machines whose archive is stuck |
-| [101](bug-101-slow-candidates-take-turns.md) | Two slow candidates that cannot hear each other deposed each other in turn |
-| [102](bug-102-long-election-timeout-eats-the-grace.md) | With a long election timeout, a cut can use up the grace |
-| [103](bug-103-ticket-outlives-the-retention.md) | A ticket that is first shown after the retention never ends (no fix) |
-| [104](bug-104-first-start-on-a-starved-host.md) | The first start of 320 processes on two cores takes more than a minute |
-| [105](bug-105-resends-put-off-a-cancel.md) | Steady resends put off a cancel for ever |
-| [106](bug-106-lost-credit-went-unnoticed.md) | A lost credit did not halt its channel |
-| [107](bug-107-torn-checkpoint-misreported.md) | The audit, backups and exports misreported a shard that had lost a commit |
-| [108](bug-108-two-lives-of-one-archive.md) | A copy that was put over its own archive left an index that forgot keys |
-| [109](bug-109-foreign-snapshot.md) | A snapshot that came with its archive replaced a replica's books |
-| [110](bug-110-backup-of-two-histories.md) | A backup joined the books of one history to the events of another |
-| [111](bug-111-empty-mark.md) | A deleted mark stayed empty after `/dev/shm` had been full |
-| [112](bug-112-two-hubs.md) | Declines stopped behind two halted channels that only different hubs could bridge |
-| [113](bug-113-term-zero-among-namesakes.md) | A garbled append could make a follower panic |
-| [114](bug-114-reader-shows-a-ticket.md) | A Python lookup with a token that can only read ended in a 403 |
-| [115](bug-115-a-file-destroyed-the-log.md) | A forged cluster file destroyed a shard's payments |
-| [116](bug-116-guessed-cursor-skips.md) | A stream skipped events in silence after the retention was raised |
-| [117](bug-117-settled-without-evidence.md) | A report that waited for a refund was settled without evidence |
-| [118](bug-118-refused-token-taken-for-a-no.md) | A refused token made a completed payment look as if it had failed |
-| [119](bug-119-control-codes-in-json.md) | A token's name could still erase lines of `token list --json` |
-| [120](bug-120-table-of-a-lost-history.md) | One table from a lost history of the same archive was believed |
-| [121](bug-121-witness-omits-queued-credits.md) | A witness left out the credits that its leader had queued |
-| [122](bug-122-gateway-memory-without-a-token.md) | Callers without a token still took a gateway to 1.9 GB |
-| [123](bug-123-revoked-token-keeps-connections.md) | A revoked token kept its connections to a gateway for ever |
-| [124](bug-124-penalty-shorter-than-a-sync.md) | With a short election timeout, a crashing candidate kept a slow majority from electing |
-| [125](bug-125-floor-lowered-without-witnesses.md) | A floor was lowered after a second rollback, without asking the other shards |
-| [126](bug-126-credit-ahead-of-its-evidence.md) | A credit could commit ahead of the evidence of its debit |
-| [127](bug-127-witness-forgets-what-it-heard.md) | A witness left out the commits that it had only heard of |
-| [128](bug-128-replaced-witnesses.md) | Replaced replicas answered for their seats as witnesses |
-| [129](bug-129-sound-replica-in-a-gap.md) | A sound replica fell into a gap of the lineage |
-| [130](bug-130-log-cannot-be-read-back.md) | A leader that could not read its log back kept its shard from answering |
-| [131](bug-131-first-start-waits-for-all.md) | A faulty replica holds up its shard's first start (open) |
-| [132](bug-132-gap-disowned-a-snapshot.md) | A gap in the lineage made a sound replica set its own data aside |
-| [133](bug-133-restored-clusters-began-alike.md) | One restored cluster believed the first snapshot of another |
-| [134](bug-134-restore-of-an-unbalanced-backup.md) | `restore` founded a cluster on books that did not add up, and said nothing |
-| [135](bug-135-slow-inquiry-round-cuts.md) | An inquiry got round broken paths too slowly |
-| [136](bug-136-one-way-paths-to-a-witness.md) | After a reboot, a shard waits for one to which all its paths are one-way (partly open) |
-| [137](bug-137-escrow-of-a-halted-channel.md) | A halted channel went on taking payments |
-| [138](bug-138-detour-ends-a-later-call.md) | Behind two hubs, overdrafts that overlapped were not declined |
-| [139](bug-139-guess-dated-by-one-clock.md) | A stream skipped events in silence if its first gateway's clock was ahead |
-| [140](bug-140-upgrade-after-a-full-disk.md) | An upgrade called a sound archive damaged, if its disk had been full |
-| [141](bug-141-unheard-commit-in-a-gap.md) | A sound replica whose last commit no peer had heard of fell into a gap |
-| [142](bug-142-claims-one-after-another.md) | After a power cut, sound replicas claimed their seats only after their doubted peers |
-| [143](bug-143-leader-two-steps-away.md) | A rebooted shard waited for a shard whose leader was two steps away |
-| [145](bug-145-test-of-old-copies-raced.md) | The test of old copies failed by chance |
-| [146](bug-146-crowded-gateway-cuts-honest-requests.md) | A crowded gateway cut honest requests |
-| [147](bug-147-halted-replica-reports.md) | A replica that had stopped for good still sent reports, and could panic at one |
-| [148](bug-148-settle-says-nothing-moved.md) | Python's `settle` said that nothing had moved, of a payment that was debited |
-| [149](bug-149-late-frame-from-a-lost-history.md) | A witness credited a frame from a lost history, after it had answered |
-| [150](bug-150-floor-lowered-unasked-without-strict.md) | Without `strict`, a floor was lowered and no other shard was asked |
-| [151](bug-151-notice-outlasts-the-halt.md) | The notice of a halt outlasted the halt |
-| [152](bug-152-guess-without-a-date.md) | A new stream could expire although it had missed nothing |
-| [153](bug-153-old-head-and-thinned-index.md) | An old head passed with an index that had dropped keys since |
-| [154](bug-154-old-unbalanced-backup.md) | An unbalanced backup of the last release was still restored in silence |
-| [155](bug-155-tables-of-the-last-release.md) | A table that the last release wrote could be replaced unnoticed |
-| [156](bug-156-back-and-forth-on-a-full-disk.md) | Going back to the last release on a full disk, and upgrading again, looked like damage |
-| [157](bug-157-cut-larger-than-a-frame.md) | A cut could be too large for a frame |
-| [158](bug-158-idle-gateway-missed-a-removal.md) | A gateway that was idle during a removal went on believing the removed machine |
-| [159](bug-159-sample-of-seats-that-had-left.md) | A start missed a removal if the seats that it asked had moved |
-| [160](bug-160-dead-leaders-entry-outruns-the-answers.md) | All replicas of a witness answered while their dead leader's entry was still on its way |
-| [161](bug-161-restored-shard-began-early.md) | A restored shard could begin before all its replicas had started |
-| [162](bug-162-snapshot-of-another-cluster.md) | Another cluster's snapshot was believed if the log had nothing against it |
-| [163](bug-163-header-table-keeps-buffers.md) | 1,000 connections without a token kept 1.9 GB of a gateway |
-| [164](bug-164-joined-backup-was-restored.md) | A backup that joined two histories still passed, and was restored |
-| [165](bug-165-witness-had-not-met-its-leader.md) | A witness answered before it had met its leader, and then copied that leader's credit |
-| [166](bug-166-superseded-twin-as-a-witness.md) | A superseded twin made a majority for a witness's deposed leader |
-| [167](bug-167-log-read-back-slowly.md) | A leader that read its log back slowly was never replaced |
-| [168](bug-168-slow-peer-holds-up-a-copy.md) | A better log that came slowly held up the copy from a quick peer |
-| [169](bug-169-halted-voter-asks-for-time.md) | A halted replica still said that its vote was on its way |
-| [170](bug-170-crowded-gateway-cuts-cluster-file.md) | A crowded gateway cut a slow download of a large cluster file |
-| [171](bug-171-no-backup-after-a-joined-one.md) | A cluster whose events did not fit its books could never be backed up again |
-| [172](bug-172-supervisor-asked-only-the-removed.md) | A machine without a replica could go on asking only the removed machine |
-| [173](bug-173-snapshot-overtook-a-copy.md) | A copy of the log never went on once a snapshot had overtaken it |
-| [174](bug-174-backfill-stuck-to-a-slow-peer.md) | A leader's backfill stuck to a slow peer |
-| [175](bug-175-witness-dropped-a-credit-from-its-log.md) | The witness that answered last had dropped a credit, which its peers had copied since they answered |
-| [176](bug-176-list-of-lots-larger-than-a-frame.md) | The list of a shard's lots could be too large for a frame |
-| [177](bug-177-ticket-told-a-stale-debit.md) | A replaced leader told a ticket `debited` after its successor had said `completed` |
-| [178](bug-178-batches-keep-health-checks-waiting.md) | In an outage, honest batches kept health checks waiting for 3 s |
-| [179](bug-179-batch-outruns-a-revocation.md) | A batch sent a salary whose funding had been refused for its token |
-| [180](bug-180-witness-gave-a-term-again.md) | A witness that gave a term again credited a frame from a lost history |
-| [181](bug-181-witness-without-its-disks.md) | A shard that had lost most of its disks answered as a witness |
-| [182](bug-182-returning-disk-brings-a-credit-back.md) | A disk that returns after its seat has answered can bring a credit back |
-| [183](bug-183-witness-left-out-what-it-carried.md) | A witness left out a snapshot that it had fetched, and entries that it had relayed |
-| [184](bug-184-one-broken-path-held-up-all-shards.md) | After a power cut, one broken path within one shard held up all the shards (open again) |
-| [185](bug-185-lots-looked-at-for-nothing.md) | A reader could have a leader go through all its lots many times in one turn |
-| [186](bug-186-snapshot-of-a-stale-donor.md) | A replica installed a snapshot of a lost history, and the shard's new commits were undone |
-| [187](bug-187-parted-log-undid-a-backfill.md) | A peer whose log had parted restarted a leader's backfill for ever |
-| [188](bug-188-batch-outruns-an-early-key.md) | A batch sent a salary whose funding's key was dated too far ahead |
-| [189](bug-189-lost-commits-erased-at-a-checkpoint.md) | A replica that had stopped with lost commits erased them at the next checkpoint |
-| [190](bug-190-kill-deleted-what-was-set-aside.md) | A kill while damaged files were being set aside deleted them |
-| [191](bug-191-move-deleted-lost-events.md) | `up` deleted the record of lost events with a moved seat's folder |
-| [192](bug-192-backup-wrote-over-another.md) | A backup wrote over one that had finished in the same folder |
-| [193](bug-193-index-overflows-at-a-start.md) | A log record with the highest index made a start panic |
-| [194](bug-194-token-keeps-header-buffers.md) | A caller with any token could keep megabytes of a gateway with each connection |
-| [195](bug-195-parted-log-without-a-lineage.md) | A parted log still restarted a backfill for ever if the leader had no lineage |
-| [196](bug-196-complete-index-overtook-a-backfill.md) | A backfill stalled once the complete index had overtaken it |
-| [197](bug-197-named-before-it-was-read.md) | A witness with an old disk named a process before it had heard what that one knew |
-| [198](bug-198-predecessor-outran-the-floor.md) | A witness that had named a process could still copy from its predecessor |
-| [199](bug-199-dev-deleted-a-machines-data.md) | `dev` took a machine's data for the leftovers of a failed start |
-| [200](bug-200-new-folders-were-not-synced.md) | The names of new folders, of secrets and of exports were never synced |
-| [201](bug-201-early-key-after-a-lost-answer.md) | After a lost answer, a batch still sent a salary whose funding's key was dated too far ahead |
-| [202](bug-202-export-wrote-over-another.md) | An export wrote over another in the same folder |
-| [203](bug-203-backfill-needed-one-peer-with-all.md) | A backfill stalled if the peer's log began at a fetched snapshot too |
-| [204](bug-204-complete-index-of-a-lost-history.md) | A backfill believed the complete index of a lost history |
-| [205](bug-205-move-deleted-lost-commits.md) | `up` removed a moved seat's folder that held commits which its shard had lost |
-| [206](bug-206-log-only-witness-named-nobody.md) | After a power cut, one broken path to a log-only replica held up all the shards |
-| [207](bug-207-complete-index-believed-too-little.md) | A backfill believed too little of a peer's complete index |
-| [208](bug-208-new-gateway-waits-for-a-dead-shard.md) | A gateway that starts during an outage waited 2 s for the dead shard |
-| [209](bug-209-lineage-could-not-tell.md) | A backfill believed a peer whose lineage could not tell that its history was lost |
-| [210](bug-210-successor-asked-nobody.md) | A successor waited for a full replica, although a peer knew that it could skip |
-| [211](bug-211-later-row-overtakes-one-not-sent.md) | A batch's later row overtakes one that was not sent |
-| [212](bug-212-raised-retention-takes-future-keys.md) | After a retention is raised, keys from the future are taken |
-| [213](bug-213-most-clocks-wrong.md) | Events are misdated while most of a shard's clocks are wrong (no fix) |
-| [214](bug-214-twin-ended-the-lease.md) | A twin of the leader helped to replace it within its lease |
-| [215](bug-215-closed-parent-stopped-commands.md) | Commands failed in a working directory whose parent cannot be traversed |
-| [216](bug-216-dev-deleted-unmarked-data.md) | `dev` deleted data and secrets that no supervisor had run on |
-| [217](bug-217-name-in-a-closed-folder.md) | A new folder's name was not synced in a parent that can be written but not read |
-| [218](bug-218-founding-deleted-too-much.md) | `up --found` deleted more than an empty server's files |
-| [219](bug-219-root-listed-as-revoked.md) | `token list` showed the root token as revoked while a shard still took it |
-| [220](bug-220-token-with-two-names.md) | `token revoke` missed a token that had another name on another shard |
-| [221](bug-221-watch-skips-after-an-outage.md) | A `watch` that began during an outage skipped events in silence |
-| [222](bug-222-watch-from-a-forgotten-start.md) | With a retention, `watch --from-start` always failed |
-| [223](bug-223-copy-joined-two-histories-without-a-seam.md) | A copy joined two histories in one archive if the donor had just forgotten the seam |
-| [224](bug-224-slow-shard-got-a-503.md) | A lookup with a short wait, or a new stream, got a 503 from a shard that was merely slow |
-| [225](bug-225-stalled-gateway-blames-the-shard.md) | A gateway that stalled with a ping in flight took a healthy shard for dead |
-| [226](bug-226-hub-did-not-wait-for-a-returned-shard.md) | A hub did not wait for a shard that was back |
-| [227](bug-227-revocation-stopped-at-a-namesake.md) | While a shard was down, `token revoke` could leave the token valid on all the others |
-| [228](bug-228-revocation-without-every-list.md) | `token revoke` succeeded although a shard had not listed its tokens |
-| [229](bug-229-cursor-from-a-lost-history.md) | A new stream began past the end of a shard that had lost commits |
-| [230](bug-230-status-cursor-expired.md) | With a retention, the cursor of a status from an outage had expired from the start |
-| [231](bug-231-close-said-nothing-was-done.md) | `wallet close` exited with 5 after it had closed wallets |
-| [232](bug-232-closed-wallet-stopped-the-opening.md) | In the Python client, one closed wallet kept later ones from opening |
-| [233](bug-233-overtaken-audit-got-a-503.md) | An audit that other audits kept overtaking got a 503 from healthy shards |
-| [234](bug-234-moved-folder-stayed.md) | `up` stopped a moved replica before it had marked its folder |
-| [235](bug-235-idle-leader-held-up-a-roll-call.md) | An idle leader held up a roll call, and a story passed only by chance |
-| [236](bug-236-donor-dropped-the-seam-after-it-was-asked.md) | A donor lent its books without a seam if it had trimmed its archive since it was asked |
-| [237](bug-237-equal-seam-in-two-histories.md) | Two histories had the same event at the seam, and a copy joined them |
-| [238](bug-238-empty-disk-taken-for-superseded.md) | An empty disk was taken for a superseded one |
-| [239](bug-239-cursor-from-a-lost-history.md) | A cursor from a lost history skipped new events in silence |
-| [240](bug-240-rolled-back-shard-holds-up-its-witness.md) | A shard that has been rolled back holds up a witness that has only rebooted |
-| [241](bug-241-short-stall-left-a-moved-folder.md) | A short stall of a shared server left its moved seat's folder for good |
-| [242](bug-242-move-deleted-other-files.md) | `up` deleted an operator's files together with a moved seat's folder |
-| [243](bug-243-gateway-sends-a-huge-cluster-file.md) | A gateway could make every `up` parse a 64 MiB cluster file |
-| [244](bug-244-superseded-after-its-log-was-replaced.md) | A disk stayed superseded after a leader had replaced its log |
-| [245](bug-245-recalled-handover-released-a-restarted-follower.md) | A recalled handover released a follower that had restarted |
-| [246](bug-246-empty-disk-confirmed-a-twin.md) | A follower on an empty disk confirmed a twin's claim within the lease |
-| [247](bug-247-founders-were-not-reconciled.md) | A disk that returned to founders brought credits back |
-| [248](bug-248-stream-depends-on-itself.md) | After a stream that depended on itself, a request could get another's token |
-| [249](bug-249-lookup-waited-twice.md) | A lookup without a wait took 10 s to give up on a slow shard |
-| [250](bug-250-busy-shard-hid-a-dead-one.md) | An audit could get a 429 although a shard was down |
-| [251](bug-251-superseded-disk-that-has-caught-up.md) | A disk stayed superseded after it had taken its leader's log |
-| [252](bug-252-comparison-held-up-commits.md) | A replica that compared its events with a donor's held up its shard's commits |
-| [253](bug-253-copied-disk-stayed-doubted.md) | A copied disk that had caught up stayed doubted |
-| [254](bug-254-doubted-log-only-witness.md) | A doubted disk that was copying the history held up another shard |
-| [255](bug-255-logs-that-cannot-be-compared.md) | A shard whose logs cannot be compared holds up a reconciliation (open) |
-| [256](bug-256-old-backups-did-not-verify.md) | A sound backup of format 6 failed its check |
-| [257](bug-257-cursor-after-forgotten-events.md) | A cursor from just after forgotten events named no term |
-| [258](bug-258-lost-cursors-that-pass.md) | Two kinds of cursor from a lost history passed for sound |
-| [259](bug-259-move-deleted-files-in-the-archive.md) | `up` still deleted an operator's files that lay deeper in a moved seat's folder |
-| [260](bug-260-holder-held-up-its-move.md) | A holder that got heartbeats but no entries could hold up its seat's move without bound |
-| [261](bug-261-donor-changed-its-history-between-streams.md) | A copy trusted its comparison after its donor had gone over to another history |
-| [262](bug-262-refused-folder-lost-its-cluster-file.md) | A refused start left a cluster file that the earlier release could not read |
-| [263](bug-263-moved-seat-confirmed-a-twin.md) | A moved seat that lost its new disk confirmed a twin's claim within the lease |
-| [264](bug-264-log-that-went-on-passes-for-an-old-one.md) | A log that has gone on from old disks can pass for one that has only gone back |
-| [265](bug-265-founder-broke-its-peers-promise.md) | A founder served although its peers had promised a reconciliation |
-| [266](bug-266-founded-again-passes-for-gone-back.md) | A shard that was founded again passes for one that has only gone back |
-| [267](bug-267-comparison-credited-to-a-longer-history.md) | A copy credited its comparison to a longer history than the one it had copied |
-| [268](bug-268-hung-read-kept-a-loan.md) | A replica whose read hung kept its donor's loan for good |
-| [269](bug-269-old-piece-halted-a-sound-replica.md) | A follower's piece that waited for the disk halted a sound replica once that follower led |
-| [270](bug-270-new-streams-starved-behind-old-ones.md) | On a slow path a copy that broke off never got going again |
-| [271](bug-271-fetches-shared-stream-numbers.md) | A late piece of an earlier fetch could pass for one of the current stream |
-| [272](bug-272-restarted-followers-deposed-a-leader.md) | A quick restart of its followers deposed a sound leader |
-| [273](bug-273-checker-overlooked-held-up-sending.md) | Two more rules did not know of the client's own resends |
-| [274](bug-274-held-up-sending-completes.md) | A payment that its caller sent once could complete after a new term had written it off |
-| [275](bug-275-piece-had-events-of-later-books.md) | A piece that outlasted its stream had events of later books than it named |
-| [277](bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard (open) |
-| [278](bug-278-rollback-past-the-lineage.md) | A shard that has gone back past eight elections holds up its rebooted witness (open) |
-| [279](bug-279-reconciled-but-not-told.md) | A shard that lost its leader just after a reconciliation had to reconcile again (open) |
-| [280](bug-280-file-check-merged-a-removed-machines-file.md) | A server that knew of a removal still merged the removed machine's file |
-| [281](bug-281-money-that-was-passed-on.md) | Money that had been passed on was spent again when two shards went back together |
-| [282](bug-282-follower-led-to-a-removed-machine.md) | A follower could lead a client to a machine that the client knew to be removed |
-| [283](bug-283-crashing-replica-never-finishes-a-copy.md) | A replica that keeps crashing never finishes its copy of the history (open) |
-| [284](bug-284-own-books-of-another-history.md) | A copy joined two histories if the asker's own books were of the lost one |
-| [285](bug-285-backup-pages-of-two-histories.md) | A backup still joined two histories if its last event fitted |
-| [286](bug-286-given-up-key-hid-a-later-one.md) | An event that a copy had given up hid a later decision of the same key |
-| [287](bug-287-leader-outlived-its-followers-promise.md) | A leader that was still in place served although its followers had promised a reconciliation |
-| [288](bug-288-replaced-leader-reconciled-its-followers.md) | A replaced leader told its rebooted followers that they were reconciled |
-| [289](bug-289-held-up-set.md) | A `tollgate set` that was held up could undo a later one |
-| [290](bug-290-money-that-was-passed-on-late.md) | Money that was passed on was spent again if the third shard took it late, or returned late |
-| [291](bug-291-joined-behind-forgotten-events.md) | A copy appended a stale donor's events behind own events that the donor had forgotten |
-| [292](bug-292-refusal-credited-to-the-new-holder.md) | A refusal was credited to the new holder of the seat that had been dialled |
-| [293](bug-293-served-while-saving-lost-books.md) | A replica served while it saved fetched books that its shard had lost |
-| [294](bug-294-held-up-order-about-a-joiner.md) | An order to move a seat that was held up could start a move again that had been called off |
-| [295](bug-295-two-held-up-sendings-of-a-change.md) | Two sendings that were held up on one connection counted as asking twice |
-| [296](bug-296-unrecorded-resend-to-a-second-gateway.md) | The checker could raise a false alarm about a load that had turned to a second gateway |
-| [297](bug-297-start-expires-on-a-slow-disk.md) | A stream from `cursor=start` expired if its leader's disk was slow |
-| [298](bug-298-done-with-a-seat-on-the-removed-machine.md) | `shrink` said "Done" although a seat had just reached the machine that it removed |
-| [299](bug-299-shard-that-went-on-in-a-lower-term.md) | Money that was passed on was spent again if the first shard went on in a lower term |
-| [300](bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
-| [301](bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation (fixed, but the wait that this added is open) |
-| [302](bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
-| [303](bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
-| [304](bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
-| [305](bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
-| [306](bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
-| [307](bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |
-| [308](bug-308-restart-after-two-moves.md) | A restart just after two of three seats have moved can leave a shard without a leader (open) |
+| [1](bugs/bug-01-silent-rollback.md) | With the default settings, one rolled-back volume lost a safe payment |
+| [2](bugs/bug-02-lost-events-kept.md) | After `trust-disk`, a new key paid on every resend |
+| [3](bugs/bug-03-old-copies.md) | Old copies of most of a shard's folders rolled it back, even under `strict` |
+| [4](bugs/bug-04-rejected-without-every-word.md) | A funded spend was rejected for good |
+| [5](bugs/bug-05-founded-again.md) | `up --found` on lost disks began a shard afresh |
+| [6](bugs/bug-06-witness-forgets.md) | A witness that had just restarted missed the credit at the end of its log |
+| [7](bugs/bug-07-two-histories.md) | After a wrongly trusted disk, the stale history could win, or the new leader be ignored |
+| [8](bugs/bug-08-op-depended-on-archive.md) | With a retention, one damaged snapshot made a recent key pay twice |
+| [9](bugs/bug-09-rejected-for-a-doomed-spend.md) | A safe payment was rejected because of an instant one that was about to be reverted |
+| [10](bugs/bug-10-healthy-with-hung-disks.md) | `status --check` passed while the cluster could not spare a machine |
+| [11](bugs/bug-11-batch-outruns-its-funding.md) | A Python batch sent a salary whose funding had not been decided |
+| [12](bugs/bug-12-exit-code-follows-output.md) | The exit code told what became of the output, and not of the money |
+| [13](bugs/bug-13-clock-ahead-sticks.md) | A clock that was ahead for a second misdated a shard for a year |
+| [14](bugs/bug-14-events-before-opening.md) | A wallet's stream and history missed events from before it was opened |
+| [15](bugs/bug-15-conflict-waits-for-payee.md) | A reused key got no 409 while the first payee's shard was down |
+| [16](bugs/bug-16-shrink-says-done.md) | `shrink` said "Done" while a seat was unfilled |
+| [17](bugs/bug-17-tokenless-lockout.md) | Idle connections without a token locked every client out |
+| [18](bugs/bug-18-certificate-chain.md) | One TLS handshake stopped a server for 13 s |
+| [19](bugs/bug-19-log-fills-disk.md) | Greetings from a stranger filled the data disk |
+| [20](bugs/bug-20-http2-memory.md) | 200 HTTP/2 connections took a gateway to 2.5 GB |
+| [21](bugs/bug-21-uncounted-work.md) | Key updates and long greetings stalled a server into elections |
+| [22](bugs/bug-22-newcomers-starve.md) | Large frames without a token kept new connections out |
+| [23](bugs/bug-23-gateway-strangers.md) | Callers without a token held up a gateway in three ways |
+| [24](bugs/bug-24-revoked-token-spreads-cluster-file.md) | A revoked token ended the cluster through one follower that was cut off |
+| [25](bugs/bug-25-revoked-token-trusts-disk.md) | A revoked root token had an empty disk trusted, and a safe payment was lost |
+| [26](bugs/bug-26-stale-leader-serves-revoked-token.md) | A paused leader gave a revoked token every balance and the shard's secret |
+| [27](bugs/bug-27-revoked-token-keeps-places.md) | A revoked token kept a gateway's streams and its budget for batches |
+| [28](bugs/bug-28-full-token-list.md) | After 10,000 tokens, root could not be revoked and no token could be made |
+| [29](bugs/bug-29-restore-revives-token.md) | A restore revived a revoked token |
+| [30](bugs/bug-30-gateway-forges-cluster-file.md) | A gateway's certificate was enough to fake a revocation and end the cluster |
+| [31](bugs/bug-31-cluster-file-believed-and-unbounded.md) | A removed machine undid its removal, and the cluster file's fields had no bounds (open) |
+| [32](bugs/bug-32-data-readable-by-all.md) | Data folders and exports were readable by every user |
+| [32](bugs/bug-32-python-error-shows-token.md) | An error showed the token |
+| [33](bugs/bug-33-archive-slows-with-history.md) | The archive slowed with the square of its history, and outgrew its memory |
+| [34](bugs/bug-34-override-reused-terms.md) | After `trust-disk` with every replica up, the term went back |
+| [35](bugs/bug-35-stuck-archive.md) | A replica whose archive was stuck was elected, and never replaced |
+| [36](bugs/bug-36-one-wrong-clock.md) | With a retention, one wrong clock of five stopped a shard |
+| [37](bugs/bug-37-move-before-save.md) | Under `strict`, a power cut as a seat moved left its shard without a leader |
+| [38](bugs/bug-38-dead-claim.md) | The claim of a dead process stopped the real disk for good |
+| [39](bugs/bug-39-dead-shard-fills-desk.md) | Payments to dead shards made a healthy one refuse everything |
+| [40](bugs/bug-40-shrink-and-dead-machines.md) | `shrink` could not take out dead machines, and waited for one that died meanwhile |
+| [41](bugs/bug-41-start-on-a-slow-disk.md) | After a reboot on a modest disk, escrow took more than 10 s (open) |
+| [42](bugs/bug-42-majority-waits-for-a-copy.md) | A good majority waited more than 10 s for a copy (open) |
+| [43](bugs/bug-43-large-file-outgrows-its-frame.md) | A cluster of 1,024 shards could no longer add or remove a machine |
+| [43](bugs/bug-43-same-port.md) | Two moves picked one port, and both hung |
+| [43](bugs/bug-43-shards-lose-each-other.md) | Two shards that missed each other's moves never met |
+| [43](bugs/bug-43-slow-joiner.md) | A joiner that copied more slowly than its shard wrote never got its seat |
+| [43](bugs/bug-43-up-never-learns.md) | `up` never learnt the cluster file from its own replicas |
+| [44](bugs/bug-44-election-storm.md) | An overloaded host never calmed down |
+| [45](bugs/bug-45-halted-channel.md) | No command repairs a halted channel (no fix) |
+| [45](bugs/bug-45-hung-snapshot.md) | A hung snapshot let the log grow without limit |
+| [45](bugs/bug-45-lineage-grows.md) | The lineage grows while a seat is away (open) |
+| [45](bugs/bug-45-memory-levels-off.md) | Memory seemed to leak, and levels off (no bug) |
+| [45](bugs/bug-45-slow-backup-page.md) | One slow page failed a whole backup |
+| [45](bugs/bug-45-unexplained-hang.md) | The set-up that did not finish (not reproduced) |
+| [46](bugs/bug-46-doubt-without-end.md) | The doubt about a capped payment never ended |
+| [47](bugs/bug-47-oracle-excused-absent-shards.md) | The oracle took a leader's word that a shard was absent |
+| [48](bugs/bug-48-tests-and-leader-balancing.md) | Three tests failed when a leader left a slow machine |
+| [49](bugs/bug-49-simulator-blind.md) | The simulator saved the cluster file at once, and its archives were never full |
+| [50](bugs/bug-50-checks-blind-to-resends.md) | Two rules did not know of the client's own resends, and two seeds were untraced |
+| [51](bugs/bug-51-documents-contradicted.md) | The documents contradicted each other in thirteen places |
+| [52](bugs/bug-52-foreign-archive.md) | A replica believed any archive that was long enough |
+| [53](bugs/bug-53-stale-leader-shows-balances.md) | A replaced leader showed a revoked token any balance |
+| [54](bugs/bug-54-errors-quote-a-token.md) | Two errors quoted a token |
+| [55](bugs/bug-55-token-hides-behind-decoy.md) | A stolen admin token hid behind a decoy |
+| [56](bugs/bug-56-status-mixes-holders.md) | Just after a move, the status showed the old replica under the new machine's name |
+| [57](bugs/bug-57-gateway-shows-cached-sums.md) | With no leader, a gateway showed a revoked token the sum of all balances |
+| [58](bugs/bug-58-roll-call-trusted-the-lease.md) | A replaced leader could get a funded payment rejected |
+| [59](bugs/bug-59-refusal-ended-the-lease.md) | A firewall could end a leader's lease behind its back |
+| [60](bugs/bug-60-clone-made-no-claim.md) | A clone of a whole volume counted beside its original |
+| [61](bugs/bug-61-gateway-log-flood.md) | A caller without a token wrote a gateway's log without limit |
+| [62](bugs/bug-62-followers-crowd-out-tickets.md) | Those who followed payments to a dead shard kept other tickets out |
+| [63](bugs/bug-63-founded-witnesses.md) | `up --found` could still begin a shard afresh beside a disk that knew better |
+| [64](bugs/bug-64-handover-to-the-same-follower.md) | A leader whose archive was stuck chose the same hopeless successor for ever |
+| [65](bugs/bug-65-joiner-with-lost-history.md) | A replacement that had copied a lost history was elected |
+| [66](bugs/bug-66-task-for-each-refusal.md) | Refused streams of HTTP/2 still took a gateway's memory |
+| [67](bugs/bug-67-undated-keys-deleted-early.md) | A kill and then a power cut left an honest archive damaged |
+| [68](bugs/bug-68-snapshot-ahead-of-a-skip.md) | A snapshot could get ahead of an archive that had skipped |
+| [69](bugs/bug-69-index-unchecked-after-cut.md) | After a cut, a lost index went unnoticed |
+| [70](bugs/bug-70-follower-with-a-gap.md) | A follower that lacked part of its history looked healthy, and lent its books |
+| [71](bugs/bug-71-hold-back-deadlock.md) | The fix of bug 7 could stop a shard that needed a log-only replica |
+| [72](bugs/bug-72-no-handover-on-slow-disks.md) | On slow disks, a leader with a stuck archive never handed over |
+| [73](bugs/bug-73-deleted-mark-stayed-gone.md) | A mark that was deleted while its server ran stayed gone |
+| [74](bugs/bug-74-held-payment-overtaken.md) | A payment that was held for the lease was overtaken, and rejected |
+| [75](bugs/bug-75-hub-timed-out-across-zones.md) | Across zones, a hub timed out on every poll |
+| [76](bugs/bug-76-later-overdraft-ends-hub-call.md) | A later overdraft ended the wait of earlier ones for their hub |
+| [77](bugs/bug-77-override-during-start.md) | `trust-disk` passed over replicas that were still loading |
+| [78](bugs/bug-78-descriptors-for-greetings.md) | Greetings could take the descriptors that are left for files |
+| [79](bugs/bug-79-claim-that-cannot-be-outbid.md) | A garbled claim set off a storm of reports |
+| [80](bugs/bug-80-violation-exits-0.md) | A violation exited with 0 into a closed pipe |
+| [81](bugs/bug-81-followers-cut-apart.md) | `status --check` passed while two followers could not reach each other |
+| [82](bugs/bug-82-done-at-the-last-moment.md) | `shrink` said "Done" if the machine of an unfilled seat came up at the last moment |
+| [83](bugs/bug-83-shrink-behind-a-hung-disk.md) | `shrink` waited behind one of its own machines whose disk hung |
+| [84](bugs/bug-84-move-to-a-removed-machine.md) | A move waited for a machine that had been removed |
+| [85](bugs/bug-85-name-erases-the-list.md) | A token's name could erase lines of `token list` |
+| [86](bugs/bug-86-grace-runs-out-while-cut-off.md) | The grace that a claim began ran out while no witness could be asked |
+| [87](bugs/bug-87-hopeless-successor-among-slow-disks.md) | A hopeless successor was still chosen for ever if it alone was caught up |
+| [88](bugs/bug-88-lost-commit-refutes-every-restart.md) | A stale replacement's commit kept every later restart of its shard waiting |
+| [89](bugs/bug-89-revoked-client-keeps-its-spare.md) | A client whose token was revoked kept its spare connection |
+| [90](bugs/bug-90-mixed-archives.md) | An archive believed files that came from another |
+| [91](bugs/bug-91-handover-behind-a-slow-commit.md) | A stuck leader's handover never got as far as asking its successor |
+| [92](bugs/bug-92-halted-channel-crowds-out-tickets.md) | Those who followed payments over a halted channel kept other tickets out |
+| [93](bugs/bug-93-clone-at-a-first-start.md) | At a first start, a clone still counted beside its original |
+| [94](bugs/bug-94-never-took-part.md) | A replica that had never taken part did not count toward a majority |
+| [95](bugs/bug-95-failed-leaders-on-slow-disks.md) | On slow disks, faulty replicas that win elections can use up the 10 s (open) |
+| [96](bugs/bug-96-missing-wallet-into-a-closed-pipe.md) | `wallet show` of a missing wallet exited with 0 into a closed pipe |
+| [97](bugs/bug-97-order-blames-the-user.md) | `trust-disk` and `vouch` blamed the user for a full disk |
+| [98](bugs/bug-98-orders-overlook-starting-servers.md) | An order still overlooked two kinds of starting replica |
+| [99](bugs/bug-99-grace-runs-out-in-a-sync-or-a-pause.md) | The grace still ran out unheard during a slow sync or a pause |
+| [100](bugs/bug-100-shrink-behind-a-stuck-archive.md) | `shrink` waits behind one of its own machines whose archive is stuck |
+| [101](bugs/bug-101-slow-candidates-take-turns.md) | Two slow candidates that cannot hear each other deposed each other in turn |
+| [102](bugs/bug-102-long-election-timeout-eats-the-grace.md) | With a long election timeout, a cut can use up the grace |
+| [103](bugs/bug-103-ticket-outlives-the-retention.md) | A ticket that is first shown after the retention never ends (no fix) |
+| [104](bugs/bug-104-first-start-on-a-starved-host.md) | The first start of 320 processes on two cores takes more than a minute |
+| [105](bugs/bug-105-resends-put-off-a-cancel.md) | Steady resends put off a cancel for ever |
+| [106](bugs/bug-106-lost-credit-went-unnoticed.md) | A lost credit did not halt its channel |
+| [107](bugs/bug-107-torn-checkpoint-misreported.md) | The audit, backups and exports misreported a shard that had lost a commit |
+| [108](bugs/bug-108-two-lives-of-one-archive.md) | A copy that was put over its own archive left an index that forgot keys |
+| [109](bugs/bug-109-foreign-snapshot.md) | A snapshot that came with its archive replaced a replica's books |
+| [110](bugs/bug-110-backup-of-two-histories.md) | A backup joined the books of one history to the events of another |
+| [111](bugs/bug-111-empty-mark.md) | A deleted mark stayed empty after `/dev/shm` had been full |
+| [112](bugs/bug-112-two-hubs.md) | Declines stopped behind two halted channels that only different hubs could bridge |
+| [113](bugs/bug-113-term-zero-among-namesakes.md) | A garbled append could make a follower panic |
+| [114](bugs/bug-114-reader-shows-a-ticket.md) | A Python lookup with a token that can only read ended in a 403 |
+| [115](bugs/bug-115-a-file-destroyed-the-log.md) | A forged cluster file destroyed a shard's payments |
+| [116](bugs/bug-116-guessed-cursor-skips.md) | A stream skipped events in silence after the retention was raised |
+| [117](bugs/bug-117-settled-without-evidence.md) | A report that waited for a refund was settled without evidence |
+| [118](bugs/bug-118-refused-token-taken-for-a-no.md) | A refused token made a completed payment look as if it had failed |
+| [119](bugs/bug-119-control-codes-in-json.md) | A token's name could still erase lines of `token list --json` |
+| [120](bugs/bug-120-table-of-a-lost-history.md) | One table from a lost history of the same archive was believed |
+| [121](bugs/bug-121-witness-omits-queued-credits.md) | A witness left out the credits that its leader had queued |
+| [122](bugs/bug-122-gateway-memory-without-a-token.md) | Callers without a token still took a gateway to 1.9 GB |
+| [123](bugs/bug-123-revoked-token-keeps-connections.md) | A revoked token kept its connections to a gateway for ever |
+| [124](bugs/bug-124-penalty-shorter-than-a-sync.md) | With a short election timeout, a crashing candidate kept a slow majority from electing |
+| [125](bugs/bug-125-floor-lowered-without-witnesses.md) | A floor was lowered after a second rollback, without asking the other shards |
+| [126](bugs/bug-126-credit-ahead-of-its-evidence.md) | A credit could commit ahead of the evidence of its debit |
+| [127](bugs/bug-127-witness-forgets-what-it-heard.md) | A witness left out the commits that it had only heard of |
+| [128](bugs/bug-128-replaced-witnesses.md) | Replaced replicas answered for their seats as witnesses |
+| [129](bugs/bug-129-sound-replica-in-a-gap.md) | A sound replica fell into a gap of the lineage |
+| [130](bugs/bug-130-log-cannot-be-read-back.md) | A leader that could not read its log back kept its shard from answering |
+| [131](bugs/bug-131-first-start-waits-for-all.md) | A faulty replica holds up its shard's first start (open) |
+| [132](bugs/bug-132-gap-disowned-a-snapshot.md) | A gap in the lineage made a sound replica set its own data aside |
+| [133](bugs/bug-133-restored-clusters-began-alike.md) | One restored cluster believed the first snapshot of another |
+| [134](bugs/bug-134-restore-of-an-unbalanced-backup.md) | `restore` founded a cluster on books that did not add up, and said nothing |
+| [135](bugs/bug-135-slow-inquiry-round-cuts.md) | An inquiry got round broken paths too slowly |
+| [136](bugs/bug-136-one-way-paths-to-a-witness.md) | After a reboot, a shard waits for one to which all its paths are one-way (partly open) |
+| [137](bugs/bug-137-escrow-of-a-halted-channel.md) | A halted channel went on taking payments |
+| [138](bugs/bug-138-detour-ends-a-later-call.md) | Behind two hubs, overdrafts that overlapped were not declined |
+| [139](bugs/bug-139-guess-dated-by-one-clock.md) | A stream skipped events in silence if its first gateway's clock was ahead |
+| [140](bugs/bug-140-upgrade-after-a-full-disk.md) | An upgrade called a sound archive damaged, if its disk had been full |
+| [141](bugs/bug-141-unheard-commit-in-a-gap.md) | A sound replica whose last commit no peer had heard of fell into a gap |
+| [142](bugs/bug-142-claims-one-after-another.md) | After a power cut, sound replicas claimed their seats only after their doubted peers |
+| [143](bugs/bug-143-leader-two-steps-away.md) | A rebooted shard waited for a shard whose leader was two steps away |
+| [145](bugs/bug-145-test-of-old-copies-raced.md) | The test of old copies failed by chance |
+| [146](bugs/bug-146-crowded-gateway-cuts-honest-requests.md) | A crowded gateway cut honest requests |
+| [147](bugs/bug-147-halted-replica-reports.md) | A replica that had stopped for good still sent reports, and could panic at one |
+| [148](bugs/bug-148-settle-says-nothing-moved.md) | Python's `settle` said that nothing had moved, of a payment that was debited |
+| [149](bugs/bug-149-late-frame-from-a-lost-history.md) | A witness credited a frame from a lost history, after it had answered |
+| [150](bugs/bug-150-floor-lowered-unasked-without-strict.md) | Without `strict`, a floor was lowered and no other shard was asked |
+| [151](bugs/bug-151-notice-outlasts-the-halt.md) | The notice of a halt outlasted the halt |
+| [152](bugs/bug-152-guess-without-a-date.md) | A new stream could expire although it had missed nothing |
+| [153](bugs/bug-153-old-head-and-thinned-index.md) | An old head passed with an index that had dropped keys since |
+| [154](bugs/bug-154-old-unbalanced-backup.md) | An unbalanced backup of the last release was still restored in silence |
+| [155](bugs/bug-155-tables-of-the-last-release.md) | A table that the last release wrote could be replaced unnoticed |
+| [156](bugs/bug-156-back-and-forth-on-a-full-disk.md) | Going back to the last release on a full disk, and upgrading again, looked like damage |
+| [157](bugs/bug-157-cut-larger-than-a-frame.md) | A cut could be too large for a frame |
+| [158](bugs/bug-158-idle-gateway-missed-a-removal.md) | A gateway that was idle during a removal went on believing the removed machine |
+| [159](bugs/bug-159-sample-of-seats-that-had-left.md) | A start missed a removal if the seats that it asked had moved |
+| [160](bugs/bug-160-dead-leaders-entry-outruns-the-answers.md) | All replicas of a witness answered while their dead leader's entry was still on its way |
+| [161](bugs/bug-161-restored-shard-began-early.md) | A restored shard could begin before all its replicas had started |
+| [162](bugs/bug-162-snapshot-of-another-cluster.md) | Another cluster's snapshot was believed if the log had nothing against it |
+| [163](bugs/bug-163-header-table-keeps-buffers.md) | 1,000 connections without a token kept 1.9 GB of a gateway |
+| [164](bugs/bug-164-joined-backup-was-restored.md) | A backup that joined two histories still passed, and was restored |
+| [165](bugs/bug-165-witness-had-not-met-its-leader.md) | A witness answered before it had met its leader, and then copied that leader's credit |
+| [166](bugs/bug-166-superseded-twin-as-a-witness.md) | A superseded twin made a majority for a witness's deposed leader |
+| [167](bugs/bug-167-log-read-back-slowly.md) | A leader that read its log back slowly was never replaced |
+| [168](bugs/bug-168-slow-peer-holds-up-a-copy.md) | A better log that came slowly held up the copy from a quick peer |
+| [169](bugs/bug-169-halted-voter-asks-for-time.md) | A halted replica still said that its vote was on its way |
+| [170](bugs/bug-170-crowded-gateway-cuts-cluster-file.md) | A crowded gateway cut a slow download of a large cluster file |
+| [171](bugs/bug-171-no-backup-after-a-joined-one.md) | A cluster whose events did not fit its books could never be backed up again |
+| [172](bugs/bug-172-supervisor-asked-only-the-removed.md) | A machine without a replica could go on asking only the removed machine |
+| [173](bugs/bug-173-snapshot-overtook-a-copy.md) | A copy of the log never went on once a snapshot had overtaken it |
+| [174](bugs/bug-174-backfill-stuck-to-a-slow-peer.md) | A leader's backfill stuck to a slow peer |
+| [175](bugs/bug-175-witness-dropped-a-credit-from-its-log.md) | The witness that answered last had dropped a credit, which its peers had copied since they answered |
+| [176](bugs/bug-176-list-of-lots-larger-than-a-frame.md) | The list of a shard's lots could be too large for a frame |
+| [177](bugs/bug-177-ticket-told-a-stale-debit.md) | A replaced leader told a ticket `debited` after its successor had said `completed` |
+| [178](bugs/bug-178-batches-keep-health-checks-waiting.md) | In an outage, honest batches kept health checks waiting for 3 s |
+| [179](bugs/bug-179-batch-outruns-a-revocation.md) | A batch sent a salary whose funding had been refused for its token |
+| [180](bugs/bug-180-witness-gave-a-term-again.md) | A witness that gave a term again credited a frame from a lost history |
+| [181](bugs/bug-181-witness-without-its-disks.md) | A shard that had lost most of its disks answered as a witness |
+| [182](bugs/bug-182-returning-disk-brings-a-credit-back.md) | A disk that returns after its seat has answered can bring a credit back |
+| [183](bugs/bug-183-witness-left-out-what-it-carried.md) | A witness left out a snapshot that it had fetched, and entries that it had relayed |
+| [184](bugs/bug-184-one-broken-path-held-up-all-shards.md) | After a power cut, one broken path within one shard held up all the shards (open again) |
+| [185](bugs/bug-185-lots-looked-at-for-nothing.md) | A reader could have a leader go through all its lots many times in one turn |
+| [186](bugs/bug-186-snapshot-of-a-stale-donor.md) | A replica installed a snapshot of a lost history, and the shard's new commits were undone |
+| [187](bugs/bug-187-parted-log-undid-a-backfill.md) | A peer whose log had parted restarted a leader's backfill for ever |
+| [188](bugs/bug-188-batch-outruns-an-early-key.md) | A batch sent a salary whose funding's key was dated too far ahead |
+| [189](bugs/bug-189-lost-commits-erased-at-a-checkpoint.md) | A replica that had stopped with lost commits erased them at the next checkpoint |
+| [190](bugs/bug-190-kill-deleted-what-was-set-aside.md) | A kill while damaged files were being set aside deleted them |
+| [191](bugs/bug-191-move-deleted-lost-events.md) | `up` deleted the record of lost events with a moved seat's folder |
+| [192](bugs/bug-192-backup-wrote-over-another.md) | A backup wrote over one that had finished in the same folder |
+| [193](bugs/bug-193-index-overflows-at-a-start.md) | A log record with the highest index made a start panic |
+| [194](bugs/bug-194-token-keeps-header-buffers.md) | A caller with any token could keep megabytes of a gateway with each connection |
+| [195](bugs/bug-195-parted-log-without-a-lineage.md) | A parted log still restarted a backfill for ever if the leader had no lineage |
+| [196](bugs/bug-196-complete-index-overtook-a-backfill.md) | A backfill stalled once the complete index had overtaken it |
+| [197](bugs/bug-197-named-before-it-was-read.md) | A witness with an old disk named a process before it had heard what that one knew |
+| [198](bugs/bug-198-predecessor-outran-the-floor.md) | A witness that had named a process could still copy from its predecessor |
+| [199](bugs/bug-199-dev-deleted-a-machines-data.md) | `dev` took a machine's data for the leftovers of a failed start |
+| [200](bugs/bug-200-new-folders-were-not-synced.md) | The names of new folders, of secrets and of exports were never synced |
+| [201](bugs/bug-201-early-key-after-a-lost-answer.md) | After a lost answer, a batch still sent a salary whose funding's key was dated too far ahead |
+| [202](bugs/bug-202-export-wrote-over-another.md) | An export wrote over another in the same folder |
+| [203](bugs/bug-203-backfill-needed-one-peer-with-all.md) | A backfill stalled if the peer's log began at a fetched snapshot too |
+| [204](bugs/bug-204-complete-index-of-a-lost-history.md) | A backfill believed the complete index of a lost history |
+| [205](bugs/bug-205-move-deleted-lost-commits.md) | `up` removed a moved seat's folder that held commits which its shard had lost |
+| [206](bugs/bug-206-log-only-witness-named-nobody.md) | After a power cut, one broken path to a log-only replica held up all the shards |
+| [207](bugs/bug-207-complete-index-believed-too-little.md) | A backfill believed too little of a peer's complete index |
+| [208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md) | A gateway that starts during an outage waited 2 s for the dead shard |
+| [209](bugs/bug-209-lineage-could-not-tell.md) | A backfill believed a peer whose lineage could not tell that its history was lost |
+| [210](bugs/bug-210-successor-asked-nobody.md) | A successor waited for a full replica, although a peer knew that it could skip |
+| [211](bugs/bug-211-later-row-overtakes-one-not-sent.md) | A batch's later row overtakes one that was not sent |
+| [212](bugs/bug-212-raised-retention-takes-future-keys.md) | After a retention is raised, keys from the future are taken |
+| [213](bugs/bug-213-most-clocks-wrong.md) | Events are misdated while most of a shard's clocks are wrong (no fix) |
+| [214](bugs/bug-214-twin-ended-the-lease.md) | A twin of the leader helped to replace it within its lease |
+| [215](bugs/bug-215-closed-parent-stopped-commands.md) | Commands failed in a working directory whose parent cannot be traversed |
+| [216](bugs/bug-216-dev-deleted-unmarked-data.md) | `dev` deleted data and secrets that no supervisor had run on |
+| [217](bugs/bug-217-name-in-a-closed-folder.md) | A new folder's name was not synced in a parent that can be written but not read |
+| [218](bugs/bug-218-founding-deleted-too-much.md) | `up --found` deleted more than an empty server's files |
+| [219](bugs/bug-219-root-listed-as-revoked.md) | `token list` showed the root token as revoked while a shard still took it |
+| [220](bugs/bug-220-token-with-two-names.md) | `token revoke` missed a token that had another name on another shard |
+| [221](bugs/bug-221-watch-skips-after-an-outage.md) | A `watch` that began during an outage skipped events in silence |
+| [222](bugs/bug-222-watch-from-a-forgotten-start.md) | With a retention, `watch --from-start` always failed |
+| [223](bugs/bug-223-copy-joined-two-histories-without-a-seam.md) | A copy joined two histories in one archive if the donor had just forgotten the seam |
+| [224](bugs/bug-224-slow-shard-got-a-503.md) | A lookup with a short wait, or a new stream, got a 503 from a shard that was merely slow |
+| [225](bugs/bug-225-stalled-gateway-blames-the-shard.md) | A gateway that stalled with a ping in flight took a healthy shard for dead |
+| [226](bugs/bug-226-hub-did-not-wait-for-a-returned-shard.md) | A hub did not wait for a shard that was back |
+| [227](bugs/bug-227-revocation-stopped-at-a-namesake.md) | While a shard was down, `token revoke` could leave the token valid on all the others |
+| [228](bugs/bug-228-revocation-without-every-list.md) | `token revoke` succeeded although a shard had not listed its tokens |
+| [229](bugs/bug-229-cursor-from-a-lost-history.md) | A new stream began past the end of a shard that had lost commits |
+| [230](bugs/bug-230-status-cursor-expired.md) | With a retention, the cursor of a status from an outage had expired from the start |
+| [231](bugs/bug-231-close-said-nothing-was-done.md) | `wallet close` exited with 5 after it had closed wallets |
+| [232](bugs/bug-232-closed-wallet-stopped-the-opening.md) | In the Python client, one closed wallet kept later ones from opening |
+| [233](bugs/bug-233-overtaken-audit-got-a-503.md) | An audit that other audits kept overtaking got a 503 from healthy shards |
+| [234](bugs/bug-234-moved-folder-stayed.md) | `up` stopped a moved replica before it had marked its folder |
+| [235](bugs/bug-235-idle-leader-held-up-a-roll-call.md) | An idle leader held up a roll call, and a story passed only by chance |
+| [236](bugs/bug-236-donor-dropped-the-seam-after-it-was-asked.md) | A donor lent its books without a seam if it had trimmed its archive since it was asked |
+| [237](bugs/bug-237-equal-seam-in-two-histories.md) | Two histories had the same event at the seam, and a copy joined them |
+| [238](bugs/bug-238-empty-disk-taken-for-superseded.md) | An empty disk was taken for a superseded one |
+| [239](bugs/bug-239-cursor-from-a-lost-history.md) | A cursor from a lost history skipped new events in silence |
+| [240](bugs/bug-240-rolled-back-shard-holds-up-its-witness.md) | A shard that has been rolled back holds up a witness that has only rebooted |
+| [241](bugs/bug-241-short-stall-left-a-moved-folder.md) | A short stall of a shared server left its moved seat's folder for good |
+| [242](bugs/bug-242-move-deleted-other-files.md) | `up` deleted an operator's files together with a moved seat's folder |
+| [243](bugs/bug-243-gateway-sends-a-huge-cluster-file.md) | A gateway could make every `up` parse a 64 MiB cluster file |
+| [244](bugs/bug-244-superseded-after-its-log-was-replaced.md) | A disk stayed superseded after a leader had replaced its log |
+| [245](bugs/bug-245-recalled-handover-released-a-restarted-follower.md) | A recalled handover released a follower that had restarted |
+| [246](bugs/bug-246-empty-disk-confirmed-a-twin.md) | A follower on an empty disk confirmed a twin's claim within the lease |
+| [247](bugs/bug-247-founders-were-not-reconciled.md) | A disk that returned to founders brought credits back |
+| [248](bugs/bug-248-stream-depends-on-itself.md) | After a stream that depended on itself, a request could get another's token |
+| [249](bugs/bug-249-lookup-waited-twice.md) | A lookup without a wait took 10 s to give up on a slow shard |
+| [250](bugs/bug-250-busy-shard-hid-a-dead-one.md) | An audit could get a 429 although a shard was down |
+| [251](bugs/bug-251-superseded-disk-that-has-caught-up.md) | A disk stayed superseded after it had taken its leader's log |
+| [252](bugs/bug-252-comparison-held-up-commits.md) | A replica that compared its events with a donor's held up its shard's commits |
+| [253](bugs/bug-253-copied-disk-stayed-doubted.md) | A copied disk that had caught up stayed doubted |
+| [254](bugs/bug-254-doubted-log-only-witness.md) | A doubted disk that was copying the history held up another shard |
+| [255](bugs/bug-255-logs-that-cannot-be-compared.md) | A shard whose logs cannot be compared holds up a reconciliation (open) |
+| [256](bugs/bug-256-old-backups-did-not-verify.md) | A sound backup of format 6 failed its check |
+| [257](bugs/bug-257-cursor-after-forgotten-events.md) | A cursor from just after forgotten events named no term |
+| [258](bugs/bug-258-lost-cursors-that-pass.md) | Two kinds of cursor from a lost history passed for sound |
+| [259](bugs/bug-259-move-deleted-files-in-the-archive.md) | `up` still deleted an operator's files that lay deeper in a moved seat's folder |
+| [260](bugs/bug-260-holder-held-up-its-move.md) | A holder that got heartbeats but no entries could hold up its seat's move without bound |
+| [261](bugs/bug-261-donor-changed-its-history-between-streams.md) | A copy trusted its comparison after its donor had gone over to another history |
+| [262](bugs/bug-262-refused-folder-lost-its-cluster-file.md) | A refused start left a cluster file that the earlier release could not read |
+| [263](bugs/bug-263-moved-seat-confirmed-a-twin.md) | A moved seat that lost its new disk confirmed a twin's claim within the lease |
+| [264](bugs/bug-264-log-that-went-on-passes-for-an-old-one.md) | A log that has gone on from old disks can pass for one that has only gone back |
+| [265](bugs/bug-265-founder-broke-its-peers-promise.md) | A founder served although its peers had promised a reconciliation |
+| [266](bugs/bug-266-founded-again-passes-for-gone-back.md) | A shard that was founded again passes for one that has only gone back |
+| [267](bugs/bug-267-comparison-credited-to-a-longer-history.md) | A copy credited its comparison to a longer history than the one it had copied |
+| [268](bugs/bug-268-hung-read-kept-a-loan.md) | A replica whose read hung kept its donor's loan for good |
+| [269](bugs/bug-269-old-piece-halted-a-sound-replica.md) | A follower's piece that waited for the disk halted a sound replica once that follower led |
+| [270](bugs/bug-270-new-streams-starved-behind-old-ones.md) | On a slow path a copy that broke off never got going again |
+| [271](bugs/bug-271-fetches-shared-stream-numbers.md) | A late piece of an earlier fetch could pass for one of the current stream |
+| [272](bugs/bug-272-restarted-followers-deposed-a-leader.md) | A quick restart of its followers deposed a sound leader |
+| [273](bugs/bug-273-checker-overlooked-held-up-sending.md) | Two more rules did not know of the client's own resends |
+| [274](bugs/bug-274-held-up-sending-completes.md) | A payment that its caller sent once could complete after a new term had written it off |
+| [275](bugs/bug-275-piece-had-events-of-later-books.md) | A piece that outlasted its stream had events of later books than it named |
+| [277](bugs/bug-277-restored-copy-has-the-longest-log.md) | After a power cut, one restored copy with the longest log stops its shard (open) |
+| [278](bugs/bug-278-rollback-past-the-lineage.md) | A shard that has gone back past eight elections holds up its rebooted witness (open) |
+| [279](bugs/bug-279-reconciled-but-not-told.md) | A shard that lost its leader just after a reconciliation had to reconcile again (open) |
+| [280](bugs/bug-280-file-check-merged-a-removed-machines-file.md) | A server that knew of a removal still merged the removed machine's file |
+| [281](bugs/bug-281-money-that-was-passed-on.md) | Money that had been passed on was spent again when two shards went back together |
+| [282](bugs/bug-282-follower-led-to-a-removed-machine.md) | A follower could lead a client to a machine that the client knew to be removed |
+| [283](bugs/bug-283-crashing-replica-never-finishes-a-copy.md) | A replica that keeps crashing never finishes its copy of the history (open) |
+| [284](bugs/bug-284-own-books-of-another-history.md) | A copy joined two histories if the asker's own books were of the lost one |
+| [285](bugs/bug-285-backup-pages-of-two-histories.md) | A backup still joined two histories if its last event fitted |
+| [286](bugs/bug-286-given-up-key-hid-a-later-one.md) | An event that a copy had given up hid a later decision of the same key |
+| [287](bugs/bug-287-leader-outlived-its-followers-promise.md) | A leader that was still in place served although its followers had promised a reconciliation |
+| [288](bugs/bug-288-replaced-leader-reconciled-its-followers.md) | A replaced leader told its rebooted followers that they were reconciled |
+| [289](bugs/bug-289-held-up-set.md) | A `tollgate set` that was held up could undo a later one |
+| [290](bugs/bug-290-money-that-was-passed-on-late.md) | Money that was passed on was spent again if the third shard took it late, or returned late |
+| [291](bugs/bug-291-joined-behind-forgotten-events.md) | A copy appended a stale donor's events behind own events that the donor had forgotten |
+| [292](bugs/bug-292-refusal-credited-to-the-new-holder.md) | A refusal was credited to the new holder of the seat that had been dialled |
+| [293](bugs/bug-293-served-while-saving-lost-books.md) | A replica served while it saved fetched books that its shard had lost |
+| [294](bugs/bug-294-held-up-order-about-a-joiner.md) | An order to move a seat that was held up could start a move again that had been called off |
+| [295](bugs/bug-295-two-held-up-sendings-of-a-change.md) | Two sendings that were held up on one connection counted as asking twice |
+| [296](bugs/bug-296-unrecorded-resend-to-a-second-gateway.md) | The checker could raise a false alarm about a load that had turned to a second gateway |
+| [297](bugs/bug-297-start-expires-on-a-slow-disk.md) | A stream from `cursor=start` expired if its leader's disk was slow |
+| [298](bugs/bug-298-done-with-a-seat-on-the-removed-machine.md) | `shrink` said "Done" although a seat had just reached the machine that it removed |
+| [299](bugs/bug-299-shard-that-went-on-in-a-lower-term.md) | Money that was passed on was spent again if the first shard went on in a lower term |
+| [300](bugs/bug-300-given-up-key-in-the-same-batch.md) | A key that a copy had given up hid its later decision in the same batch |
+| [301](bugs/bug-301-forgotten-term-won-without-a-reconciliation.md) | A disk with a forgotten term won an election, and served without a reconciliation (fixed, but the wait that this added is open) |
+| [302](bugs/bug-302-lost-term-before-the-first.md) | A lost commit passed a reconciliation if its term was before the first that the books list |
+| [303](bugs/bug-303-lineage-through-a-third-shard.md) | A shard that goes back past one election holds up a rebooted shard that knows its leader only through a third (open) |
+| [304](bugs/bug-304-done-before-an-uncommitted-move.md) | `shrink` said "Done" although a shard without a leader had logged a move to the machine that it removed |
+| [305](bugs/bug-305-two-histories-pay-two-shards.md) | Two histories of one shard can pay the same money to two others, and both serve it |
+| [306](bugs/bug-306-moved-but-not-marked.md) | A move was done before the new replica had its mark |
+| [307](bugs/bug-307-asker-in-a-lower-term.md) | A shard that asked in a term below its lost one served money that it had paid away |
+| [308](bugs/bug-308-restart-after-two-moves.md) | A restart just after two of three seats have moved can leave a shard without a leader (open) |

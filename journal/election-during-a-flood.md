@@ -16,4 +16,4 @@ No term changed. No turn of a shared server took over 25 ms, and with twelve pro
 Pausing one server for 2.5 s during the first flood did bring an election in both layouts. With a process for each replica it also left the same line about a slow turn in the log, since that line counts time on the wall.
 
 So the old record is what a starved machine leaves, and the flood's own work is about 70 times too little to explain it. That run's use of the cores was not recorded, so this is no proof of what happened in it.
-A leader that gets no core for a whole election timeout must be replaced, whoever has taken the cores. The flood of audits did show [bug 233](bug-233-overtaken-audit-got-a-503.md).
+A leader that gets no core for a whole election timeout must be replaced, whoever has taken the cores. The flood of audits did show [bug 233](bugs/bug-233-overtaken-audit-got-a-503.md).

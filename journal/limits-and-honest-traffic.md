@@ -62,5 +62,5 @@ They ran with the same change for TLS, in a release build, with their data on a 
 | `blackout`: until escrow was resolved after the one's return, and after the restart of all | 2,197 and 476 ms | 2,059 and 1,390 ms |
 | `random`, 30 s | 24 faults, 142,875 transfers | 577 faults, 148,525 transfers |
 
-On shared servers `cascade` kills twelve other leaders too, and it sets an election timeout of a second. Since [bug 59](bug-59-refusal-ended-the-lease.md) their shards wait for most of that.
+On shared servers `cascade` kills twelve other leaders too, and it sets an election timeout of a second. Since [bug 59](bugs/bug-59-refusal-ended-the-lease.md) their shards wait for most of that.
 With a timeout of 500 ms it was unwound in 495 ms, with an unrelated p99 of 330 ms.

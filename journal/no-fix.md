@@ -12,12 +12,12 @@ The argument stands, and `a_bare_majority_serves_within_10_s_of_a_reboot` is exp
 
 **Every volume that holds a commit goes back across a reboot.** Each disk then equals a true earlier state, and the cluster as a whole equals one that lost power at that moment, which must return by itself.
 This stands only if nobody remembers better. A peer that has heard of the commit refutes the disks, and so does another shard that has recorded it.
-This entry used to give up on a shard that knows better but is silent for the whole grace. That was a choice of time over a right answer, and [it has been reversed](bug-102-long-election-timeout-eats-the-grace.md).
+This entry used to give up on a shard that knows better but is silent for the whole grace. That was a choice of time over a right answer, and [it has been reversed](bugs/bug-102-long-election-timeout-eats-the-grace.md).
 Disks that are all lost and founded again are the same case, with the first start as the earlier state. A client may hold an answer that shows the loss, but the cluster does not know its clients and cannot wait for them.
 
 **The only disk that knows better is set aside, and another answers in its place.** Let every volume of shard S go back in a power cut, past a debit whose credit is on one disk of shard T. That replica starts on an empty or an old disk.
 All disks and messages are then the same as after a power cut before that debit, in which one disk of T was destroyed or restored. Both shards must return from that, and the true disk may never come back. So S goes on, and the debit is lost.
-If the disk does come back, the credit need not be served, and [it no longer is](bug-182-returning-disk-brings-a-credit-back.md).
+If the disk does come back, the credit need not be served, and [it no longer is](bugs/bug-182-returning-disk-brings-a-credit-back.md).
 
 **After a reboot of a majority, a shard waits while another is away.** The absent shard may hold a credit whose debit has gone back with these volumes, or it may not. Until it answers, the disks and the messages are the same.
 So `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to fail. An operator who vouches, or `strict = false`, chooses time instead.
@@ -25,11 +25,11 @@ So `a_shard_serves_within_10_s_of_a_reboot_while_another_is_away` is expected to
 **A first start waits for every replica.** Let A and B have just been founded, and C be away. The shard may be new, and then they should serve. Or A and B may have lost their disks and been founded again, while C holds every commit, and then they must not.
 The two disks and all their messages are the same. Another shard can show that this one has run, but not that it never has, since it may have been away or founded again too. So only C or an operator can tell.
 Nor may A and B begin on a mere word from C, before its disk holds something that a disk founded later would lack. Let them do so, and let B die. C may have restarted on that same disk, and then A and C are a good majority.
-Or C may have committed with B while A was cut off, and then have been lost and founded again. A and C see the same in both cases, so they either wait ([bug 94](bug-94-never-took-part.md)) or lose that commit ([bug 63](bug-63-founded-witnesses.md)).
-So every design needs one sync of each replica, and then a message from it. `or_although_the_third_has_never_started` is expected to fail. Tollgate needs more than that least, and the excess is [bug 131](bug-131-first-start-waits-for-all.md).
+Or C may have committed with B while A was cut off, and then have been lost and founded again. A and C see the same in both cases, so they either wait ([bug 94](bugs/bug-94-never-took-part.md)) or lose that commit ([bug 63](bugs/bug-63-founded-witnesses.md)).
+So every design needs one sync of each replica, and then a message from it. `or_although_the_third_has_never_started` is expected to fail. Tollgate needs more than that least, and the excess is [bug 131](bugs/bug-131-first-start-waits-for-all.md).
 
 **A clone of a whole volume at its original's address.** The argument was that each side sees an ordinary restart. Since the mark exists, that is no longer so: a clone has none.
-A start without a mark now claims its seat, which fences the original out ([bug 60](bug-60-clone-made-no-claim.md)). What stands is narrower. An operator who vouches, or `strict = false`, asks that the disk be enough for a bare majority.
+A start without a mark now claims its seat, which fences the original out ([bug 60](bugs/bug-60-clone-made-no-claim.md)). What stands is narrower. An operator who vouches, or `strict = false`, asks that the disk be enough for a bare majority.
 Then C', D and E serve without having heard from A and B, who cannot tell this from D and E being dead, and serve with the original C. Vouching is the operator's statement that this is not the case.
 
 **Clones of a majority that cannot reach their originals.** Let A lead, and let C be cut off from A and B. Clones of those two start at the same addresses, on C's side of the cut, where the other shards are too, if there are any.
@@ -54,7 +54,7 @@ That would narrow the case and not close it. It was not built.
 Both are told `completed`, each by a shard that needs no other for it. Now 160 have left a ledger that issued 100. A repair must undo a final transfer, let a balance go below zero, or create 60, and each of these breaks a promise.
 Nor can a repair be kept for the cases in which the money is still there. The peer remembers only the receipts, and not what else was lost with them. If Alice had also paid Carol 40 within her shard, the disks would be the same as if she had not,
 and a repair that made the audit balance would hide that loss. Only the clients know. So the repair is theirs: a restore, and a replay of their own records, in which the second spending is rejected by name.
-[Bug 45](bug-45-halted-channel.md) has the tests, and `a_channel_that_has_halted_can_be_repaired` is expected to fail.
+[Bug 45](bugs/bug-45-halted-channel.md) has the tests, and `a_channel_that_has_halted_can_be_repaired` is expected to fail.
 
 ## Instant payments
 
@@ -67,7 +67,7 @@ If the first two die, no process of the cluster need ever have heard of it, so n
 The client therefore holds the record, as a ticket, and is told whenever it shows that.
 
 **A replaced leader can say `tentative`.** An instant answer asks no other replica, so a leader knows that it still leads only from its lease, and a lease rests on clocks that run at about the same rate.
-A firewall could once do the same, and [that had a fix](bug-59-refusal-ended-the-lease.md). Nothing final [rests on the lease](bug-58-roll-call-trusted-the-lease.md).
+A firewall could once do the same, and [that had a fix](bugs/bug-59-refusal-ended-the-lease.md). Nothing final [rests on the lease](bugs/bug-58-roll-call-trusted-the-lease.md).
 The answer promises no more than any `tentative`: its ticket ends `reverted`, and no money moves twice.
 
 ## Gateways
@@ -78,7 +78,7 @@ For that second the gateway gets the same messages in both, and the other shards
 The same holds for any time short of 2 s, and for a minority of S that answers, since that may be what was cut off. A note from the gateway's previous process would not help, since S may have returned since it was written.
 Refused connections show that nothing listens now, but not for how long: a majority may have been restarted a moment ago, and a request must wait through that.
 Nor is it a fix to accept no connection for the first 2 s. The caller would wait as long, and so would those of every healthy shard.
-What can be known is used: a majority that is up says how long it has had no leader ([bug 208](bug-208-new-gateway-waits-for-a-dead-shard.md)). `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` is expected to fail.
+What can be known is used: a majority that is up says how long it has had no leader ([bug 208](bugs/bug-208-new-gateway-waits-for-a-dead-shard.md)). `a_gateway_that_starts_during_an_outage_does_not_wait_for_the_dead_shard` is expected to fail.
 
 ## Clocks
 
@@ -86,12 +86,12 @@ What can be known is used: a majority that is up says how long it has had no lea
 is what it would be on that date, when the horizon has to move. The shard then tells clients that earlier keys will never be paid, and later forgets which were. So the horizon cannot go back once the clocks are put right.
 
 **Events are misdated while most of a shard's clocks are wrong.** Let two clocks of three say one date, and the third another. The messages and the disks are the same whether the two are wrong or the third is,
-and the shard must date its events in both cases. Asking other shards only takes more wrong clocks. This is [bug 213](bug-213-most-clocks-wrong.md).
+and the shard must date its events in both cases. Asking other shards only takes more wrong clocks. This is [bug 213](bugs/bug-213-most-clocks-wrong.md).
 
 ## Backups
 
 **A backup in which the last release has joined two histories cannot always be recognised.** Its books hold no hash of their events. Two histories that move the same amounts between the same wallets under other keys lead to the same books,
-and a retention forgets the balances from which the kept events would have to be added up. So the joined backup can equal a sound backup of a third history. [Bug 164](bug-164-joined-backup-was-restored.md) refuses those that contradict their books.
+and a retention forgets the balances from which the kept events would have to be added up. So the joined backup can equal a sound backup of a third history. [Bug 164](bugs/bug-164-joined-backup-was-restored.md) refuses those that contradict their books.
 
 ## Finding the cluster
 
@@ -108,11 +108,11 @@ a true move from a forged one. Believing any caller would let one machine's cert
 
 **Two shards that know only dead machines of each other need the latest cluster file.** Each knows a finite list of addresses when they part, and all of those machines can die, one after another, before they could have met again.
 A shard that refused to move to machines outside the other's list would then have no replica left, and lose its data. So it moves, and no running process on either side has an address that leads to the other.
-A directory outside the cluster would only be one more address on the list. If the leaders of the two have never met, they also lack the key, as that empty replica does. [Bug 43](bug-43-shards-lose-each-other.md) covers the cases in which some gateway still knows the way.
+A directory outside the cluster would only be one more address on the list. If the leaders of the two have never met, they also lack the key, as that empty replica does. [Bug 43](bugs/bug-43-shards-lose-each-other.md) covers the cases in which some gateway still knows the way.
 
 ## The lies of a removed machine
 
-This is the open part of [bug 31](bug-31-cluster-file-believed-and-unbounded.md). C has been removed and lies, and A knows of the removal. Shard T is on the machines A, B and E. C led another shard, S, in which none of those three has a seat.
+This is the open part of [bug 31](bugs/bug-31-cluster-file-believed-and-unbounded.md). C has been removed and lies, and A knows of the removal. Shard T is on the machines A, B and E. C led another shard, S, in which none of those three has a seat.
 The first and the last argument hold for any design in which a shard takes a receipt on the word of one replica. Asking for the word of a majority would defeat a single removed machine, but not a majority of them.
 
 **If most of a shard has been deceived, data is lost or money is created, whatever happens afterwards.** Let B and E be cut off together with C, from before its removal. C gives them a receipt.
@@ -141,11 +141,11 @@ In the second C has been removed, and sends B the same messages. Now A meets B, 
 Only a proof that C cannot make, such as an operator's signature on each move, tells the two apart without one of those three prices. So `a_removed_machine_cannot_take_a_seat_away_through_one_that_has_not_heard` is not shown to be impossible, and the bug counts as open.
 
 **What these arguments leave.** They cover the lost data and the wrong answers of bug 31: no fix can end those, so none is left to try. They do not cover the shards that forged moves and removals stop, which signatures could prevent.
-Nor do they cover a machine that is deceived although one that knows could have been asked, or the confinement of a single deceived machine. [The bug's entry](bug-31-cluster-file-believed-and-unbounded.md#what-remains) lists what could still be built for those three, and what each would leave.
+Nor do they cover a machine that is deceived although one that knows could have been asked, or the confinement of a single deceived machine. [The bug's entry](bugs/bug-31-cluster-file-believed-and-unbounded.md#what-remains) lists what could still be built for those three, and what each would leave.
 
 **A sceptical reading** tried four ways around these arguments, and they stand.
 
 - A removal could count only once most of every shard has committed it. But C lies in the same way while the command waits, so that changes only what the command reports. And it would leave the case of one deceived machine.
 - Keys could change at each removal. But B has missed the new keys as it has missed the removal.
 - Membership could be a lease that most machines renew. But B and C must then stop whenever the others are down, although they are a good majority, and a wrong clock would revive the lease.
-- B could believe nobody when it hears a contradiction. That does not touch the arguments, in which B hears none. But it closed a case that they had left, and [was built](bug-31-cluster-file-believed-and-unbounded.md#two-machines-that-accuse-each-other).
+- B could believe nobody when it hears a contradiction. That does not touch the arguments, in which B hears none. But it closed a case that they had left, and [was built](bugs/bug-31-cluster-file-believed-and-unbounded.md#two-machines-that-accuse-each-other).

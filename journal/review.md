@@ -128,7 +128,7 @@ changed, the verdict, and what the verdict rests on. Put the newest first.
 | commit | what it changed | verdict | evidence |
 |---|---|---|---|
 | `e9ab0df` | A false alarm about a leader comes with a cut only half the time, where it always had since `85ff4ea` | Justified: it brings back a case that was lost, and no check or deadline changed. The case with the cut, which the planted bug `refusal-ends-lease` needs, comes half as often | Reading alone. The choice draws no new random number. The hunt for that planted bug was not rerun in this reading |
-| `cc712d9` | If a liveness run stalls for 10 s while one of its majority is founding, the others are healed and the 10 s begin again | **Looser, and it excuses more than [bug 94](bug-94-never-took-part.md).** It also excuses a shard that has never begun, whose first start needs every peer. It does not ask why the run stalled, and it takes the word of the code under test for who is founding. It should go by the test's own record of who has taken part, and has not been tightened yet | It excuses none of the usual seeds. In seeds 300 to 2,699 of the first test it excused eight runs, and seven of those had never had a leader. If `is_founding` is broken so that every undoubted restart counts as a first start, the first test passes with this commit and fails without it. Tests in `disks.rs` still catch that break |
+| `cc712d9` | If a liveness run stalls for 10 s while one of its majority is founding, the others are healed and the 10 s begin again | **Looser, and it excuses more than [bug 94](bugs/bug-94-never-took-part.md).** It also excuses a shard that has never begun, whose first start needs every peer. It does not ask why the run stalled, and it takes the word of the code under test for who is founding. It should go by the test's own record of who has taken part, and has not been tightened yet | It excuses none of the usual seeds. In seeds 300 to 2,699 of the first test it excused eight runs, and seven of those had never had a leader. If `is_founding` is broken so that every undoubted restart counts as a first start, the first test passes with this commit and fails without it. Tests in `disks.rs` still catch that break |
 
 ### The stories of shards that were away
 

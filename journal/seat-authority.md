@@ -45,7 +45,7 @@ A clone of a whole volume shows no evidence, and makes no claim. Nothing that it
 the seat's address. So a replica dials each new process of its shard back before it reads from it. That also keeps out an old copy while the real
 machine is down, which comparing two callers would not. It costs one idle connection for each pair in a shard. And two replicas no longer talk
 if only one can dial the other, because a caller that cannot be dialled looks just like a clone. What is left is a traceless clone at the same address,
-where no peer reaches both. [Bug 60](bug-60-clone-made-no-claim.md) has since closed that under `strict`: a start without a mark claims too.
+where no peer reaches both. [Bug 60](bugs/bug-60-clone-made-no-claim.md) has since closed that under `strict`: a start without a mark claims too.
 
 ## Missed moves
 
@@ -116,7 +116,7 @@ No answer was wrong, but that client could not use the shard. A test on real soc
 
 A follower listens only to the process at the address in its own file, so its address for its leader is one that works. When a leader that followers name has stayed out of reach
 for a second, the router asks them for their files, each at most once a second. If one has another address for that seat, the client dials it. That address lasts for one connection
-and never enters the client's file, so there is nothing to expire. It is not used if it leads to a machine that the client knows to be removed ([bug 282](bug-282-follower-led-to-a-removed-machine.md)). An ordinary failover is over before any question is asked, and the protocol did not change.
+and never enters the client's file, so there is nothing to expire. It is not used if it leads to a machine that the client knows to be removed ([bug 282](bugs/bug-282-follower-led-to-a-removed-machine.md)). An ordinary failover is over before any question is asked, and the protocol did not change.
 
 Our first account of the seed was not quite right. We wrote that the operator had handed the client the new file, but a simulated client has no file: it takes the latest
 address that any running replica of the shard uses. In that seed one follower had taken a call from the copy, and the simulator kept that route across the follower's restart, which the

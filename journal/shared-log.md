@@ -36,7 +36,7 @@ raft-engine's ideas: an index in memory for each group, and rewriting old record
 
 A frame is still one write and one sync. It holds a *batch* of records for each write, numbered within its group. The number lets a batch be copied
 to a later segment and keep its place in the order. A group's vote, its evidence and its trim points are its *state*, which the first frame of
-each segment repeats, so only entries ever need copying. A tombstone voids a group. That serves both for a seat that has moved, [once its folder is deleted](bug-115-a-file-destroyed-the-log.md), and for a replica that is discarded as damaged.
+each segment repeats, so only entries ever need copying. A tombstone voids a group. That serves both for a seat that has moved, [once its folder is deleted](bugs/bug-115-a-file-destroyed-the-log.md), and for a replica that is discarded as damaged.
 
 **Evidence is each group's own.** The state names the identity file of the replica's folder, and says whether the group is only founded or the log was found
 to be a copy. Only that group's own write changes it. A group that is not in the log is lost, which needs no record at all.

@@ -40,7 +40,7 @@ hold on elections moves that instant to the present.
 Seed 52,866 of the next hundred thousand broke it again. A leader's seat was given to an heir that died at once, and the followers took
 the heir's refusal for the leader's death. A refusal now names its generation, and counts only against the process that was followed.
 
-**What remained**, until [bug 59](bug-59-refusal-ended-the-lease.md). It rests on clocks, and on a refused dial meaning that the process has ended. A firewall that refuses the
+**What remained**, until [bug 59](bugs/bug-59-refusal-ended-the-lease.md). It rests on clocks, and on a refused dial meaning that the process has ended. A firewall that refuses the
 followers' dials, and drops the leader's packets in silence, breaks that. Reads do not depend on it; they always pass a barrier.
 
 The same check found that `caps.depth` did not count payments within one shard, where the order of the
