@@ -360,7 +360,8 @@ def test_what_was_pending_when_a_stream_broke_is_withdrawn():
     def stream(_):
         steps = [("pending", "1:a"), ("pending", "1:b"), ("credited", "1:a")]
         data = [json.dumps({"type": type, "id": id, "to": 2, "amount": 5}) for type, id in steps]
-        return httpx.Response(200, text="".join(f"id: c\nevent: e\ndata: {it}\n\n" for it in data))
+        text = "".join(f"id: c\nevent: e\ndata: {it}\n\n" for it in data)
+        return httpx.Response(200, text=text, headers={"content-type": "text/event-stream"})
 
     events = Client(transport=httpx.MockTransport(stream)).events(wallet=2)
     (after_break,) = islice(events, 3, 4)
@@ -415,7 +416,7 @@ def test_a_token_that_can_only_read_waits_for_a_tentative_payment():
 def test_a_token_is_stripped_and_appears_in_no_error():
     def echo(request):
         assert request.headers["authorization"] == "Bearer secret"
-        return httpx.Response(200, json={})
+        return httpx.Response(200, json={"count": 1})
 
     Client(token="secret\n", transport=httpx.MockTransport(echo)).open_wallets([1])
     for token in ("secret\nsecret", "secret\0", "secret\u00e9"):
