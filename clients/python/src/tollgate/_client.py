@@ -11,15 +11,25 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 from urllib.parse import quote
 
 import httpx
+from httpx_sse import EventSource
 
 from ._batch import UNCOMMITTED, Batch
 from ._gateways import Gateways
+from ._matching import (
+    is_for_batch,
+    is_for_history,
+    is_for_lookup,
+    is_for_opening,
+    is_for_transfer,
+    is_for_wallet,
+)
 from ._types import Event, Json, Outcome, Payment, Tier, TollgateError, Wallet
 
 _BATCH_SIZE = 1_000
@@ -66,7 +76,10 @@ class Client:
         self._deadline_s = deadline_s
         headers = {"Authorization": f"Bearer {token}"} if token else {}
         verify = ssl.create_default_context(cafile=ca)
-        self._gateways = Gateways(
+        self._rebuild = partial(
+            Client, url, token=token, ca=ca, deadline_s=deadline_s, transport=transport
+        )
+        self._connect = lambda: Gateways(
             httpx.Client(
                 base_url=f"{each.rstrip('/')}/v1/",
                 headers=headers,
@@ -77,6 +90,17 @@ class Client:
             )
             for each in ([url] if isinstance(url, str) else url)
         )
+        self._connected = (os.getpid(), self._connect())
+
+    def __reduce__(self) -> tuple[Callable[[], Client], tuple[()]]:
+        return self._rebuild, ()
+
+    @property
+    def _gateways(self) -> Gateways:
+        # A forked child would read its parent's answers from a connection that both hold.
+        if self._connected[0] != os.getpid():
+            self._connected = (os.getpid(), self._connect())
+        return self._connected[1]
 
     def __enter__(self) -> Client:
         return self
@@ -93,7 +117,8 @@ class Client:
         ids, closed = list(ids), None
         for at in range(0, len(ids), _OPEN_SIZE):
             try:
-                self._call("POST", "wallets", json={"ids": ids[at : at + _OPEN_SIZE]})
+                body = {"ids": ids[at : at + _OPEN_SIZE]}
+                self._call("POST", "wallets", json=body, matches=partial(is_for_opening, body))
             except TollgateError as error:
                 if error.code != "wallet_closed":
                     raise
@@ -103,17 +128,19 @@ class Client:
 
     def close_wallet(self, id: int) -> None:
         """Closes an empty wallet, for good."""
-        self._call("DELETE", f"wallets/{id}")
+        self._call("DELETE", f"wallets/{id}", matches=partial(is_for_wallet, id))
 
     def wallet(self, id: int) -> Wallet:
         """A wallet's balances."""
-        return Wallet.from_json(self._call("GET", f"wallets/{id}", id))
+        matches = partial(is_for_wallet, id)
+        return Wallet.from_json(self._call("GET", f"wallets/{id}", id, matches=matches))
 
     def history(self, id: int) -> Iterator[Event]:
         """A wallet's committed events, newest first."""
         params: Json = {}
+        matches = partial(is_for_history, id)
         while True:
-            page = self._call("GET", f"wallets/{id}/history", params=params)
+            page = self._call("GET", f"wallets/{id}/history", params=params, matches=matches)
             yield from map(Event.from_json, page["events"])
             if page["next"] is None:
                 return
@@ -122,12 +149,12 @@ class Client:
     def issue(self, *, key: str, to: int, amount: int) -> Outcome:
         """Makes new money."""
         body = {"key": key, "to": to, "amount": amount}
-        return Outcome.from_json(self._call("POST", "issues", to, json=body))
+        return self._submit("issues", to, body)
 
     def redeem(self, *, key: str, payer: int, amount: int, after: Sequence[str] = ()) -> Outcome:
         """Takes final money out of the ledger. `after` is as for a transfer."""
         body = {"key": key, "from": payer, "amount": amount, "after": list(after)}
-        return Outcome.from_json(self._call("POST", "redemptions", payer, json=body))
+        return self._submit("redemptions", payer, body)
 
     def transfer(
         self,
@@ -158,7 +185,7 @@ class Client:
             after=after,
         )
         try:
-            return Outcome.from_json(self._call("POST", "transfers", payer, json=payment.to_json()))
+            return self._submit("transfers", payer, payment.to_json())
         except TollgateError as error:
             # Every resend may meet the same cap, so none would ever tell what the lost try did.
             if error.code != "capped" or not error.may_have_happened:
@@ -174,7 +201,7 @@ class Client:
         and is then refused by a cap.
         """
         body = {"key": key, "from": payer, "to": payee, "amount": amount}
-        return Outcome.from_json(self._call("POST", "transfers/cancel", payer, json=body))
+        return self._submit("transfers/cancel", payer, body)
 
     def batch(self, payments: Sequence[Payment]) -> list[Outcome | TollgateError]:
         """Makes any number of payments, and gives each one's outcome or error, in order.
@@ -199,7 +226,8 @@ class Client:
         tries, path, adopts_ticket = _Tries(self._deadline_s), f"transfers/{quote(id)}", not ticket
         while True:
             try:
-                outcome = Outcome.from_json(self._call("GET", path, params=params))
+                answer = self._call("GET", path, params=params, matches=partial(is_for_lookup, id))
+                outcome = Outcome.from_json(answer)
             except TollgateError as error:
                 # A token that can only read is told a ticket, but may not show it.
                 if error.code != "forbidden" or not adopts_ticket or "ticket" not in params:
@@ -261,17 +289,18 @@ class Client:
         params = {name: value for name, value in params.items() if value is not None}
         try:
             with gateway.stream("GET", "events", params=params) as response:
-                if response.is_error:
+                if "text/event-stream" not in response.headers.get("content-type", ""):
                     raise _refusal(response)
-                fields: dict[str, str] = {}
-                for line in response.iter_lines():
-                    if line:
-                        name, _, value = line.partition(": ")
-                        fields[name] = value
-                    elif fields["event"] == "error":
-                        raise TollgateError.from_json(json.loads(fields["data"]))
-                    else:
-                        yield Event.from_json(json.loads(fields["data"]), fields["id"])
+                response.encoding, pid = "utf-8-sig", os.getpid()
+                for message in EventSource(response).iter_sse():
+                    # The library also reports a block without data, which is no event.
+                    if not message.data:
+                        continue
+                    if message.event == "error":
+                        raise TollgateError.from_json(json.loads(message.data))
+                    yield Event.from_json(json.loads(message.data), message.id)
+                    if os.getpid() != pid:
+                        return
         except httpx.TransportError as error:
             raise _unreachable(error) from error
 
@@ -284,7 +313,9 @@ class Client:
                 continue
             requested, body = True, {"transfers": [payments[row].to_json() for row in chunk]}
             try:
-                answers = self._send("POST", "transfers/batch", json=body)["results"]
+                matches = partial(is_for_batch, body)
+                answer = self._send("POST", "transfers/batch", json=body, matches=matches)
+                answers = answer["results"]
             except TollgateError as error:
                 batch.record_failure(chunk, error, sent=True)
                 if error.transient:
@@ -295,6 +326,10 @@ class Client:
                 for row, answer in zip(chunk, answers, strict=True):
                     batch.record(row, answer)
         return requested
+
+    def _submit(self, path: str, wallet: int, body: Json) -> Outcome:
+        matches = partial(is_for_transfer, body)
+        return Outcome.from_json(self._call("POST", path, wallet, json=body, matches=matches))
 
     def _call(self, method: str, path: str, about: int | None = None, **content: Any) -> Json:
         """Tries first the gateway beside the leader of the wallet that it is `about`, if known."""
@@ -315,7 +350,12 @@ class Client:
                 hinted = None
 
     def _send(
-        self, method: str, path: str, hinted: httpx.Client | None = None, **content: Any
+        self,
+        method: str,
+        path: str,
+        hinted: httpx.Client | None = None,
+        matches: Callable[[Json], bool] | None = None,
+        **content: Any,
     ) -> Json:
         gateway = hinted or self._gateways.usual()
         timeout = _HINTED_TIMEOUT if hinted else _TIMEOUT
@@ -324,6 +364,10 @@ class Client:
         except httpx.TransportError as error:
             self._gateways.shun(gateway)
             raise _unreachable(error) from error
+        if matches and _is_for_another_request(response, matches):
+            self._gateways.shun(gateway)
+            detail = "the answer was for another request"
+            raise TollgateError("unreachable", detail, status=None, may_have_happened=True)
         if response.is_server_error:
             self._gateways.shun(gateway)
         if response.is_error:
@@ -351,6 +395,13 @@ class _Tries:
         if time.monotonic() + pause_s > self._end:
             return False
         time.sleep(pause_s)
+        return True
+
+
+def _is_for_another_request(response: httpx.Response, matches: Callable[[Json], bool]) -> bool:
+    try:
+        return "json" in response.headers.get("content-type", "") and not matches(response.json())
+    except (KeyError, TypeError, ValueError):
         return True
 
 

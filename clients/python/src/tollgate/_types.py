@@ -7,6 +7,7 @@ import time
 import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Literal
 
 Json = dict[str, Any]
@@ -144,6 +145,10 @@ class TollgateError(Exception):
         """The HTTP status, if there was an answer."""
         self.may_have_happened = may_have_happened
         """False only if every try of this call surely moved no money."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        rebuild = partial(type(self), status=self.status, may_have_happened=self.may_have_happened)
+        return rebuild, (self.code, self.detail), self.__dict__
 
     @property
     def transient(self) -> bool:
