@@ -17,10 +17,10 @@ ROOT_AMOUNT = 80
 OWN_FUNDS = 5
 
 
-def plant_tree(replay, at_us, in_reach, healthy):
+def plant_tree(replay: Replay, at_us: int, in_reach: list[int], healthy: list[int]) -> None:
     """One root and its dependents. No wallet is in two trees, so each part can check its own."""
 
-    def pay(payer, shards, amount, after=""):
+    def pay(payer: int, shards: list[int], amount: int, after: str = "") -> tuple[int, str]:
         payee = replay.wallet(replay.random.choice(shards), OWN_FUNDS)
         return payee, replay.pay(at_us, payer, payee, amount, after)
 
@@ -30,7 +30,7 @@ def plant_tree(replay, at_us, in_reach, healthy):
         paid = [pay(payer, healthy, amount, funding) for payer, funding in spends]
 
 
-def main():
+def main() -> None:
     parser = arguments(__doc__)
     parser.add_argument("--rate", type=int, default=14_000, help="roots a second")
     args = parser.parse_args()

@@ -14,7 +14,7 @@ FUNDS = 1_000_000_000
 VICTIM_SHARE_AWAY = 0.3
 
 
-def demand(replay, shard, destination, rate, share_away):
+def demand(replay: Replay, shard: int, destination: int, rate: int, share_away: float) -> None:
     """One shard's payments. No two payers share a payee, so each part can check its own."""
     cap, draws = replay.status["caps"]["amount"], replay.random
     payers = [replay.wallet(shard, FUNDS) for _ in range(PAYERS_PER_SHARD)]
@@ -26,7 +26,7 @@ def demand(replay, shard, destination, rate, share_away):
         replay.pay(at_us, payer, payee, draws.randint(cap // 2 + 1, cap + cap // 50 + 1))
 
 
-def main():
+def main() -> None:
     parser = arguments(__doc__)
     parser.add_argument("--rate", type=int, default=10_000, help="the victim's payments a second")
     parser.add_argument("--others-rate", type=int, default=500, help="each other shard's")

@@ -11,20 +11,26 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
+from typing import Any, Self
+
+Result = dict[str, Any]
 
 HERE = Path(__file__).resolve().parent
 REPLICAS = 5
 MERCHANT = 0.16
 WARMUP_S = 2
+ONE_SHARD = ("--shards", 1, "--replicas", REPLICAS)
 
 # An offered rate counts as sustained if nothing is refused and p99 stays below this. A backlog that
 # grows passes it within seconds. It is about what TigerBeetle's clients see at its best.
 SUSTAINED_P99_MS = 250
-SEARCH_STEPS = 4
+# The search ends once its bounds are this close.
+SEARCH_RATIO = 1.05
 
 
-def arguments(doc, seconds):
+def arguments(doc: str, seconds: int) -> argparse.ArgumentParser:
     """The flags that every comparison takes."""
     parser = argparse.ArgumentParser(description=doc, formatter_class=Help)
     release = HERE.parent / "target/release/tollgate"
@@ -43,21 +49,23 @@ class Help(argparse.ArgumentDefaultsHelpFormatter, argparse.RawDescriptionHelpFo
 class Stage(contextlib.ExitStack):
     """A temporary folder and the processes that use it. Neither outlasts the `with`."""
 
-    def __init__(self, parent):
+    def __init__(self, parent: str) -> None:
         super().__init__()
         signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
         self.dir = Path(self.enter_context(tempfile.TemporaryDirectory(dir=parent)))
         self.log = self.enter_context(open(self.dir / "output.log", "a"))
 
-    def spawn(self, *command, stop=signal.SIGTERM, **options):
+    def spawn(
+        self, *command: object, stop: int = signal.SIGTERM, **options: Any
+    ) -> subprocess.Popen[bytes]:
         """Starts a process that will be sent `stop` at the end."""
-        quiet = dict(stdin=subprocess.DEVNULL, stdout=self.log, stderr=self.log, cwd=self.dir)
-        process = subprocess.Popen(words(command), start_new_session=True, **quiet, **options)
+        options |= dict(stdin=subprocess.DEVNULL, stdout=self.log, stderr=self.log, cwd=self.dir)
+        process = subprocess.Popen(words(command), start_new_session=True, **options)
         self.callback(process.wait)
         self.callback(process.send_signal, stop)
         return process
 
-    def until(self, what, is_so):
+    def until(self, what: str, is_so: Callable[[], bool]) -> None:
         """Waits for something, or fails with the last words of the processes."""
         deadline = time.monotonic() + 60
         while not is_so():
@@ -67,29 +75,29 @@ class Stage(contextlib.ExitStack):
             time.sleep(0.1)
 
 
-def words(command):
+def words(command: Iterable[object]) -> list[str]:
     return [str(word) for word in command]
 
 
-def run(*command, **options):
+def run(*command: object, **options: Any) -> str:
     """What a command prints. If it fails, as on a wrong balance, so does the script."""
     done = subprocess.run(words(command), capture_output=True, text=True, **options)
     if done.returncode != 0:
         sys.exit(f"{done.stdout[-2000:]}{done.stderr}\nfailed: {' '.join(words(command))}")
-    return done.stdout
+    return str(done.stdout)
 
 
-def succeeds(*command, **options):
+def succeeds(*command: object, **options: Any) -> bool:
     return subprocess.run(words(command), capture_output=True, **options).returncode == 0
 
 
-def free_ports(count):
+def free_ports(count: int) -> list[int]:
     with contextlib.ExitStack() as stack:
-        listen = lambda: stack.enter_context(socket.create_server(("127.0.0.1", 0)))
-        return [listen().getsockname()[1] for _ in range(count)]
+        listeners = (socket.create_server(("127.0.0.1", 0)) for _ in range(count))
+        return [stack.enter_context(listener).getsockname()[1] for listener in listeners]
 
 
-def driver(name):
+def driver(name: str) -> Path:
     """Builds one of the programs in drivers/, and gives its path."""
     target = HERE.parent / "target/compare"
     build = ["cargo", "build", "--release", "--target-dir", target, "--bin", name]
@@ -97,35 +105,42 @@ def driver(name):
     return target / "release" / name
 
 
-def credentials(secrets):
+def credentials(secrets: Path) -> dict[str, str]:
     token = (secrets / "root.token").read_text().strip()
     return {**os.environ, "TOLLGATE_CA": str(secrets / "ca.pem"), "TOLLGATE_TOKEN": token}
 
 
 class Tollgate(Stage):
-    """A fresh shard of five replicas with TLS and tokens, its wallets funded."""
+    """A fresh cluster with TLS and tokens. `shape` has the flags for `tollgate dev`."""
 
-    def __init__(self, args):
+    def __init__(
+        self, args: argparse.Namespace, shape: Sequence[object] = ONE_SHARD, is_funded: bool = True
+    ) -> None:
         super().__init__(args.dir)
         self.args, self.binary = args, args.tollgate.resolve()
+        self.shape, self.is_funded = shape, is_funded
 
-    def __enter__(self):
+    def __enter__(self) -> Self:
         with contextlib.ExitStack() as undo:
             undo.push(self)
             (port,), data = free_ports(1), self.dir / "data"
-            shape = ["--shards", 1, "--replicas", REPLICAS, "--secure"]
-            self.spawn(self.binary, "dev", *shape, "--dir", data, "--port", port)
+            flags = [*self.shape, "--secure", "--dir", data, "--port", port]
+            self.dev = self.spawn(self.binary, "dev", *flags)
             self.until("Tollgate", lambda: "Ready at" in Path(self.log.name).read_text())
             self.env = credentials(data / "secrets") | {"TOLLGATE_URL": f"https://127.0.0.1:{port}"}
-            self.bench("--setup-only")
+            if self.is_funded:
+                self.bench("--setup-only")
             undo.pop_all()
         return self
 
-    def bench(self, *flags):
-        command = [self.binary, "bench", "--json", "--quiet", "--wallets", self.args.accounts]
-        return json.loads(run(*command, *flags, env=self.env))
+    def report(self, *flags: object) -> Result:
+        """What `tollgate bench` reports with these flags."""
+        return dict(json.loads(run(self.binary, "bench", "--json", "-q", *flags, env=self.env)))
 
-    def offer(self, rate, seconds):
+    def bench(self, *flags: object) -> Result:
+        return self.report("--wallets", self.args.accounts, *flags)
+
+    def offer(self, rate: float, seconds: int) -> Result:
         """Offers safe transfers, open loop, and checks every balance and the audit."""
         times = ["--warmup", WARMUP_S, "--duration", seconds]
         mix = ["--mix", "brief", "--tiers", "0,0,1", "--onward", 0, "--merchant", MERCHANT]
@@ -136,31 +151,33 @@ class Tollgate(Stage):
         return {"per_s": round(report["goodput"]), **waits, "failed": failed}
 
 
-def is_sustained(result):
-    return result["failed"] == 0 and result["p99_ms"] < SUSTAINED_P99_MS
+def is_sustained(result: Result) -> bool:
+    return bool(result["failed"] == 0 and result["p99_ms"] < SUSTAINED_P99_MS)
 
 
-def highest_rate(args):
+def highest_rate(args: argparse.Namespace) -> int:
     """Bisects for the highest rate that Tollgate sustains, in short trials on fresh clusters."""
     low, high = args.search
-    for _ in range(SEARCH_STEPS):
-        rate = int(round((low * high) ** 0.5, -3))
+    while high > low * SEARCH_RATIO + 1:
+        rate = round((low * high) ** 0.5)
         with Tollgate(args) as tollgate:
             result = tollgate.offer(rate, min(3, args.seconds))
         print(f"trial at {rate:,}/s: {result}", flush=True)
         low, high = (rate, high) if is_sustained(result) else (low, rate)
-    return low
+    if high == args.search[1]:
+        print("every trial was sustained, so its best may be higher; widen --search")
+    return int(low)
 
 
-def rate_arguments(parser):
+def rate_arguments(parser: argparse.ArgumentParser) -> None:
     """The flags of those who look for Tollgate's best throughput."""
     parser.add_argument("--rate", type=int, help="offer Tollgate this, and do not search")
     parser.add_argument(
-        "--search", type=int, nargs=2, default=[100_000, 800_000], help="between these rates"
+        "--search", type=int, nargs=2, default=[100_000, 3_200_000], help="between these rates"
     )
 
 
-def sustain(tollgate, rate, seconds):
+def sustain(tollgate: Tollgate, rate: int, seconds: int) -> Result:
     """A full run, which says whether Tollgate kept up."""
     result = tollgate.offer(rate, seconds)
     return result | {"offered": rate, "sustained": is_sustained(result)}
@@ -169,19 +186,19 @@ def sustain(tollgate, rate, seconds):
 class Table:
     """Prints every run as it ends, and each row's median and range at the end."""
 
-    def __init__(self):
-        self.rows = {}
+    def __init__(self) -> None:
+        self.rows: dict[str, list[Result]] = {}
         print(f"{os.cpu_count()} cores, load {os.getloadavg()[0]:.1f}, {os.uname().release}")
 
-    def add(self, row, result):
+    def add(self, row: str, result: Result) -> None:
         self.rows.setdefault(row, []).append(result)
         figures = "  ".join(f"{key} {show(value)}" for key, value in result.items())
         print(f"{row}, run {len(self.rows[row])}:  {figures}", flush=True)
 
-    def median(self, row, column):
+    def median(self, row: str, column: str) -> Any:
         return statistics.median(result[column] for result in self.rows[row])
 
-    def summarize(self, *columns):
+    def summarize(self, *columns: str) -> None:
         print("\n| median (range) |", " | ".join(columns), "|")
         print("|---" * (len(columns) + 1) + "|")
         for row, results in self.rows.items():
@@ -190,12 +207,12 @@ class Table:
                 print(f"| (not sustained in {missed} of those runs) |")
         print()
 
-    def cell(self, row, column):
+    def cell(self, row: str, column: str) -> str:
         values = [result[column] for result in self.rows[row]]
         return f"{show(self.median(row, column))} ({show(min(values))}-{show(max(values))})"
 
 
-def show(value):
+def show(value: float) -> str:
     if isinstance(value, bool):
         return "yes" if value else "NO"
     if isinstance(value, int) or value >= 100:

@@ -9,10 +9,10 @@ import json
 import random
 from pathlib import Path
 
-from harness import Help
+from harness import Help, Result
 
 
-def arguments(doc):
+def arguments(doc: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=doc, formatter_class=Help)
     parser.add_argument("status", type=Path, help="what `tollgate status --json` printed")
     parser.add_argument("out", type=Path, help="a new folder for the replay")
@@ -23,10 +23,23 @@ def arguments(doc):
     return parser
 
 
+def dated_key(start_at: int, at_us: int, draws: random.Random) -> str:
+    """A UUIDv7, so that keys rise with time as a client's do."""
+    date, rest = f"{start_at * 1_000 + at_us // 1_000:012x}", f"{2 << 62 | draws.getrandbits(62):x}"
+    return f"{date[:8]}-{date[8:]}-7000-{rest[:4]}-{rest[4:]}"
+
+
+def write_folder(out: Path, files: dict[str, list[str]]) -> None:
+    """Makes a folder with a CSV file of these lines under each name."""
+    out.mkdir(parents=True)
+    for name, lines in files.items():
+        (out / f"{name}.csv").write_text("\n".join(lines) + "\n")
+
+
 class Cut:
     """A cut between one machine and all the followers of one shard that it leads, the victim."""
 
-    def __init__(self, status, machine):
+    def __init__(self, status: Result, machine: str) -> None:
         shards = status["shards"]
         if any(shard["leader"] is None for shard in shards):
             raise SystemExit("some shard has no leader")
@@ -38,16 +51,16 @@ class Cut:
         self.victim = self.led[-1]
         self.followers = {it["machine"] for it in shards[self.victim]["replicas"]} - {machine}
 
-    def shards_not_led_from(self, machines):
+    def shards_not_led_from(self, machines: set[str]) -> list[int]:
         """Those shards, or all but the victim if there are none, as on a single machine."""
         shards = [number for number, leader in enumerate(self.leaders) if leader not in machines]
         return shards or [number for number in range(len(self.leaders)) if number != self.victim]
 
-    def healthy(self):
+    def healthy(self) -> list[int]:
         """The shards that keep their leaders."""
         return self.shards_not_led_from({self.machine})
 
-    def in_reach(self):
+    def in_reach(self) -> list[int]:
         """Those of them that the victim's old leader can still reach directly."""
         return self.shards_not_led_from({self.machine} | self.followers)
 
@@ -55,34 +68,30 @@ class Cut:
 class Replay:
     """A replay of instant payments. Its wallets and keys are made from its starting time."""
 
-    def __init__(self, args):
+    def __init__(self, args: argparse.Namespace) -> None:
         self.args, self.status = args, json.loads(args.status.read_text())
         self.cut, self.random = Cut(self.status, args.machine), random.Random(args.start_at)
         self.rows = itertools.count(args.start_at * 1_000_000)
         self.funding = ["wallet,amount"]
         self.transfers = ["at_us,id,from,to,amount,tier,after"]
 
-    def wallet(self, shard, funds):
-        wallet = next(self.rows) * len(self.status["shards"]) + shard
+    def wallet(self, shard: int, funds: int) -> int:
+        wallet: int = next(self.rows) * len(self.status["shards"]) + shard
         self.funding.append(f"{wallet},{funds}")
         return wallet
 
-    def pay(self, at_us, payer, payee, amount, after=""):
-        """Gives the payment's ID. Its key is a UUIDv7, so keys rise with time as a client's do."""
-        at_ms = self.args.start_at * 1_000 + at_us // 1_000
-        key = f"{at_ms:012x}", f"{2 << 62 | self.random.getrandbits(62):016x}"
-        key = f"{key[0][:8]}-{key[0][8:]}-7000-{key[1][:4]}-{key[1][4:]}"
+    def pay(self, at_us: int, payer: int, payee: int, amount: int, after: str = "") -> str:
+        """Gives the payment's ID."""
+        key = dated_key(self.args.start_at, at_us, self.random)
         self.transfers.append(f"{at_us},{key},{payer},{payee},{amount},instant,{after}")
         return f"{payer}:{key}"
 
-    def write(self, **more):
+    def write(self, **more: object) -> None:
         """Writes the folder, and prints the cut to make and the shards for `bench --apart`."""
         cut, files = self.cut, {"funding": self.funding, "transfers": self.transfers}
         if self.args.isolate_at is not None:
             fault = f"{int(self.args.isolate_at * 1e6)},isolate-leader,{cut.victim}"
             files["faults"] = ["at_us,action,shard", fault]
-        self.args.out.mkdir(parents=True)
-        for name, lines in files.items():
-            (self.args.out / f"{name}.csv").write_text("\n".join(lines) + "\n")
+        write_folder(self.args.out, files)
         plan = {"cut": cut.machine, "from": sorted(cut.followers), "victim": cut.victim}
         print(json.dumps(plan | {"apart": cut.led} | more))

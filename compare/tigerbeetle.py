@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """One shard of Tollgate against TigerBeetle, five replicas each, in turns on this machine."""
 
+import argparse
 import json
 import shutil
 from concurrent.futures import ThreadPoolExecutor
@@ -9,16 +10,17 @@ from pathlib import Path
 from harness import (
     REPLICAS,
     WARMUP_S,
+    Result,
     Stage,
     Table,
     Tollgate,
     arguments,
-    sustain,
     driver,
     free_ports,
     highest_rate,
     rate_arguments,
     run,
+    sustain,
 )
 
 SIDES = ("Tollgate", "TigerBeetle")
@@ -29,12 +31,12 @@ DISK_GIB = 50
 WAITS = ("p50_ms", "p99_ms", "p999_ms")
 
 
-def tigerbeetle(stage, args):
+def tigerbeetle(stage: Stage, args: argparse.Namespace) -> list[Result]:
     """Runs a fresh cluster at the peak with each pacing, and then with full batches."""
     binary, files = args.binary.resolve(), [stage.dir / f"{n}.tigerbeetle" for n in range(REPLICAS)]
     addresses = "--addresses=" + ",".join(f"127.0.0.1:{port}" for port in free_ports(REPLICAS))
 
-    def start(n):
+    def start(n: int) -> None:
         run(binary, "format", CLUSTER, f"--replica={n}", f"--replica-count={REPLICAS}", files[n])
         stage.spawn(binary, "start", addresses, *args.flags.split(), files[n])
 
@@ -52,18 +54,20 @@ def tigerbeetle(stage, args):
     return [json.loads(line) for line in said.splitlines()]
 
 
-def best_of(pacings):
+def best_of(pacings: list[Result]) -> Result:
     """Each figure from the pacing that was best for it, though no one pacing may give them all."""
     waits = {column: min(result[column] for result in pacings) for column in WAITS}
     return {"per_s": max(result["per_s"] for result in pacings), **waits}
 
 
-def main():
+def main() -> None:
     parser = arguments(__doc__, seconds=6)
     rate_arguments(parser)
-    parser.add_argument("binary", type=Path, help="tigerbeetle, release 0.17")
+    parser.add_argument("binary", type=Path, help="tigerbeetle, release 0.17 or 0.18")
     parser.add_argument("library", type=Path, help="libtb_client.so of the same release")
-    parser.add_argument("--clients", type=int, nargs="+", default=[3], help="of full batches")
+    parser.add_argument(
+        "--clients", type=int, nargs="+", default=[1, 3, 6], help="of full batches. The best counts"
+    )
     parser.add_argument(
         "--gather-us",
         type=int,

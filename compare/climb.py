@@ -1,0 +1,106 @@
+#!/usr/bin/env python3
+"""Offers a fresh cluster one rate after another, and prints the highest that it held.
+
+A rate is held if every tier, the reads, the declines and the dependent spends are each 99% on time,
+at that rate and at all below it. Every answer is checked, and a wrong one stops the script.
+Flags after `--` go to `tollgate bench`, as in `-- --mix national --merchant-rate 8000`.
+"""
+
+import argparse
+import json
+import shlex
+import shutil
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from bursts import Traffic
+from harness import WARMUP_S, Result, Table, Tollgate, arguments, words
+from usage import Usage
+
+# Funding millions of wallets is followed by snapshots, which are no part of the load.
+REST_S_PER_MILLION_WALLETS = 3
+REST_BETWEEN_RATES_S = 2
+
+
+def traffic_flags(cluster: Tollgate, rate: int) -> list[object]:
+    args = cluster.args
+    if not args.bursts:
+        return ["--wallets", args.accounts, "--rate", rate, "--duration", args.seconds]
+    folder = cluster.dir / "replay"
+    shutil.rmtree(folder, ignore_errors=True)
+    Traffic(rate, WARMUP_S + args.seconds, args.accounts, rate, int(time.time())).write(folder)
+    return ["--replay", folder]
+
+
+def offer(cluster: Tollgate, rate: int) -> Result:
+    """Runs `tollgate bench`, and adds to its report what a transfer cost while the load lasted."""
+    flags = [*traffic_flags(cluster, rate), *cluster.args.flags]
+    opened = cluster.report(*flags, "--setup-only")["opened"]
+    time.sleep(max(REST_BETWEEN_RATES_S, opened / 1e6 * REST_S_PER_MILLION_WALLETS))
+    command = [cluster.binary, "bench", "--json", "--skip-setup", "--warmup", WARMUP_S, *flags]
+    # Progress and the report come through one pipe, and the first line marks the start of the load.
+    with subprocess.Popen(
+        words(command), env=cluster.env, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+    ) as bench:
+        assert bench.stdout
+        said = bench.stdout.readline()
+        time.sleep(WARMUP_S)
+        usage = Usage(servers=cluster.dev.pid, bench=bench.pid)
+        time.sleep(cluster.args.seconds)
+        costs = usage.for_each_transfer(rate)
+        said += bench.stdout.read()
+    if bench.returncode != 0:
+        sys.exit(f"{said}\nfailed: {shlex.join(words(command))}")
+    report: Result = json.loads(said.splitlines()[-1])
+    return report | {"costs": costs}
+
+
+def scored_classes(report: Result) -> dict[str, Result]:
+    dependent = {f"dependent {tier}": figures for tier, figures in report["dependent"].items()}
+    classes = report["tiers"] | {name: report[name] for name in ("reads", "declines")} | dependent
+    return {name: figures for name, figures in classes.items() if figures["count"]}
+
+
+def climb(args: argparse.Namespace, side: str, table: Table) -> int:
+    missed = []
+    with Tollgate(args, shlex.split(args.dev), is_funded=False) as cluster:
+        for rate in sorted(args.rates):
+            report = offer(cluster, rate)
+            classes = scored_classes(report)
+            worst = 100 * min(figures["on_time"] for figures in classes.values())
+            figures = {"held": report["held_in_full"], "per_s": round(report["goodput"])}
+            table.add(f"{side}, {rate:,}/s", figures | {"worst_class_%": worst} | report["costs"])
+            for name, it in classes.items():
+                waits = f"p50 {it['p50_ms']:.1f} ms, p99 {it['p99_ms']:.1f} ms"
+                print(f"    {name:15}{it['on_time']:8.2%} on time, {waits}")
+            if not report["held_in_full"]:
+                missed.append(rate)
+    return max((rate for rate in args.rates if not missed or rate < missed[0]), default=0)
+
+
+def main() -> None:
+    parser = arguments(__doc__, seconds=8)
+    parser.set_defaults(accounts=4_000_000)
+    rates = [10_000, 25_000, 50_000, 100_000, 200_000]
+    shape = "--shards 64 --machines 5 --rtt 2ms"
+    parser.add_argument("--rates", type=int, nargs="+", default=rates, help="transfers a second")
+    parser.add_argument("--dev", default=shape, help="flags for `tollgate dev --secure`")
+    parser.add_argument("--bursts", action="store_true", help="replay the traffic of bursts.py")
+    parser.add_argument("--against", type=Path, help="another binary, to run in turns with")
+    parser.add_argument("flags", nargs="*", help="for `tollgate bench`")
+    args, table = parser.parse_args(), Table()
+    sides = {"this build": args.tollgate} | ({"the other": args.against} if args.against else {})
+    held: dict[str, list[int]] = {side: [] for side in sides}
+    for _ in range(args.runs):
+        for side, binary in sides.items():
+            args.tollgate = binary
+            held[side].append(climb(args, side, table))
+    table.summarize("per_s", "worst_class_%", "servers_us", "bench_us", "packets")
+    for side, rates in held.items():
+        print(f"{side} held", ", ".join(f"{rate:,}/s" for rate in rates))
+
+
+if __name__ == "__main__":
+    main()

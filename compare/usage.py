@@ -1,0 +1,43 @@
+"""What a load costs: the CPU time of processes, and the TCP packets of this machine. Linux only."""
+
+import contextlib
+import os
+import time
+from pathlib import Path
+
+
+class Usage:
+    """Counts from its creation. Each process is named, and counts with all that it has started."""
+
+    def __init__(self, **processes: int) -> None:
+        self.processes, self.began = processes, time.monotonic()
+        self.before = self.totals()
+
+    def totals(self) -> dict[str, float]:
+        times = {f"{name}_us": cpu_us(pid) for name, pid in self.processes.items()}
+        return times | {"packets": packets()}
+
+    def for_each_transfer(self, rate: int) -> dict[str, float]:
+        offered = rate * (time.monotonic() - self.began)
+        return {name: (now - self.before[name]) / offered for name, now in self.totals().items()}
+
+
+def cpu_us(root: int) -> float:
+    children: dict[int, list[int]] = {}
+    ticks: dict[int, int] = {}
+    for pid in (int(name) for name in os.listdir("/proc") if name.isdigit()):
+        with contextlib.suppress(OSError):
+            # The fields of proc(5) that follow the name: the parent, then user and system time.
+            fields = Path(f"/proc/{pid}/stat").read_bytes().rsplit(b")", 1)[1].split()
+            children.setdefault(int(fields[1]), []).append(pid)
+            ticks[pid] = int(fields[11]) + int(fields[12])
+    family = [root]
+    for pid in family:
+        family.extend(children.get(pid, []))
+    return sum(ticks.get(pid, 0) for pid in family) * 1e6 / os.sysconf("SC_CLK_TCK")
+
+
+def packets() -> int:
+    lines = Path("/proc/net/snmp").read_text().splitlines()
+    tcp = dict(zip(*(line.split() for line in lines if line.startswith("Tcp:")), strict=True))
+    return int(tcp["OutSegs"])
