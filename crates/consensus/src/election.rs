@@ -212,6 +212,9 @@ impl Election {
 
     /// The leader seems to be dead. Its lease still runs out first, since a firewall may have faked that.
     pub fn lost_leader(&mut self, now: Instant, leader: Seat) {
+        if planted::bug("refusal-ends-lease") {
+            self.loyal_until = now;
+        }
         self.due = self.due.min(now.max(self.loyal_until) + self.turn_after(leader));
     }
 

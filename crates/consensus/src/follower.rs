@@ -313,7 +313,7 @@ impl Follower {
             Outcome::Refused { .. } => {}
             Outcome::Synced(index) => {
                 self.note_arrivals(ack.round, index);
-                if ack.holding == Holding::Complete {
+                if ack.holding == Holding::Complete || planted::bug("skip-beyond-complete-index") {
                     self.complete_through = self.complete_through.max(index);
                 }
                 self.land_flights(now, config, ack.round, index);

@@ -60,6 +60,9 @@ impl GroupCommit {
     pub fn end(&mut self, now: Instant) -> impl Iterator<Item = (Node, u64)> {
         let began_at = self.began_at.take().expect("a sync was under way");
         self.sync_time = now - began_at;
+        if planted::bug("sync-vouches-for-waiting-writes") {
+            self.syncing.extend(self.waiting.iter().map(|(node, write)| (*node, write.number)));
+        }
         self.syncing.drain(..)
     }
 

@@ -14,6 +14,8 @@ pub struct Turn<A> {
     pub(crate) member: Box<Member<A>>,
     /// The host's cluster file, and its digest.
     pub(crate) cluster: (Arc<Cluster>, u64),
+    /// When its poll began.
+    pub(crate) began: Instant,
     /// From when it is left for the next poll. The first turn of a poll never is.
     pub(crate) deadline: Option<Instant>,
     pub(crate) work: Work,
@@ -33,7 +35,7 @@ impl<A: Archive> Turn<A> {
     /// has put out, unless it has had no turn or has failed.
     pub fn take(&mut self, clock: &impl Clock) -> Option<(&Replica<A>, &Output)> {
         assert!(self.outcome.is_none(), "a turn is taken once");
-        let now = clock.now();
+        let now = if planted::bug("one-clock-reading-a-poll") { self.began } else { clock.now() };
         if self.deadline.is_some_and(|deadline| deadline <= now) {
             return None;
         }

@@ -52,6 +52,7 @@ impl Receipt {
     /// Whether this is the very receipt that comes after `head`.
     pub fn follows(&self, head: Head) -> bool {
         self.head == head.then(&self.transfer, self.refund)
+            || (planted::bug("no-sequence-numbers") && self.head.sequence <= head.sequence + 1)
     }
 }
 
@@ -133,7 +134,8 @@ impl Channel {
 
     /// What to tell the peer.
     pub fn report(&self) -> Report {
-        Report { through: self.received, last_refund: self.last_refund }
+        let last_refund = if planted::bug("settle-before-refund") { 0 } else { self.last_refund };
+        Report { through: self.received, last_refund }
     }
 
     /// The money in the outbox. Some of it may have been credited, and not yet reported.

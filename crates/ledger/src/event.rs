@@ -128,6 +128,7 @@ impl Step {
     /// because that payee was shown the payment as pending.
     pub fn concerns_payee(&self) -> bool {
         match self {
+            Self::Reverted(..) if planted::bug("revert-skips-payee") => false,
             Self::Completed | Self::Credited | Self::Reverted(..) => true,
             Self::Debited(_) | Self::Settled | Self::Refunded(_) | Self::Rejected(_) => false,
         }

@@ -94,7 +94,8 @@ impl Horizon {
     /// Rises to `at_ms`, at a moment when the leader's clock says `now_ms`.
     pub(crate) fn raise(&mut self, at_ms: u64, now_ms: u64, last_event: u64) {
         self.at_ms = at_ms;
-        self.add(Milestone { event: last_event, at_ms: now_ms.max(self.youngest_ms) });
+        let youngest_ms = if planted::bug("forget-by-event-time") { 0 } else { self.youngest_ms };
+        self.add(Milestone { event: last_event, at_ms: now_ms.max(youngest_ms) });
         self.outliers.retain(|id| id.key.date_ms() >= at_ms);
         let passed =
             self.milestones.partition_point(|it| it.at_ms < at_ms && it.event < last_event);

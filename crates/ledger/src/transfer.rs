@@ -48,6 +48,7 @@ impl Transfer {
     pub fn is_superseded_by(&self, decided: &Self, status: &Status) -> bool {
         match status {
             Status::Tentative => false,
+            Status::Rejected(_) if planted::bug("ticket-takes-rejection") => self != decided,
             Status::Rejected(_) => true,
             Status::Debited | Status::Completed | Status::Refunded(_) | Status::Reverted { .. } => {
                 self != decided

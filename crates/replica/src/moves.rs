@@ -48,7 +48,13 @@ pub(crate) fn judge_copy(
         return Verdict::Wait;
     };
     let mut others = (0..cluster.seat_count()).filter(|&it| it != node.seat && it != own.seat);
-    if node == own || !others.all(|seat| consensus.is_caught_up(seat)) {
+    let is_caught_up = |seat| consensus.is_caught_up(seat);
+    let are_others_ready = if planted::bug("joiner-leaves-two-short") {
+        others.any(is_caught_up)
+    } else {
+        others.all(is_caught_up)
+    };
+    if node == own || !are_others_ready {
         return Verdict::Wait;
     }
     let is_near = consensus.commit_index().saturating_sub(copy.index) <= BEHIND_ENTRIES_MAX;
@@ -99,7 +105,9 @@ pub(crate) fn plan(
     let refuse = |why: String| Err(Refusal::Invalid(why));
     // The newcomer starts without a log, so the others must be able to commit, and to fill it, by themselves.
     let seats = cluster.seat_count();
-    let is_serving = |&seat: &_| seat == own.seat || consensus.is_caught_up(seat);
+    let is_serving = |&seat: &_| {
+        seat == own.seat || consensus.is_caught_up(seat) || planted::bug("move-without-spare")
+    };
     let others = (0..seats).filter(|&seat| seat != node.seat).filter(is_serving).count();
     if others <= usize::from(seats / 2) {
         return refuse(format!(

@@ -41,6 +41,9 @@ impl Newcomers {
         cluster: &Cluster,
         books: &Books,
     ) -> Option<Cluster> {
+        if planted::bug("newcomer-turned-away") {
+            return None;
+        }
         let shard = newcomer.node.shard;
         if shard != books.shard() {
             let key = (shard < books.shards()).then(|| books.channel(shard).seal_key)??;

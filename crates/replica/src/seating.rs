@@ -133,7 +133,7 @@ impl Seating {
     /// The preferred seat succeeds if it can. Otherwise each shard takes another, since a machine
     /// may be losing many of its leaders at once. As with a return, each failure doubles the wait.
     fn departure(&self, now: Instant, view: &View) -> Option<Move> {
-        view.cluster.joiner_of(self.node)?;
+        view.cluster.joiner_of(self.node).filter(|_| !planted::bug("leader-keeps-leaving-seat"))?;
         if self.returns > 0 && now < self.probation_from + REVIEW_GAP * 2u32.pow(self.returns + 1) {
             return None;
         }

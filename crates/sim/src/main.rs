@@ -8,7 +8,7 @@ use tollgate_sim::{Batch, Layout, Mode, Report, Violation};
 /// How many seeds are run between two looks at the results, and the same in a hunt. At each look
 /// the cores wait for the slowest seed.
 const STRIDE: u64 = 10_000;
-const HUNT_STRIDE: u64 = 250;
+const HUNT_STRIDE: u64 = 50;
 
 /// Runs whole clusters through faults on simulated time, and checks every promise.
 ///
@@ -43,16 +43,21 @@ struct Args {
     /// where each first did.
     #[arg(long, conflicts_with = "paths")]
     hunt: bool,
+    /// End the hunt once the oracle has caught the bug.
+    #[arg(long, requires = "hunt")]
+    oracle_only: bool,
 }
 
 fn main() -> ExitCode {
-    let Args { seed, count, trace, fuzz, cancels, streams, layout, paths, hunt } = Args::parse();
+    let Args { seed, count, trace, fuzz, cancels, streams, layout, paths, hunt, oracle_only } =
+        Args::parse();
     let mut batch = Batch::new(Mode { trace, fuzz, cancels, streams, layout });
     let end = seed.saturating_add(count);
     let stride = if hunt { HUNT_STRIDE } else { STRIDE };
     for first in (seed..end).step_by(stride as usize) {
         batch.run(first..end.min(first.saturating_add(stride)));
-        if hunt && catches(&batch).iter().all(Option::is_some) {
+        let [oracle, checker] = catches(&batch);
+        if hunt && oracle.is_some() && (oracle_only || checker.is_some()) {
             break;
         }
     }

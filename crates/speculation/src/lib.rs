@@ -228,7 +228,12 @@ impl Speculation {
     pub fn open(&mut self, books: &Books, wallets: Vec<WalletId>, wallets_max: u64) -> bool {
         let is_new = |id: &WalletId| books.wallet(*id).is_none() && self.opening.insert(*id);
         let wallets: Vec<_> = books.anticipating(&wallets).filter(is_new).collect();
-        let count = books.wallet_count() + self.opening.len() as u64;
+        let opening = if planted::bug("uncommitted-wallets-are-free") {
+            wallets.len()
+        } else {
+            self.opening.len()
+        };
+        let count = books.wallet_count() + opening as u64;
         if count > wallets_max && !wallets.is_empty() {
             wallets.iter().for_each(|id| _ = self.opening.remove(id));
             return false;
@@ -272,7 +277,8 @@ impl Speculation {
         receipt: Receipt,
     ) -> Result<(), OutOfSequence> {
         let received = &mut self.received[usize::from(source)];
-        if receipt.head.sequence < received.sequence || receipt.head == *received {
+        let is_repeat = receipt.head.sequence < received.sequence || receipt.head == *received;
+        if is_repeat && !(planted::bug("no-sequence-numbers") && receipt.refund.is_none()) {
             return Ok(());
         }
         let wallet = receipt.beneficiary().filter(|&wallet| books.remote(wallet).is_none());
@@ -356,6 +362,7 @@ impl Speculation {
             self.purses.debit(books, transfer.id.wallet, transfer.amount);
         }
         if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
+            let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };
             self.purses.credit(books, payee, transfer, depth);
         }
         if acceptance.attempt().is_some() {

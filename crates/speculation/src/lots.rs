@@ -90,7 +90,8 @@ impl Speculation {
 
     /// Whether a lot is likely to become final. What spends any other would most likely be reverted.
     pub(crate) fn is_sound(&self, now: Instant, books: &Books, id: LotId) -> bool {
-        now - self.lots[&id].since <= Duration::from_millis(self.limits.caps.age_ms)
+        let is_fresh = now - self.lots[&id].since <= Duration::from_millis(self.limits.caps.age_ms);
+        (is_fresh || planted::bug("stale-lots-go-instant"))
             && (id.source == books.shard() || self.outlet(id.source).is_linked())
     }
 
@@ -125,7 +126,9 @@ impl Speculation {
             && !self.lots.contains_key(&id)
         {
             self.exposure.incoming += amount;
-            self.shown.push_back((now, id));
+            if !planted::bug("ghost-pending") {
+                self.shown.push_back((now, id));
+            }
             self.unshown.remove(id);
             self.add_lot(now, books, source, offer);
         } else {
@@ -158,7 +161,9 @@ impl Speculation {
         self.unshown.remove_dead(source, is_dead);
         let theirs = self.lots.range(LotId::all_from(source)).map(|(&id, _)| id);
         let dead: Vec<LotId> = theirs.filter(is_dead).collect();
-        dead.iter().for_each(|&id| self.withdraw_lot(books, id));
+        if !planted::bug("ghost-pending") {
+            dead.iter().for_each(|&id| self.withdraw_lot(books, id));
+        }
         dead.len()
     }
 
@@ -298,12 +303,16 @@ impl Speculation {
 
     pub(crate) fn withdraw_lot(&mut self, books: &Books, id: LotId) {
         let Some(lot) = self.take_lot(books, id) else { return };
-        self.effects.notice(Notice::Withdrawn, &lot.transfer);
+        if !planted::bug("silent-withdrawal") {
+            self.effects.notice(Notice::Withdrawn, &lot.transfer);
+        }
         for number in lot.spenders {
             if let Some(held) = self.held.get_mut(&number) {
                 let part = held.take_draw(id);
                 self.purses.change(books, lot.payee, |purse| purse.drawn -= part);
-                self.doomed.push_back((number, lot.transfer.id.clone()));
+                if !planted::bug("no-cascade") {
+                    self.doomed.push_back((number, lot.transfer.id.clone()));
+                }
             }
         }
     }

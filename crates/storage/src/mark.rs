@@ -67,7 +67,8 @@ impl Mark {
         let found = place.as_ref().and_then(|place| decode(&place.found));
         let Note { frame, mut vouched_for, .. } =
             found.filter(|note| is_same_file(note.log, log) && !is_copy).unwrap_or_default();
-        let is_held = frame.is_some() && [previous, last].contains(&frame);
+        let is_held = frame.is_some()
+            && ([previous, last].contains(&frame) || planted::bug("mark-vouches-for-rollback"));
         let is_old =
             !is_held && frame.is_some() && last.map(|it| it.start) <= frame.map(|it| it.start);
         if !is_held {

@@ -151,7 +151,7 @@ impl Job {
                 return Some(Progress::Failed(Error::wrong_reply()));
             }
             // If this attempt were lost, the earlier sending could still pay under a later leader.
-            if !debited && self.in_doubt {
+            if !debited && self.in_doubt && !planted::bug("ticket-despite-doubt") {
                 return None;
             }
             let resent = self.in_doubt;

@@ -69,7 +69,9 @@ impl Consensus {
 
     /// Whether it is log-only and has reached its limit, so that the leader sends it no more entries.
     pub fn is_log_full(&self) -> bool {
-        self.is_log_only() && self.node.log().bytes() >= self.limits.log_only_bytes
+        self.is_log_only()
+            && self.node.log().bytes() >= self.limits.log_only_bytes
+            && !planted::bug("log-only-without-limit")
     }
 
     /// Whether the shard has for some time been committing only with the help of a log-only replica.

@@ -40,7 +40,9 @@ impl Leader {
         let Handover { seat, stage, .. } = &mut self.handover;
         if *stage == Stage::Staying && to != Some(*seat) {
             *stage = Stage::Draining(to);
-            self.speculation.set_willing(false);
+            if !planted::bug("hand-over-while-speculating") {
+                self.speculation.set_willing(false);
+            }
             self.rounds.hurry();
             self.stirred = Some(now);
         }
@@ -61,7 +63,10 @@ impl Leader {
     /// Says whether consensus has been given work.
     pub(super) fn poll_handover(&mut self, now: Instant, consensus: &mut Consensus) -> bool {
         match self.handover.stage {
-            Stage::Draining(to) if self.speculation.exposure().count == 0 => {
+            Stage::Draining(to)
+                if self.speculation.exposure().count == 0
+                    || planted::bug("hand-over-without-draining") =>
+            {
                 consensus.hand_over(now, to);
                 self.handover.stage = Stage::Leaving;
                 true

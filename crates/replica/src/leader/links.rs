@@ -102,7 +102,9 @@ pub(super) struct Links {
 impl Links {
     pub fn new(now: Instant, term: Term, seats: u8, books: &Books, settings: &Settings) -> Self {
         let lane = |peer| {
-            let link = Link::new(now, books.channel(peer).peer_term, seats);
+            let known = books.channel(peer).peer_term;
+            let known = if planted::bug("no-fence-by-term") { known.min(1) } else { known };
+            let link = Link::new(now, known, seats);
             Lane { link, items: Vec::new(), owed: None }
         };
         Self {

@@ -50,6 +50,7 @@ impl PendingCuts {
         let Some((_, cut)) = ours else { return };
         for peer in 0..books.shards() {
             let offers = speculation.outlet(peer).live_offers();
+            let offers = offers.filter(|_| !planted::bug("backing-is-only-escrow"));
             cut.debits.extend(offers.map(|offer| debit(offer.attempt, &offer.transfer, None)));
             let receipts = books.channel(peer).outbox.iter().map(|escrowed| &escrowed.receipt);
             cut.debits.extend(receipts.filter_map(|receipt| {

@@ -98,6 +98,7 @@ impl<A: Archive> Replica<A> {
         let is_given = |joiner: &mut Joiner| {
             let ours = &joiner.placement;
             (holder.generation, &holder.machine) == (ours.generation, &ours.machine)
+                || (planted::bug("joiner-takes-seat-early") && !joiner.is_copying)
         };
         if self.joiner.take_if(is_given).is_some() {
             tracing::info!(snapshot = self.applied.index, "the seat has moved here");

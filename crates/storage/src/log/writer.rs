@@ -96,7 +96,7 @@ impl Writer {
         if self.frame.len() > BUFFER_BYTES_KEPT {
             self.frame = Vec::new();
         }
-        self.active.file.sync()
+        if planted::bug("log-without-sync") { Ok(()) } else { self.active.file.sync() }
     }
 
     /// Has the next segment prepared in the background, if it is time for that.

@@ -94,6 +94,9 @@ impl Cluster {
     #[must_use]
     pub fn merged(&self, other: &Self) -> Self {
         assert!(self.is_same_cluster(other), "only copies of one cluster file can be merged");
+        if planted::bug("highest-revision-wins") && other.revision != self.revision {
+            return std::cmp::max_by_key(self, other, |copy| copy.revision).clone();
+        }
         let rank = |copy: &Self, name: &str| (copy.has_removed(name), copy.machine_version(name));
         let is_newer = |name: &str| rank(other, name) > rank(self, name);
         let mut merged = self.clone();
@@ -188,7 +191,9 @@ impl Cluster {
                 new.generation == old.generation && new.machine == machine && new != old;
         }
         if is_readdressed && next.machine_version(machine) == self.machine_version(machine) {
-            next.raise_version(machine);
+            if !planted::bug("address-without-version") {
+                next.raise_version(machine);
+            }
             next.check_addresses(self.nodes().filter(|&node| next.is_on(node, machine)))?;
         }
         Ok(next)

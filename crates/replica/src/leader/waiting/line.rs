@@ -104,6 +104,9 @@ impl Line {
         for waiter in self.visited.iter().chain(rest).skip(self.claims.counted) {
             self.claims.count(waiter, expected);
         }
+        if planted::bug("no-claims") {
+            return Amount::ZERO;
+        }
         Amount(u64::try_from(self.claims.total).unwrap_or(u64::MAX))
     }
 
