@@ -26,7 +26,6 @@ use crate::{
 
 /// How many rows were written to each file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "they are named for the files")]
 pub struct Exported {
     pub balances: u64,
     pub history: u64,
@@ -164,7 +163,7 @@ impl Escrow {
         let mut table = Table::create(dir, "escrow", format_args!("{TRANSFER_COLUMNS},returning"))?;
         for (from, to, receipt) in self.unsettled {
             if receipt.head.sequence > self.received[usize::from(to)][usize::from(from)] {
-                let returning = receipt.refund.is_some();
+                let returning = receipt.returned.is_some();
                 table.row(format_args!("{},{returning}", Columns(&receipt.transfer)))?;
             }
         }

@@ -26,7 +26,7 @@ impl Backup {
     }
 
     /// Fails unless `cluster` is one that this backup may found.
-    pub fn check_heir(&self, cluster: &Cluster) -> Result<()> {
+    pub fn check_target(&self, cluster: &Cluster) -> Result<()> {
         // Replicas that began with different books would take each other's logs for their own.
         let id = self.manifest.id();
         match &cluster.restored_from {
@@ -53,7 +53,7 @@ impl Backup {
 
     /// Formats `dir` as the data folder of one server of `cluster`.
     pub fn restore(&self, cluster: &Cluster, server: &ServerId, dir: &Path) -> Result<()> {
-        self.check_heir(cluster)?;
+        self.check_target(cluster)?;
         let source = |node: Node| {
             let mut books = self.books(node.shard)?;
             books.forget_terms();

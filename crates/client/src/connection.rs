@@ -25,8 +25,8 @@ use uuid::Uuid;
 use crate::{
     dial::{Dialer, Target},
     router::Loss,
+    socket::Socket,
     spacing::{RecentWrites, Spacing},
-    strand::Strand,
 };
 
 /// With this much waiting for the socket, further calls wait with their streams.
@@ -53,7 +53,7 @@ pub(crate) struct Connection {
     dialled: Node,
     /// What its spare calls it.
     name: u128,
-    main: Strand,
+    main: Socket,
     accepted: Option<Accepted>,
     /// When the server last sent anything, or else when it was dialled.
     heard_at: Instant,
@@ -75,7 +75,7 @@ struct Stream {
 }
 
 struct Spare {
-    strand: Strand,
+    socket: Socket,
     welcomed: bool,
 }
 
@@ -218,12 +218,12 @@ impl Connection {
         }
         loop {
             self.take_from_backlogs();
-            let ready = self.spare.as_mut().filter(|it| it.welcomed && it.strand.is_written());
+            let ready = self.spare.as_mut().filter(|it| it.welcomed && it.socket.is_written());
             let turn = self.turns.take(now, &self.main.output, ready.is_some());
             if let Turn::Spare(patch) = &turn {
-                ready.expect("it was ready").strand.output.push_frame(patch);
+                ready.expect("it was ready").socket.output.push_frame(patch);
             }
-            self.spare.take_if(|spare| matches!(spare.strand.poll_write(cx), Poll::Ready(Err(_))));
+            self.spare.take_if(|spare| matches!(spare.socket.poll_write(cx), Poll::Ready(Err(_))));
             if turn == Turn::Main {
                 ready!(self.main.poll_write(cx))?;
             }
@@ -250,9 +250,9 @@ impl Connection {
         let is_due = self.spare_tried_at.is_none_or(|at| at + SPARE_RETRY_GAP <= now);
         let is_wanted = self.accepted.is_some() && self.spare.is_none() && is_due;
         if is_wanted && let Some(stream) = self.streams.values().next() {
-            let strand = self.dialer.dial(&stream.target, Purpose::Spare(self.name));
+            let socket = self.dialer.dial(&stream.target, Purpose::Spare(self.name));
             (self.spare, self.spare_tried_at) =
-                (Some(Spare { strand, welcomed: false }), Some(now));
+                (Some(Spare { socket, welcomed: false }), Some(now));
             cx.waker().wake_by_ref();
         }
     }
@@ -261,8 +261,8 @@ impl Connection {
 impl Spare {
     /// Reads once, and merges each whole patch into `main`.
     fn poll_read(&mut self, cx: &mut Context<'_>, main: &mut Buffer) -> Poll<Result<(), Loss>> {
-        ready!(self.strand.poll_read(cx))?;
-        let input = &mut self.strand.input;
+        ready!(self.socket.poll_read(cx))?;
+        let input = &mut self.socket.input;
         self.welcomed = self.welcomed || pop_welcome(input)?.is_some();
         while self.welcomed
             && let Some(Patch { offset, bytes }) = input.pop_frame(PATCH_BYTES_MAX)?

@@ -19,7 +19,7 @@ use tollgate_wire::{
     tcp, tls,
 };
 
-use crate::{Error, router::Loss, strand::Strand};
+use crate::{Error, router::Loss, socket::Socket};
 
 /// What the kernel may hold unsent. Beyond that, calls wait where the shards can take turns.
 const KERNEL_UNSENT_BYTES: u32 = 128 << 10;
@@ -73,7 +73,7 @@ impl Dialer {
         is_acceptable
     }
 
-    pub fn dial(&self, target: &Target, purpose: Purpose) -> Strand {
+    pub fn dial(&self, target: &Target, purpose: Purpose) -> Socket {
         let Target { node, cluster } = target.clone();
         let tls = self.tls.clone();
         let hello = Hello {
@@ -89,7 +89,7 @@ impl Dialer {
             let name = tls::replica_name(cluster.placement(node).map(|it| it.machine.as_str()));
             open(host, port, tls.map(|tls| (tls, name))).await
         };
-        Strand::new(&hello, dialing.boxed())
+        Socket::new(&hello, dialing.boxed())
     }
 }
 

@@ -54,8 +54,8 @@ mod pending;
 mod pool;
 pub mod router;
 mod shard;
+mod socket;
 mod spacing;
-mod strand;
 mod wallets;
 
 pub use audit::Audit;

@@ -64,7 +64,7 @@ pub(crate) struct Election {
     rng: SmallRng,
     started_at: Instant,
     due: Instant,
-    loyal_until: Instant,
+    lease_granted_until: Instant,
     /// When the leader last said that it was stalled, and for how long, if that was its last word.
     stall: Option<(Instant, Duration)>,
     held_until: Instant,
@@ -92,7 +92,7 @@ pub(crate) struct Election {
     /// The last of them, and until when nobody else gets our pre-vote.
     backed: Option<(Seat, Instant)>,
     /// Until when each peer with a better claim than ours may hold a pre-vote of ours.
-    rivals: BySeat<Option<Instant>>,
+    competitors: BySeat<Option<Instant>>,
     overslept: bool,
 }
 
@@ -115,7 +115,7 @@ impl Election {
             rng: SmallRng::seed_from_u64(seed),
             started_at: now,
             due: now,
-            loyal_until: now,
+            lease_granted_until: now,
             stall: None,
             held_until: now,
             repeat: None,
@@ -131,7 +131,7 @@ impl Election {
             last_leader: None,
             yielded: BySeat::default(),
             backed: None,
-            rivals: BySeat::default(),
+            competitors: BySeat::default(),
             overslept: false,
         }
     }
@@ -148,23 +148,23 @@ impl Election {
 
     /// For how long after hearing from a leader a follower backs nobody else. It is short of the
     /// timeout, since the first to stand may have heard the leader a heartbeat earlier.
-    pub fn loyalty(&self) -> Duration {
+    pub fn lease_duration(&self) -> Duration {
         self.timeout * 5 / 6
     }
 
-    pub fn is_loyal(&self, now: Instant) -> bool {
-        now < self.loyal_until
+    pub fn grants_lease(&self, now: Instant) -> bool {
+        now < self.lease_granted_until
     }
 
     pub fn last_leader(&self) -> Option<Seat> {
         self.last_leader
     }
 
-    /// Stays loyal for as long as the process before ours could have promised to.
-    pub fn resume_loyalty(&mut self) {
-        let until = self.started_at + self.loyalty();
-        if self.loyal_until < until {
-            self.loyal_until = until;
+    /// Honours the lease for as long as the process before ours could have promised to.
+    pub fn resume_lease(&mut self) {
+        let until = self.started_at + self.lease_duration();
+        if self.lease_granted_until < until {
+            self.lease_granted_until = until;
             self.joined(until);
         }
     }
@@ -183,7 +183,7 @@ impl Election {
 
     /// The preferred seat stands at once, and the others leave it time to win.
     pub fn joined(&mut self, now: Instant) {
-        if !self.is_loyal(now) && self.phase == Phase::Idle {
+        if !self.grants_lease(now) && self.phase == Phase::Idle {
             let wait = self.timeout + self.turn_after(0);
             self.due = if self.seat == 0 { now } else { now + wait };
         }
@@ -191,10 +191,10 @@ impl Election {
 
     pub fn heard_leader(&mut self, now: Instant, leader: Seat) {
         self.due = now + self.timeout + self.turn_after(leader);
-        (self.loyal_until, self.last_leader) = (now + self.loyalty(), Some(leader));
+        (self.lease_granted_until, self.last_leader) = (now + self.lease_duration(), Some(leader));
         (self.phase, self.quiet_since, self.stall) = (Phase::Idle, now, None);
         (self.next_notice, self.patient_until) = (None, now);
-        self.rivals = BySeat::default();
+        self.competitors = BySeat::default();
         (self.yielded, self.overslept) = (BySeat::default(), false);
     }
 
@@ -213,9 +213,9 @@ impl Election {
     /// The leader seems to be dead. Its lease still runs out first, since a firewall may have faked that.
     pub fn lost_leader(&mut self, now: Instant, leader: Seat) {
         if planted::bug("refusal-ends-lease") {
-            self.loyal_until = now;
+            self.lease_granted_until = now;
         }
-        self.due = self.due.min(now.max(self.loyal_until) + self.turn_after(leader));
+        self.due = self.due.min(now.max(self.lease_granted_until) + self.turn_after(leader));
     }
 
     /// We have voted for `candidate`, who may be ourselves.
@@ -348,7 +348,7 @@ impl Election {
         sync_time.is_some_and(|time| time <= limit)
     }
 
-    /// A rival with a worse claim stands in our term. Unless it is soon heard to lead, nobody will.
+    /// A competing candidate with a worse log stands in our term. Unless it is soon heard to lead, nobody will.
     pub fn contest(&mut self, now: Instant) {
         self.due = self.due.min(now + self.percent(15, 20));
     }
@@ -357,7 +357,7 @@ impl Election {
         self.repeat = Some((now + self.timeout / REPEATS_PER_TIMEOUT, REPEATS));
     }
 
-    /// Whether to send our requests again. They may have been lost, or have found a voter loyal.
+    /// Whether to send our requests again. They may have been lost, or have found a voter bound by a lease.
     pub fn take_repeat(&mut self, now: Instant, is_standing: bool) -> bool {
         self.repeat.take_if(|_| !is_standing);
         let Some((_, left)) = self.repeat.take_if(|(at, _)| now >= *at) else { return false };
@@ -370,23 +370,23 @@ impl Election {
         let yields = !std::mem::replace(&mut self.yielded[usize::from(seat)], true);
         if yields {
             self.hold_back(now);
-            // Rivals who got it at once would split the term, and that costs another sync.
+            // Competing candidates who got it at once would split the term, and that costs another sync.
             self.backed = Some((seat, now + sync_time.min(self.timeout / 2)));
         }
         yields
     }
 
     /// We have granted a pre-vote to `seat`, whose claim is better. It keeps that until its next turn.
-    pub fn note_rival(&mut self, now: Instant, seat: Seat) {
-        self.rivals[usize::from(seat)] = Some(now + self.timeout / 2);
+    pub fn note_competitor(&mut self, now: Instant, seat: Seat) {
+        self.competitors[usize::from(seat)] = Some(now + self.timeout / 2);
     }
 
-    /// Whether one of our `pre_votes` is from a better rival that holds ours, so that both might stand.
+    /// Whether one of our `pre_votes` is from a better competing candidate that holds ours, so that both might stand.
     pub fn is_crossed(&self, now: Instant, pre_votes: &Tally) -> bool {
-        (0..).zip(self.rivals).any(|(seat, until)| Some(now) < until && pre_votes.has(seat))
+        (0..).zip(self.competitors).any(|(seat, until)| Some(now) < until && pre_votes.has(seat))
     }
 
-    /// Leaves a rival the time to win.
+    /// Leaves a competing candidate the time to win.
     pub fn hold_back(&mut self, now: Instant) {
         self.due = self.due.max(now + self.percent(50, 80));
     }

@@ -258,7 +258,7 @@ impl Follower {
         Append {
             term: node.term(),
             round,
-            has_barrier: false,
+            has_read_index: false,
             beat: 0,
             previous,
             oldest: previous == base,

@@ -9,7 +9,7 @@
 //!
 //! | module | its one idea |
 //! |---|---|
-//! | `rejoin` | every start is mute until it has shown that it forgot nothing that matters |
+//! | `rejoin` | every start is recovering until it has shown that it forgot nothing that matters |
 //! | `roster` | which disk and process hold each seat, and how far each seat is known to have got |
 //! | `lineage` | who led each stretch of the log, so that two histories never pass for one |
 //! | `election` | when to stand, so that failover is quick and votes rarely split |
@@ -52,5 +52,5 @@ pub use consensus::{Consensus, Output, Role, WaitingFor};
 pub use message::Message;
 pub use record::{Answer, Entry, Holder, MAX_SEATS, Position, Read, Record, Seat, Standing, Write};
 pub use recovered::{Disk, Recovered};
-pub use rejoin::{Evidence, Mute, PeerSummary};
+pub use rejoin::{Evidence, PeerSummary, Recovering};
 pub use sync_delay::sync_delay;

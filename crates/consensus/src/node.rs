@@ -16,7 +16,7 @@ use raft::{Progress, ProgressState, Raft, StateRole};
 use crate::evicted::Evicted;
 use crate::lineage::Lineage;
 use crate::log::{Log, to_raft};
-use crate::message::{Append, Canvass, LogChunk, Outcome, Vote};
+use crate::message::{Append, LogChunk, Outcome, Vote, VoteRequest};
 use crate::writer::Writer;
 use crate::{Config, Entry, Limits, Position, Recovered, Seat};
 
@@ -208,7 +208,7 @@ impl Node {
     }
 
     /// Gives no answer to a request from an earlier term.
-    pub fn handle_vote_request(&mut self, from: Seat, request: Canvass) -> Option<Vote> {
+    pub fn handle_vote_request(&mut self, from: Seat, request: VoteRequest) -> Option<Vote> {
         let before = (self.term(), self.vote());
         self.step(eraftpb::Message {
             log_term: request.last.term,
@@ -456,7 +456,9 @@ mod tests {
         let mut node = Node::new(&Config::new(0, 3), Recovered::new(Disk::Lost, last), 0);
         node.spend_vote(7);
         let granted = [7, 8].map(|term| {
-            node.handle_vote_request(1, Canvass { term, kind: Ballot::Real, last }).unwrap().granted
+            node.handle_vote_request(1, VoteRequest { term, kind: Ballot::Real, last })
+                .unwrap()
+                .granted
         });
         assert_eq!(granted, [false, true]);
     }
@@ -515,7 +517,7 @@ mod tests {
         let append = |previous, entries| Append {
             term: 1,
             round: 0,
-            has_barrier: false,
+            has_read_index: false,
             beat: 0,
             previous,
             oldest: false,

@@ -140,7 +140,7 @@ pub struct Holder {
     /// Rises when the seat is moved.
     pub generation: u32,
     /// Rises when a disk that is empty, copied or old takes the seat within that generation.
-    pub claim: u64,
+    pub disk_epoch: u64,
     /// Random, since two disks may make the same claim at once.
     pub tiebreak: u32,
 }
@@ -148,7 +148,7 @@ pub struct Holder {
 impl Holder {
     /// Whether the process with this incarnation made the claim, and did not find it on its disk.
     pub(crate) fn is_claim_of(self, incarnation: u64) -> bool {
-        self.claim > 0 && self.tiebreak == incarnation as u32
+        self.disk_epoch > 0 && self.tiebreak == incarnation as u32
     }
 
     /// The first of a generation.

@@ -44,7 +44,7 @@ impl Roster {
         let own = usize::from(config.seat);
         let configured = Holder::first(config.generations.get(own).copied().unwrap_or(0));
         let holder = match (&recovered.standing, recovered.disk()) {
-            // The replaced replica, restarted with the new settings, must not pass for its heir.
+            // The replaced replica, restarted with the new settings, must not pass for its replacement.
             (Some(standing), Disk::Intact | Disk::Old) => standing.holder,
             (Some(standing), _) if standing.holder.generation == configured.generation => {
                 standing.holder
@@ -96,7 +96,7 @@ impl Roster {
             None => self.latest_commit().index.saturating_mul(2).saturating_add(1),
         };
         let known = &mut self.known[self.own].holder;
-        known.claim = known.claim.saturating_add(1).max(least);
+        known.disk_epoch = known.disk_epoch.saturating_add(1).max(least);
         known.tiebreak = self.met[self.own] as u32;
         (self.holder, self.has_claimed) = (*known, true);
     }

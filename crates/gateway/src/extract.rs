@@ -74,7 +74,7 @@ pub fn turned_away(method: &Method, problem: Problem) -> Problem {
     }
 }
 
-/// The body's bytes, which the door has already read and limited.
+/// The body's bytes, which the middleware has already read and limited.
 pub struct Raw(pub Bytes);
 
 impl<S: Sync> FromRequest<S> for Raw {

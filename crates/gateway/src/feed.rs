@@ -30,7 +30,7 @@ const REPLICA_WAIT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// What following a shard yields.
-pub enum News {
+pub enum FeedUpdate {
     Item(FeedItem),
     /// Everything through this event has been yielded, or does not concern the reader.
     Through(Cursor),
@@ -123,7 +123,7 @@ impl Feeds {
         shard: ShardId,
         Start { cursor, guessed_at_ms }: Start,
         wallet: Option<WalletId>,
-    ) -> impl Stream<Item = News> + use<> {
+    ) -> impl Stream<Item = FeedUpdate> + use<> {
         let feeds = self.clone();
         let pending = PendingTracker::default();
         let follower = Follower {
@@ -183,7 +183,7 @@ impl Follower {
         }
     }
 
-    async fn next_page(&mut self) -> (Vec<News>, News) {
+    async fn next_page(&mut self) -> (Vec<FeedUpdate>, FeedUpdate) {
         loop {
             let (after, limit) = (Some(self.cursor), self.feeds.page_items());
             let mut page = self.client.feed_up_to(self.shard, after, self.wallet, limit).await;
@@ -193,7 +193,7 @@ impl Follower {
                 match self.may_skip_forgotten_events().await {
                     Ok(true) => {
                         self.cursor = Cursor { event, term, nonce, ..self.cursor };
-                        return (Vec::new(), News::Through(self.cursor));
+                        return (Vec::new(), FeedUpdate::Through(self.cursor));
                     }
                     Ok(false) => {}
                     Err(error) => page = Err(error),
@@ -203,11 +203,11 @@ impl Follower {
                 Ok(page) => {
                     (self.cursor, self.stalled, self.guessed_at_ms) = (page.cursor, false, None);
                     let items = self.pending.complete(page.items, limit.into());
-                    let news = items.into_iter().map(News::Item);
-                    return (news.collect(), News::Through(page.cursor));
+                    let news = items.into_iter().map(FeedUpdate::Item);
+                    return (news.collect(), FeedUpdate::Through(page.cursor));
                 }
                 Err(problem) if !problem.is_transient() => {
-                    return (Vec::new(), News::Refused(problem));
+                    return (Vec::new(), FeedUpdate::Refused(problem));
                 }
                 Err(_) if self.stalled => {
                     tokio::time::sleep(RETRY_PAUSE).await;
@@ -215,7 +215,7 @@ impl Follower {
                 }
                 Err(_) => {
                     self.stalled = true;
-                    return (Vec::new(), News::Stalled);
+                    return (Vec::new(), FeedUpdate::Stalled);
                 }
             }
         }

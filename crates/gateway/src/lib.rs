@@ -2,14 +2,13 @@
 //!
 //! A gateway keeps no state and holds no authority. It passes each caller's token to the replicas,
 //! and tickets and cursors are kept by callers, so any gateway can take any request and one can die
-//! at any time. A request goes from `listener` through `door` to one of the `routes`.
+//! at any time. A request goes from `listener` through `middleware` to one of the `routes`.
 
 pub mod api;
 mod batch;
 mod budget;
 mod connections;
 mod cursor;
-mod door;
 mod extract;
 mod feed;
 mod forward;
@@ -22,6 +21,7 @@ mod idempotency;
 mod listener;
 mod long_poll;
 mod metrics;
+mod middleware;
 mod newcomers;
 mod origin;
 mod read_quota;
@@ -49,7 +49,7 @@ use tollgate_ledger::Tier;
 use tollgate_wire::{Cluster, tls::SecretsDir};
 
 use crate::{
-    budget::Budgets, door::Door, feed::Feeds, metrics::Meters, routes::ClusterJson,
+    budget::Budgets, feed::Feeds, metrics::Meters, middleware::Middleware, routes::ClusterJson,
     survey::Surveyor, tokens::TransferTokens,
 };
 
@@ -130,7 +130,7 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         stopping: CancellationToken::new(),
     });
     let router = routes::router(gateway.clone(), dev_control.filter(|_| is_dev));
-    let door = Door { gateway: gateway.clone(), router };
+    let middleware = Middleware { gateway: gateway.clone(), router };
     let listener = listener::bind(listen)
         .with_context(|| format!("the gateway cannot listen on {listen}; choose another port"))?;
     tracing::info!(%listen, tls = tls.is_some(), "the gateway is listening");
@@ -143,7 +143,10 @@ pub async fn run(options: Options, shutdown: impl Future) -> anyhow::Result<()> 
         shutdown.await;
         gateway.stopping.cancel();
     };
-    tokio::join!(stop, listener::serve(listener, connections_max, tls, door, &gateway.stopping));
+    tokio::join!(
+        stop,
+        listener::serve(listener, connections_max, tls, middleware, &gateway.stopping)
+    );
     Ok(())
 }
 

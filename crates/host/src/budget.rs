@@ -49,9 +49,9 @@ pub(crate) struct Budget {
     borrowed_log_bytes: usize,
     request_bytes: usize,
     frozen: usize,
-    loans: usize,
-    needed_loans: usize,
-    stalled_loans: usize,
+    snapshot_transfers: usize,
+    needed_snapshot_transfers: usize,
+    stalled_snapshot_transfers: usize,
     /// The replicas that want a snapshot. Only the first few may fetch.
     fetchers: Queue,
 }
@@ -71,9 +71,14 @@ impl Budget {
             request_bytes: limit(request_bytes, self.request_bytes),
             may_freeze: !self.is_frozen_at_limit(),
             fetch: if has_turn { FetchTurn::Now } else { FetchTurn::NotNow },
-            loans: copies.saturating_sub(self.loans - own.usage.loans),
-            needed_loans: copies.saturating_sub(self.needed_loans - own.usage.needed_loans),
-            stalled_loans: copies.saturating_sub(self.stalled_loans - own.usage.stalled_loans),
+            snapshot_transfers: copies
+                .saturating_sub(self.snapshot_transfers - own.usage.snapshot_transfers),
+            needed_snapshot_transfers: copies.saturating_sub(
+                self.needed_snapshot_transfers - own.usage.needed_snapshot_transfers,
+            ),
+            stalled_snapshot_transfers: copies.saturating_sub(
+                self.stalled_snapshot_transfers - own.usage.stalled_snapshot_transfers,
+            ),
         }
     }
 
@@ -97,9 +102,21 @@ impl Budget {
         update(&mut self.borrowed_log_bytes, old.borrowed_log_bytes, borrowed_log_bytes);
         update(&mut self.request_bytes, old.usage.request_bytes, usage.request_bytes);
         update(&mut self.frozen, old.usage.is_frozen.into(), usage.is_frozen.into());
-        update(&mut self.loans, old.usage.loans, usage.loans);
-        update(&mut self.needed_loans, old.usage.needed_loans, usage.needed_loans);
-        update(&mut self.stalled_loans, old.usage.stalled_loans, usage.stalled_loans);
+        update(
+            &mut self.snapshot_transfers,
+            old.usage.snapshot_transfers,
+            usage.snapshot_transfers,
+        );
+        update(
+            &mut self.needed_snapshot_transfers,
+            old.usage.needed_snapshot_transfers,
+            usage.needed_snapshot_transfers,
+        );
+        update(
+            &mut self.stalled_snapshot_transfers,
+            old.usage.stalled_snapshot_transfers,
+            usage.stalled_snapshot_transfers,
+        );
         if usage.fetch == old.usage.fetch {
             return Vec::new();
         }

@@ -287,7 +287,7 @@ fn a_donor_sends_a_few_snapshots_at_a_time() {
     let (mut servers, mut most) = (Servers::with_machines_behind(5, 2), 0);
     // Only machine 1 is asked first, so the others would hardly be.
     servers.run_until(|it| {
-        most = most.max(it.hosts[1].replicas().map(|it| it.usage().loans).sum());
+        most = most.max(it.hosts[1].replicas().map(|it| it.usage().snapshot_transfers).sum());
         it.copied(3).len() + it.copied(4).len() == (2 * SHARDS).into()
     });
     assert_eq!(most, COPIES_MAX);

@@ -23,9 +23,9 @@ pub struct Head {
 
 impl Head {
     /// The place of the receipt that follows this one.
-    pub fn then(self, transfer: &Transfer, refund: Option<Refund>) -> Self {
+    pub fn then(self, transfer: &Transfer, returned: Option<Return>) -> Self {
         let mut buffer = [0; 128];
-        let bytes = postcard::to_slice(&(transfer, refund), &mut buffer).expect("keys are short");
+        let bytes = postcard::to_slice(&(transfer, returned), &mut buffer).expect("keys are short");
         Self { sequence: self.sequence + 1, hash: xxh3_64_with_seed(bytes, self.hash) }
     }
 }
@@ -40,25 +40,25 @@ pub struct Receipt {
     /// The attempt that was offered ahead of it, if one was.
     pub attempt: Option<Attempt>,
     /// Set if the money is on its way back to the payer.
-    pub refund: Option<Refund>,
+    pub returned: Option<Return>,
 }
 
 impl Receipt {
     /// The wallet that gets the money.
     pub fn beneficiary(&self) -> Option<WalletId> {
-        if self.refund.is_some() { self.transfer.payer() } else { self.transfer.payee() }
+        if self.returned.is_some() { self.transfer.payer() } else { self.transfer.payee() }
     }
 
     /// Whether this is the very receipt that comes after `head`.
     pub fn follows(&self, head: Head) -> bool {
-        self.head == head.then(&self.transfer, self.refund)
+        self.head == head.then(&self.transfer, self.returned)
             || (planted::bug("no-sequence-numbers") && self.head.sequence <= head.sequence + 1)
     }
 }
 
 /// Which receipt is being returned, and why.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refund {
+pub struct Return {
     /// Its sequence number on the opposite channel.
     pub of: u64,
     /// Why it could not be credited.
@@ -72,7 +72,7 @@ pub struct Report {
     pub through: Head,
     /// Its last refund on the opposite channel. Until the source has committed that one, the
     /// report cannot tell it which receipts completed.
-    pub last_refund: u64,
+    pub last_return: u64,
 }
 
 /// A receipt in the outbox.
@@ -99,7 +99,7 @@ pub struct Channel {
     /// The last receipt applied from the peer.
     pub received: Head,
     /// The sequence number of the last refund written for the peer.
-    pub last_refund: u64,
+    pub last_return: u64,
     /// The highest term of the peer that has delivered a receipt or a report, or that another shard's receipts may rest on.
     pub peer_term: u64,
     /// An index that the peer's log had committed in that term: evidence against an old disk there.
@@ -134,8 +134,8 @@ impl Channel {
 
     /// What to tell the peer.
     pub fn report(&self) -> Report {
-        let last_refund = if planted::bug("settle-before-refund") { 0 } else { self.last_refund };
-        Report { through: self.received, last_refund }
+        let last_return = if planted::bug("settle-before-refund") { 0 } else { self.last_return };
+        Report { through: self.received, last_return }
     }
 
     /// The money in the outbox. Some of it may have been credited, and not yet reported.
@@ -161,14 +161,14 @@ impl Channel {
         &mut self,
         transfer: &Transfer,
         attempt: Option<Attempt>,
-        refund: Option<Refund>,
+        returned: Option<Return>,
         since_ms: u64,
     ) -> u64 {
-        self.sent = self.sent.then(transfer, refund);
-        if refund.is_some() {
-            self.last_refund = self.sent.sequence;
+        self.sent = self.sent.then(transfer, returned);
+        if returned.is_some() {
+            self.last_return = self.sent.sequence;
         }
-        let receipt = Receipt { head: self.sent, transfer: transfer.clone(), attempt, refund };
+        let receipt = Receipt { head: self.sent, transfer: transfer.clone(), attempt, returned };
         self.outbox.push_back(Escrowed { receipt, since_ms, refunded: false });
         self.sent.sequence
     }

@@ -49,7 +49,7 @@ pub enum Fact {
         /// On the step that decides the ID: the cap that had moved it from instant to fast.
         downgraded: Option<Cap>,
     },
-    /// A new leader took office. Every attempt of an earlier term that has no event by now is lost.
+    /// A new leader took the lead. Every attempt of an earlier term that has no event by now is lost.
     /// It has that leader's nonce, and the earlier starts that a [search](crate::TermSearch) finds here.
     Term(Term, Nonce, Vec<TermStart>),
 }
@@ -141,7 +141,7 @@ impl Event {
         let Fact::Transfer { transfer, step, .. } = &self.fact else { return None };
         match step {
             Step::Credited | Step::Settled => None,
-            Step::Refunded(_) => Some((Mark::Refund, &transfer.id)),
+            Step::Refunded(_) => Some((Mark::Returned, &transfer.id)),
             Step::Reverted(Reason::Superseded, _) => {
                 Some((Mark::superseded(transfer), &transfer.id))
             }

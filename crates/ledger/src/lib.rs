@@ -31,7 +31,7 @@ pub use anticipate::{ANTICIPATED_MAX, Places, fetch};
 pub use archive::{Archive, Mark, MemoryArchive, PendingRead, Query};
 pub use books::{Books, Breach};
 pub use cap::Cap;
-pub use channel::{Channel, Escrowed, Head, Receipt, Refund, Report};
+pub use channel::{Channel, Escrowed, Head, Receipt, Report, Return};
 pub use cut::{ChannelCut, Cut, Torn, Totals};
 pub use encode::encode;
 pub use event::{Event, Fact, Step};

@@ -9,7 +9,7 @@ use uuid::Uuid;
 /// A shard's number, from zero.
 pub type ShardId = u16;
 
-/// A leader's term of office. A restored cluster starts above every term of its ancestor.
+/// A leader's term. A restored cluster starts above every term of its ancestor.
 pub type Term = u64;
 
 /// A leader's random number, or 0 if it is not known. A shard that has lost its past can give a term
@@ -18,7 +18,6 @@ pub type Nonce = u32;
 
 /// Why a text does not name what it should.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum BadName {
     #[error("a wallet is a whole number from 1 to 18446744073709551615")]
     Wallet,

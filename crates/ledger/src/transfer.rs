@@ -194,7 +194,7 @@ pub enum Reason {
     PayeeClosed,
     /// The issue would take the money in existence beyond 64 bits.
     SupplyLimit,
-    /// The leader that accepted it lost office before committing it.
+    /// The leader that accepted it lost the lead before committing it.
     LeaderLost,
     /// Pending value that it had spent was withdrawn.
     FundsWithdrawn,

@@ -41,11 +41,11 @@ pub struct Allowance {
     /// Whether it may fetch a snapshot from a peer.
     pub fetch: FetchTurn,
     /// It sends no further peer a snapshot once it is sending this many.
-    pub loans: usize,
+    pub snapshot_transfers: usize,
     /// The same for those that are [needed](Urgency::Needed), which do not count the others.
-    pub needed_loans: usize,
+    pub needed_snapshot_transfers: usize,
     /// And again for those whose shards have [stalled](Urgency::Stalled).
-    pub stalled_loans: usize,
+    pub stalled_snapshot_transfers: usize,
 }
 
 impl Allowance {
@@ -56,9 +56,9 @@ impl Allowance {
         request_bytes: usize::MAX,
         may_freeze: true,
         fetch: FetchTurn::Always,
-        loans: usize::MAX,
-        needed_loans: usize::MAX,
-        stalled_loans: usize::MAX,
+        snapshot_transfers: usize::MAX,
+        needed_snapshot_transfers: usize::MAX,
+        stalled_snapshot_transfers: usize::MAX,
     };
 }
 
@@ -74,9 +74,9 @@ pub struct Usage {
     /// Set while it is fetching a snapshot, or has found a donor and waits to be allowed to.
     pub fetch: Option<Urgency>,
     /// How many peers it is sending a snapshot.
-    pub loans: usize,
+    pub snapshot_transfers: usize,
     /// How many of those are needed.
-    pub needed_loans: usize,
+    pub needed_snapshot_transfers: usize,
     /// How many of those are for a shard that has stalled.
-    pub stalled_loans: usize,
+    pub stalled_snapshot_transfers: usize,
 }

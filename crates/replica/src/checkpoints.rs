@@ -17,8 +17,8 @@ use tollgate_wire::{Node, Refusal, Reply, Seat};
 
 use crate::{
     Output,
-    loans::{PIECE_BYTES, pages_from},
     message::Body,
+    snapshot_transfers::{PIECE_BYTES, pages_from},
 };
 
 /// How many cuts are kept, and how many may wait to be summed.

@@ -389,7 +389,7 @@ impl Fetch {
                     urgency: self.urgency,
                 }))
             }
-            // We are silent meanwhile, so a disk that hangs keeps no loan from other replicas.
+            // We are silent meanwhile, so a disk that hangs keeps no snapshot transfer from other replicas.
             Some(_) if is_reading => Ok(None),
             Some(Stream { taken: 0, .. }) => Err(GiveUp),
             Some(_) | None => Ok(Some(self.open_stream(least_index))),
@@ -503,7 +503,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::loans::{Loans, PIECE_BYTES};
+    use crate::snapshot_transfers::{PIECE_BYTES, SnapshotTransfers};
 
     type State = (Books, MemoryArchive);
 
@@ -534,13 +534,15 @@ mod tests {
         // Books get a secret when a term begins, which in these tests only a second leader does.
         let term = 1 + u64::from(books.secret().is_some());
         let (now, position) = (Instant::now(), Position { term, index: 1, nonce: 0 });
-        let (mut fetch, mut loans) = (Fetch::new(0, now, 0), Loans::new(PIECE_BYTES));
+        let (mut fetch, mut snapshot_transfers) =
+            (Fetch::new(0, now, 0), SnapshotTransfers::new(PIECE_BYTES));
         fetch.compared = *compared;
         while let Ok(Some(CatchUp::Ask(ask))) = fetch.poll(now, 1, archive) {
-            loans.lend(now, (1, ask), Some((position, books)));
+            snapshot_transfers.lend(now, (1, ask), Some((position, books)));
             let mut pieces = Vec::new();
-            while loans.next_wake().is_some() {
-                loans.poll(now, Some((position, books)), theirs, |_, piece| pieces.push(piece));
+            while snapshot_transfers.next_wake().is_some() {
+                snapshot_transfers
+                    .poll(now, Some((position, books)), theirs, |_, piece| pieces.push(piece));
             }
             for message in pieces {
                 let CatchUp::Piece(piece) = message else { panic!("{message:?}") };
@@ -695,16 +697,17 @@ mod tests {
         let (mut fetch, mut archive) = (Fetch::new(0, Instant::now(), 0), MemoryArchive::default());
         let mut first_piece_fits = |term, (books, theirs): &State| {
             let lent = Some((Position { term, index: 1, nonce: 0 }, books));
-            let (now, mut loans) = (fetch.next_wake(), Loans::new(PIECE_BYTES));
+            let (now, mut snapshot_transfers) =
+                (fetch.next_wake(), SnapshotTransfers::new(PIECE_BYTES));
             while let Ok(Some(message)) = fetch.poll(fetch.next_wake().max(now), 1, &archive) {
                 if let CatchUp::Ask(ask) = message {
-                    loans.lend(now, (1, ask), lent);
+                    snapshot_transfers.lend(now, (1, ask), lent);
                     break;
                 }
             }
             let mut pieces = Vec::new();
-            while pieces.is_empty() && loans.next_wake().is_some() {
-                loans.poll(now, lent, theirs, |_, piece| pieces.push(piece));
+            while pieces.is_empty() && snapshot_transfers.next_wake().is_some() {
+                snapshot_transfers.poll(now, lent, theirs, |_, piece| pieces.push(piece));
             }
             let Some(CatchUp::Piece(piece)) = pieces.pop() else { panic!("no piece") };
             !piece.contradicts(&archive, &[]) && fetch.take(now, piece, &mut archive).is_ok()
@@ -755,12 +758,14 @@ mod tests {
             state_after(&[shared, (7_000, Op::Begin(2, [0; 32], 0)), (7_100, pending)]);
 
         let (now, theirs, mut pieces) = (Instant::now(), OnDisk(theirs), Vec::new());
-        let (mut fetch, mut loans) = (Fetch::new(0, now, 0), Loans::new(PIECE_BYTES));
+        let (mut fetch, mut snapshot_transfers) =
+            (Fetch::new(0, now, 0), SnapshotTransfers::new(PIECE_BYTES));
         for (term, books, polls) in [(1, &before, 1), (2, &after, 4)] {
             let lent = Some((Position { term, index: term, nonce: 0 }, books));
             let CatchUp::Ask(ask) = fetch.open_stream(1) else { unreachable!() };
-            loans.lend(now, (1, ask), lent);
-            (0..polls).for_each(|_| loans.poll(now, lent, &theirs, |_, it| pieces.push(it)));
+            snapshot_transfers.lend(now, (1, ask), lent);
+            (0..polls)
+                .for_each(|_| snapshot_transfers.poll(now, lent, &theirs, |_, it| pieces.push(it)));
         }
         let CatchUp::Piece(piece) = pieces.remove(0) else { panic!("no piece") };
         let mut archive = MemoryArchive::default();

@@ -27,7 +27,7 @@ pub(crate) enum Body {
     /// Within a shard: what the sender's books hashed to at a checkpoint, which it cut in the entry `at`.
     Digest { checkpoint: u64, at: Position, digest: u64 },
     /// Within a shard: the leader is fleeing a slow machine. With the count of recent flights.
-    Fleeing(u32),
+    Rebalancing(u32),
     /// Between the leaders of two shards.
     Link(LinkMessage),
     /// Among the replicas of two shards whose leaders cannot reach each other.

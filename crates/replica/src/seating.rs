@@ -3,12 +3,12 @@
 //! The cluster file spreads the first seats evenly over the machines, so leadership goes back to
 //! that seat once it has kept up for a while. But a machine can be slow without failing: its host is
 //! crowded, or it has two hot shards. A slow follower is passed over, and a slow leader makes every
-//! one of its clients late. So a leader under far more strain than is typical *flees* to a follower.
+//! one of its clients late. So a leader under far more strain than is typical *rebalances*: it hands over to a follower.
 //!
 //! A seat that is about to move does not lead, since moving a leader would revert payments.
 //!
 //! Strain is only ever compared, so a cluster that is overloaded everywhere stays as it is. Each
-//! flight makes the shard wait longer before the next, and before going back, so a shard that takes
+//! rebalance makes the shard wait longer before the next, and before going back, so a shard that takes
 //! its trouble along soon settles. None of this bears on safety: every move is a planned handover.
 
 use std::time::{Duration, Instant};
@@ -18,17 +18,17 @@ use tollgate_wire::{Cluster, Node, Seat};
 const PREFERRED_SEAT: Seat = 0;
 /// How often it all is looked at.
 const REVIEW_GAP: Duration = Duration::from_millis(250);
-/// How long the preferred seat must have kept up. After a flight from it, that is longer, and doubles.
+/// How long the preferred seat must have kept up. After a rebalance from it, that is longer, and doubles.
 const PROBATION: Duration = Duration::from_secs(5);
-const PROBATION_AFTER_FLIGHT: Duration = Duration::from_secs(120);
+const PROBATION_AFTER_REBALANCE: Duration = Duration::from_secs(120);
 /// Each return that fails doubles the probation, up to this many times. The preferred seat may keep
 /// up with its leader and yet reach too few of the others, and each try holds the shard up.
 const FAILED_RETURNS_MAX: u32 = 6;
-/// How long strain is borne before a first flight. Each flight makes it four times that.
+/// How long strain is borne before a first rebalance. Each rebalance makes it four times that.
 const ENDURANCE: Duration = Duration::from_secs(1);
 const TURNS: u16 = 11;
-/// The most flights that count, and how long it takes for one to be forgotten.
-const FLIGHTS_MAX: u32 = 5;
+/// The most rebalances that count, and how long it takes for one to be forgotten.
+const REBALANCES_MAX: u32 = 5;
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(600);
 /// Nothing is typical of fewer other leaders than this.
 const OTHERS_MIN: usize = 3;
@@ -54,17 +54,17 @@ pub(crate) enum Move {
     Return(Seat),
     /// Our own seat is about to move.
     Leave(Seat),
-    /// With the shard's count of flights, which the other seats must be told.
-    Flee(Seat, u32),
+    /// With the shard's count of rebalances, which the other seats must be told.
+    Rebalance(Seat, u32),
 }
 
 pub(crate) struct Seating {
     node: Node,
     review_at: Instant,
-    /// The shard's recent flights, and when the last was.
-    flights: (u32, Instant),
+    /// The shard's recent rebalances, and when the last was.
+    rebalances: (u32, Instant),
     /// Whether one of them was from the preferred seat. No other says anything against that seat.
-    has_fled_preferred_seat: bool,
+    has_left_preferred_seat: bool,
     /// By seat: its jitter over the last few seconds.
     jitters: Vec<Option<Duration>>,
     strained_from: Instant,
@@ -78,8 +78,8 @@ impl Seating {
         Self {
             node,
             review_at: now,
-            flights: (0, now),
-            has_fled_preferred_seat: false,
+            rebalances: (0, now),
+            has_left_preferred_seat: false,
             jitters: vec![None; seats.into()],
             strained_from: now,
             probation_from: now,
@@ -89,19 +89,19 @@ impl Seating {
 
     /// This replica has begun to lead.
     pub fn begin(&mut self, now: Instant) {
-        let Self { flights, has_fled_preferred_seat, .. } = *self;
+        let Self { rebalances, has_left_preferred_seat, .. } = *self;
         *self = Self {
-            flights,
-            has_fled_preferred_seat,
+            rebalances,
+            has_left_preferred_seat,
             ..Self::new(now, self.node, self.jitters.len() as u8)
         };
     }
 
-    /// The shard's leader, in the seat `from`, is making its flight with this number.
-    pub fn note_flight(&mut self, now: Instant, from: Seat, count: u32) {
-        self.has_fled_preferred_seat =
-            from == PREFERRED_SEAT || (count > 1 && self.has_fled_preferred_seat);
-        self.flights = (count.min(FLIGHTS_MAX), now);
+    /// The shard's leader, in the seat `from`, is making its rebalance with this number.
+    pub fn note_rebalance(&mut self, now: Instant, from: Seat, count: u32) {
+        self.has_left_preferred_seat =
+            from == PREFERRED_SEAT || (count > 1 && self.has_left_preferred_seat);
+        self.rebalances = (count.min(REBALANCES_MAX), now);
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
@@ -114,15 +114,15 @@ impl Seating {
             let jitter = view.followers.iter().find(|(of, _)| *of == seat).map(|it| it.1);
             *smoothed = jitter.map(|new| smoothed.map_or(new, |old| (old * 7 + new) / 8));
         }
-        let (count, fled_at) = self.flights;
-        let flights =
-            count.saturating_sub((now - fled_at).div_duration_f32(FORGOTTEN_AFTER) as u32);
+        let (count, rebalanced_at) = self.rebalances;
+        let rebalances =
+            count.saturating_sub((now - rebalanced_at).div_duration_f32(FORGOTTEN_AFTER) as u32);
         let chosen = (self.departure(now, view))
-            .or_else(|| self.flight(now, view, flights))
-            .or_else(|| self.homecoming(now, view, flights))?;
+            .or_else(|| self.rebalance(now, view, rebalances))
+            .or_else(|| self.homecoming(now, view, rebalances))?;
         (self.strained_from, self.probation_from) = (now, now);
         match chosen {
-            Move::Flee(_, count) => self.note_flight(now, self.node.seat, count),
+            Move::Rebalance(_, count) => self.note_rebalance(now, self.node.seat, count),
             Move::Return(_) | Move::Leave(_) => {
                 self.returns = (self.returns + 1).min(FAILED_RETURNS_MAX)
             }
@@ -144,14 +144,14 @@ impl Seating {
         preferred.or(in_turn).map(|&(seat, _)| Move::Leave(seat))
     }
 
-    fn flight(&mut self, now: Instant, view: &View, flights: u32) -> Option<Move> {
+    fn rebalance(&mut self, now: Instant, view: &View, rebalances: u32) -> Option<Move> {
         let Some(limit) = view.strain_limit().filter(|&limit| view.strain > Some(limit)) else {
             self.strained_from = now;
             return None;
         };
         // Shards take turns, so that each sees where the last has gone.
         let turn = REVIEW_GAP * u32::from(self.node.shard % TURNS);
-        if now < self.strained_from + ENDURANCE * 4u32.pow(flights) + turn {
+        if now < self.strained_from + ENDURANCE * 4u32.pow(rebalances) + turn {
             return None;
         }
         let fair_share = view.cluster.shards.len().div_ceil(view.cluster.machines.len());
@@ -165,18 +165,18 @@ impl Seating {
                 && view.strains_beside(node).all(|strain| strain <= Some(limit));
             is_refuge.then_some((leaders, jitter, seat))
         });
-        refuges.min().map(|(.., seat)| Move::Flee(seat, flights + 1))
+        refuges.min().map(|(.., seat)| Move::Rebalance(seat, rebalances + 1))
     }
 
-    fn homecoming(&mut self, now: Instant, view: &View, flights: u32) -> Option<Move> {
+    fn homecoming(&mut self, now: Instant, view: &View, rebalances: u32) -> Option<Move> {
         let home = Node { seat: PREFERRED_SEAT, ..self.node };
-        let flights = if self.has_fled_preferred_seat { flights } else { 0 };
-        let (is_fit, probation) = match flights {
+        let rebalances = if self.has_left_preferred_seat { rebalances } else { 0 };
+        let (is_fit, probation) = match rebalances {
             0 => (self.jitters[usize::from(PREFERRED_SEAT)].is_some(), PROBATION),
             _ => (
                 self.steady_seats().any(|(seat, _)| seat == PREFERRED_SEAT)
                     && view.strains_beside(home).count() < view.strains_beside(self.node).count(),
-                PROBATION_AFTER_FLIGHT * 2u32.pow(flights - 1),
+                PROBATION_AFTER_REBALANCE * 2u32.pow(rebalances - 1),
             ),
         };
         if !is_fit && view.cluster.joiner_of(self.node).is_none() {
@@ -277,10 +277,13 @@ mod tests {
     }
 
     #[test]
-    fn only_an_outlier_flees() {
+    fn only_an_outlier_rebalances() {
         assert_eq!(Scene::new(0).next_move(), None);
         assert_eq!(Scene { strain: 5, others: [(0, 5); 5], ..Scene::new(0) }.next_move(), None);
-        assert_eq!(Scene { strain: 5, ..Scene::new(0) }.next_move(), Some((Move::Flee(1, 1), 1)));
+        assert_eq!(
+            Scene { strain: 5, ..Scene::new(0) }.next_move(),
+            Some((Move::Rebalance(1, 1), 1))
+        );
 
         let mut forbidden = Scene { strain: 5, ..Scene::new(0) };
         forbidden.cluster.settings.strain_limit_percent = 0;
@@ -302,9 +305,9 @@ mod tests {
             change(&mut scene);
             scene.next_move().map(|(chosen, _)| chosen)
         };
-        assert_eq!(refuge(|scene| scene.jitters[1] = 3), Some(Move::Flee(2, 1)));
-        assert_eq!(refuge(|scene| scene.others[0] = (0, 5)), Some(Move::Flee(2, 1)));
-        assert_eq!(refuge(|scene| scene.others[4] = (2, 1)), Some(Move::Flee(2, 1)));
+        assert_eq!(refuge(|scene| scene.jitters[1] = 3), Some(Move::Rebalance(2, 1)));
+        assert_eq!(refuge(|scene| scene.others[0] = (0, 5)), Some(Move::Rebalance(2, 1)));
+        assert_eq!(refuge(|scene| scene.others[4] = (2, 1)), Some(Move::Rebalance(2, 1)));
         assert_eq!(refuge(|scene| scene.others[..2].fill((0, 5))), None);
     }
 
@@ -323,11 +326,11 @@ mod tests {
     }
 
     #[test]
-    fn after_a_flight_it_goes_back_late_and_only_to_a_steady_seat() {
+    fn after_a_rebalance_it_goes_back_late_and_only_to_a_steady_seat() {
         assert_eq!(Scene::new(1).next_move(), Some((Move::Return(0), 5)));
         for (jitter, expected) in [(1, Some((Move::Return(0), 120))), (3, None)] {
             let mut scene = Scene { jitters: [jitter, 1, 1], ..Scene::new(1) };
-            scene.seating.note_flight(scene.now, PREFERRED_SEAT, 1);
+            scene.seating.note_rebalance(scene.now, PREFERRED_SEAT, 1);
             assert_eq!(scene.next_move(), expected);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tollgate_consensus::{Consensus, Evidence, Mute, Seat, WaitingFor};
+use tollgate_consensus::{Consensus, Evidence, Recovering, Seat, WaitingFor};
 use tollgate_wire::{Cluster, DiskEvidence, Node, Trouble};
 
 /// How often the log looks. An ordinary start or election is over before it has looked twice.
@@ -26,32 +26,36 @@ pub(crate) fn diagnose(
             WaitingFor::Followers(late) => Trouble::Stalled { late: nodes(&late) },
         })
     };
-    let Some(mute) = consensus.mute() else { return waiting() };
-    if let (Mute::Greeting | Mute::Suspect, Some(newcomer)) = (mute, newcomer) {
+    let Some(recovering) = consensus.recovering() else { return waiting() };
+    if let (Recovering::Greeting | Recovering::Suspect, Some(newcomer)) = (recovering, newcomer) {
         return Some(Trouble::MissedMove { newcomer });
     }
     let peers = consensus.peer_summary();
     let silent = nodes(&peers.silent);
     let hears_majority = silent.len() <= usize::from(cluster.seat_count() / 2);
-    Some(match mute {
-        Mute::Greeting | Mute::Suspect if !hears_majority => Trouble::NoMajority { silent },
-        Mute::Suspect if peers.all_blank => Trouble::NeverFounded { silent },
-        Mute::Greeting if consensus.is_founding() && !peers.beyond_repair => {
+    Some(match recovering {
+        Recovering::Greeting | Recovering::Suspect if !hears_majority => {
+            Trouble::NoMajority { silent }
+        }
+        Recovering::Suspect if peers.all_blank => Trouble::NeverFounded { silent },
+        Recovering::Greeting if consensus.is_founding() && !peers.beyond_repair => {
             Trouble::FirstStart { silent }
         }
-        Mute::Greeting | Mute::Suspect if silent.is_empty() => match peers.beyond_repair {
-            // This one was founded. Its peers were not, and say so themselves.
-            true if peers.all_blank => Trouble::NoLeader { silent },
-            true => Trouble::DoubtedMajority,
-            false if peers.is_longest_log_superseded => Trouble::SupersededLog,
-            false => Trouble::Grace { silent },
-        },
-        Mute::Greeting if cluster.settings.strict && !consensus.is_vouched_for() => {
+        Recovering::Greeting | Recovering::Suspect if silent.is_empty() => {
+            match peers.beyond_repair {
+                // This one was founded. Its peers were not, and say so themselves.
+                true if peers.all_blank => Trouble::NoLeader { silent },
+                true => Trouble::DoubtedMajority,
+                false if peers.is_longest_log_superseded => Trouble::SupersededLog,
+                false => Trouble::Grace { silent },
+            }
+        }
+        Recovering::Greeting if cluster.settings.strict && !consensus.is_vouched_for() => {
             Trouble::Strict { silent }
         }
-        Mute::Greeting if !peers.has_sound_majority => Trouble::NoMajority { silent },
-        Mute::Greeting => Trouble::Grace { silent },
-        Mute::Suspect => {
+        Recovering::Greeting if !peers.has_sound_majority => Trouble::NoMajority { silent },
+        Recovering::Greeting => Trouble::Grace { silent },
+        Recovering::Suspect => {
             let evidence = match peers.evidence? {
                 Evidence::Copied => DiskEvidence::Copied,
                 Evidence::Lost => DiskEvidence::Lost,
@@ -59,13 +63,13 @@ pub(crate) fn diagnose(
             };
             Trouble::DoubtedDisk { evidence, silent }
         }
-        Mute::Refuted => Trouble::MissingCommit { silent },
-        Mute::CatchingUp => waiting().unwrap_or(Trouble::CatchingUp),
-        Mute::Replaced => Trouble::Replaced,
-        Mute::Superseded => Trouble::Superseded,
-        Mute::Diverged => Trouble::Diverged,
+        Recovering::Refuted => Trouble::MissingCommit { silent },
+        Recovering::CatchingUp => waiting().unwrap_or(Trouble::CatchingUp),
+        Recovering::Replaced => Trouble::Replaced,
+        Recovering::Superseded => Trouble::Superseded,
+        Recovering::Diverged => Trouble::Diverged,
         // The replica asked for this itself, and knows why.
-        Mute::Stopped => return None,
+        Recovering::Stopped => return None,
     })
 }
 

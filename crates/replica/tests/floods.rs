@@ -330,7 +330,7 @@ fn a_flood_of_lookups_that_wait_for_a_shard_that_is_away() {
     let mut leader = Leader::start(Scope::Read);
     leader.ask(PAYER, pay("stuck", AWAY, Tier::Fast)).0.unwrap();
     let lookup = Request::Lookup { id: id("stuck"), ticket: None, wait: Tier::Safe };
-    // They are sent bit by bit, so that each gets past its barrier and waits.
+    // They are sent bit by bit, so that each gets past its read index and waits.
     for _ in 0..2_100 {
         leader.flood(&lookup, 100);
         leader.turn();

@@ -412,7 +412,7 @@ fn a_leader_whose_lease_has_lapsed_serves_a_valid_token_once_a_majority_answers(
     assert!(matches!(shard.answer(sent), Ok(Reply::Answer(_))));
 }
 
-/// The lease comes back before the barrier passes, or more payments wait than a turn serves reads.
+/// The lease comes back before the read index passes, or more payments wait than a turn serves reads.
 #[test]
 fn a_payment_that_has_found_the_lease_lapsed_is_not_overtaken() {
     for (is_heartbeat_ahead, ahead_count) in [(true, 0), (false, 2_000)] {

@@ -304,7 +304,7 @@ fn save(
         let shared = snapshots.upgrade()?;
         let mut snapshots = shared.lock().unwrap_or_else(PoisonError::into_inner);
         if is_urgent {
-            snapshots.hurry();
+            snapshots.stop_resting();
         }
         // Until now the log would bring back any move that the file had lost in a crash.
         match cluster_file.flush().and_then(|()| Ok(snapshots.save(position, &books)?)) {

@@ -32,6 +32,6 @@ mod world;
 
 pub use oracle::Violation;
 pub use paths::Paths;
-pub use run::{Batch, Mode, Report, run};
+pub use run::{Batch, Mode, SeedResult, run};
 pub use story::tell;
 pub use world::Layout;

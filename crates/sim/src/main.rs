@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use tollgate_sim::{Batch, Layout, Mode, Report, Violation};
+use tollgate_sim::{Batch, Layout, Mode, SeedResult, Violation};
 
 /// How many seeds are run between two looks at the results, and the same in a hunt. At each look
 /// the cores wait for the slowest seed.
@@ -78,7 +78,7 @@ fn main() -> ExitCode {
 
 /// The first seed at which the oracle found fault and by which rule, and the same for the checker.
 fn catches(batch: &Batch) -> [Option<String>; 2] {
-    let first = |judge: fn(&Report) -> Option<&Violation>| {
+    let first = |judge: fn(&SeedResult) -> Option<&Violation>| {
         let mut failures = batch.failures.iter();
         failures.find_map(|it| Some(format!("seed {}: {}", it.seed, judge(it)?.rule)))
     };

@@ -62,7 +62,7 @@ pub enum Path {
     StartWaitedForDisk,
     Retired,
     MovedToRunningServer,
-    HeirJoined,
+    ReplacementJoined,
     JoinerSeated,
     JoinerCalledOff,
     JoinerRestartedWithCopy,

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_ledger::{Amount, Attempt, Channel, Receipt, Refund, ShardId};
+use tollgate_ledger::{Amount, Attempt, Channel, Receipt, Return, ShardId};
 
 use crate::Offer;
 
@@ -96,8 +96,8 @@ impl Outlet {
 
     /// Takes note if a receipt from the peer is a refund. Says no to one that returns nothing which
     /// we sent, since the books would.
-    pub(crate) fn take_refund(&mut self, channel: &Channel, receipt: &Receipt) -> bool {
-        let Some(Refund { of, .. }) = receipt.refund else { return true };
+    pub(crate) fn take_return(&mut self, channel: &Channel, receipt: &Receipt) -> bool {
+        let Some(Return { of, .. }) = receipt.returned else { return true };
         let sent = channel.after(of.saturating_sub(1)).next().filter(|sent| !sent.refunded);
         let genuine = of > self.reported.max(self.refunded)
             && sent.is_some_and(|sent| sent.receipt.transfer == receipt.transfer);

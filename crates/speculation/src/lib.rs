@@ -1,4 +1,4 @@
-//! What a leader shows before the books have it: lots, held debits and caps.
+//! What a leader shows before the books have it: lots, dependent debits and caps.
 //!
 //! A [`Speculation`] lives in one leader's memory for one term. It knows the books as they will be
 //! once everything proposed has committed, and the pending value on top of that. It changes the
@@ -12,7 +12,7 @@ mod admit;
 mod allowance;
 mod caps;
 mod lots;
-mod purse;
+mod overlay;
 mod unshown;
 
 use std::{
@@ -32,11 +32,11 @@ pub use self::{
     admit::{Mode, Obstacle, Verdict},
     allowance::{Inlets, Outlet},
     caps::Caps,
-    purse::{DEPENDS_ON_MAX, Pending, View},
+    overlay::{DEPENDS_ON_MAX, Pending, View},
 };
 use self::{
-    lots::{Held, Lot, LotId},
-    purse::Purses,
+    lots::{Dependent, Lot, LotId},
+    overlay::WalletOverlays,
     unshown::Unshown,
 };
 
@@ -53,7 +53,7 @@ pub struct Offer {
 
 /// Something that another shard must hear, in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum News {
+pub enum PeerUpdate {
     /// Show this as pending.
     Offer(Offer),
     /// That attempt will never commit.
@@ -77,7 +77,7 @@ pub struct Effects {
     /// To be logged in this order, none left out.
     pub ops: Vec<Op>,
     /// For other shards.
-    pub news: Vec<(ShardId, News)>,
+    pub news: Vec<(ShardId, PeerUpdate)>,
     /// For readers of the feed. None while nobody reads.
     pub notices: Option<Vec<(Notice, Transfer)>>,
 }
@@ -124,11 +124,11 @@ pub struct Speculation {
     /// False once the leader means to hand over.
     willing: bool,
     /// From when the leader may have been replaced without knowing it.
-    tenure: Option<Instant>,
+    lease: Option<Instant>,
     attempts: u64,
     exposure: Exposure,
 
-    purses: Purses,
+    overlays: WalletOverlays,
     opening: HashSet<WalletId>,
     closing: HashSet<WalletId>,
     issuing: Amount,
@@ -143,8 +143,8 @@ pub struct Speculation {
     shown: VecDeque<(Instant, LotId)>,
     unshown: Unshown,
     /// By attempt number.
-    held: HashMap<u64, Held>,
-    /// Held debits that have lost a lot, and the transfer that was behind it.
+    dependents: HashMap<u64, Dependent>,
+    /// Dependent debits that have lost a lot, and the transfer that was behind it.
     doomed: VecDeque<(u64, TransferId)>,
     /// None of them is reverted before this.
     revert_at: Option<Instant>,
@@ -161,10 +161,10 @@ impl Speculation {
             term,
             limits,
             willing: true,
-            tenure: None,
+            lease: None,
             attempts: 0,
             exposure: Exposure::default(),
-            purses: Purses::default(),
+            overlays: WalletOverlays::default(),
             opening: HashSet::default(),
             closing: HashSet::default(),
             issuing: Amount::ZERO,
@@ -174,7 +174,7 @@ impl Speculation {
             lots: BTreeMap::new(),
             shown: VecDeque::new(),
             unshown: Unshown::default(),
-            held: HashMap::default(),
+            dependents: HashMap::default(),
             doomed: VecDeque::new(),
             revert_at: None,
             effects: Effects::default(),
@@ -188,7 +188,7 @@ impl Speculation {
 
     /// Gives back the room that a burst has left, since sparse tables do not stay in the cache.
     pub fn trim(&mut self) {
-        self.purses.trim();
+        self.overlays.trim();
     }
 
     /// Goes by these limits from now on. What was accepted under the old ones stays accepted.
@@ -203,13 +203,13 @@ impl Speculation {
 
     /// Takes no instant transfers from this time on, unless it is moved. A successor may have
     /// decided their IDs, and this leader would call them tentative.
-    pub fn set_tenure(&mut self, tenure: Option<Instant>) {
-        self.tenure = tenure;
+    pub fn set_lease(&mut self, lease: Option<Instant>) {
+        self.lease = lease;
     }
 
     /// Whether this leader can be sure that it has no successor.
-    pub fn has_tenure(&self, now: Instant) -> bool {
-        self.tenure.is_none_or(|end| now < end)
+    pub fn has_lease(&self, now: Instant) -> bool {
+        self.lease.is_none_or(|end| now < end)
     }
 
     /// What is under way towards `peer`.
@@ -252,10 +252,10 @@ impl Speculation {
     pub fn close(&mut self, books: &Books, id: WalletId) -> bool {
         let closable = books.wallet(id).is_some_and(|each| !each.closed && each.balance.is_zero())
             && !self.closing.contains(&id)
-            && self.purses.get(id).is_none_or(|purse| purse.only_shows_lots())
+            && self.overlays.get(id).is_none_or(|overlay| overlay.only_shows_lots())
             && !books.has_escrow(id, |peer| self.outlet(peer).reported());
         if closable {
-            let lots = self.purses.get(id).map(|purse| purse.lots.clone());
+            let lots = self.overlays.get(id).map(|overlay| overlay.lots.clone());
             lots.into_iter().flatten().for_each(|lot| self.withdraw_lot(books, lot));
             self.closing.insert(id);
             self.effects.ops.push(Op::Close(id));
@@ -278,12 +278,12 @@ impl Speculation {
     ) -> Result<(), OutOfSequence> {
         let received = &mut self.received[usize::from(source)];
         let is_repeat = receipt.head.sequence < received.sequence || receipt.head == *received;
-        if is_repeat && !(planted::bug("no-sequence-numbers") && receipt.refund.is_none()) {
+        if is_repeat && !(planted::bug("no-sequence-numbers") && receipt.returned.is_none()) {
             return Ok(());
         }
         let wallet = receipt.beneficiary().filter(|&wallet| books.remote(wallet).is_none());
         let wallet = wallet.filter(|_| receipt.follows(*received)).ok_or(OutOfSequence)?;
-        if !self.outlets[usize::from(source)].take_refund(books.channel(source), &receipt) {
+        if !self.outlets[usize::from(source)].take_return(books.channel(source), &receipt) {
             return Err(OutOfSequence);
         }
         *received = receipt.head;
@@ -292,7 +292,7 @@ impl Speculation {
         lot.inspect(|&lot| self.unshown.remove(lot));
         let payable = self.standing(books, wallet) == Standing::Open;
         if payable {
-            self.purses.credit(books, wallet, &receipt.transfer, 0);
+            self.overlays.credit(books, wallet, &receipt.transfer, 0);
         }
         // Promoting a lot that says something else would make firm what never arrives.
         let differs =
@@ -313,7 +313,7 @@ impl Speculation {
             Op::Credit { receipt, .. } => {
                 let wallet = receipt.beneficiary().expect("the books took the receipt");
                 if books.wallet(wallet).is_some_and(|wallet| !wallet.closed) {
-                    self.purses.credited(books, wallet);
+                    self.overlays.credited(books, wallet);
                 }
             }
             Op::Open(wallets) => wallets.iter().for_each(|id| _ = self.opening.remove(id)),
@@ -327,12 +327,12 @@ impl Speculation {
 
     fn posted(&mut self, books: &Books, transfer: &Transfer, attempt: Option<Attempt>) {
         match transfer.payer() {
-            Some(payer) => self.purses.debited(books, payer, transfer.amount),
+            Some(payer) => self.overlays.debited(books, payer, transfer.amount),
             None => self.issuing -= transfer.amount,
         }
         match transfer.payee().map(|payee| (payee, books.remote(payee))) {
             Some((_, Some(peer))) => self.outlet_mut(peer).committed(books.channel(peer), attempt),
-            Some((payee, None)) => self.purses.credited(books, payee),
+            Some((payee, None)) => self.overlays.credited(books, payee),
             None => {}
         }
         if attempt.is_some() {
@@ -359,11 +359,11 @@ impl Speculation {
         if transfer.kind == Kind::Issue {
             self.issuing += transfer.amount;
         } else {
-            self.purses.debit(books, transfer.id.wallet, transfer.amount);
+            self.overlays.debit(books, transfer.id.wallet, transfer.amount);
         }
         if let Some(payee) = transfer.payee().filter(|&payee| books.remote(payee).is_none()) {
             let depth = if planted::bug("no-depth-within-a-shard") { 0 } else { depth };
-            self.purses.credit(books, payee, transfer, depth);
+            self.overlays.credit(books, payee, transfer, depth);
         }
         if acceptance.attempt().is_some() {
             self.proposed_at.push_back(now);

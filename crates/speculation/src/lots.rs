@@ -1,6 +1,6 @@
-//! Lots, the debits held on them, and the cascade.
+//! Lots, the debits that depend on them, and the cascade.
 //!
-//! A held debit names the very lots that it drew on, and ends in one of two ways: all of them are
+//! A dependent debit names the very lots that it drew on, and ends in one of two ways: all of them are
 //! promoted and it is proposed behind their credits, or one is withdrawn and it is reverted whole.
 //! It is never rescued with other funds. Final ones would let a revert lower a final balance, and
 //! later lots could end up backing each other in a ring.
@@ -16,7 +16,7 @@ use tollgate_ledger::{
     Acceptance, Amount, Attempt, Books, Op, Reason, ShardId, Term, Transfer, TransferId, WalletId,
 };
 
-use crate::{News, Notice, Offer, Pending, Speculation, Standing, purse::DEPENDS_ON_MAX};
+use crate::{Notice, Offer, PeerUpdate, Pending, Speculation, Standing, overlay::DEPENDS_ON_MAX};
 
 /// The most expiries in one step.
 const EXPIRY_STEP_MAX: usize = 512;
@@ -48,23 +48,23 @@ pub(crate) struct Lot {
     pub unspent: Pending,
     payee: WalletId,
     since: Instant,
-    /// The held debits that drew on it. Some may have been reverted since.
+    /// The dependent debits that drew on it. Some may have been reverted since.
     spenders: SmallVec<[u64; 2]>,
 }
 
 pub(crate) type Draws = SmallVec<[(LotId, Pending); 2]>;
 
 #[derive(Debug)]
-pub(crate) struct Held {
+pub(crate) struct Dependent {
     transfer: Transfer,
     depth: u8,
-    /// The part that is reserved in the payer's purse. It is the whole once all lots are promoted.
+    /// The part that is reserved in the payer's wallet overlay. It is the whole once all lots are promoted.
     firm: Amount,
     /// The lots that it still waits for.
     draws: Draws,
 }
 
-impl Held {
+impl Dependent {
     fn take_draw(&mut self, lot: LotId) -> Pending {
         let place = self.draws.iter().position(|&(id, _)| id == lot);
         self.draws.swap_remove(place.expect("a lot's spenders drew on it")).1
@@ -79,7 +79,7 @@ impl Speculation {
 
     /// The transfers behind a wallet's unspent lots, or some of them if there are very many.
     pub fn lots_of(&self, wallet: WalletId) -> Vec<TransferId> {
-        let lots = self.purses.get(wallet).into_iter().flat_map(|purse| &purse.lots);
+        let lots = self.overlays.get(wallet).into_iter().flat_map(|overlay| &overlay.lots);
         lots.take(DEPENDS_ON_MAX).map(|lot| self.lots[lot].transfer.id.clone()).collect()
     }
 
@@ -95,18 +95,24 @@ impl Speculation {
             && (id.source == books.shard() || self.outlet(id.source).is_linked())
     }
 
-    /// How many debits are held.
-    pub fn held_count(&self) -> usize {
-        self.held.len()
+    /// How many debits are dependent.
+    pub fn dependent_count(&self) -> usize {
+        self.dependents.len()
     }
 
-    /// The held debits whose payees are on this shard, in the order accepted.
-    pub fn held_within_shard(&self, books: &Books) -> impl Iterator<Item = (Attempt, &Transfer)> {
-        let is_here =
-            |held: &Held| held.transfer.payee().is_some_and(|it| books.remote(it).is_none());
-        let held: BTreeMap<_, _> = self.held.iter().filter(|(_, held)| is_here(held)).collect();
-        held.into_iter()
-            .map(|(&number, held)| (Attempt { term: self.term, number }, &held.transfer))
+    /// The dependent debits whose payees are on this shard, in the order accepted.
+    pub fn dependents_within_shard(
+        &self,
+        books: &Books,
+    ) -> impl Iterator<Item = (Attempt, &Transfer)> {
+        let is_here = |dependent: &Dependent| {
+            dependent.transfer.payee().is_some_and(|it| books.remote(it).is_none())
+        };
+        let dependent: BTreeMap<_, _> =
+            self.dependents.iter().filter(|(_, dependent)| is_here(dependent)).collect();
+        dependent
+            .into_iter()
+            .map(|(&number, dependent)| (Attempt { term: self.term, number }, &dependent.transfer))
     }
 
     /// How long a lot is shown without its receipt.
@@ -192,8 +198,8 @@ impl Speculation {
     fn revert_some(&mut self, books: &Books) {
         for _ in 0..REVERT_STEP_MIN.max(self.doomed.len() / REVERT_STEP_SHARE) {
             let Some((number, cause)) = self.doomed.pop_front() else { break };
-            if let Some(held) = self.held.remove(&number) {
-                self.revert(books, number, held, Reason::FundsWithdrawn, Some(cause));
+            if let Some(dependent) = self.dependents.remove(&number) {
+                self.revert(books, number, dependent, Reason::FundsWithdrawn, Some(cause));
             }
         }
     }
@@ -222,36 +228,36 @@ impl Speculation {
     fn make_spendable(&mut self, books: &Books, id: LotId, part: Pending) {
         let lot = self.lots.get_mut(&id).expect("a draw does not outlive its lot");
         lot.unspent += part;
-        self.purses.change(books, lot.payee, |purse| {
-            purse.lots.insert(id);
-            purse.pending += part;
+        self.overlays.change(books, lot.payee, |overlay| {
+            overlay.lots.insert(id);
+            overlay.pending += part;
         });
     }
 
     pub(crate) fn hold(&mut self, books: &Books, offer: Offer, firm: Amount, draws: Draws) {
         let Offer { attempt: Attempt { number, .. }, transfer, depth } = offer;
-        self.purses.change(books, transfer.id.wallet, |purse| {
-            purse.held += 1;
-            purse.reserved += firm;
+        self.overlays.change(books, transfer.id.wallet, |overlay| {
+            overlay.dependent += 1;
+            overlay.reserved += firm;
             for (id, part) in &draws {
                 let lot = self.lots.get_mut(id).expect("it was just chosen");
                 lot.spenders.push(number);
                 lot.unspent -= *part;
-                purse.pending -= *part;
-                purse.drawn += *part;
+                overlay.pending -= *part;
+                overlay.drawn += *part;
                 if lot.unspent == Pending::default() {
-                    purse.lots.remove(id);
+                    overlay.lots.remove(id);
                 }
             }
         });
-        self.held.insert(number, Held { transfer, depth, firm, draws });
+        self.dependents.insert(number, Dependent { transfer, depth, firm, draws });
     }
 
-    fn release(&mut self, books: &Books, held: &Held) {
-        self.purses.change(books, held.transfer.id.wallet, |purse| {
-            purse.held -= 1;
-            purse.reserved -= held.firm;
-            held.draws.iter().for_each(|&(_, part)| purse.drawn -= part);
+    fn release(&mut self, books: &Books, dependent: &Dependent) {
+        self.overlays.change(books, dependent.transfer.id.wallet, |overlay| {
+            overlay.dependent -= 1;
+            overlay.reserved -= dependent.firm;
+            dependent.draws.iter().for_each(|&(_, part)| overlay.drawn -= part);
         });
     }
 
@@ -261,9 +267,9 @@ impl Speculation {
             self.exposure.incoming -= lot.transfer.amount;
         }
         if lot.unspent != Pending::default() {
-            self.purses.change(books, lot.payee, |purse| {
-                purse.lots.remove(&id);
-                purse.pending -= lot.unspent;
+            self.overlays.change(books, lot.payee, |overlay| {
+                overlay.lots.remove(&id);
+                overlay.pending -= lot.unspent;
             });
         }
         Some(lot)
@@ -273,29 +279,35 @@ impl Speculation {
     pub(crate) fn promote(&mut self, now: Instant, books: &Books, id: LotId) {
         let Some(lot) = self.take_lot(books, id) else { return };
         for number in lot.spenders {
-            let Some(held) = self.held.get_mut(&number) else { continue };
-            let part = held.take_draw(id);
-            held.firm += part.face_value();
-            self.purses.change(books, lot.payee, |purse| {
-                purse.reserved += part.face_value();
-                purse.drawn -= part;
+            let Some(dependent) = self.dependents.get_mut(&number) else { continue };
+            let part = dependent.take_draw(id);
+            dependent.firm += part.face_value();
+            self.overlays.change(books, lot.payee, |overlay| {
+                overlay.reserved += part.face_value();
+                overlay.drawn -= part;
             });
             // One that has lost a lot can never get here: that part of it never becomes firm.
-            if held.firm == held.transfer.amount {
-                let held = self.held.remove(&number).expect("it was just seen");
-                self.propose_held(now, books, number, held);
+            if dependent.firm == dependent.transfer.amount {
+                let dependent = self.dependents.remove(&number).expect("it was just seen");
+                self.propose_dependent(now, books, number, dependent);
             }
         }
     }
 
-    fn propose_held(&mut self, now: Instant, books: &Books, number: u64, held: Held) {
-        let local_payee = held.transfer.payee().filter(|&payee| books.remote(payee).is_none());
+    fn propose_dependent(
+        &mut self,
+        now: Instant,
+        books: &Books,
+        number: u64,
+        dependent: Dependent,
+    ) {
+        let local_payee = dependent.transfer.payee().filter(|&payee| books.remote(payee).is_none());
         if let Some(reason) = local_payee.and_then(|payee| self.unpayable(books, payee)) {
-            return self.revert(books, number, held, reason, None);
+            return self.revert(books, number, dependent, reason, None);
         }
         let attempt = Attempt { term: self.term, number };
-        self.release(books, &held);
-        self.post(now, books, &held.transfer, Acceptance::Instant(attempt), held.depth);
+        self.release(books, &dependent);
+        self.post(now, books, &dependent.transfer, Acceptance::Instant(attempt), dependent.depth);
         if local_payee.is_some() {
             self.promote(now, books, LotId { source: books.shard(), attempt });
         }
@@ -307,9 +319,9 @@ impl Speculation {
             self.effects.notice(Notice::Withdrawn, &lot.transfer);
         }
         for number in lot.spenders {
-            if let Some(held) = self.held.get_mut(&number) {
-                let part = held.take_draw(id);
-                self.purses.change(books, lot.payee, |purse| purse.drawn -= part);
+            if let Some(dependent) = self.dependents.get_mut(&number) {
+                let part = dependent.take_draw(id);
+                self.overlays.change(books, lot.payee, |overlay| overlay.drawn -= part);
                 if !planted::bug("no-cascade") {
                     self.doomed.push_back((number, lot.transfer.id.clone()));
                 }
@@ -321,20 +333,20 @@ impl Speculation {
         &mut self,
         books: &Books,
         number: u64,
-        held: Held,
+        dependent: Dependent,
         reason: Reason,
         cause: Option<TransferId>,
     ) {
-        held.draws.iter().for_each(|&(lot, part)| self.make_spendable(books, lot, part));
-        self.release(books, &held);
+        dependent.draws.iter().for_each(|&(lot, part)| self.make_spendable(books, lot, part));
+        self.release(books, &dependent);
         let attempt = Attempt { term: self.term, number };
-        match held.transfer.payee().and_then(|payee| books.remote(payee)) {
+        match dependent.transfer.payee().and_then(|payee| books.remote(payee)) {
             Some(peer) => {
                 self.outlet_mut(peer).reverted(attempt);
-                self.effects.news.push((peer, News::Withdrawal(attempt)));
+                self.effects.news.push((peer, PeerUpdate::Withdrawal(attempt)));
             }
             None => self.withdraw_lot(books, LotId { source: books.shard(), attempt }),
         }
-        self.effects.ops.push(Op::Revert(held.transfer, reason, cause.map(Box::new)));
+        self.effects.ops.push(Op::Revert(dependent.transfer, reason, cause.map(Box::new)));
     }
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use tollgate_ledger::{
-    Amount, Attempt, Books, Head, Kind, MemoryArchive, Op, Reason, Receipt, Refund, Transfer,
+    Amount, Attempt, Books, Head, Kind, MemoryArchive, Op, Reason, Receipt, Return, Transfer,
 };
 use tollgate_speculation::{Caps, Limits, Mode, Offer, OutOfSequence, Speculation};
 
@@ -27,15 +27,19 @@ fn payment(id: &str, payee: &str, amount: u64) -> Transfer {
     Transfer { id: id.parse().unwrap(), kind, amount: Amount(amount) }
 }
 
-fn first_receipt(transfer: Transfer, attempt: Option<Attempt>, refund: Option<Refund>) -> Receipt {
-    Receipt { head: Head::default().then(&transfer, refund), transfer, attempt, refund }
+fn first_receipt(
+    transfer: Transfer,
+    attempt: Option<Attempt>,
+    returned: Option<Return>,
+) -> Receipt {
+    Receipt { head: Head::default().then(&transfer, returned), transfer, attempt, returned }
 }
 
 #[test]
 fn the_refund_of_a_receipt_that_was_never_sent_is_not_proposed() {
     let (books, mut speculation) = shard();
-    let refund = Refund { of: 1, reason: Reason::UnknownPayee };
-    let receipt = first_receipt(payment("2:a", "1", 5), None, Some(refund));
+    let returned = Return { of: 1, reason: Reason::UnknownPayee };
+    let receipt = first_receipt(payment("2:a", "1", 5), None, Some(returned));
     assert_eq!(speculation.receive(Instant::now(), &books, (1, 1), receipt), Err(OutOfSequence));
     assert_eq!(speculation.effects.ops, []);
 }
@@ -85,10 +89,10 @@ fn a_deposed_leader_survives_being_paid_the_money_that_it_thinks_it_has() {
     }
 }
 
-/// Ending a hold on elections sets the tenure's end to the present, however long ago it really was.
+/// Ending a hold on elections sets the lease's end to the present, however long ago it really was.
 #[test]
-fn a_tenure_is_over_at_its_end() {
+fn a_lease_is_over_at_its_end() {
     let ((_, mut speculation), now) = (shard(), Instant::now());
-    speculation.set_tenure(Some(now));
-    assert!(!speculation.has_tenure(now));
+    speculation.set_lease(Some(now));
+    assert!(!speculation.has_lease(now));
 }

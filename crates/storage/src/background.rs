@@ -1,7 +1,7 @@
 //! Keeping background threads out of the way of those that clients wait for.
 //!
 //! A disk that is handed megabytes at once holds up every log on it, and on a virtual machine the
-//! network too. So background work writes a gulp, syncs it, and rests for as long as it can afford.
+//! network too. So background work writes a write chunk, syncs it, and rests for as long as it can afford.
 
 use std::time::{Duration, Instant};
 
@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 #[cfg(target_os = "linux")]
 const NICENESS: i32 = 10;
 
-/// A batch of the archive, a segment of the log and a usual snapshot are each 20 to 40 gulps.
+/// A batch of the archive, a segment of the log and a usual snapshot are each 20 to 40 write chunks.
 const RESTS_PER_PERIOD: u32 = 64;
 /// This is 5 MiB a second, which nothing notices.
 const REST_MAX: Duration = Duration::from_millis(50);
@@ -21,12 +21,12 @@ pub fn give_way() {
     let _ = rustix::process::nice(NICENESS);
 }
 
-/// The rest between the gulps of a chore that comes up once in a `period`.
+/// The rest between the write chunks of a chore that comes up once in a `period`.
 pub(crate) fn rest_for(period: Duration) -> Duration {
     (period / RESTS_PER_PERIOD).min(REST_MAX)
 }
 
-/// How long a chore may rest between gulps. The default is not at all.
+/// How long a chore may rest between write chunks. The default is not at all.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Pace {
     rest: Duration,

@@ -4,7 +4,6 @@ use std::io;
 
 /// Why a folder cannot be used. The caller knows which folder, and should say so.
 #[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum Error {
     #[error("the data folder is in use by another process; stop that one first")]
     InUse,

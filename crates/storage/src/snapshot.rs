@@ -55,7 +55,7 @@ impl Snapshots {
     }
 
     /// Makes the next save take no rests, for a snapshot that the replica is waiting for.
-    pub fn hurry(&mut self) {
+    pub fn stop_resting(&mut self) {
         self.begun_at = Instant::now();
     }
 

@@ -6,16 +6,16 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{
     background::Pace,
-    files::{File, Files, GULP_BYTES},
+    files::{File, Files, WRITE_CHUNK_BYTES},
 };
 
-/// A file being written under another name, a gulp at a time.
+/// A file being written under another name, a write chunk at a time.
 pub(crate) struct Draft<'a> {
     files: &'a dyn Files,
     name: &'a str,
     file: Box<dyn File>,
     written: u64,
-    gulp: Vec<u8>,
+    write_chunk: Vec<u8>,
     hash: Xxh3Default,
     pace: Pace,
 }
@@ -25,7 +25,7 @@ impl<'a> Draft<'a> {
         files.remove(&draft_name(name))?;
         let file = files.open(&draft_name(name))?;
         let (hash, pace) = (Xxh3Default::new(), Pace::default());
-        Ok(Self { files, name, file, written: 0, gulp: Vec::new(), hash, pace })
+        Ok(Self { files, name, file, written: 0, write_chunk: Vec::new(), hash, pace })
     }
 
     pub fn at(self, pace: Pace) -> Self {
@@ -34,8 +34,8 @@ impl<'a> Draft<'a> {
 
     pub fn push(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.hash.update(bytes);
-        self.gulp.extend_from_slice(bytes);
-        if self.gulp.len() >= GULP_BYTES {
+        self.write_chunk.extend_from_slice(bytes);
+        if self.write_chunk.len() >= WRITE_CHUNK_BYTES {
             self.flush()?;
             self.files.rest(self.pace);
         }
@@ -55,9 +55,9 @@ impl<'a> Draft<'a> {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.file.write_at(self.written, &self.gulp)?;
-        self.written += self.gulp.len() as u64;
-        self.gulp.clear();
+        self.file.write_at(self.written, &self.write_chunk)?;
+        self.written += self.write_chunk.len() as u64;
+        self.write_chunk.clear();
         self.file.sync()
     }
 }

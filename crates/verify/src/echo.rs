@@ -112,7 +112,7 @@ fn serve(socket: &UdpSocket) -> Result<()> {
     }
 }
 
-fn ping(args: &Ping) -> Result<Report> {
+fn ping(args: &Ping) -> Result<EchoReport> {
     let resolve = |server: &String| {
         let addresses = server.to_socket_addrs().ok();
         let address = addresses.and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
@@ -150,11 +150,11 @@ fn ping(args: &Ping) -> Result<Report> {
         }
         anyhow::Ok(())
     })?;
-    Ok(Report::new(&args.servers, &waits_us, args.network.budget_us(Tier::Instant)))
+    Ok(EchoReport::new(&args.servers, &waits_us, args.network.budget_us(Tier::Instant)))
 }
 
 #[derive(Serialize)]
-struct Report {
+struct EchoReport {
     budget_ms: f64,
     #[serde(flatten)]
     all: Figures,
@@ -179,7 +179,7 @@ struct Figures {
     max_ms: f64,
 }
 
-impl Report {
+impl EchoReport {
     /// The servers were pinged in turn, and a ping with no wait was lost.
     fn new(servers: &[String], waits_us: &[Option<u32>], budget_us: u64) -> Self {
         let figures = |first: usize, step: usize| {
@@ -203,7 +203,7 @@ impl Report {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for EchoReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let heads = ["count", "lost", "on time", "p50", "p99", "max ms"];
         writeln!(f, "{:24}{}", "", heads.map(|head| format!("{head:>9}")).concat())?;
@@ -226,7 +226,7 @@ mod tests {
     #[test]
     fn late_and_lost_pings_are_misses() {
         let waits_us = [Some(1_000), None, Some(5_000), Some(5_001)];
-        let report = Report::new(&["a".into(), "b".into()], &waits_us, 5_000);
+        let report = EchoReport::new(&["a".into(), "b".into()], &waits_us, 5_000);
         let all =
             Figures { count: 4, lost: 1, on_time: 0.5, p50_ms: 5.0, p99_ms: 5.001, max_ms: 5.001 };
         assert_eq!(report.all, all);

@@ -83,7 +83,6 @@ pub enum ServerFrame<R = Response> {
 
 /// Bytes that are not a frame. The connection cannot go on.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum BadFrame {
     #[error("a frame of {0} bytes is too large")]
     TooLarge(usize),

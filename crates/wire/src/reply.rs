@@ -23,7 +23,6 @@ pub struct Response {
 
 /// The answer to a [`Request`](crate::Request), which says which one it gives.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "documented with the requests")]
 pub enum Reply {
     Answer(Answer),
     Done,
@@ -183,7 +182,6 @@ pub struct Leadership {
 /// Except for [`Deposed`](Self::Deposed) and [`Undecided`](Self::Undecided), a refusal means that
 /// this sending of the request changed nothing. It says nothing of other sendings.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it")]
 pub enum Refusal {
     #[error("this replica does not lead its shard")]
     NotLeader(Leadership),

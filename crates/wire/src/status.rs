@@ -77,8 +77,8 @@ pub struct LeaderStatus {
     pub exposure: Amount,
     /// The number of such transfers.
     pub exposure_count: u32,
-    /// How many of them are held.
-    pub held: u32,
+    /// How many of them depend on pending value.
+    pub dependent: u32,
     /// The value of the lots shown from other shards.
     pub incoming: Amount,
     /// The unspent part of all lots.
@@ -125,8 +125,8 @@ pub struct Counters {
     pub rejected: u64,
     /// Transfers refunded.
     pub refunded: u64,
-    /// Transfers held.
-    pub held: u64,
+    /// Transfers that depended on pending value.
+    pub dependent: u64,
     /// Transfers reverted on a ticket, their leader having been lost.
     pub reverted_roots: u64,
     /// Transfers reverted because pending value was withdrawn.

@@ -11,7 +11,6 @@ use crate::Node;
 
 /// What keeps a replica from serving its shard. `Display` gives the reason in a sentence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "`silent` always lists the peers that it does not hear from")]
 pub enum Trouble {
     /// It does not answer. Whoever asked reports this one.
     Unreachable,

@@ -35,7 +35,7 @@ pub struct Args {
     /// To which shard. A wallet lives on its number modulo the number of shards
     #[arg(long)]
     shard: ShardId,
-    /// With isolate-leader: keep it in office this long, such as 30s, so that there is time to send
+    /// With isolate-leader: keep it leading this long, such as 30s, so that there is time to send
     /// it a payment that will be reverted
     #[arg(long, value_parser = humantime::parse_duration)]
     hold: Option<Duration>,

@@ -93,7 +93,7 @@ fn restore(
     folder: &Folder,
     may_be_unbalanced: bool,
 ) -> Result<u64> {
-    backup.check_heir(cluster)?;
+    backup.check_target(cluster)?;
     cluster.machine(machine).with_context(|| format!("the cluster has no machine {machine}"))?;
     ensure!(
         cluster.revision == 1,

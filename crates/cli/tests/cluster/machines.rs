@@ -270,8 +270,8 @@ async fn a_leader_moves_to_a_new_machine_and_back_without_being_felt() {
     let log =
         fs::read_to_string(site.scratch.path().join(&home).join("logs/replica-0.0.log")).unwrap();
     let (before, _) = log.split_once("revision=3").unwrap_or((&log, ""));
-    // One that is fenced out stops leading before it logs the revision too, but as a mute replica.
-    let handed_over = before.contains("no longer leading") && !log.contains("mute=Replaced");
+    // One that is fenced out stops leading before it logs the revision too, but as a recovering replica.
+    let handed_over = before.contains("no longer leading") && !log.contains("recovering=Replaced");
     assert!(handed_over, "it was fenced out while it led:\n{log}");
     load.advance(100).await;
     site.each_replica_is_reported_once().await;

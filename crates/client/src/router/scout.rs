@@ -93,7 +93,7 @@ impl Scout {
         if self.confirmed {
             return None;
         }
-        self.hurry(now);
+        self.probe_sooner(now);
         is_news.then_some(named)
     }
 
@@ -101,7 +101,7 @@ impl Scout {
     pub fn lose(&mut self, now: Instant, seat: Seat) {
         if seat == self.favourite {
             self.confirmed = false;
-            self.hurry(now);
+            self.probe_sooner(now);
         }
     }
 
@@ -139,7 +139,7 @@ impl Scout {
         (self.trouble(now) / 20).clamp(ROUND_GAP_MIN, ROUND_GAP_MAX)
     }
 
-    fn hurry(&mut self, now: Instant) {
+    fn probe_sooner(&mut self, now: Instant) {
         self.round_by(self.last_round.map_or(now, |last| last + self.round_gap(now)));
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::Consensus;
-use crate::{Mute, Seat};
+use crate::{Recovering, Seat};
 
 /// A sync that has taken this long is worth telling of, even if the shard does without it.
 const LONG_SYNC: Duration = Duration::from_secs(2);
@@ -41,7 +41,7 @@ impl Consensus {
             None
         } else if self.awaits_founders() {
             Some(WaitingFor::Founders(peers().filter(|&it| !self.roster.has_started(it)).collect()))
-        } else if self.mute() == Some(Mute::CatchingUp) {
+        } else if self.recovering() == Some(Recovering::CatchingUp) {
             let holders = self.rejoin.peers_ahead_of(self.node.log().last());
             (!holders.is_empty()).then_some(WaitingFor::Log(holders))
         } else {

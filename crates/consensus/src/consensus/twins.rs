@@ -5,9 +5,9 @@
 //! stops counting on that seat. It is harmless too if it waits for the grace. That leaves a floor from
 //! every peer's report in which a twin speaks for the leader, as it does in the twin's own floor.
 //!
-//! So a loyal follower that hears a possible twin in its leader's seat confirms the claim of no possible
+//! So a follower that has granted a lease and hears a possible twin in its leader's seat confirms the claim of no possible
 //! twin, and none of them takes part without that. Its reports still give all its evidence. A follower
-//! that has restarted does not know whom it followed. If it hears a possible twin, it is loyal until a
+//! that has restarted does not know whom it followed. If it hears a possible twin, it honours a lease until a
 //! lease has passed since its start.
 
 use super::Consensus;
@@ -33,7 +33,7 @@ impl Consensus {
         let has_moved = self.roster.holder().generation > 0;
         let has_restarted = self.rejoin.needs_floor() && (has_taken_part || has_moved);
         if *may_be_twin && has_restarted {
-            self.election.resume_loyalty();
+            self.election.resume_lease();
         }
     }
 
@@ -43,7 +43,7 @@ impl Consensus {
         let may_be_twin = |seat: Seat| self.may_be_twin[usize::from(seat)];
         may_be_twin(seat)
             && self.roster.holder_of(seat).is_claim_of(self.roster.met()[usize::from(seat)])
-            && self.election.is_loyal(self.now)
+            && self.election.grants_lease(self.now)
             && self.election.last_leader().is_none_or(may_be_twin)
     }
 }

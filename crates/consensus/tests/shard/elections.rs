@@ -93,17 +93,17 @@ fn a_refused_dial_spares_the_timeout() {
     assert!(ms(200) < stalls[0] && stalls[990] < ms(240));
 }
 
-/// Runs until seat 0 has a successor, which it must not have while its tenure lasts.
-fn outlive_tenure(shard: &mut Shard) {
+/// Runs until seat 0 has a successor, which it must not have while its lease lasts.
+fn outlive_lease(shard: &mut Shard) {
     shard.until("another leads", |shard| (1..5).any(|id| shard.role(id) == Some(Role::Leader)));
     shard.act(0, |process, now| {
-        let left = process.consensus.tenure().unwrap().saturating_duration_since(now);
+        let left = process.consensus.lease().unwrap().saturating_duration_since(now);
         assert_eq!(left, Duration::ZERO, "a replaced leader still has tenure");
     });
 }
 
 #[test]
-fn a_reset_connection_replaces_no_leader_within_its_tenure() {
+fn a_reset_connection_replaces_no_leader_within_its_lease() {
     let mut shard = five();
     shard.run(ms(500));
     shard.cut(&[0], &[1, 2, 3, 4]);
@@ -111,25 +111,25 @@ fn a_reset_connection_replaces_no_leader_within_its_tenure() {
     for id in 1..5 {
         shard.act(id, |process, now| process.consensus.handle_peer_lost(now, 0));
     }
-    outlive_tenure(&mut shard);
+    outlive_lease(&mut shard);
 }
 
 #[test]
-fn an_heir_that_is_not_running_replaces_no_leader_within_its_tenure() {
+fn a_successor_that_is_not_running_replaces_no_leader_within_its_lease() {
     let mut shard = five();
     shard.cut(&[0], &[1, 2, 3, 4]);
-    let heir = shard.replace(0);
-    shard.crash(heir);
+    let successor = shard.replace(0);
+    shard.crash(successor);
     shard.run(ms(2));
     for id in 1..5 {
         shard.inform(id);
         shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 1));
     }
-    outlive_tenure(&mut shard);
+    outlive_lease(&mut shard);
 }
 
 #[test]
-fn a_firewall_that_refuses_both_ways_ends_the_tenure_too() {
+fn a_firewall_that_refuses_both_ways_ends_the_lease_too() {
     let mut shard = five();
     shard.cut(&[0], &[1, 2, 3, 4]);
     shard.run(ms(2));
@@ -137,11 +137,11 @@ fn a_firewall_that_refuses_both_ways_ends_the_tenure_too() {
         shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
         shard.act(0, |process, now| process.consensus.handle_peer_lost(now, id as u8));
     }
-    outlive_tenure(&mut shard);
+    outlive_lease(&mut shard);
 }
 
 #[test]
-fn a_firewall_that_refuses_only_the_followers_replaces_no_leader_within_its_tenure() {
+fn a_firewall_that_refuses_only_the_followers_replaces_no_leader_within_its_lease() {
     let mut shard = five();
     shard.run(ms(500));
     shard.cut(&[0], &[1, 2, 3, 4]);
@@ -149,23 +149,23 @@ fn a_firewall_that_refuses_only_the_followers_replaces_no_leader_within_its_tenu
     for id in 1..5 {
         shard.act(id, |process, now| process.consensus.handle_peer_gone(now, 0, 0));
     }
-    outlive_tenure(&mut shard);
+    outlive_lease(&mut shard);
 }
 
 #[test]
-fn a_handover_that_was_given_up_and_arrives_late_replaces_no_leader_within_its_tenure() {
+fn a_handover_that_was_given_up_and_arrives_late_replaces_no_leader_within_its_lease() {
     let mut shard = five();
     shard.pause(4, ms(400));
     shard.act(0, |process, now| process.consensus.hand_over(now, Some(4)));
     shard.run(ms(399));
     assert!(!shard.process(0).consensus.is_handing_over());
     shard.cut(&[0], &[1, 2, 3, 4]);
-    outlive_tenure(&mut shard);
+    outlive_lease(&mut shard);
 }
 
 /// The followers sync an entry slowly, and never get the copy of it that is sent after a reset.
 #[test]
-fn an_answer_to_an_earlier_sending_does_not_renew_the_tenure() {
+fn an_answer_to_an_earlier_sending_does_not_renew_the_lease() {
     let mut shard = five();
     (1..5).for_each(|id| shard.machines[id].slowness = ms(200));
     shard.propose(0);
@@ -178,11 +178,11 @@ fn an_answer_to_an_earlier_sending_does_not_renew_the_tenure() {
     }
     shard.run(ms(40));
     shard.cut(&[0], &[1, 2, 3, 4]);
-    outlive_tenure(&mut shard);
+    outlive_lease(&mut shard);
 }
 
 #[test]
-fn followers_that_restart_replace_no_leader_within_its_tenure_however_short_the_grace() {
+fn followers_that_restart_replace_no_leader_within_its_lease_however_short_the_grace() {
     let mut shard = Shard::found(1, Config { grace: ms(0), ..Config::new(0, 5) });
     shard.act(0, |process, now| process.consensus.hand_over(now, Some(1)));
     shard.until("seat 1 leads", |shard| shard.leader() == Some(1));
@@ -193,7 +193,7 @@ fn followers_that_restart_replace_no_leader_within_its_tenure_however_short_the_
         shard.restart_with(id, shard.machines[id].drive.clone());
     }
     shard.until("another leads", |shard| shard.leader() != Some(1));
-    assert!(shard.process(1).consensus.tenure() <= Some(shard.now));
+    assert!(shard.process(1).consensus.lease() <= Some(shard.now));
 }
 
 /// Seat 0 leads, and its lease rests on seat 1 alone. A twin of it has long been waiting for that
@@ -215,7 +215,7 @@ fn let_in_a_twin_of_the_leader(copy: fn(&Drive) -> Drive, befall: fn(&mut Shard)
     befall(&mut shard);
     let is_replaced = |shard: &Shard| (1..=twin).any(|id| shard.role(id) == Some(Role::Leader));
     let stall = shard.until("another leads", is_replaced);
-    let lease = shard.process(0).consensus.tenure();
+    let lease = shard.process(0).consensus.lease();
     assert!(lease <= Some(shard.now), "it was replaced within its lease, after {stall:?}");
     assert!(stall < ms(600), "{stall:?}");
 }
@@ -262,11 +262,11 @@ fn three_with_marks(election_timeout: Duration) -> Shard {
 fn outlive_the_lease_of_seat_0(shard: &mut Shard) {
     let is_replaced = |shard: &Shard| shard.leader().is_some_and(|id| id != 0);
     let stall = shard.until("another leads", is_replaced);
-    let lease = shard.process(0).consensus.tenure();
+    let lease = shard.process(0).consensus.lease();
     assert!(lease <= Some(shard.now), "it was replaced within its lease, after {stall:?}");
 }
 
-/// The heir is paused, and reads the request to take over only once that has been recalled.
+/// The successor is paused, and reads the request to take over only once that has been recalled.
 #[test]
 fn nor_does_a_restarted_follower_take_a_recalled_handover_for_a_release() {
     let mut shard = three_with_marks(ms(250));
@@ -277,7 +277,7 @@ fn nor_does_a_restarted_follower_take_a_recalled_handover_for_a_release() {
     shard.run(ms(10));
     shard.cut(&[0], &[2]);
     shard.run(ms(385));
-    assert!(shard.process(0).consensus.tenure() > Some(shard.now));
+    assert!(shard.process(0).consensus.lease() > Some(shard.now));
     shard.cuts.clear();
     shard.cut(&[0], &[1, 2]);
     shard.crash(1);
@@ -318,17 +318,17 @@ fn nor_does_a_follower_that_has_lost_its_disk_help_a_twin_that_it_has_heard_only
 fn nor_does_one_that_has_lost_its_disk_just_after_a_move() {
     let mut shard = three_with_marks(ms(250));
     shard.crash(1);
-    let heir = shard.replace(1);
+    let successor = shard.replace(1);
     [0, 2].into_iter().for_each(|id| shard.inform(id));
     let twin = shard.twin(0, shard.machines[0].drive.clone());
-    shard.cut(&[twin], &[2, heir]);
-    shard.until("it has a floor", |shard| shard.process(heir).consensus.sure_term().is_some());
-    shard.cut(&[2], &[0, heir]);
+    shard.cut(&[twin], &[2, successor]);
+    shard.until("it has a floor", |shard| shard.process(successor).consensus.sure_term().is_some());
+    shard.cut(&[2], &[0, successor]);
     shard.run(ms(600));
     shard.cuts.clear();
-    shard.cut(&[0], &[2, heir]);
-    shard.restart_with(heir, Drive::empty(Disk::Lost));
-    [2, heir].into_iter().for_each(|id| shard.machines[id].routes[0] = twin);
+    shard.cut(&[0], &[2, successor]);
+    shard.restart_with(successor, Drive::empty(Disk::Lost));
+    [2, successor].into_iter().for_each(|id| shard.machines[id].routes[0] = twin);
     outlive_the_lease_of_seat_0(&mut shard);
 }
 
@@ -405,13 +405,13 @@ fn slow_disks_cause_no_election_but_a_leaders_stuck_disk_does() {
 }
 
 #[test]
-fn a_leader_that_is_cut_off_passes_no_barrier_and_steps_down_unless_held() {
+fn a_leader_that_is_cut_off_passes_no_read_index_and_steps_down_unless_held() {
     let mut shard = five();
     shard.act(0, |process, now| process.consensus.hold_elections(now + ms(60_000)));
     shard.cut(&[0], &[1, 2, 3, 4]);
-    shard.barrier(0);
+    shard.read_index(0);
     shard.run(ms(3000));
-    assert_eq!((shard.role(0), shard.process(0).barrier_passed), (Some(Role::Leader), 0));
+    assert_eq!((shard.role(0), shard.process(0).read_index_passed), (Some(Role::Leader), 0));
     shard.act(0, |process, now| process.consensus.hold_elections(now));
     shard.run(ms(1));
     assert_eq!(shard.role(0), Some(Role::Follower));
@@ -441,7 +441,7 @@ fn followers_that_only_ever_restart_neither_renew_a_lease_nor_keep_a_leader() {
     while shard.now < limit {
         [1, 2].into_iter().for_each(|id| shard.restart_with(id, Drive::empty(Disk::Lost)));
         shard.run(ms(10));
-        assert!(shard.process(0).consensus.tenure() <= Some(shard.now));
+        assert!(shard.process(0).consensus.lease() <= Some(shard.now));
     }
     assert_ne!(shard.role(0), Some(Role::Leader));
 }

@@ -22,7 +22,7 @@ fn spent(shard: &mut Shard, count: fn(&Machine) -> u64, work: fn(&mut Shard)) ->
 fn busy_second(shard: &mut Shard) {
     for _ in 0..250 {
         shard.propose(0);
-        shard.barrier(0);
+        shard.read_index(0);
         shard.run(ms(4));
     }
 }
@@ -55,7 +55,7 @@ fn a_round_costs_one_append_one_answer_and_one_sync_for_each_eager_follower() {
         let followers: u64 = spent(&mut shard, count, busy_second)[1..].iter().sum();
         assert!(followers <= 2 * 250 + 2 * 50 + 10, "{followers}");
     }
-    assert_eq!(shard.process(0).barrier_passed, 1000);
+    assert_eq!(shard.process(0).read_index_passed, 1000);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! committed is lost, as documented. What B and C commit must stay, and A must not pass for them.
 
 use rand::Rng;
-use tollgate_consensus::{Config, Disk, Limits, Mute, Record, Role};
+use tollgate_consensus::{Config, Disk, Limits, Record, Recovering, Role};
 
 use crate::disk::Drive;
 use crate::ms;
@@ -17,8 +17,8 @@ const C: Id = 2;
 const D: Id = 3;
 const E: Id = 4;
 
-fn mute(shard: &Shard, id: Id) -> Option<Mute> {
-    shard.process(id).consensus.mute()
+fn recovering(shard: &Shard, id: Id) -> Option<Recovering> {
+    shard.process(id).consensus.recovering()
 }
 
 fn term(shard: &Shard, id: Id) -> u64 {
@@ -67,8 +67,8 @@ fn bring_back_a(shard: &mut Shard) {
 
 fn assert_that_only_a_stops(shard: &mut Shard) {
     shard.run(ms(5000));
-    let fates = [A, B, C].map(|id| mute(shard, id));
-    assert_eq!(fates, [Some(Mute::Diverged), None, None], "\n{}", shard.describe());
+    let fates = [A, B, C].map(|id| recovering(shard, id));
+    assert_eq!(fates, [Some(Recovering::Diverged), None, None], "\n{}", shard.describe());
     shard.commit();
 }
 
@@ -112,7 +112,7 @@ fn uncommitted_entries_of_a_term_that_is_given_again_are_replaced() {
         for _ in 0..2 {
             shard.restart_with(A, shard.machines[A].drive.clone());
             let index = shard.commit();
-            shard.until("A follows", |it| it.applied(A) >= index && mute(it, A).is_none());
+            shard.until("A follows", |it| it.applied(A) >= index && recovering(it, A).is_none());
         }
     }
 }
@@ -138,7 +138,7 @@ fn nor_is_one_that_fetched_that_snapshot_from_a_peer() {
         shard.allows_skips = allows_skips;
         shard.restart_with(A, Drive::empty(Disk::Lost));
         shard.act(A, |process, _| process.consensus.trust_disk());
-        shard.until("A has caught up", |shard| mute(shard, A).is_none());
+        shard.until("A has caught up", |shard| recovering(shard, A).is_none());
         commit(&mut shard, 1);
         assert_eq!(shard.installs, 1);
         roll_back_and_commit_without_a(&mut shard, before, 3);
@@ -155,7 +155,7 @@ fn a_late_message_from_the_stale_leader_stops_nobody_else() {
     shard.cut(&[B], &[A, C]);
     let before = shard.machines[C].drive.clone();
     shard.restart_with(C, before.clone());
-    shard.until("C is trusted", |shard| mute(shard, C).is_none());
+    shard.until("C is trusted", |shard| recovering(shard, C).is_none());
     shard.commit();
     shard.cuts.clear();
     shard.cuts.extend([(A, B), (C, B), (B, C)]);
@@ -243,11 +243,11 @@ fn what_a_disk_copies_during_the_grace_does_not_hide_that_it_is_old() {
     shard.cut(&[E], &[A, B, C, D]);
     (A..=D).for_each(|id| shard.start(id));
     shard.until("C copies it", |shard| shard.process(C).consensus.last_index() == index);
-    assert_eq!(mute(&shard, C), Some(Mute::Greeting));
+    assert_eq!(recovering(&shard, C), Some(Recovering::Greeting));
     shard.crash(A);
     shard.cuts.clear();
     shard.run(ms(200));
-    assert_eq!(mute(&shard, C), Some(Mute::Suspect));
+    assert_eq!(recovering(&shard, C), Some(Recovering::Suspect));
 }
 
 /// A is paused and does not restart, and the leader's log begins after the end of A's.
@@ -374,7 +374,7 @@ fn the_lineage_stays_short_while_a_seat_is_away() {
 
     shard.start(A);
     let index = shard.commit();
-    shard.until("A has caught up", |it| it.applied(A) >= index && mute(it, A).is_none());
+    shard.until("A has caught up", |it| it.applied(A) >= index && recovering(it, A).is_none());
     assert!(bytes < 5_000, "the lineage grows with every election, here to {bytes} bytes");
 }
 
@@ -387,7 +387,7 @@ fn a_stale_replica_whose_last_commit_lies_in_a_gap_is_not_trusted() {
     shard.crash(B);
     let before = shard.machines[C].drive.clone();
     commit_without_b(&mut shard, 30);
-    shard.until("A has caught up", |shard| mute(shard, A).is_none());
+    shard.until("A has caught up", |shard| recovering(shard, A).is_none());
     roll_back_and_commit_without_a(&mut shard, before, 1);
     hold_elections(&mut shard, [B, C], 200);
     bring_back_a_while_c_is_away(&mut shard);
@@ -431,7 +431,7 @@ fn sound_replicas_catch_up_however_many_elections_they_have_missed() {
         shard.start_all();
         let index = shard.commit();
         shard.until("all follow", |it| {
-            (A..=E).all(|id| it.applied(id) >= index && mute(it, id).is_none())
+            (A..=E).all(|id| it.applied(id) >= index && recovering(it, id).is_none())
         });
     });
 }
@@ -442,8 +442,8 @@ fn sound_replicas_catch_up_however_many_elections_they_have_missed() {
 fn a_sound_replica_is_believed_although_its_disk_does_not_know_its_last_commit() {
     let hand_over = |shard: &mut Shard| {
         let leader = shard.leader().unwrap();
-        let heir = if leader == A { 1 } else { 0 };
-        shard.act(leader, |process, now| process.consensus.hand_over(now, Some(heir)));
+        let replacement = if leader == A { 1 } else { 0 };
+        shard.act(leader, |process, now| process.consensus.hand_over(now, Some(replacement)));
     };
     let change_leaders = |shard: &mut Shard| {
         for _ in 0..140 {
@@ -471,7 +471,9 @@ fn a_sound_replica_is_believed_although_its_disk_does_not_know_its_last_commit()
         let index = shard.try_commit(ms(10_000));
         assert!(index.is_some(), "C is not believed, stopped at {moment}\n{}", shard.describe());
         shard.start_all();
-        shard.until("C has caught up", |it| Some(it.applied(C)) >= index && mute(it, C).is_none());
+        shard.until("C has caught up", |it| {
+            Some(it.applied(C)) >= index && recovering(it, C).is_none()
+        });
     }
 }
 
@@ -488,7 +490,7 @@ fn a_sound_replica_is_believed_although_its_peers_never_heard_that_it_had_caught
     shard.cuts.clear();
     shard.start(A);
     shard.run(ms(5000));
-    assert_eq!(mute(&shard, A), None, "nobody can check A's last commit");
+    assert_eq!(recovering(&shard, A), None, "nobody can check A's last commit");
     shard.crash(B);
     shard.commit();
 }
@@ -514,7 +516,7 @@ fn a_replica_that_has_lost_its_log_goes_on_from_a_snapshot_of_many_elections_ago
     drive.records.clear();
     shard.restart_with(C, drive);
     let index = shard.commit();
-    shard.until("C has caught up", |it| it.applied(C) >= index && mute(it, C).is_none());
+    shard.until("C has caught up", |it| it.applied(C) >= index && recovering(it, C).is_none());
 }
 
 /// A joiner has a snapshot and no log, and so no lineage by which to tell that its history is lost.
@@ -552,7 +554,7 @@ fn once_that_replacement_is_emptied_its_word_keeps_no_restart_waiting() {
     shard.run(ms(3000));
 
     shard.restart_with(A, Drive::empty(Disk::Lost));
-    shard.until("A has caught up", |shard| mute(shard, A).is_none());
+    shard.until("A has caught up", |shard| recovering(shard, A).is_none());
     commit(&mut shard, 3);
     (A..=C).for_each(|id| shard.restart_with(id, shard.machines[id].drive.clone()));
     assert!(shard.try_commit(ms(10_000)).is_some(), "\n{}", shard.describe());
@@ -583,8 +585,8 @@ fn a_gap_in_an_adopted_lineage_does_not_disown_a_replicas_own_snapshot() {
     let index = shard.commit();
     shard.until("E has caught up", |it| it.applied(E) >= index);
     commit(&mut shard, 100);
-    let heir = shard.replace(4);
-    [E, heir].into_iter().for_each(|id| shard.crash(id));
+    let replacement = shard.replace(4);
+    [E, replacement].into_iter().for_each(|id| shard.crash(id));
     shard.start(A);
     (A..=D).for_each(|id| shard.inform(id));
     commit(&mut shard, 10);

@@ -274,7 +274,7 @@ impl Siege {
         let leaders = self.leaders();
         let newest = leaders.iter().map(|(_, term)| *term).max();
         for &(id, term) in leaders.iter().filter(|(_, it)| *it > first_term && Some(*it) < newest) {
-            let lease = self.shard.process(id).consensus.tenure();
+            let lease = self.shard.process(id).consensus.lease();
             assert!(lease <= Some(self.shard.now), "term {term} was replaced within its lease");
         }
     }

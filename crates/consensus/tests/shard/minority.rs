@@ -1,6 +1,6 @@
 //! A fourth or fifth replica cannot hold up three good ones, and what only it holds is not lost.
 
-use tollgate_consensus::{Config, Limits, Mute, Role};
+use tollgate_consensus::{Config, Limits, Recovering, Role};
 
 use crate::ms;
 use crate::shard::{Id, Shard};
@@ -152,7 +152,7 @@ fn a_replica_that_cannot_be_copied_from_still_keeps_what_it_knows_to_be_committe
     shard.machines[C].drive = before;
     (A..=D).for_each(|id| shard.start(id));
     assert_eq!(shard.try_commit(ms(30_000)), None);
-    assert_eq!(shard.process(B).consensus.mute(), Some(Mute::CatchingUp));
+    assert_eq!(shard.process(B).consensus.recovering(), Some(Recovering::CatchingUp));
     shard.start(E);
     shard.commit();
 }

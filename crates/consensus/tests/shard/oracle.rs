@@ -26,7 +26,7 @@ pub struct Oracle {
     /// The state after each index, as the first replica to apply it had it.
     history: BTreeMap<u64, State>,
     pub leaders: BTreeMap<u64, u64>,
-    pub barriers: u64,
+    pub read_indexes: u64,
 }
 
 impl Oracle {

@@ -29,11 +29,11 @@ pub struct Process {
     pub reading: Option<(Instant, Read)>,
     /// Its own snapshot, until consensus releases it for saving.
     pub frozen: Option<State>,
-    /// Each barrier with the highest index that anyone had applied when it was set.
-    barriers: VecDeque<(u64, u64)>,
-    pub barriers_set: u64,
+    /// Each read index with the highest index that anyone had applied when it was set.
+    read_indexes: VecDeque<(u64, u64)>,
+    pub read_indexes_set: u64,
     pub retired: bool,
-    pub barrier_passed: u64,
+    pub read_index_passed: u64,
     term: u64,
 }
 
@@ -53,10 +53,10 @@ impl Process {
             fetching: None,
             reading: None,
             frozen: None,
-            barriers: VecDeque::new(),
-            barriers_set: 0,
+            read_indexes: VecDeque::new(),
+            read_indexes_set: 0,
             retired: false,
-            barrier_passed: 0,
+            read_index_passed: 0,
             term: 0,
         }
     }
@@ -83,10 +83,10 @@ impl Process {
         self.last_sync.end
     }
 
-    pub fn barrier(&mut self, oracle: &Oracle) {
-        self.barriers_set += 1;
-        self.barriers.push_back((self.barriers_set, oracle.committed()));
-        self.consensus.barrier(self.barriers_set);
+    pub fn read_index(&mut self, oracle: &Oracle) {
+        self.read_indexes_set += 1;
+        self.read_indexes.push_back((self.read_indexes_set, oracle.committed()));
+        self.consensus.read_index(self.read_indexes_set);
     }
 
     /// Polls, applies and checks. Returns what is left for the network and the disk.
@@ -107,10 +107,11 @@ impl Process {
         if !out.committed.is_empty() && !self.apply_time.is_zero() {
             self.paused_until = now + self.apply_time;
         }
-        for &passed in &out.barriers {
-            self.barrier_passed = passed;
-            oracle.barriers += 1;
-            while let Some((_, index)) = self.barriers.pop_front_if(|(number, _)| *number <= passed)
+        for &passed in &out.read_indexes {
+            self.read_index_passed = passed;
+            oracle.read_indexes += 1;
+            while let Some((_, index)) =
+                self.read_indexes.pop_front_if(|(number, _)| *number <= passed)
             {
                 assert!(self.state.position.index >= index, "a read would have been stale");
             }

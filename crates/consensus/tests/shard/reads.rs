@@ -1,4 +1,4 @@
-//! What barriers cost in messages, and how long they take.
+//! What read indexes cost in messages, and how long they take.
 
 use std::time::Duration;
 
@@ -15,15 +15,15 @@ fn five(read_wait: Duration) -> Shard {
     shard
 }
 
-/// Asks for a barrier in each step of one second.
-/// Gives the messages that the leader sent, and the longest that a barrier took.
+/// Asks for a read index in each step of one second.
+/// Gives the messages that the leader sent, and the longest that a read index took.
 fn read_for_a_second(shard: &mut Shard) -> (u64, Duration) {
     let (sent, mut most_waiting) = (shard.machines[0].sent, 0);
     for _ in 0..4_000 {
-        shard.barrier(0);
+        shard.read_index(0);
         shard.run(STEP);
         let leader = shard.process(0);
-        most_waiting = most_waiting.max(leader.barriers_set - leader.barrier_passed);
+        most_waiting = most_waiting.max(leader.read_indexes_set - leader.read_index_passed);
     }
     (shard.machines[0].sent - sent, STEP * most_waiting as u32)
 }
@@ -32,9 +32,9 @@ fn read_for_a_second(shard: &mut Shard) -> (u64, Duration) {
 fn a_read_on_a_quiet_shard_does_not_wait_for_an_append() {
     let mut shard = five(ms(20));
     let start = shard.now;
-    shard.barrier(0);
+    shard.read_index(0);
     shard.until("it passes", |shard| {
-        shard.process(0).barrier_passed == shard.process(0).barriers_set
+        shard.process(0).read_index_passed == shard.process(0).read_indexes_set
     });
     assert!(shard.now - start < ms(4));
 }
@@ -56,7 +56,7 @@ fn reads_cause_no_message_if_an_append_leaves_before_the_tick() {
             // It goes by the time of its last poll.
             shard.act(0, |_, _| ());
             shard.run(Duration::ZERO);
-            shard.barrier(0);
+            shard.read_index(0);
             shard.run(ms(1));
         }
         shard.propose(0);
@@ -71,7 +71,7 @@ fn reads_between_appends_cause_at_most_one_heartbeat_for_each_tick() {
     let mut shard = five(ms(5));
     let before = shard.machines[0].sent;
     for step in 0..4_000 {
-        shard.barrier(0);
+        shard.read_index(0);
         if step % 16 == 0 {
             shard.propose(0);
         }
@@ -83,13 +83,13 @@ fn reads_between_appends_cause_at_most_one_heartbeat_for_each_tick() {
 
 /// The followers may have elected another leader since they answered those.
 #[test]
-fn no_barrier_passes_on_the_answers_to_messages_that_left_before_it() {
+fn no_read_index_passes_on_the_answers_to_messages_that_left_before_it() {
     for steps_per_read in [1, 100] {
         for steps in 0..200 {
             let mut shard = five(ms(5));
             for step in 0..steps {
                 if step % steps_per_read == 0 {
-                    shard.barrier(0);
+                    shard.read_index(0);
                 }
                 if step % 50 == 0 {
                     shard.propose(0);
@@ -98,10 +98,10 @@ fn no_barrier_passes_on_the_answers_to_messages_that_left_before_it() {
             }
             // The answers that are on their way still arrive.
             shard.cuts.extend((1..5).map(|follower| (0, follower)));
-            shard.barrier(0);
+            shard.read_index(0);
             shard.run(ms(20));
             let leader = shard.process(0);
-            assert!(leader.barrier_passed < leader.barriers_set, "after {steps} steps");
+            assert!(leader.read_index_passed < leader.read_indexes_set, "after {steps} steps");
         }
     }
 }
@@ -114,10 +114,10 @@ fn a_read_that_an_append_carries_does_not_wait_for_slow_disks() {
     shard.commit();
     shard.run(ms(100));
     let start = shard.now;
-    shard.barrier(0);
+    shard.read_index(0);
     shard.propose(0);
     shard.until("it passes", |shard| {
-        shard.process(0).barrier_passed == shard.process(0).barriers_set
+        shard.process(0).read_index_passed == shard.process(0).read_indexes_set
     });
     assert!(shard.now - start < ms(4), "{:?}", shard.now - start);
 }
@@ -128,10 +128,10 @@ fn the_heartbeats_for_reads_leave_on_the_tick_that_was_given() {
     let origin = shard.now - ms(1);
     shard.act(0, |process, _| process.consensus.set_tick_origin(origin));
     // The first finds the shard quiet.
-    shard.barrier(0);
+    shard.read_index(0);
     shard.run(ms(3));
     let sent = shard.machines[0].sent;
-    shard.barrier(0);
+    shard.read_index(0);
     shard.run(ms(1) - STEP);
     assert_eq!(shard.machines[0].sent, sent);
     shard.run(2 * STEP);

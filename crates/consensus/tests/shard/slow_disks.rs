@@ -145,7 +145,7 @@ fn a_slow_leader_stays_if_no_commit_could_do_without_a_slow_disk() {
 }
 
 #[test]
-fn two_quick_rivals_that_wait_for_one_slow_voter_do_not_split_term_after_term() {
+fn two_quick_competitors_that_wait_for_one_slow_voter_do_not_split_term_after_term() {
     for seed in 0..100 {
         let mut shard = five(seed);
         shard.weather.delay = ms(15)..ms(18);
@@ -225,7 +225,7 @@ fn a_slow_leader_that_reaches_only_a_bare_majority_gives_way_too() {
 
 /// Both have long been asking, and have used up their one chance of being given way to.
 #[test]
-fn rivals_that_get_the_last_pre_vote_at_the_same_instant_do_not_split_the_term() {
+fn competitors_that_get_the_last_pre_vote_at_the_same_instant_do_not_split_the_term() {
     for seed in 0..100 {
         let mut shard = five(seed);
         [0, 1].into_iter().for_each(|id| shard.crash(id));

@@ -114,7 +114,6 @@ impl fmt::Display for Code {
 /// own records can tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "documented together")]
 pub enum Effect {
     None,
     Unknown,

@@ -131,7 +131,6 @@ pub enum BatchResult {
 /// Where a transfer's money comes from and goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "the names say it")]
 pub enum TransferKind {
     Payment,
     Issue,
@@ -177,7 +176,6 @@ impl From<Transfer> for Movement {
 /// How far a transfer has got. All but `tentative` and `debited` are terminal, and never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "they are the ledger's")]
 pub enum Status {
     Tentative,
     Debited,

@@ -62,7 +62,7 @@ const COUNTERS: Table<Counters, u64> = &[
     ("refused", "Transfers refused", |of| of.refused),
     ("rejected", "Transfers rejected", |of| of.rejected),
     ("refunded", "Transfers refunded", |of| of.refunded),
-    ("held", "Instant transfers that spent pending value", |of| of.held),
+    ("held", "Instant transfers that spent pending value", |of| of.dependent),
     ("reverted_roots", "Transfers reverted because their leader was lost", |of| of.reverted_roots),
     ("reverted_dependents", "Transfers reverted in a cascade", |of| of.reverted_dependents),
     ("reverted_value", "The value of all transfers reverted", |of| of.reverted_value),

@@ -31,7 +31,7 @@ use crate::{
     api::{Code, Event, EventType, NewTerm, Place, Positive, Problem},
     cursor::{START, StreamCursor},
     extract::{Caller, Query},
-    feed::{self, News, Start},
+    feed::{self, FeedUpdate, Start},
     tokens,
 };
 
@@ -183,7 +183,7 @@ fn heartbeat() -> Interval {
 }
 
 struct Reader {
-    feeds: SelectAll<BoxStream<'static, (ShardId, News)>>,
+    feeds: SelectAll<BoxStream<'static, (ShardId, FeedUpdate)>>,
     cursor: StreamCursor,
     heartbeat: Interval,
     wallet: Option<WalletId>,
@@ -213,12 +213,12 @@ impl Reader {
         }
     }
 
-    fn tell(&mut self, shard: ShardId, news: News) -> Option<sse::Event> {
+    fn tell(&mut self, shard: ShardId, news: FeedUpdate) -> Option<sse::Event> {
         let event = match news {
-            News::Item(FeedItem::Notice(notice, transfer)) => {
+            FeedUpdate::Item(FeedItem::Notice(notice, transfer)) => {
                 Event::notice(shard, notice, transfer)
             }
-            News::Item(FeedItem::Event(number, event)) => {
+            FeedUpdate::Item(FeedItem::Event(number, event)) => {
                 // No feed leaves out the event that begins a term.
                 let mut next = self.cursor.place(shard);
                 next.pass(number, &event);
@@ -234,15 +234,15 @@ impl Reader {
                 }
             }
             // The follower has withdrawn whatever they might have.
-            News::Item(FeedItem::NoticesLost) => return None,
-            News::Through(place) => {
+            FeedUpdate::Item(FeedItem::NoticesLost) => return None,
+            FeedUpdate::Through(place) => {
                 self.cursor.advance(shard, place);
                 return None;
             }
-            News::Stalled => {
+            FeedUpdate::Stalled => {
                 return Some(self.message("stalled", json!({"type": "stalled", "shard": shard})));
             }
-            News::Refused(problem) => {
+            FeedUpdate::Refused(problem) => {
                 self.feeds.clear();
                 return Some(self.message("error", problem));
             }

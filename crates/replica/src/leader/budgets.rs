@@ -54,7 +54,7 @@ pub(super) enum Class {
     Audit,
     /// An operator's change, such as revoking the token behind a flood.
     Admin,
-    /// A cluster file that waits for a barrier. These are counted and not weighed, so few fit.
+    /// A cluster file that waits for a read index. These are counted and not weighed, so few fit.
     ClusterFile,
     /// A payment that waits for pending or reserved money which would cover it.
     FundedPayment,

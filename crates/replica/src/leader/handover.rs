@@ -1,4 +1,4 @@
-//! Leaving office without reverting anything.
+//! Stepping down without reverting anything.
 //!
 //! The leader stops speculating, serves the other tiers until all that it has acknowledged as
 //! instant has committed, and only then lets consensus move. Whatever is uncommitted at that moment
@@ -43,7 +43,7 @@ impl Leader {
             if !planted::bug("hand-over-while-speculating") {
                 self.speculation.set_willing(false);
             }
-            self.rounds.hurry();
+            self.rounds.mark_urgent();
             self.stirred = Some(now);
         }
     }

@@ -1,7 +1,7 @@
 //! Pages of a wallet's history.
 //!
 //! Each event is a read from the archive, perhaps from its disk, so a page is gathered over several
-//! steps. It starts from the wallet's newest event after its barrier, and events never change, so
+//! steps. It starts from the wallet's newest event after its read index, and events never change, so
 //! the answer is the one that would have been given then.
 
 use tollgate_ledger::{Books, Event, Query, WalletId};

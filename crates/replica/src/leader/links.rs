@@ -5,7 +5,7 @@
 //! The rest has a budget of frames a second: on a quiet shard it too leaves at once, and on a busy
 //! one it gathers. A payee's news has a large budget, because the payee may be about to spend it,
 //! and a client that is spending it can [hurry](Links::hurry) it. Bookkeeping has a small one, and
-//! mostly rides along. Withdrawals leave in volleys, the first at once, so that a cascade's messages
+//! mostly rides along. Withdrawals leave in batches, the first at once, so that a cascade's messages
 //! follow the pairs of shards and not the transfers.
 
 use std::{
@@ -92,11 +92,11 @@ pub(super) struct Links {
     /// Each frame that nobody awaits is charged to both.
     visible: Budget,
     bookkeeping: Budget,
-    /// When the next volley of withdrawals may leave, and the least time between two.
-    volley_at: Instant,
-    volley_gap: Duration,
+    /// When the next batch of withdrawals may leave, and the least time between two.
+    batch_at: Instant,
+    batch_gap: Duration,
     patience: Duration,
-    knock_at: Option<Instant>,
+    hello_at: Option<Instant>,
 }
 
 impl Links {
@@ -115,10 +115,10 @@ impl Links {
             queues: Default::default(),
             visible: Budget::new(now, settings.offer_frames_per_s),
             bookkeeping: Budget::new(now, settings.lazy_frames_per_s),
-            volley_at: now,
-            volley_gap: Duration::from_millis(settings.ride_along_ms),
+            batch_at: now,
+            batch_gap: Duration::from_millis(settings.ride_along_ms),
             patience: Duration::from_millis(settings.ride_along_ms) * PATIENCE_RIDES,
-            knock_at: Some(now),
+            hello_at: Some(now),
         }
     }
 
@@ -143,7 +143,7 @@ impl Links {
                 self.queues[priority as usize].retain(|&other| other != peer);
             }
         }
-        self.knock_at = self.knock_at.into_iter().chain(lane.link.knock_at()).min();
+        self.hello_at = self.hello_at.into_iter().chain(lane.link.hello_at()).min();
         result
     }
 
@@ -170,9 +170,9 @@ impl Links {
         self.queues[priority as usize].push_back(peer);
     }
 
-    /// More withdrawals will come at that time, and the next volley can wait for them.
-    pub fn hold_volley(&mut self, until: Instant) {
-        self.volley_at = self.volley_at.max(until);
+    /// More withdrawals will come at that time, and the next batch can wait for them.
+    pub fn hold_batch(&mut self, until: Instant) {
+        self.batch_at = self.batch_at.max(until);
     }
 
     /// Lets whatever a payee on `peer` would see leave at once.
@@ -190,18 +190,18 @@ impl Links {
         let affordable_at = match priority {
             Priority::Awaited => None,
             Priority::Visible => self.visible.affordable_at(),
-            Priority::Spreading => Some(self.volley_at),
+            Priority::Spreading => Some(self.batch_at),
             Priority::Bookkeeping => self.bookkeeping.affordable_at(),
         };
         Some(affordable_at.map_or(since, |at| at.min(since + self.patience)))
     }
 
-    /// Sends the knocks and frames that are due. `last_word` adds what ends a peer's frame.
+    /// Sends the hellos and frames that are due. `last_word` adds what ends a peer's frame.
     pub fn flush(&mut self, cx: &mut Context, mut last_word: impl FnMut(ShardId, &mut Vec<Item>)) {
-        if self.knock_at.is_some_and(|due| due <= cx.now) {
-            self.knock(cx);
+        if self.hello_at.is_some_and(|due| due <= cx.now) {
+            self.hello(cx);
         }
-        let is_volley = self.due(Priority::Spreading).is_some_and(|due| due <= cx.now);
+        let is_batch = self.due(Priority::Spreading).is_some_and(|due| due <= cx.now);
         for priority in Priority::ALL {
             while self.due(priority).is_some_and(|due| due <= cx.now) {
                 let peer = self.queues[priority as usize].pop_front().expect("one is due");
@@ -221,24 +221,24 @@ impl Links {
                 cx.out.peers.push((to, Body::Link(LinkMessage::Frame(frame)).into()));
             }
         }
-        if is_volley {
-            self.volley_at = cx.now + self.volley_gap;
+        if is_batch {
+            self.batch_at = cx.now + self.batch_gap;
         }
     }
 
-    fn knock(&mut self, cx: &mut Context) {
+    fn hello(&mut self, cx: &mut Context) {
         for shard in self.peers() {
-            if let Some(seat) = self.lanes[usize::from(shard)].link.poll_knock(cx.now) {
-                let knock = Body::Link(LinkMessage::Knock(self.term, Some(self.link(shard).fence)));
-                cx.out.peers.push((Node { shard, seat }, knock.into()));
+            if let Some(seat) = self.lanes[usize::from(shard)].link.poll_hello(cx.now) {
+                let hello = Body::Link(LinkMessage::Hello(self.term, Some(self.link(shard).fence)));
+                cx.out.peers.push((Node { shard, seat }, hello.into()));
             }
         }
-        self.knock_at = self.peers().filter_map(|peer| self.link(peer).knock_at()).min();
+        self.hello_at = self.peers().filter_map(|peer| self.link(peer).hello_at()).min();
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
         let frames = Priority::ALL.map(|at| self.due(at));
-        frames.into_iter().chain([self.knock_at]).flatten().min()
+        frames.into_iter().chain([self.hello_at]).flatten().min()
     }
 }
 
@@ -251,11 +251,11 @@ mod tests {
     use crate::Output;
 
     #[test]
-    fn withdrawals_leave_in_volleys_however_they_trickle_in() {
+    fn withdrawals_leave_in_batches_however_they_trickle_in() {
         let (start, books, archive) = (Instant::now(), Books::new(0, 3), MemoryArchive::default());
         let mut links = Links::new(start, 1, 3, &books, &Settings::default());
         for peer in links.peers() {
-            links.change(peer, |link| link.handle(start, 1, 0, LinkMessage::Knock(1, None)));
+            links.change(peer, |link| link.handle(start, 1, 0, LinkMessage::Hello(1, None)));
         }
         let (counters, out) = (&mut Counters::default(), &mut Output::default());
         let frames_by_ms = (0..=50).map(|number| {

@@ -38,7 +38,7 @@ impl PendingCuts {
             self.cuts.pop_front();
         }
         // A payment within the shard has both of its sides here, so they are noted together.
-        let held = speculation.held_within_shard(books);
+        let held = speculation.dependents_within_shard(books);
         let debits = held.map(|(attempt, transfer)| debit(attempt, transfer, None)).collect();
         let timeout_ms = speculation.pending_timeout().as_millis() as u64;
         self.cuts.push_back((numbers, PendingCut { lots, timeout_ms, debits }));

@@ -6,14 +6,14 @@
 //! another wallet, and the books are not consulted, so a query reveals and records nothing.
 //!
 //! A "no" may lead to a rejection, and a deposed leader would say it of all that its successor has
-//! accepted. So the asker asks again for confirmation, which is given only after a barrier.
+//! accepted. So the asker asks again for confirmation, which is given only after a read index.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tollgate_ledger::{TransferId, WalletId};
 
-/// The most queries from one shard that wait for a barrier. The asker repeats any that are dropped.
+/// The most queries from one shard that wait for a read index. The asker repeats any that are dropped.
 const UNCONFIRMED_MAX: usize = 4_096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,11 +22,11 @@ pub(super) struct FundingQuery {
     pub payee: WalletId,
     /// When it was made, in nanoseconds of the asker's term.
     pub asked_ns: u64,
-    /// Whether a "no" must wait for a barrier.
+    /// Whether a "no" must wait for a read index.
     pub confirm: bool,
 }
 
-/// One shard's queries that wait for a barrier, numbered in order of arrival.
+/// One shard's queries that wait for a read index, numbered in order of arrival.
 #[derive(Default)]
 pub(super) struct Unconfirmed {
     queue: VecDeque<(u64, FundingQuery)>,
@@ -47,7 +47,7 @@ impl Unconfirmed {
         self.queue.push_back((self.last, query));
     }
 
-    /// The oldest query, if a barrier that was asked for after number `through` covers it.
+    /// The oldest query, if a read index that was asked for after number `through` covers it.
     pub fn pop(&mut self, through: u64) -> Option<FundingQuery> {
         self.queue.pop_front_if(|(number, _)| *number <= through).map(|(_, query)| query)
     }

@@ -1,7 +1,7 @@
 //! Answers that must first prove that this is still the leader, and the steps that give them.
 //!
-//! Each waits for a barrier that was asked for after it arrived. Consensus lets barriers share
-//! the appends that leave anyway, so reads cost few messages. A read whose barrier has passed
+//! Each waits for a read index that was asked for after it arrived. Consensus lets read indexes share
+//! the appends that leave anyway, so reads cost few messages. A read whose read index has passed
 //! goes to the [scheduler](super::scheduler).
 
 use std::{collections::VecDeque, sync::Arc, time::Instant};
@@ -19,7 +19,7 @@ use super::{
     roll::{Poll, RollCall},
     scheduler::{Cost, ITEM_COST, LOOKUP_COST, Task},
 };
-use crate::{Caller, Context, checkpoints::Checkpoints, loans::PIECE_BYTES};
+use crate::{Caller, Context, checkpoints::Checkpoints, snapshot_transfers::PIECE_BYTES};
 
 pub(super) enum Read {
     Client(Permit, Task),
@@ -46,7 +46,7 @@ impl Read {
 
 #[derive(Default)]
 pub(super) struct Reads {
-    /// With the barrier that each needs, and when it arrived.
+    /// With the read index that each needs, and when it arrived.
     queue: VecDeque<(u64, Instant, Read)>,
     asked: u64,
     /// Whether a payment may be among them.
@@ -63,7 +63,7 @@ impl Reads {
         self.queue.is_empty()
     }
 
-    /// Takes out the payments, in order, though their barriers have not passed.
+    /// Takes out the payments, in order, though their read indexes have not passed.
     pub fn take_payments(&mut self) -> Vec<(Permit, Request)> {
         let mut payments = Vec::new();
         if std::mem::take(&mut self.has_payments) {
@@ -79,16 +79,16 @@ impl Reads {
 
     fn pop_if(&mut self, ready: impl Fn(u64, Instant) -> bool) -> Option<(Instant, Read)> {
         let (_, since, read) =
-            self.queue.pop_front_if(|(barrier, since, _)| ready(*barrier, *since))?;
+            self.queue.pop_front_if(|(read_index, since, _)| ready(*read_index, *since))?;
         Some((since, read))
     }
 
-    /// Asks for a barrier if one is needed, and says whether it did.
+    /// Asks for a read index if one is needed, and says whether it did.
     pub fn poll(&mut self, consensus: &mut Consensus) -> bool {
-        let asks = self.queue.back().is_some_and(|(barrier, ..)| *barrier > self.asked);
+        let asks = self.queue.back().is_some_and(|(read_index, ..)| *read_index > self.asked);
         if asks {
             self.asked += 1;
-            consensus.barrier(self.asked);
+            consensus.read_index(self.asked);
         }
         asks
     }
@@ -105,10 +105,10 @@ impl Reads {
 }
 
 impl Leader {
-    pub fn handle_barrier(&mut self, cx: &mut Context, passed: u64) {
+    pub fn handle_read_index(&mut self, cx: &mut Context, passed: u64) {
         self.stirred = Some(cx.now);
-        while let Some((since, read)) = self.reads.pop_if(|barrier, _| barrier <= passed) {
-            self.hub.set_barrier_time(cx.now - since);
+        while let Some((since, read)) = self.reads.pop_if(|read_index, _| read_index <= passed) {
+            self.hub.set_read_index_time(cx.now - since);
             match read {
                 Read::Client(permit, task) => self.scheduler.add(permit, task),
                 Read::Payment(permit, request) => self.serve_held(cx, permit, request),
@@ -278,7 +278,7 @@ impl Leader {
         if self.waiting.has_line(id) || !self.speculation.close(cx.books, id) {
             return Err(Refusal::NotEmpty);
         }
-        self.begin_errand(permit, Vec::new());
+        self.begin_admin_request(permit, Vec::new());
         Ok(None)
     }
 }

@@ -62,7 +62,7 @@ impl Rounds {
     }
 
     /// Somebody is waiting for an op that has been queued.
-    pub fn hurry(&mut self) {
+    pub fn mark_urgent(&mut self) {
         self.awaited = true;
     }
 

@@ -13,9 +13,9 @@ use tollgate_wire::Request;
 use super::{
     balances::BalancesRead,
     budgets::{Class, Permit},
-    desk::Watcher,
     feed::Reader,
     history::HistoryRead,
+    inflight::Watcher,
 };
 use crate::{Caller, FairQueue, Session, TokenId};
 
@@ -39,7 +39,7 @@ pub(super) enum Task {
     Request(Request),
     /// A request that goes back to the replica, now that its token is known to have been valid.
     Confirmed(Request),
-    /// A question about a transfer, once its barrier has passed.
+    /// A question about a transfer, once its read index has passed.
     Inquiry(TransferId, Watcher),
     Balances(BalancesRead),
     History(HistoryRead),

@@ -4,7 +4,7 @@ use tollgate_consensus::{Disk, Position, Recovered};
 use tollgate_ledger::{
     Attempt, Head, Kind, MemoryArchive, Reason, Receipt, Report, Tier, Transfer, TransferId,
 };
-use tollgate_speculation::{News, Offer};
+use tollgate_speculation::{Offer, PeerUpdate};
 use tollgate_wire::{
     Call, Caps, Cluster, Counters, FeedItem, Node, Placement, Seal, Shard, Ticket, Token,
     frame::FRAME_BYTES_MAX,
@@ -59,13 +59,14 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
     lead(&Op::Forget(1), |leader, cx| {
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
-        let sender = desk::Watcher::new(cx.now, caller(0), Tier::Safe, desk::Claim::Sender);
-        leader.desk.open_posted(transfer.clone(), sender);
-        leader.desk.tell(cx, &transfer, tollgate_ledger::Status::Debited);
+        let sender =
+            inflight::Watcher::new(cx.now, caller(0), Tier::Safe, inflight::Interest::Sender);
+        leader.inflight.open_posted(transfer.clone(), sender);
+        leader.inflight.tell(cx, &transfer, tollgate_ledger::Status::Debited);
 
         // If it waited too, it would be told the outcome without the downgrade, which is forgotten.
-        let claim = desk::Claim::Resender(Box::new(transfer.clone()), true, Box::default());
-        let resender = desk::Watcher::new(cx.now, caller(1), Tier::Instant, claim);
+        let claim = inflight::Interest::Resender(Box::new(transfer.clone()), true, Box::default());
+        let resender = inflight::Watcher::new(cx.now, caller(1), Tier::Instant, claim);
         leader.answer_inquiry(cx, transfer.id, resender);
         let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
         assert_eq!(answers, [&Err(Refusal::UndatedKey)]);
@@ -76,7 +77,7 @@ fn a_resend_of_a_forgotten_debit_is_refused_although_its_sender_still_waits_for_
 fn a_new_transfer_is_refused_while_200_000_are_under_way() {
     lead(&Op::Open(vec!["2".parse().unwrap()]), |leader, cx| {
         for number in 1..200_000 {
-            leader.desk.open(format!("2:{number}").parse().unwrap(), None);
+            leader.inflight.open(format!("2:{number}").parse().unwrap(), None);
         }
         let mut issue = |id: &str| {
             let transfer =
@@ -113,8 +114,8 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
         let (id, payee) = ("2:rent".parse().unwrap(), "1".parse().unwrap());
         let rent = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
         leader.submit(cx, caller(0), rent.clone(), Tier::Safe, false, Vec::new()).unwrap();
-        let claim = desk::Claim::Resender(Box::new(rent.clone()), false, Box::default());
-        let resender = desk::Watcher::new(cx.now, caller(1), Tier::Safe, claim);
+        let claim = inflight::Interest::Resender(Box::new(rent.clone()), false, Box::default());
+        let resender = inflight::Watcher::new(cx.now, caller(1), Tier::Safe, claim);
         leader.answer_inquiry(cx, rent.id.clone(), resender);
 
         for _ in 0..2 {
@@ -129,7 +130,7 @@ fn a_cancel_does_not_wait_behind_the_resends_of_a_payment_that_waits_for_money()
         let answers: Vec<_> = cx.out.clients.iter().map(|(_, it, _)| &it.result).collect();
         let cancelled = tollgate_ledger::Status::Rejected(Reason::Cancelled);
         assert_eq!(answers, [&Ok(Reply::Answer(cancelled.into())); 2]);
-        assert_eq!(leader.desk.len(), 0);
+        assert_eq!(leader.inflight.len(), 0);
     });
 }
 
@@ -158,8 +159,9 @@ fn pay_into_escrow(leader: &mut Leader, cx: &mut Context, tier: Tier, count: u64
     for number in 0..count {
         let (id, payee) = (format!("2:{number}").parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
-        let sender = desk::Watcher::new(cx.now, caller(number), tier, desk::Claim::Sender);
-        leader.desk.open_posted(transfer.clone(), sender);
+        let sender =
+            inflight::Watcher::new(cx.now, caller(number), tier, inflight::Interest::Sender);
+        leader.inflight.open_posted(transfer.clone(), sender);
         leader.posted(cx, &transfer);
     }
 }
@@ -184,7 +186,7 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
             assert!(!leader.is_overloaded(cx), "{tier:?}, {is_known_dead}");
             // Each sender that was dropped has been told to ask again.
             let told = cx.out.clients.iter().filter(|it| it.1.result == Err(Refusal::Undecided));
-            assert_eq!(told.count() + leader.desk.len(), count as usize);
+            assert_eq!(told.count() + leader.inflight.len(), count as usize);
         });
     }
 }
@@ -193,7 +195,7 @@ fn payments_to_a_dead_shard_leave_room_for_others() {
 #[test]
 fn a_report_that_waits_for_a_refund_leaves_evidence_of_its_senders_commit() {
     lead(&Op::Cut(1), |leader, cx| {
-        let report = Report { through: Head { sequence: 2, hash: 0 }, last_refund: 1 };
+        let report = Report { through: Head { sequence: 2, hash: 0 }, last_return: 1 };
         let frame = link::Frame {
             term: 1,
             link: 1,
@@ -219,7 +221,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
             let (id, payee) = (format!("1:{number}").parse().unwrap(), "2".parse().unwrap());
             let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
             head = head.then(&transfer, None);
-            Item::Receipt(Receipt { head, transfer, attempt: None, refund: None }, false)
+            Item::Receipt(Receipt { head, transfer, attempt: None, returned: None }, false)
         };
         let frame = link::Frame {
             term: 1,
@@ -246,7 +248,7 @@ fn no_credit_commits_ahead_of_the_evidence_of_its_debit() {
 /// Lets the other shard answer our link, and then halts the channel with it.
 fn halt_live_channel(leader: &mut Leader, cx: &mut Context) {
     let from = Node { shard: 1, seat: 0 };
-    leader.handle_link(cx, from, LinkMessage::Knock(1, None));
+    leader.handle_link(cx, from, LinkMessage::Hello(1, None));
     let frame = link::Frame {
         term: 1,
         link: 1,
@@ -433,7 +435,7 @@ fn more_lots_than_a_frame_holds_are_not_listed() {
     let payee = "2".parse().unwrap();
     lead(&Op::Open(vec![payee]), |leader, cx| {
         let checkpoints = Checkpoints::new(Node { shard: 0, seat: 0 }, 1);
-        let mut list_after = |numbers, barrier| {
+        let mut list_after = |numbers, read_index| {
             for number in numbers {
                 let id = format!("1:{number:064}").parse().unwrap();
                 let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
@@ -441,7 +443,7 @@ fn more_lots_than_a_frame_holds_are_not_listed() {
                 leader.speculation.show(cx.now, cx.books, 1, offer);
             }
             leader.serve(cx, caller(0), Request::Lots).unwrap();
-            leader.handle_barrier(cx, barrier);
+            leader.handle_read_index(cx, read_index);
             while cx.out.clients.is_empty() {
                 leader.serve_reads(cx, &checkpoints);
             }
@@ -483,7 +485,7 @@ fn a_turn_counts_the_lots_that_a_read_has_looked_at_and_left_out() {
     let beyond = Request::CutFrom { checkpoint: 1, from: ShardId::MAX };
     for request in [beyond, Request::Lots] {
         (0..10).for_each(|number| leader.serve(cx, caller(number), request.clone()).unwrap());
-        leader.handle_barrier(cx, 1);
+        leader.handle_read_index(cx, 1);
         for _ in 0..10 {
             leader.serve_reads(cx, &checkpoints);
             assert_eq!(cx.out.clients.drain(..).count(), 1, "a turn's answers to {request:?}");
@@ -518,7 +520,7 @@ fn a_link_can_open_with_the_longest_keys_under_the_widest_settings() {
     let attempt = Attempt { term: u64::MAX, number: u64::MAX };
     let head = Head { sequence: u64::MAX, hash: 0 };
     let receipt =
-        Receipt { head, transfer: transfer.clone(), attempt: Some(attempt), refund: None };
+        Receipt { head, transfer: transfer.clone(), attempt: Some(attempt), returned: None };
     let bytes = |item: Item| postcard::to_stdvec(&item).unwrap().len();
     let offer = bytes(Item::Offer(Offer { attempt, transfer, depth: 1 }));
     // A channel holds a window of payments, and the refunds of the peer's window.
@@ -549,7 +551,7 @@ fn a_cut_of_many_full_channels_comes_in_parts_that_fit_in_frames() {
     let (mut request, mut channels) = (Request::Checkpoint(1), Vec::new());
     while channels.len() < 64 {
         leader.serve(cx, caller(0), request).unwrap();
-        leader.handle_barrier(cx, 1);
+        leader.handle_read_index(cx, 1);
         while cx.out.clients.is_empty() {
             leader.serve_reads(cx, &checkpoints);
         }
@@ -587,7 +589,7 @@ fn linked_replica(now: Instant, root: &Token, checkpoint: u64) -> Replica<Memory
     let mut replica = Replica::new(boot, archive, now);
     let cx = &mut replica.state.at(now);
     let mut leader = Leader::new(cx, 0, 1, (0, 1), &Settings::default());
-    leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Knock(1, None));
+    leader.handle_link(cx, Node { shard: 1, seat: 0 }, LinkMessage::Hello(1, None));
     replica.leader = Some(leader);
     replica
 }
@@ -605,7 +607,14 @@ fn an_offer_that_is_gathering_leaves_when_a_client_with_a_token_hurries_it() {
         let (id, payee) = ("2:a".parse().unwrap(), "1".parse().unwrap());
         let transfer = Transfer { id, kind: Kind::Payment(payee), amount: Amount(1) };
         let offer = Offer { attempt: Attempt { term: 1, number: 1 }, transfer, depth: 0 };
-        replica.leader.as_mut().unwrap().speculation.effects.news.push((1, News::Offer(offer)));
+        replica
+            .leader
+            .as_mut()
+            .unwrap()
+            .speculation
+            .effects
+            .news
+            .push((1, PeerUpdate::Offer(offer)));
     }
     let mut hurry = |token, to| {
         replica.handle_call(now, 7, Call::Token(token));
@@ -625,7 +634,7 @@ fn the_checkpoint_with_the_last_number_can_be_asked_for() {
     replica.handle_call(now, 7, Call::Token(Some(root)));
     replica.handle_call(now, 7, Call::Request(1, Request::Checkpoint(u64::MAX)));
     let (leader, cx) = (replica.leader.as_mut().unwrap(), &mut replica.state.at(now));
-    leader.handle_barrier(cx, 1);
+    leader.handle_read_index(cx, 1);
     leader.serve_reads(cx, &replica.checkpoints);
     replica.serve_confirmed(now);
     assert_eq!(replica.leader.unwrap().auditors.len(), 1);

@@ -1,7 +1,7 @@
 //! Keeping a token that has been revoked from doing anything more.
 //!
 //! A token is checked when its request arrives, and that leaves two gaps. The books may be those of
-//! a leader that has been replaced, so some requests are first confirmed by a barrier. And the
+//! a leader that has been replaced, so some requests are first confirmed by a read index. And the
 //! revocation may come while a request waits, so one that has waited is checked again.
 
 use std::{
@@ -32,7 +32,7 @@ const REVOCATION_LIFE: Duration = Duration::from_secs(60);
 pub(super) struct Tokens {
     /// Those whose revocations this leader has proposed, and when.
     revoked: HashMap<TokenId, Instant>,
-    /// Requests whose barriers have passed. The replica takes them all after each poll.
+    /// Requests whose read indexes have passed. The replica takes them all after each poll.
     pub confirmed: VecDeque<(Caller, Request)>,
 }
 
@@ -57,10 +57,10 @@ impl Leader {
 
     /// Whether no other leader can have been elected yet, as far as clocks can tell.
     pub fn has_lease(&self, now: Instant) -> bool {
-        self.speculation.has_tenure(now)
+        self.speculation.has_lease(now)
     }
 
-    /// Holds a request back until a barrier has passed.
+    /// Holds a request back until a read index has passed.
     pub fn confirm(
         &mut self,
         now: Instant,
@@ -110,7 +110,7 @@ impl Leader {
         }
     }
 
-    /// The next request whose barrier has passed. Serving it may leave work for another poll.
+    /// The next request whose read index has passed. Serving it may leave work for another poll.
     pub fn next_confirmed(&mut self) -> Option<(Caller, Request)> {
         self.tokens.confirmed.pop_front().inspect(|_| self.stirred = Some(self.clock.0))
     }
@@ -146,7 +146,7 @@ impl Leader {
         if is_revocation && caller.token != TokenId::default() {
             self.tokens.revoked.insert(TokenId::of(&grant.token), cx.now);
         }
-        self.begin_errand(permit, Vec::new());
+        self.begin_admin_request(permit, Vec::new());
         self.propose(Op::Grant(grant));
         Ok(())
     }

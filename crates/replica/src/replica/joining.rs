@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tollgate_consensus::{Evidence, Mute, Position};
+use tollgate_consensus::{Evidence, Position, Recovering};
 use tollgate_ledger::{Archive, Batch, Op};
 use tollgate_wire::{Cluster, CopyProgress, LogEnd, Node, Placement, Seat};
 
@@ -89,7 +89,7 @@ impl<A: Archive> Replica<A> {
     /// No joiner copies commits that the shard has lost. Call this before consensus may hear of a
     /// later holder of our seat, since it then says only that it has been replaced.
     pub(super) fn keep_folder_if_diverged(&mut self) {
-        self.has_diverged |= self.consensus.mute() == Some(Mute::Diverged);
+        self.has_diverged |= self.consensus.recovering() == Some(Recovering::Diverged);
     }
 
     /// Ends its time as a joiner if the cluster file has given it the seat.

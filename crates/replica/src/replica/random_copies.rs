@@ -264,7 +264,7 @@ impl<'a> Storm<'a> {
             SlowArchive { inner: drive.archive.clone(), is_on_disk, reads: RefCell::default() };
         let mut replica =
             Replica::on_machine(machine, boot, archive, self.now).with_limits(self.limits);
-        // It never takes office, since the test proposes the ops itself.
+        // It never takes the lead, since the test proposes the ops itself.
         replica.begun = Term::MAX;
         replica.replay();
         replica
@@ -302,10 +302,11 @@ impl<'a> Storm<'a> {
     }
 
     /// A move is then not committed, or it might leave a majority with new disks.
-    fn has_mute_seat(&self) -> bool {
-        let is_mute =
-            |it: &Machine| it.replica.consensus.mute().is_some() || it.drive.verdict == Disk::Lost;
-        self.machines[..self.seats()].iter().any(is_mute)
+    fn has_recovering_seat(&self) -> bool {
+        let is_recovering = |it: &Machine| {
+            it.replica.consensus.recovering().is_some() || it.drive.verdict == Disk::Lost
+        };
+        self.machines[..self.seats()].iter().any(is_recovering)
     }
 
     fn cause_trouble(&mut self) {
@@ -336,7 +337,7 @@ impl<'a> Storm<'a> {
                 }
                 self.machines[seat].side = 2;
             }
-            65..75 if self.is_sound && self.has_mute_seat() => {}
+            65..75 if self.is_sound && self.has_recovering_seat() => {}
             65..75 if self.has_joiners => self.advance_move(seat),
             _ => {}
         }
@@ -372,7 +373,7 @@ impl<'a> Storm<'a> {
 
     fn propose_lookalike(&mut self, seat: usize, mut books: Books, mut archive: MemoryArchive) {
         let consensus = &mut self.machines[seat].replica.consensus;
-        // Its own term would make it take office.
+        // Its own term would make it take the lead.
         let (term, nonce) = (consensus.term() << 32, short_nonce(consensus.nonce()));
         let number = books.last_event() + 1;
         let mut ops = Vec::new();
@@ -465,7 +466,7 @@ impl<'a> Storm<'a> {
         let archive = &replica.archive().inner;
         let is_whole = neighbours(archive, after).iter().all(|it| self.neighbours.contains(it));
         assert!(is_whole, "seat {seat} has joined two histories after event {after}");
-        let has_diverged = replica.consensus.mute() == Some(Mute::Diverged);
+        let has_diverged = replica.consensus.recovering() == Some(Recovering::Diverged);
         assert!(!(self.is_sound && has_diverged), "seat {seat} has diverged");
         let applied = replica.applied;
         if checked.replace(applied) == Some(applied) {
@@ -530,9 +531,10 @@ impl<'a> Storm<'a> {
         (0..STEPS).for_each(|_| self.step());
         let replicas = || self.machines[..self.seats()].iter().map(|it| &it.replica);
         let last = replicas().map(|it| it.consensus.commit_index()).max();
-        let all = Vec::from_iter(replicas().map(|it| (it.consensus.mute(), it.applied.index)));
+        let all =
+            Vec::from_iter(replicas().map(|it| (it.consensus.recovering(), it.applied.index)));
         for replica in replicas() {
-            let state = (replica.consensus.mute(), replica.is_missing_history());
+            let state = (replica.consensus.recovering(), replica.is_missing_history());
             assert_eq!((state, Some(replica.applied.index)), ((None, false), last), "{all:?}");
         }
     }

@@ -99,8 +99,9 @@ impl Shard {
             let boot = Boot { cluster, node, books, snapshot, recovered, entropy: [seat; 32] };
             let limits = Limits { kept_entries: 4, ..Limits::default() };
             let mut replica = Replica::new(boot, SlowArchive::default(), now).with_limits(limits);
-            // It never takes office, since the test proposes the ops itself.
-            (replica.begun, replica.loans) = (Term::MAX, Loans::new(4 << 10));
+            // It never takes the lead, since the test proposes the ops itself.
+            (replica.begun, replica.snapshot_transfers) =
+                (Term::MAX, SnapshotTransfers::new(4 << 10));
             replica
         });
         let mut shard = Self { now, replicas, read_steps, donor_read_steps: 0, path: None };
@@ -151,7 +152,7 @@ impl Shard {
     }
 }
 
-/// The slower reads outlast the timeout of a piece, and then that of a loan.
+/// The slower reads outlast the timeout of a piece, and then that of a snapshot transfer.
 #[test]
 fn the_copy_ends_and_the_replicas_thread_reads_nothing_but_seams() {
     for read_steps in [1, 400, 1_400] {
@@ -179,7 +180,7 @@ fn a_lost_event_is_found_in_what_was_read_in_the_background() {
     let keys = (0..EVENTS).map(|key| if key == 1_000 { EVENTS } else { key });
     let mut shard = Shard::after_a_broken_copy(keys, 10);
     shard.run(4_000, Some(1));
-    assert_eq!(shard.replicas[ASKER].consensus.mute(), Some(Mute::Diverged));
+    assert_eq!(shard.replicas[ASKER].consensus.recovering(), Some(Recovering::Diverged));
 }
 
 /// Each transfer breaks off after a few pieces, and the next goes to the other donor.
@@ -234,11 +235,11 @@ fn the_copy_ends_although_both_disks_are_slow() {
 }
 
 #[test]
-fn a_disk_that_hangs_keeps_no_loan_from_others_and_the_copy_ends_when_it_answers() {
+fn a_disk_that_hangs_keeps_no_snapshot_transfer_from_others_and_the_copy_ends_when_it_answers() {
     let mut shard = Shard::after_a_broken_copy(0..EVENTS, usize::MAX);
     shard.run(4_000, None);
     assert_eq!(shard.replicas[ASKER].archive().read_count.get(), 1);
-    assert!(shard.replicas.iter().all(|it| it.loans.count(Urgency::Routine) == 0));
+    assert!(shard.replicas.iter().all(|it| it.snapshot_transfers.count(Urgency::Routine) == 0));
     shard.read_steps = 1;
     shard.run(2_000, None);
     assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
@@ -273,7 +274,7 @@ fn a_piece_from_before_its_donor_led_does_not_halt_the_asker() {
     assert_eq!(shard.replicas[ASKER].consensus.leader(), Some(1));
     shard.read_steps = 1;
     shard.run(2_000, None);
-    assert_eq!(shard.replicas[ASKER].consensus.mute(), None);
+    assert_eq!(shard.replicas[ASKER].consensus.recovering(), None);
     assert_eq!(shard.replicas[ASKER].books().last_event(), EVENTS);
 }
 

@@ -208,7 +208,7 @@ fn nor_does_it_give_up_its_log_for_books_whose_history_was_lost_while_it_saved_t
     shard.is_disk_slow = false;
     shard.run(|_, _| true);
     shard.assert_kept(commit);
-    assert_eq!(shard.replicas[LOG_ONLY].consensus.mute(), Some(Mute::Diverged));
+    assert_eq!(shard.replicas[LOG_ONLY].consensus.recovering(), Some(Recovering::Diverged));
 }
 
 /// It takes up the stale lineage just before the new leader's first entry arrives, in a lower term.

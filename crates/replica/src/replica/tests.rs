@@ -125,7 +125,7 @@ fn a_replica_with_an_event_that_its_shard_has_lost_stops_instead_of_skipping() {
     assert!(far_behind("kept", "kept").consensus.is_log_only());
 
     let consensus = far_behind("lost", "kept").consensus;
-    assert_eq!((consensus.mute(), consensus.last_index()), (Some(Mute::Diverged), 5));
+    assert_eq!((consensus.recovering(), consensus.last_index()), (Some(Recovering::Diverged), 5));
 }
 
 /// No lineage reaches back to the asker's snapshot, and both histories have the same third event.
@@ -161,7 +161,7 @@ fn so_does_one_whose_books_have_such_an_event_before_a_seam_that_fits() {
         }
         let [.., asker] = replicas;
         assert_eq!(asker.applied.index == 5, is_lost, "a lost key counts as decided");
-        assert_eq!(asker.consensus.mute(), is_lost.then_some(Mute::Diverged));
+        assert_eq!(asker.consensus.recovering(), is_lost.then_some(Recovering::Diverged));
     }
 }
 
@@ -360,7 +360,7 @@ fn a_replica_that_made_other_books_of_the_same_log_is_rebuilt() {
 #[test]
 fn a_replica_with_commits_that_its_shard_has_lost_is_not_rebuilt() {
     let (replica, is_rebuilt) = with_other_books(1);
-    assert_eq!((replica.consensus.mute(), is_rebuilt), (Some(Mute::Diverged), false));
+    assert_eq!((replica.consensus.recovering(), is_rebuilt), (Some(Recovering::Diverged), false));
 }
 
 /// Whether its folder is marked for removal, when a joiner that its log had named takes its seat.
@@ -394,7 +394,7 @@ fn nor_if_consensus_tells_it_of_the_move_before_the_cluster_file_does() {
     for (_, message) in out.peers.into_iter().filter(|(to, _)| to.seat == 2) {
         replica.handle_peer(now, peer.node, message);
     }
-    assert_eq!(replica.consensus.mute(), Some(Mute::Replaced));
+    assert_eq!(replica.consensus.recovering(), Some(Recovering::Replaced));
 
     let mut moved = cluster(3);
     moved.shards[0].seats[2] = joiner;
@@ -510,7 +510,7 @@ fn a_shard_that_has_forgotten_a_term_is_told_of_it_by_one_that_has_met_its_leade
     for step in 0..2_000 {
         now += Duration::from_millis(5);
         if step == 200 {
-            let hello = Body::Link(crate::leader::LinkMessage::Knock(500, None));
+            let hello = Body::Link(crate::leader::LinkMessage::Hello(500, None));
             replicas[1].handle_peer(now, Node { shard: 0, seat: 0 }, hello.into());
         }
         for shard in [0, 1] {

@@ -45,7 +45,7 @@ fn is_heeded(from: &str, to: &str, message: RoutingMessage) -> bool {
 #[test]
 fn only_the_replicas_of_its_two_shards_can_relay_a_link() {
     let routed =
-        |names| RoutingMessage::Routed(route(names), Payload::Link(LinkMessage::Knock(1, None)));
+        |names| RoutingMessage::Routed(route(names), Payload::Link(LinkMessage::Hello(1, None)));
     assert!(is_heeded("0.0", "0.1", routed("0.0 0.1 1.2 1.0")));
     assert!(is_heeded("1.2", "1.0", routed("0.0 0.1 1.2 1.0")));
     for (from, to, names, flaw) in [

@@ -16,11 +16,11 @@ use super::{Id, connection::Connection, limits::QUANTUM_WORK, owner::Owner};
 /// The queues may name connections that have closed since; `wakes` never does.
 pub struct Agenda {
     pub peers_to_read: VecDeque<Id>,
-    /// Strangers too. Their owners take turns, and within an owner the [`Queue`]s do.
+    /// Unauthenticated callers too. Their owners take turns, and within an owner the [`Queue`]s do.
     pub clients_to_read: FairQueue<Owner, Queue, Id>,
     pub to_write: VecDeque<Id>,
     pub wakes: BTreeSet<(Instant, Id)>,
-    /// All that is buffered for or from clients and strangers.
+    /// All that is buffered for or from clients and unauthenticated callers.
     pub client_bytes: usize,
     /// All that is unsent to peers.
     pub peer_bytes: usize,

@@ -39,24 +39,26 @@ impl<M: Message> Network<M> {
     }
 
     fn admit(&mut self, now: Instant, socket: TcpStream, from: SocketAddr) -> Result<(), Hangup> {
-        if self.strangers.len() >= self.strangers_max {
-            self.close(now, self.weakest_stranger(), Hangup::Displaced);
+        if self.unauthenticated_callers.len() >= self.unauthenticated_callers_max {
+            self.close(now, self.weakest_unauthenticated_caller(), Hangup::Displaced);
         }
         let tls = self.tls.as_ref().map(|tls| ServerConnection::new(tls.accept.clone()));
         let tls = tls.transpose()?.map(Into::into);
-        let id = self.open(socket, tls, from, Party::Stranger, now + GREETING_TIMEOUT)?;
-        self.strangers.insert(id);
+        let id =
+            self.open(socket, tls, from, Party::UnauthenticatedCaller, now + GREETING_TIMEOUT)?;
+        self.unauthenticated_callers.insert(id);
         Ok(())
     }
 
     /// The oldest that has not begun a handshake, unless it is itself new. Otherwise the oldest.
-    fn weakest_stranger(&self) -> Id {
-        let mut older = self.strangers.iter().take(self.strangers_max / 2);
+    fn weakest_unauthenticated_caller(&self) -> Id {
+        let mut older =
+            self.unauthenticated_callers.iter().take(self.unauthenticated_callers_max / 2);
         let unanswered = older.find(|id| !self.connections[id].socket.has_written());
-        *unanswered.or(self.strangers.first()).expect("there are many")
+        *unanswered.or(self.unauthenticated_callers.first()).expect("there are many")
     }
 
-    /// Makes a stranger a peer or a client, or turns it away, once its hello is there.
+    /// Makes an unauthenticated caller a peer or a client, or turns it away, once its hello is there.
     pub(super) fn read_hello(&mut self, now: Instant, id: Id) -> Result<(), Hangup> {
         let may_be_server = self.tls.is_none() || self.connection(id).socket.has_certificate();
         let seats = self.cluster.shards.len() * usize::from(self.cluster.seat_count());
@@ -83,7 +85,7 @@ impl<M: Message> Network<M> {
         let connection = self.connection(id);
         (connection.party, connection.deadline, connection.has_frames) = (party, None, true);
         connection.output.push_frame(&welcome);
-        self.strangers.remove(&id);
+        self.unauthenticated_callers.remove(&id);
         self.plan_write(id);
         if let Party::Unconfirmed(peer) = party { self.receive_peer(now, id, peer) } else { Ok(()) }
     }

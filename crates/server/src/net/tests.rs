@@ -429,10 +429,10 @@ fn garbage_ends_the_connection() {
 }
 
 #[test]
-fn a_silent_stranger_is_dropped_in_time() {
+fn a_silent_unauthenticated_caller_is_dropped_in_time() {
     let mut all = Shardlet::open();
     let socket = all.connect(&[]);
-    all.run_until(|all| all.networks[0].strangers.len() == 1);
+    all.run_until(|all| all.networks[0].unauthenticated_callers.len() == 1);
     all.networks[0].flush(Instant::now() + GREETING_TIMEOUT);
     assert_eq!(all.last_words(socket), []);
 }
@@ -441,23 +441,24 @@ fn a_silent_stranger_is_dropped_in_time() {
 fn our_own_stall_is_not_held_against_a_caller() {
     let mut all = Shardlet::open();
     let mut socket = all.connect(&[]);
-    all.run_until(|all| all.networks[0].strangers.len() == 1);
+    all.run_until(|all| all.networks[0].unauthenticated_callers.len() == 1);
     socket.write_all(&[framed(&hello()), open(), called(ping())].concat()).unwrap();
     // The hello arrives during a turn that lasts as long as the timeout.
     let network = &mut all.networks[0];
     network.busy_since = Instant::now() - GREETING_TIMEOUT;
     network.flush(Instant::now() + GREETING_TIMEOUT);
-    assert_eq!(network.strangers.len(), 1);
+    assert_eq!(network.unauthenticated_callers.len(), 1);
     all.run_until(|all| all.received[0].iter().any(|each| matches!(each, Incoming::Call(..))));
 }
 
 #[test]
-fn a_peer_gets_in_past_any_number_of_strangers() {
+fn a_peer_gets_in_past_any_number_of_unauthenticated_callers() {
     let mut all = Shardlet::open();
-    let _sockets: Vec<_> = (0..STRANGERS_MAX + 20).map(|_| all.connect(&[])).collect();
+    let _sockets: Vec<_> =
+        (0..UNAUTHENTICATED_CALLERS_MAX + 20).map(|_| all.connect(&[])).collect();
     all.send(1, 0, "let me in");
     all.run_until_heard(0, 1, "let me in");
-    assert!(all.networks[0].connections.len() <= STRANGERS_MAX + 1);
+    assert!(all.networks[0].connections.len() <= UNAUTHENTICATED_CALLERS_MAX + 1);
 }
 
 #[test]

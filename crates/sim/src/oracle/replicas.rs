@@ -6,7 +6,7 @@ use tollgate_consensus::{Disk, Entry, Record, Write};
 use tollgate_ledger::{Archive, Batch, MemoryArchive, Op};
 use tollgate_storage::Opened;
 
-use super::{Check, Oracle, ensure, speculation::Tenure};
+use super::{Check, Oracle, ensure, speculation::Leadership};
 use crate::{
     paths::Path,
     world::{Holder, Running},
@@ -25,7 +25,7 @@ pub struct Observed {
     events_checked: u64,
     /// The last committed entry that its seat had synced before it started.
     promised: u64,
-    pub tenure: Option<Tenure>,
+    pub leadership: Option<Leadership>,
 }
 
 impl Oracle {

@@ -17,28 +17,32 @@ impl Oracle {
     ///
     /// A cut is consistent, so the ops before it still make sense in the order of their commits.
     pub fn restore(self, cluster: &Cluster, checkpoint: u64) -> Self {
-        // The heir's logs start in the next epoch of terms.
+        // The restored cluster's logs start in the next epoch of terms.
         let start =
             Position { term: ((self.logs[0].last().term >> 32) + 1) << 32, index: 1, nonce: 0 };
         let mut paths = self.paths;
         let (attempts, submissions) = (self.attempts, self.submissions);
-        let mut heir = Self { attempts, submissions, ..Self::new(cluster) };
-        heir.truth.cancels = self.truth.cancels;
+        let mut restored_oracle = Self { attempts, submissions, ..Self::new(cluster) };
+        restored_oracle.truth.cancels = self.truth.cancels;
         for (shard, term, at_ms, op) in &self.truth.journal {
-            if heir.truth.books(*shard).checkpoint() < checkpoint {
+            if restored_oracle.truth.books(*shard).checkpoint() < checkpoint {
                 let position = Position { term: *term, ..start };
-                heir.check(|heir| heir.take_op(*shard, position, op, *at_ms));
+                restored_oracle
+                    .check(|restored_oracle| restored_oracle.take_op(*shard, position, op, *at_ms));
             }
         }
         for shard in 0..cluster.shard_count() {
-            heir.logs[usize::from(shard)].found(start);
-            heir.check(|heir| heir.commit(shard, start, &Batch::default()));
+            restored_oracle.logs[usize::from(shard)].found(start);
+            restored_oracle
+                .check(|restored_oracle| restored_oracle.commit(shard, start, &Batch::default()));
         }
-        if (0..cluster.shard_count()).any(|it| heir.truth.books(it).horizon().forgotten() > 0) {
+        if (0..cluster.shard_count())
+            .any(|it| restored_oracle.truth.books(it).horizon().forgotten() > 0)
+        {
             paths.hit(Path::RestoredAfterForgetting);
         }
-        let violation = self.violation.or(heir.violation);
-        Self { now: self.now, misled: self.misled, paths, violation, ..heir }
+        let violation = self.violation.or(restored_oracle.violation);
+        Self { now: self.now, misled: self.misled, paths, violation, ..restored_oracle }
     }
 
     /// What a shard's replicas are founded on.

@@ -45,7 +45,7 @@ impl Oracle {
     pub(super) fn note_horizon(&mut self, shard: ShardId) {
         let books = self.truth.books(shard);
         let outlasts = |channel: &Channel| {
-            let mut debits = channel.outbox.iter().filter(|it| it.receipt.refund.is_none());
+            let mut debits = channel.outbox.iter().filter(|it| it.receipt.returned.is_none());
             debits.any(|it| !books.knows(&it.receipt.transfer.id, self.truth.archive(shard)))
         };
         if (0..books.shards()).any(|peer| outlasts(books.channel(peer))) {

@@ -28,13 +28,13 @@ struct Acknowledged {
     depends_on: Vec<TransferId>,
 }
 
-/// One leader's term of office, on its own clock.
-pub struct Tenure {
+/// One leader's term, on its own clock.
+pub struct Leadership {
     term: Term,
     /// The caps and the timeout of lots that its books gave at the end of its last turn.
     caps: Caps,
     timeout: Duration,
-    /// What it has acknowledged and not seen committed; and when, if nothing held it back.
+    /// What it has acknowledged and not seen committed; and when, if nothing dependent it back.
     exposed: Vec<(Transfer, Option<Instant>)>,
     /// What was exposed when it last agreed to hand over, and must commit first.
     draining: Vec<TransferId>,
@@ -80,7 +80,7 @@ impl Oracle {
             self.paths.hit(Path::SpentOnward);
         }
         if term < self.logs[usize::from(holder.node.shard)].last().term {
-            ensure!(self.misled, "tenure", "{holder} has a successor, and took {transfer:?}");
+            ensure!(self.misled, "lease", "{holder} has a successor, and took {transfer:?}");
             self.paths.hit(Path::AcknowledgedByDeposedLeader);
         }
         self.check_caps(holder, now, transfer, answer)
@@ -106,10 +106,13 @@ impl Oracle {
         self.settings.with_overrides(books.overrides())
     }
 
-    /// The caps that held all through a holder's turn, in which it may have applied a change.
+    /// The caps that dependent all through a holder's turn, in which it may have applied a change.
     fn caps(&mut self, holder: Running) -> Caps {
         let now = self.committed_settings(holder).caps;
-        self.observed(holder).tenure.as_ref().map_or(now, |tenure| tenure.caps.loosest(now))
+        self.observed(holder)
+            .leadership
+            .as_ref()
+            .map_or(now, |leadership| leadership.caps.loosest(now))
     }
 
     fn check_caps(
@@ -122,8 +125,8 @@ impl Oracle {
         let (caps, replica) = (self.caps(holder), holder.replica);
         ensure!(new.amount <= caps.amount, "P9", "{new:?} is too large to go instant");
         let (attempts, observed) = (&self.attempts, self.holders.get_mut(&holder.id));
-        let Some(Tenure { exposed, draining, lots, .. }) =
-            observed.and_then(|it| it.tenure.as_mut())
+        let Some(Leadership { exposed, draining, lots, .. }) =
+            observed.and_then(|it| it.leadership.as_mut())
         else {
             return Ok(());
         };
@@ -164,10 +167,12 @@ impl Oracle {
         let replica = holder.replica;
         let is_seat = to.is_none_or(|seat| seat < replica.cluster().seat_count());
         // Its term may have begun or ended during this turn.
-        let tenure = self.observed(holder).tenure.as_mut();
-        let led_at_all = tenure.is_some() || replica.is_leader();
+        let leadership = self.observed(holder).leadership.as_mut();
+        let led_at_all = leadership.is_some() || replica.is_leader();
         let led_throughout = replica.is_leader()
-            && tenure.as_ref().is_some_and(|tenure| tenure.term == replica.applied().term);
+            && leadership
+                .as_ref()
+                .is_some_and(|leadership| leadership.term == replica.applied().term);
         let is_right = match result {
             Ok(Reply::Done) => led_at_all && is_seat,
             Err(Refusal::NotLeader(_)) => !led_throughout,
@@ -175,8 +180,10 @@ impl Oracle {
             Ok(_) | Err(_) => false,
         };
         ensure!(is_right, "handover", "{holder} was asked to hand over to {to:?}: {result:?}");
-        if let Some(tenure) = tenure.filter(|_| result.is_ok() && to != Some(holder.node.seat)) {
-            tenure.draining = tenure.exposed.iter().map(|(it, _)| it.id.clone()).collect();
+        if let Some(leadership) =
+            leadership.filter(|_| result.is_ok() && to != Some(holder.node.seat))
+        {
+            leadership.draining = leadership.exposed.iter().map(|(it, _)| it.id.clone()).collect();
         }
         Ok(())
     }
@@ -187,8 +194,8 @@ impl Oracle {
         let Settings { caps, pending_timeout_ms, .. } = self.committed_settings(holder);
         let (cap, timeout) =
             (self.caps(holder).incoming, Duration::from_millis(pending_timeout_ms));
-        let (shown, mut tenure) = (replica.lots(), self.observed(holder).tenure.take());
-        if let Some(Tenure { term, lots, timeout: earlier, .. }) = &mut tenure {
+        let (shown, mut leadership) = (replica.lots(), self.observed(holder).leadership.take());
+        if let Some(Leadership { term, lots, timeout: earlier, .. }) = &mut leadership {
             // Either may have been in force during the turn.
             let timeout = timeout.min(*earlier);
             for (lot, since) in
@@ -201,7 +208,7 @@ impl Oracle {
             }
         }
         let Some(term) = term else { return Ok(()) };
-        let new = || Tenure {
+        let new = || Leadership {
             term,
             caps,
             timeout,
@@ -209,7 +216,8 @@ impl Oracle {
             draining: Vec::new(),
             lots: Vec::new(),
         };
-        let mut tenure = tenure.filter(|tenure| tenure.term == term).unwrap_or_else(new);
+        let mut leadership =
+            leadership.filter(|leadership| leadership.term == term).unwrap_or_else(new);
 
         self.funding.showed((holder.node.shard, term), &shown, self.tick);
         let (mut incoming, mut has_grown) = (Amount::ZERO, false);
@@ -217,19 +225,19 @@ impl Oracle {
             self.check_backing(holder, &lot)?;
             let remote = replica.books().remote(lot.transfer.id.wallet).is_some();
             incoming += if remote { lot.transfer.amount } else { Amount::ZERO };
-            match tenure.lots.iter().find(|(old, _)| is_same(old, &lot)) {
+            match leadership.lots.iter().find(|(old, _)| is_same(old, &lot)) {
                 Some(&(_, since)) => {
                     ensure!(!remote || now < since + timeout, "P2", "{holder} still shows {lot:?}");
                 }
                 None => {
                     has_grown |= remote;
-                    tenure.lots.push((lot, now));
+                    leadership.lots.push((lot, now));
                 }
             }
         }
         // Lowering the cap withdraws nothing, so it binds only when another lot is shown.
         ensure!(incoming <= cap || !has_grown, "P9", "{holder} shows {incoming} incoming");
-        self.observed(holder).tenure = Some(Tenure { caps, timeout, ..tenure });
+        self.observed(holder).leadership = Some(Leadership { caps, timeout, ..leadership });
         Ok(())
     }
 

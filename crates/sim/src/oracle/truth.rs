@@ -250,7 +250,7 @@ impl Truth {
             let received = destination.channel(source.shard()).received.sequence;
             let in_flight = || source.channel(destination.shard()).after(received);
             escrow += in_flight().map(|it| i128::from(it.receipt.transfer.amount.0)).sum::<i128>();
-            let backlog = in_flight().filter(|it| it.receipt.refund.is_none()).count();
+            let backlog = in_flight().filter(|it| it.receipt.returned.is_none()).count();
             ensure!(backlog <= window as usize, "P11", "{backlog} receipts wait in one channel");
         }
         let (balances, issued) = (self.balances.values().sum::<i128>(), self.issued);

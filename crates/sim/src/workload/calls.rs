@@ -10,7 +10,7 @@ use tollgate_wire::{Cursor, Feed, FeedItem, PendingCut, Refusal, Reply, Request,
 use super::{Chore, ProbeState, Stream, Workload};
 use crate::{
     agenda::{MS, Micros, SECOND},
-    world::{News, World, trace},
+    world::{ClientUpdate, World, trace},
 };
 
 /// The deadline of the requests that are made again until they are answered.
@@ -210,11 +210,11 @@ impl Workload {
         }
     }
 
-    pub(super) fn hear(&mut self, world: &mut World, news: News) {
+    pub(super) fn hear(&mut self, world: &mut World, news: ClientUpdate) {
         trace!(world, "a client hears {news:?}");
         match news {
-            News::Progress(tag, progress) => self.hear_progress(world, tag, progress),
-            News::Reply(tag, result) => {
+            ClientUpdate::Progress(tag, progress) => self.hear_progress(world, tag, progress),
+            ClientUpdate::Reply(tag, result) => {
                 let call = self.calls.remove(&tag).expect("every order has a call");
                 self.hear_reply(world, tag, call, result);
             }

@@ -20,7 +20,7 @@ const OUTSTANDING_MAX: usize = 10_000;
 
 /// What has become of an order.
 #[derive(Debug)]
-pub enum News {
+pub enum ClientUpdate {
     Progress(Tag, Progress),
     Reply(Tag, Result<Reply, Error>),
 }
@@ -185,8 +185,10 @@ impl World {
                 Action::Send(seat, call) => self.send_call(line, seat, &call),
                 Action::HangUp(seat) => self.hang_up(line, seat),
                 Action::Redirect(seat, cluster) => self.redirect(line, seat, &cluster),
-                Action::Progress(tag, news) => self.news.push_back(News::Progress(tag, news)),
-                Action::Reply(tag, result) => self.news.push_back(News::Reply(tag, result)),
+                Action::Progress(tag, news) => {
+                    self.news.push_back(ClientUpdate::Progress(tag, news))
+                }
+                Action::Reply(tag, result) => self.news.push_back(ClientUpdate::Reply(tag, result)),
             }
         }
         let wake = self.clients.lines[line].router.next_wake();

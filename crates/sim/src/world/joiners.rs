@@ -59,7 +59,7 @@ impl World {
         let machine = self.cluster.machine(&name).expect("it has a joiner").clone();
         let machine_version = self.cluster.machine_version(&name).expect("it is listed");
         self.operator.proposed_joiners.retain(|it| it.0 != node);
-        let id = self.add_heir(Introduction { node, placement, machine, machine_version });
+        let id = self.add_replacement(Introduction { node, placement, machine, machine_version });
         self.holders[id].joining_version =
             Some(self.cluster.shards[usize::from(shard)].joining_version);
         self.moments.push((Moment::Copy, id));

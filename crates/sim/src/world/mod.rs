@@ -30,7 +30,7 @@ use tollgate_wire::{Cluster, Node, Placement, ReplicaStatus, ServerId, Settings,
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::{
-    clients::News,
+    clients::ClientUpdate,
     holder::{Holder, HolderId, Running},
     layout::Layout,
     network::{Ends, Weather},
@@ -111,7 +111,7 @@ pub struct World {
     pub holders: Vec<Holder>,
     pub oracle: Oracle,
     /// For whoever gives the clients orders, and for whoever makes the trouble.
-    pub news: VecDeque<News>,
+    pub news: VecDeque<ClientUpdate>,
     pub moments: Vec<(Moment, HolderId)>,
     /// A hash of every frame sent and its time, by which two runs are known to be the same.
     pub digest: u64,
@@ -281,7 +281,7 @@ impl World {
             };
             let (replica, status) = (self.replica(leader)?, self.status(leader)?.leader?);
             let at_rest = replica.lots().is_empty()
-                && (status.exposure_count, status.held, status.escrow_count) == (0, 0, 0)
+                && (status.exposure_count, status.dependent, status.escrow_count) == (0, 0, 0)
                 && (status.halted.is_empty() && status.links_down.is_empty());
             (!at_rest).then(|| format!("shard {shard} is not at rest: {status:?}"))
         })

@@ -15,7 +15,7 @@ use std::{
 use quick_cache::Weighter;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::gulps::Rests;
+use super::write_chunks::Rests;
 use crate::{
     Error,
     error::{Result, damaged},
@@ -150,7 +150,7 @@ pub(super) fn checksum(name: Name, piece: u64, bytes: &[u8]) -> Checksum {
     xxh3_64_with_seed(bytes, xxh3_64(place.map(u64::to_le_bytes).as_flattened())).to_le_bytes()
 }
 
-/// Adds pieces to a file, and syncs them a gulp at a time.
+/// Adds pieces to a file, and syncs them a write chunk at a time.
 pub(super) struct Appender {
     file: File,
     path: PathBuf,

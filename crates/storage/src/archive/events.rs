@@ -26,10 +26,10 @@ use tollgate_ledger::Event;
 
 use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Checksum, Disk, EVENT_TABLES, Name, unreadable},
-    gulps::{Pacing, Rests},
     lives::{Lives, OTHER_LIFE},
     published::Published,
     store::{BLOCK_EVENTS, Floor},
+    write_chunks::{Pacing, Rests},
 };
 use crate::error::{Result, damaged};
 

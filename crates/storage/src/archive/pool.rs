@@ -14,8 +14,8 @@ use std::{
 use super::{
     budget::{BASE_BYTES_MAX, SHARE_BYTES_MAX, Share, Verified, cache_bytes},
     disk::{self, Cache},
-    gulps::Tempo,
     jobs::{Job, JobQueue, Kind},
+    write_chunks::Tempo,
 };
 use crate::{Error, error::Result};
 

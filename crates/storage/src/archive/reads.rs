@@ -36,7 +36,7 @@ impl Shared {
             events
         };
         if let Query::Transfer(id) = query {
-            for mark in [Mark::Decision, Mark::Refund] {
+            for mark in [Mark::Decision, Mark::Returned] {
                 let found = self.find_on_disk(&IndexKey::new(mark, id, self.store.secret()));
                 found.into_iter().for_each(|number| drop(read(number, 1)));
             }

@@ -29,8 +29,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     disk::{self, classify},
-    gulps::Rests,
     key::{FINGERPRINT_BITS, SCATTER, Secret},
+    write_chunks::Rests,
 };
 use crate::error::{Result, damaged};
 

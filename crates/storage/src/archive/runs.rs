@@ -27,10 +27,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     disk::{MIXED, make_folder, sync_folder},
-    gulps::{COMPACTION_LEISURE, Pacing, Rests},
     key::Secret,
     published::Published,
     run::{Draft, Entry, Reader, Run, take_below},
+    write_chunks::{COMPACTION_LEISURE, Pacing, Rests},
 };
 use crate::error::{Result, damaged};
 

@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     disk::{self, Appender, CHECKSUM_BYTES, Disk, Name, unreadable},
-    gulps::Rests,
     key::DatedKey,
     lives::OTHER_LIFE,
+    write_chunks::Rests,
 };
 use crate::error::{Result, damaged};
 

@@ -20,7 +20,7 @@ pub(crate) const SECTOR_BYTES: usize = 512;
 
 /// The most that background work writes between two syncs. Every log on the same disk may have to
 /// wait behind that much.
-pub(crate) const GULP_BYTES: usize = 256 << 10;
+pub(crate) const WRITE_CHUNK_BYTES: usize = 256 << 10;
 
 /// One folder's files.
 pub(crate) trait Files: Send + Sync {

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     background::Pace,
-    files::{File, Files, GULP_BYTES, SECTOR_BYTES, Stamp},
+    files::{File, Files, SECTOR_BYTES, Stamp, WRITE_CHUNK_BYTES},
 };
 
 /// A segment that must grow does so by this fraction of its length, so that it seldom has to.
@@ -90,8 +90,8 @@ impl Segment {
 }
 
 fn write_zeros(files: &dyn Files, file: &mut dyn File, bytes: u64, pace: Pace) -> io::Result<()> {
-    let zeros = vec![0; GULP_BYTES.min(bytes as usize)];
-    for offset in (0..bytes).step_by(GULP_BYTES) {
+    let zeros = vec![0; WRITE_CHUNK_BYTES.min(bytes as usize)];
+    for offset in (0..bytes).step_by(WRITE_CHUNK_BYTES) {
         if offset > 0 {
             files.rest(pace);
         }

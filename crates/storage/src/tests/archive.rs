@@ -57,7 +57,7 @@ fn compare(archive: &DiskArchive, model: &MemoryArchive, rng: &mut SmallRng) {
         let near_the_end = last.saturating_sub(100).max(1);
         let lowest = if rng.random() { 1 } else { near_the_end };
         let number = rng.random_range(lowest..last + 100);
-        for mark in [Mark::Decision, Mark::Refund] {
+        for mark in [Mark::Decision, Mark::Returned] {
             let expected = model.find(mark, &id(number)).filter(|&found| found <= last);
             assert_eq!(archive.find(mark, &id(number)), expected);
         }

@@ -10,7 +10,7 @@ use tollgate_ledger::{ShardId, Tier};
 use tollgate_local::Remote;
 
 use super::histories::CLOCK_SKEW_MAX;
-use crate::load::{Keys, Mix, Network, Rig};
+use crate::load::{Keys, LoadContext, Mix, Network};
 
 /// The flags of `tollgate bench`.
 #[derive(Debug, clap::Args)]
@@ -58,7 +58,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub(super) threads: Option<u16>,
     /// The least time between two wake-ups of a thread's timer. More makes larger batches
-    #[arg(long, value_name = "MICROSECONDS", default_value_t = Rig::TICK_US)]
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = LoadContext::TICK_US)]
     pub(super) tick_us: u64,
     /// The least time between two writes to one server. More makes fewer packets
     #[arg(long, value_name = "MICROSECONDS", default_value_t = 0)]

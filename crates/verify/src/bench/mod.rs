@@ -25,13 +25,13 @@ use self::{
     histories::{CLOCK_SKEW_MAX, PartHistory},
     monitor::{Progress, Watch},
     plan::Plan,
-    report::Report,
+    report::BenchReport,
     result::{AuditSummary, RunResult, Setup, SharedWallet},
 };
 use crate::{
     check::{Rule, Verdict},
     history::{Header, Read, Record, Recorded, Recorder, Recording},
-    load::{Accounts, Load, Rig, Scoring},
+    load::{Accounts, Load, LoadContext, Scoring},
     print,
 };
 
@@ -41,30 +41,30 @@ const AUDIT_DEADLINE: Duration = Duration::from_secs(60);
 /// Runs a benchmark, or merges the parts of one, and gives whether every answer was right.
 pub async fn run(args: &Args) -> Result<bool> {
     let result = if args.spread.merge.is_empty() {
-        let (rig, recording) = connect(args).await?;
-        let plan = Plan::new(args, &rig).await?;
+        let (context, recording) = connect(args).await?;
+        let plan = Plan::new(args, &context).await?;
         let population = plan.population.clone();
         let accounts = match args.is_wallet_mix() && !args.setup_only {
             true => Accounts::with_bounds(population),
             false => Accounts::new(population),
         };
-        let setup = set_up(args, &rig, &accounts).await?;
+        let setup = set_up(args, &context, &accounts).await?;
         if args.setup_only {
             print(args.json, &setup)?;
             return Ok(true);
         }
-        measure(args, &rig, recording, plan, &accounts, setup).await?
+        measure(args, &context, recording, plan, &accounts, setup).await?
     } else {
         RunResult::merge(&args.spread.merge, args.spread.clock_skew)?
     };
-    print(args.json, &Report::new(&result))?;
+    print(args.json, &BenchReport::new(&result))?;
     if let Some(path) = &args.spread.out {
         result.save(path)?;
     }
     Ok(result.verdict.count == 0)
 }
 
-async fn connect(args: &Args) -> Result<(Rig, Recording)> {
+async fn connect(args: &Args) -> Result<(LoadContext, Recording)> {
     let write_gap = Duration::from_micros(args.write_gap_us);
     let options = Options { deadline: args.deadline, write_gap, ..args.remote.options()? };
     let client = args.remote.connect_with(options.clone()).await?;
@@ -82,8 +82,8 @@ async fn connect(args: &Args) -> Result<(Rig, Recording)> {
     let gateways = if args.via == Via::Http { plan::gateways(args, &cluster) } else { Vec::new() };
     let (follows_hints, tick_us) = (!args.ignore_hints, args.tick_us);
     let http_version = if args.http2 { HttpVersion::Http2 } else { HttpVersion::Http1 };
-    let rig = Rig::new(client, options, recorder);
-    Ok((Rig { gateways, http_version, follows_hints, tick_us, ..rig }, recording))
+    let context = LoadContext::new(client, options, recorder);
+    Ok((LoadContext { gateways, http_version, follows_hints, tick_us, ..context }, recording))
 }
 
 /// Of the settings that the leaders go by, those that excuse the most, or the cluster file's if
@@ -103,11 +103,11 @@ async fn settings_in_force(client: &Client) -> Settings {
     loosest.unwrap_or_else(|| client.cluster().settings.clone())
 }
 
-async fn set_up(args: &Args, rig: &Rig, accounts: &Arc<Accounts>) -> Result<Setup> {
+async fn set_up(args: &Args, context: &LoadContext, accounts: &Arc<Accounts>) -> Result<Setup> {
     let start = Instant::now();
     let line =
         || format!("set-up: {} of {} wallets", accounts.prepared.load(Relaxed), accounts.len());
-    Progress::new(args.quiet).during(accounts.prepare(rig, !args.skip_setup), line).await?;
+    Progress::new(args.quiet).during(accounts.prepare(context, !args.skip_setup), line).await?;
     Ok(Setup {
         wallets: accounts.len() as u64,
         opened: accounts.opened.load(Relaxed),
@@ -118,7 +118,7 @@ async fn set_up(args: &Args, rig: &Rig, accounts: &Arc<Accounts>) -> Result<Setu
 
 async fn measure(
     args: &Args,
-    rig: &Rig,
+    context: &LoadContext,
     recording: Recording,
     plan: Plan,
     accounts: &Arc<Accounts>,
@@ -132,14 +132,14 @@ async fn measure(
     progress.say(&description.to_string());
 
     if args.check_all {
-        accounts.touch_all(&rig.recorder);
+        accounts.touch_all(&context.recorder);
     }
-    let load = Load::start(rig, accounts, scoring, traffic, args.spread.start_at).await?;
-    let (start_us, line) = (load.start_us, monitor::load_line(rig.clock, &load));
+    let load = Load::start(context, accounts, scoring, traffic, args.spread.start_at).await?;
+    let (start_us, line) = (load.start_us, monitor::load_line(context.clock, &load));
     let scored_us =
         start_us + scoring.warmup_us..start_us + scoring.warmup_us + description.duration_us;
-    let watch = Watch::keep(rig, scored_us.clone(), is_first);
-    let faults = saboteur.strike(rig, start_us..scored_us.end);
+    let watch = Watch::keep(context, scored_us.clone(), is_first);
+    let faults = saboteur.strike(context, start_us..scored_us.end);
     let all = async { tokio::join!(load.finish(), watch, faults) };
     let (tally, watch, faults) = progress.during(all, line).await;
     let mut tally = tally?;
@@ -150,13 +150,14 @@ async fn measure(
         tokio::time::sleep(2 * CLOCK_SKEW_MAX).await;
     }
 
-    let mut verdict = progress.during(accounts.compare(rig), || "checking balances".into()).await?;
+    let mut verdict =
+        progress.during(accounts.compare(context), || "checking balances".into()).await?;
     verdict.include(std::mem::take(&mut tally.verdict));
     if tally.unresolved > 0 {
         verdict.add(Rule::Told, format!("{} transfers never came to an end", tally.unresolved));
     }
-    let shared = read_shared(rig, accounts, openings).await?;
-    let audit = if is_first { Some(audit(rig, &mut verdict).await) } else { None };
+    let shared = read_shared(context, accounts, openings).await?;
+    let audit = if is_first { Some(audit(context, &mut verdict).await) } else { None };
     let Recorded { verdict: checked, mut records } = recording.finish().await?;
     if let Some(checked) = checked {
         // The checker has gone through the last reads again, and through a replay's own.
@@ -172,27 +173,28 @@ async fn measure(
 }
 
 async fn read_shared(
-    rig: &Rig,
+    context: &LoadContext,
     accounts: &Accounts,
     openings: Vec<(WalletId, u64)>,
 ) -> Result<Vec<SharedWallet>> {
-    let asked_us = rig.clock.now_us();
-    let client = rig.client.with_deadline(AUDIT_DEADLINE);
+    let asked_us = context.clock.now_us();
+    let client = context.client.with_deadline(AUDIT_DEADLINE);
     let balances = client.balances(openings.iter().map(|&(wallet, _)| wallet)).await?;
-    let at_us = rig.clock.now_us();
+    let at_us = context.clock.now_us();
     let view = |((wallet, before), balance): (_, Option<Balance>)| {
         let balance = balance.unwrap_or_default();
-        accounts.touch(wallet, &rig.recorder);
-        rig.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
+        accounts.touch(wallet, &context.recorder);
+        context.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
         let told = accounts.expected(wallet).wrapping_sub(before).cast_signed();
         SharedWallet { wallet, before, after: balance.r#final.0, told }
     };
     Ok(openings.into_iter().zip(balances).map(view).collect())
 }
 
-async fn audit(rig: &Rig, verdict: &mut Verdict) -> AuditSummary {
-    let rig = Rig { client: rig.client.with_deadline(AUDIT_DEADLINE), ..rig.clone() };
-    let audit = rig.audit().await;
+async fn audit(context: &LoadContext, verdict: &mut Verdict) -> AuditSummary {
+    let context =
+        LoadContext { client: context.client.with_deadline(AUDIT_DEADLINE), ..context.clone() };
+    let audit = context.audit().await;
     if let Some((shard, error)) = audit.unreachable.first() {
         verdict.add(Rule::Conservation, format!("shard {shard} could not be audited: {error}"));
     } else if !audit.balanced {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, interval_at};
 use tollgate_wire::{Reply, Request};
 
-use crate::load::{Clock, Latencies, Load, Rig};
+use crate::load::{Clock, Latencies, Load, LoadContext};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -93,14 +93,14 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub async fn keep(rig: &Rig, during_us: Range<u64>, counts_escrow: bool) -> Self {
-        let client = &rig.client.with_deadline(ASK_MAX);
+    pub async fn keep(context: &LoadContext, during_us: Range<u64>, counts_escrow: bool) -> Self {
+        let client = &context.client.with_deadline(ASK_MAX);
         // The first ping to a shard also finds its leader, and shakes hands with it.
-        join_all((0..rig.shards()).map(|shard| client.ping(shard))).await;
+        join_all((0..context.shards()).map(|shard| client.ping(shard))).await;
         let at = |gap_us| {
-            stream::iter(during_us.clone().step_by(gap_us)).then(|at| rig.clock.sleep_until(at))
+            stream::iter(during_us.clone().step_by(gap_us)).then(|at| context.clock.sleep_until(at))
         };
-        let pings = (at(PING_GAP_US).zip(stream::iter((0..rig.shards()).cycle())))
+        let pings = (at(PING_GAP_US).zip(stream::iter((0..context.shards()).cycle())))
             .map(|((), shard)| client.ping(shard))
             .buffer_unordered(ASK_MAX.as_micros() as usize / PING_GAP_US + 1)
             .fold(Latencies::default(), async |mut all, ping| {
@@ -110,7 +110,7 @@ impl Watch {
         let escrow =
             at(1_000_000).take(if counts_escrow { usize::MAX } else { 0 }).then(async |()| {
                 let replies =
-                    join_all((0..rig.shards()).map(|shard| client.ask(shard, Request::Status)));
+                    join_all((0..context.shards()).map(|shard| client.ask(shard, Request::Status)));
                 let receipts = |reply| match reply {
                     Ok(Reply::Status(status)) => {
                         status.leader.map_or(0, |leader| leader.escrow_count)

@@ -16,7 +16,7 @@ use super::{
     result::Description,
 };
 use crate::load::{
-    Dealer, Grid, Listed, Order, Population, Rig, Scoring, Traffic, Workload, cores,
+    Dealer, Grid, Listed, LoadContext, Order, Population, Scoring, Traffic, Workload, cores,
 };
 
 const WARMUP: Duration = Duration::from_secs(2);
@@ -35,30 +35,31 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub async fn new(args: &Args, rig: &Rig) -> Result<Self> {
+    pub async fn new(args: &Args, context: &LoadContext) -> Result<Self> {
         let is_alone = args.spread.part.is_none_or(|(_, parts)| parts == 1);
         let has_start = args.spread.start_at.is_some();
         ensure!(is_alone || has_start || args.setup_only, "--part needs --start-at");
         match &args.replay {
-            Some(dir) => Self::replayed(args, rig, Replay::read(dir, rig.shards())?).await,
-            None => Self::drawn(args, rig),
+            Some(dir) => Self::replayed(args, context, Replay::read(dir, context.shards())?).await,
+            None => Self::drawn(args, context),
         }
     }
 
-    fn drawn(args: &Args, rig: &Rig) -> Result<Self> {
+    fn drawn(args: &Args, context: &LoadContext) -> Result<Self> {
         let (drawn, warmup) = (&args.drawn, args.warmup.unwrap_or(WARMUP));
         let (part, parts) = args.spread.part.unwrap_or((0, 1));
-        let mut grid = Grid::new(rig.shards(), drawn.first_wallet, drawn.wallets, (part, parts))?;
+        let mut grid =
+            Grid::new(context.shards(), drawn.first_wallet, drawn.wallets, (part, parts))?;
         if let Some(at) = args.spread.start_at.and_then(|at| at.duration_since(UNIX_EPOCH).ok()) {
             let key = Builder::from_unix_timestamp_millis(at.as_millis() as u64, &[0; 10]);
             grid.shared_key = key.into_uuid().into();
         }
-        let mix = drawn.mix(rig.shards(), warmup)?;
+        let mix = drawn.mix(context.shards(), warmup)?;
         // A part needs two rows of relays that pass money on, and one that stays empty.
         ensure!(mix.declines == 0.0 || parts <= 85, "with declines there may be 85 parts at most");
         let factor = if mix.burst.0.is_empty() { 1.0 } else { mix.burst.1 };
         let peak = mix.peak_requests_per_s() * factor;
-        let threads = threads(args, rig, peak / f64::from(parts));
+        let threads = threads(args, context, peak / f64::from(parts));
         let seed = drawn.seed.unwrap_or_else(|| rand::random::<u32>().into());
         let share = 1.0 / (f64::from(parts) * threads as f64);
         let lane = |thread| {
@@ -74,22 +75,22 @@ impl Plan {
             saboteur: Saboteur::default(),
             description: Description {
                 seeds: vec![seed],
-                ..describe(args, rig, warmup, drawn.duration, threads)
+                ..describe(args, context, warmup, drawn.duration, threads)
             },
         })
     }
 
-    async fn replayed(args: &Args, rig: &Rig, mut replay: Replay) -> Result<Self> {
+    async fn replayed(args: &Args, context: &LoadContext, mut replay: Replay) -> Result<Self> {
         let (warmup, end) = (args.warmup.unwrap_or_default(), replay.end());
         ensure!(warmup < end, "the warm-up is longer than the replay");
         let (part, parts) = args.spread.part.unwrap_or((0, 1));
         let dealer = Dealer::new(&replay.orders);
         let moved_by_others = replay.keep_part(&dealer, part, parts);
-        let ended_before = replay.ended_before(rig).await?;
+        let ended_before = replay.ended_before(context).await?;
         let Replay { funding, funding_key, hash, orders, reads, mut faults } = replay;
         let rate = (orders.len() + reads.len()) as f64 / end.as_secs_f64().max(1.0);
-        let threads = threads(args, rig, rate);
-        let mut description = describe(args, rig, warmup, end - warmup, threads);
+        let threads = threads(args, context, rate);
+        let mut description = describe(args, context, warmup, end - warmup, threads);
         description.replay_hash = Some(hash);
         let apart = &mut description.scoring.apart;
         if apart.is_empty() {
@@ -103,21 +104,25 @@ impl Plan {
         let population = Listed::new(funding, funding_key, named).sharing(&moved_by_others);
         Ok(Self {
             description,
-            saboteur: Saboteur::new(&gateways(args, &rig.client.cluster())[0], rig, faults)?,
+            saboteur: Saboteur::new(
+                &gateways(args, &context.client.cluster())[0],
+                context,
+                faults,
+            )?,
             population: Arc::new(population),
-            traffic: dealer.deal((orders, reads), ended_before, (threads, parts), rig.shards()),
+            traffic: dealer.deal((orders, reads), ended_before, (threads, parts), context.shards()),
         })
     }
 }
 
 fn describe(
     args: &Args,
-    rig: &Rig,
+    context: &LoadContext,
     warmup: Duration,
     duration: Duration,
     threads: usize,
 ) -> Description {
-    let (cluster, (part, parts)) = (rig.client.cluster(), args.spread.part.unwrap_or((0, 1)));
+    let (cluster, (part, parts)) = (context.client.cluster(), args.spread.part.unwrap_or((0, 1)));
     let warmup_us = warmup.as_micros() as u64;
     let mix = match (&args.replay, args.drawn.mix) {
         (Some(_), _) => "replay",
@@ -147,8 +152,8 @@ fn describe(
     }
 }
 
-fn threads(args: &Args, rig: &Rig, rate: f64) -> usize {
-    let each = match (args.via, rig.shards()) {
+fn threads(args: &Args, context: &LoadContext, rate: f64) -> usize {
+    let each = match (args.via, context.shards()) {
         (Via::Http, _) => HTTP_RATE_PER_THREAD,
         (Via::Native, 1) => ONE_SHARD_RATE_PER_THREAD,
         (Via::Native, _) => MANY_SHARDS_RATE_PER_THREAD,

@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::{
     history::Record,
-    load::{Dealer, Order, ReadOrder, Rig},
+    load::{Dealer, LoadContext, Order, ReadOrder},
 };
 
 const LOOKUPS_AT_ONCE_MAX: usize = 2_048;
@@ -142,23 +142,24 @@ impl Replay {
     }
 
     /// What the cluster has already decided under the replay's IDs.
-    pub async fn ended_before(&self, rig: &Rig) -> Result<Vec<Transfer>> {
+    pub async fn ended_before(&self, context: &LoadContext) -> Result<Vec<Transfer>> {
         let mut ids: Vec<_> = self.orders.iter().map(|order| &order.transfer.id).collect();
         ids.sort_unstable();
         ids.dedup();
         let by_payer = || ids.chunk_by(|one, next| one.wallet == next.wallet);
-        let balances = rig.client.balances(by_payer().map(|ids| ids[0].wallet)).await?;
+        let balances = context.client.balances(by_payer().map(|ids| ids[0].wallet)).await?;
         // A wallet that set-up has yet to open has never paid anybody.
         let suspects = by_payer().zip(balances).filter_map(|(ids, balance)| {
             (balance.is_some() || !self.funding.contains_key(&ids[0].wallet)).then_some(ids)
         });
         let look_up = async |id: &TransferId| {
-            let outcome = match rig.client.lookup(id.clone(), None, Tier::Safe).await {
+            let outcome = match context.client.lookup(id.clone(), None, Tier::Safe).await {
                 Err(error) if error.refusal() == Some(&Refusal::NotFound) => return Ok(None),
                 found => found.with_context(|| format!("cannot learn whether {id} was used"))?,
             };
             let (transfer, status) = (outcome.transfer, &outcome.status);
-            rig.recorder
+            context
+                .recorder
                 .record(|| Record::Earlier { transfer: transfer.clone(), outcome: status.into() });
             Ok(Some(transfer))
         };
@@ -224,17 +225,20 @@ pub struct Saboteur {
 }
 
 impl Saboteur {
-    pub fn new(url: &str, rig: &Rig, faults: Vec<(u64, FaultRequest)>) -> Result<Self> {
+    pub fn new(url: &str, context: &LoadContext, faults: Vec<(u64, FaultRequest)>) -> Result<Self> {
         if faults.is_empty() {
             return Ok(Self::default());
         }
-        ensure!(rig.client.cluster().dev, "faults.csv needs a dev cluster; remove it, or use one");
+        ensure!(
+            context.client.cluster().dev,
+            "faults.csv needs a dev cluster; remove it, or use one"
+        );
         Ok(Self { url: url.into(), faults })
     }
 
     /// Makes each fault at its time. A shard that the file leaves broken is healed once the
     /// traffic has ended, or its outcomes could never be checked.
-    pub async fn strike(&self, rig: &Rig, load_us: Range<u64>) -> Vec<Struck> {
+    pub async fn strike(&self, context: &LoadContext, load_us: Range<u64>) -> Vec<Struck> {
         let shards: BTreeSet<_> = self.faults.iter().map(|(_, fault)| fault.shard).collect();
         // A fault may have to wait for a leader, which must not hold up those on other shards.
         let on_shard = async |shard| {
@@ -245,13 +249,13 @@ impl Saboteur {
             }
             let mut struck = Vec::new();
             for (at_us, fault @ FaultRequest { action, .. }) in faults {
-                rig.clock.sleep_until(load_us.start + at_us).await;
-                let error = self.make(rig, fault).await.err().map(|error| format!("{error:#}"));
-                rig.note(&format!(
+                context.clock.sleep_until(load_us.start + at_us).await;
+                let error = self.make(context, fault).await.err().map(|error| format!("{error:#}"));
+                context.note(&format!(
                     "{action} on shard {shard}: {}",
                     error.as_deref().unwrap_or("done")
                 ));
-                let at_ms = rig.clock.now_us().saturating_sub(load_us.start) / 1_000;
+                let at_ms = context.clock.now_us().saturating_sub(load_us.start) / 1_000;
                 struck.push(Struck { at_ms, action, shard, error });
             }
             struck
@@ -261,10 +265,10 @@ impl Saboteur {
         struck
     }
 
-    async fn make(&self, rig: &Rig, fault: FaultRequest) -> Result<()> {
+    async fn make(&self, context: &LoadContext, fault: FaultRequest) -> Result<()> {
         let json = Some(serde_json::to_string(&fault)?);
         let HttpAnswer { status, body, .. } =
-            ask_gateway(&self.url, "/v1/faults", json, &rig.options).await?;
+            ask_gateway(&self.url, "/v1/faults", json, &context.options).await?;
         let problem: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
         ensure!(status == 200, "{}", problem["detail"].as_str().unwrap_or(&status.to_string()));
         Ok(())

@@ -16,7 +16,7 @@ use crate::{
 const HELD_SHARE: f64 = 0.99;
 
 #[derive(Serialize)]
-pub struct Report<'a> {
+pub struct BenchReport<'a> {
     /// The transfers that were due after the warm-up, and how many that is a second.
     pub offered: u64,
     pub rate: f64,
@@ -182,7 +182,7 @@ pub struct Second {
     pub escrow: Option<u64>,
 }
 
-impl<'a> Report<'a> {
+impl<'a> BenchReport<'a> {
     pub fn new(result: &'a RunResult) -> Self {
         let RunResult { description, tally, watch, verdict, .. } = result;
         let (scoring, all) = (&description.scoring, Score::sum(&tally.tiers));

@@ -2,13 +2,13 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::report::{Escrow, Figures, Report, Reverts, Second, Shard, Spread, Tiers};
+use super::report::{BenchReport, Escrow, Figures, Reverts, Second, Shard, Spread, Tiers};
 use crate::load::{Counts, named_counts};
 
 /// How many of the worst shards and seconds are shown. The JSON has them all.
 const WORST_SHOWN: usize = 3;
 
-impl Display for Report<'_> {
+impl Display for BenchReport<'_> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { offered, duration_s, rate, goodput, warmup_s, warmup_excluded, .. } = self;
         writeln!(f, "{}", self.description)?;
@@ -28,7 +28,7 @@ impl Display for Report<'_> {
     }
 }
 
-impl Report<'_> {
+impl BenchReport<'_> {
     fn table(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let heads = ["p50", "p99", "p99.9", "max ms"].map(|head| format!("{head:>9}")).concat();
         writeln!(f, "{:24}{:>10}{:>10}{heads}", "", "count", "on time")?;

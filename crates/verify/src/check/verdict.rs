@@ -10,7 +10,6 @@ const EXAMPLES_MAX: u64 = 10;
 /// Something that a history must obey. The last five need what only a drill can see.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "`promise` says it")]
 pub enum Rule {
     Malformed,
     Conservation,

@@ -11,7 +11,7 @@ use tollgate_local::Action;
 use tollgate_wire::Settings;
 
 use super::{
-    Arena, Needs, Report, sized,
+    DrillReport, Needs, TestCluster, sized,
     trial::{Act, Trial, payment},
 };
 use crate::{
@@ -27,29 +27,29 @@ pub fn needs(small: bool) -> Needs {
     Needs { shards: sized(small, 8, 3), replicas: 5, settings }
 }
 
-pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
-    let (small, mut trial) = (arena.args.small, Trial::new(arena, 0)?);
+pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Result<()> {
+    let (small, mut trial) = (test_cluster.args.small, Trial::new(test_cluster, 0)?);
     let (crowd, grid) = (trial.crowd().await?, trial.grid(0)?);
     let [payer, payee] = [0, 1].map(|row| grid.customer(row, VICTIM));
     let probe = Order::new(0, payment(payer, payee, 1), Tier::Fast);
     let funding = vec![(payer, Amount(1)), (payee, Amount::ZERO)];
     let probe = trial.cast(funding, vec![vec![probe]]).await?.remove(0);
     trial.begin(true).await?;
-    let mix = Mix::usual(sized(small, 10_000.0, 400.0), arena.shards());
+    let mix = Mix::usual(sized(small, 10_000.0, 400.0), test_cluster.shards());
     let load = trial.offer(&crowd, &mix).await?;
     let rest = Duration::from_millis(sized(small, 3_000, 400));
     sleep(rest).await;
 
     let one_ms = one_returns(&trial, probe, rest, report).await?;
     sleep(rest).await;
-    let nodes = || arena.cluster.cluster().nodes();
-    join_all(nodes().map(|node| arena.cluster.kill(node))).await;
+    let nodes = || test_cluster.cluster.cluster().nodes();
+    join_all(nodes().map(|node| test_cluster.cluster.kill(node))).await;
     trial.tell("killed every process at once");
     sleep(rest / 3).await;
     let returned = Instant::now();
-    join_all(nodes().map(|node| arena.cluster.resume(node))).await;
+    join_all(nodes().map(|node| test_cluster.cluster.resume(node))).await;
     trial.tell("started them all again");
-    let all_ms = arena.escrow_resolved(returned, &mut report.verdict).await?;
+    let all_ms = test_cluster.escrow_resolved(returned, &mut report.verdict).await?;
     trial.tell("every shard has a leader, and all escrow from before is resolved");
     sleep(rest).await;
 
@@ -69,18 +69,19 @@ async fn one_returns(
     trial: &Trial<'_>,
     probe: Act,
     rest: Duration,
-    report: &mut Report,
+    report: &mut DrillReport,
 ) -> Result<u64> {
-    let (arena, cluster) = (trial.arena, &trial.arena.cluster);
+    let (test_cluster, cluster) = (trial.test_cluster, &trial.test_cluster.cluster);
     trial.fault(Action::LoseMajority, VICTIM).await?;
     let probe = trial.play(probe).await?;
     sleep(rest).await;
-    let lost = arena.nodes(VICTIM).into_iter().rfind(|&node| !cluster.process(node).is_running());
+    let lost =
+        test_cluster.nodes(VICTIM).into_iter().rfind(|&node| !cluster.process(node).is_running());
     let lost = lost.context("no replica was killed")?;
-    let (returned, returned_us) = (Instant::now(), trial.rig.clock.now_us());
+    let (returned, returned_us) = (Instant::now(), trial.context.clock.now_us());
     cluster.resume(lost).await;
     trial.tell(&format!("started replica {lost} alone"));
-    let resolved_ms = arena.escrow_resolved(returned, &mut report.verdict).await?;
+    let resolved_ms = test_cluster.escrow_resolved(returned, &mut report.verdict).await?;
     trial.tell("the shard has a leader, and all escrow from before is resolved");
 
     let start_us = probe.start_us;

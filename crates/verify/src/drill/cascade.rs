@@ -18,7 +18,7 @@ use tollgate_local::Action;
 use tollgate_wire::{Balance, Counters, ReplicaStatus, Settings};
 
 use super::{
-    Arena, Needs, Report, sized,
+    DrillReport, Needs, TestCluster, sized,
     trial::{Trial, payment},
 };
 use crate::{
@@ -47,11 +47,11 @@ pub fn needs(small: bool) -> Needs {
     Needs { shards: sized(small, 64, 4), replicas: sized(small, 5, 3), settings }
 }
 
-pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
-    let (small, mut trial) = (arena.args.small, Trial::new(arena, 0)?);
-    let roots = arena.args.roots.unwrap_or(sized(small, 3_000, 40));
+pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Result<()> {
+    let (small, mut trial) = (test_cluster.args.small, Trial::new(test_cluster, 0)?);
+    let roots = test_cluster.args.roots.unwrap_or(sized(small, 3_000, 40));
     let grid = trial.grid(0)?;
-    let (funding, waves) = plant(&grid, arena.shards(), roots, trial.seed());
+    let (funding, waves) = plant(&grid, test_cluster.shards(), roots, trial.seed());
     let payees: Vec<Vec<_>> = waves.iter().map(|wave| payees(wave)).collect();
     let wallets: Vec<_> = funding.iter().map(|&(wallet, _)| wallet).collect();
     let (acts, crowd) = (trial.cast(funding, waves).await?, trial.crowd().await?);
@@ -60,19 +60,19 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
         "caps.age_ms, pending_timeout_ms and election_timeout_ms are widened to build this up",
     );
 
-    let mut mix = Mix::usual(sized(small, 5_000.0, 200.0), arena.shards());
+    let mut mix = Mix::usual(sized(small, 5_000.0, 200.0), test_cluster.shards());
     mix.among.retain(|&shard| shard != VICTIM);
-    let before = arena.statuses(arena.cluster.cluster().nodes()).await;
+    let before = test_cluster.statuses(test_cluster.cluster.cluster().nodes()).await;
     let unrelated = trial.offer(&crowd, &mix).await?;
     sleep(Duration::from_secs(sized(small, 5, 0))).await;
-    let usual_until_us = trial.rig.clock.now_us().saturating_sub(unrelated.start_us);
+    let usual_until_us = trial.context.clock.now_us().saturating_sub(unrelated.start_us);
 
     trial.strand_leader(VICTIM).await?;
     let mut waves = Vec::new();
     for (act, payees) in acts.into_iter().zip(payees) {
         waves.push(spread(&trial, trial.play(act).await?, &payees).await?);
     }
-    let built = arena.statuses(arena.cluster.cluster().nodes()).await;
+    let built = test_cluster.statuses(test_cluster.cluster.cluster().nodes()).await;
     trial.fault(Action::KillLeader, VICTIM).await?;
 
     let (mut tallies, mut told_us) = (Vec::new(), 0);
@@ -83,10 +83,10 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
         tallies.push(tally);
     }
     trial.tell("every client has been told");
-    let after = arena.statuses(arena.cluster.cluster().nodes()).await;
+    let after = test_cluster.statuses(test_cluster.cluster.cluster().nodes()).await;
     let is_clear = |it: &Balance| it.pending.is_zero() && it.reserved.is_zero();
     let clear = async || read(&trial, &wallets).await?.iter().all(is_clear).then_some(());
-    if arena.until("pending value to go", clear).await.is_err() {
+    if test_cluster.until("pending value to go", clear).await.is_err() {
         report.verdict.add(Rule::PendingBacked, "pending or reserved value outlived it all".into());
     }
     sleep(Duration::from_secs(sized(small, 2, 0))).await;
@@ -139,23 +139,23 @@ fn payees(wave: &[Order]) -> Vec<WalletId> {
 
 /// Waits until a wave has been answered, and its payees see the money.
 async fn spread(trial: &Trial<'_>, wave: Load, payees: &[WalletId]) -> Result<Load> {
-    let (arena, count) = (trial.arena, payees.len() as u64);
+    let (test_cluster, count) = (trial.test_cluster, payees.len() as u64);
     let answered = async || (wave.meter.answered.load(Relaxed) >= count).then_some(());
-    arena.until("a wave to be acknowledged", answered).await?;
+    test_cluster.until("a wave to be acknowledged", answered).await?;
     let shown =
         async || read(trial, payees).await?.iter().all(|it| !it.pending.is_zero()).then_some(());
-    arena.until("a wave's payees to see it as pending", shown).await?;
+    test_cluster.until("a wave's payees to see it as pending", shown).await?;
     trial.tell(&format!("{count} instant transfers are acknowledged, and shown as pending"));
     Ok(wave)
 }
 
 async fn read(trial: &Trial<'_>, wallets: &[WalletId]) -> Option<Vec<Balance>> {
-    let (rig, asked_us) = (&trial.rig, trial.rig.clock.now_us());
-    let balances = rig.client.balances(wallets.iter().copied()).await.ok()?;
+    let (context, asked_us) = (&trial.context, trial.context.clock.now_us());
+    let balances = context.client.balances(wallets.iter().copied()).await.ok()?;
     let balances: Vec<_> = balances.into_iter().collect::<Option<_>>()?;
-    let at_us = rig.clock.now_us();
+    let at_us = context.clock.now_us();
     for (&wallet, balance) in wallets.iter().zip(&balances) {
-        rig.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, balance)));
+        context.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, balance)));
     }
     Some(balances)
 }
@@ -180,17 +180,18 @@ fn unwinding(
     waves: &[Tally],
     statuses: [&[ReplicaStatus]; 2],
     told_us: u64,
-    report: &mut Report,
+    report: &mut DrillReport,
 ) -> [u64; 2] {
     let survivors: u64 = waves.iter().map(|wave| wave.completed).sum();
     if survivors > 0 {
         report.verdict.add(Rule::Cascade, format!("{survivors} of its transfers completed"));
     }
-    let heirs = statuses[1].iter().filter(|status| status.node.shard == VICTIM);
-    let first_commit_ms = heirs.map(|heir| heir.counters.leading_since_ms).max().unwrap_or(0);
+    let successors = statuses[1].iter().filter(|status| status.node.shard == VICTIM);
+    let first_commit_ms =
+        successors.map(|successor| successor.counters.leading_since_ms).max().unwrap_or(0);
     let first_commit = UNIX_EPOCH + Duration::from_millis(first_commit_ms);
     let ago_us = SystemTime::now().duration_since(first_commit).unwrap_or_default().as_micros();
-    let first_commit_us = trial.rig.clock.now_us().saturating_sub(ago_us as u64);
+    let first_commit_us = trial.context.clock.now_us().saturating_sub(ago_us as u64);
     let unwind_ms = told_us.saturating_sub(first_commit_us) / 1_000;
 
     let reverts = growth(statuses, |it| it.reverted_roots + it.reverted_dependents);
@@ -204,7 +205,11 @@ fn unwinding(
     report.reverts(waves);
     report.figure("shards_touched", "shards that reverted any", touched.len());
     report.figure("depth", "the longest chain", waves.len());
-    report.figure("unwind_ms", "from the heir's first commit until all were told, ms", unwind_ms);
+    report.figure(
+        "unwind_ms",
+        "from the successor's first commit until all were told, ms",
+        unwind_ms,
+    );
     report.figure("withdrawal_messages", "messages that carried withdrawals", messages);
     report.figure("shard_pairs", "ordered pairs of those shards", pairs);
     let is_full = reverted[0] >= 3_000 && reverted[1..].iter().sum::<u64>() >= 20_000;
@@ -215,7 +220,7 @@ fn unwinding(
 }
 
 /// Compares the unrelated traffic's seconds before the fault with those of the unwinding.
-fn bystanders(tally: &Tally, usual_until: usize, [from, to]: [usize; 2], report: &mut Report) {
+fn bystanders(tally: &Tally, usual_until: usize, [from, to]: [usize; 2], report: &mut DrillReport) {
     let p99_ms =
         |skip, take| Score::sum(tally.seconds.iter().skip(skip).take(take)).waits.quantile_ms(0.99);
     // The first second opens connections.

@@ -16,7 +16,7 @@ use tollgate_local::{Action, FaultRequest};
 use tollgate_wire::{Caps, ReplicaStatus, Reply, Request, Settings};
 
 use super::{
-    Arena, Needs, Report, sized,
+    DrillReport, Needs, TestCluster, sized,
     trial::{Trial, payment},
 };
 use crate::{
@@ -42,9 +42,9 @@ pub fn needs(small: bool) -> Needs {
     Needs { shards: sized(small, 8, 3), replicas: sized(small, 5, 3), settings }
 }
 
-pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
-    let (small, mut trial) = (arena.args.small, Trial::new(arena, 0)?);
-    let (caps, sources) = (arena.cluster.cluster().settings.caps, 1..arena.shards());
+pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Result<()> {
+    let (small, mut trial) = (test_cluster.args.small, Trial::new(test_cluster, 0)?);
+    let (caps, sources) = (test_cluster.cluster.cluster().settings.caps, 1..test_cluster.shards());
     let mut demand =
         Demand { grid: trial.grid(0)?, caps, draws: SmallRng::seed_from_u64(trial.seed()) };
     let peak_rate = sized(small, 10_000.0, 400.0);
@@ -53,16 +53,16 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     let ramp: Vec<_> = ramp.flatten().collect();
     let last = demand.orders(VICTIM, [peak_rate; 2], 500_000);
     let counts = [ramp.len(), last.len()];
-    let mut acts = trial.cast(demand.funding(arena.shards()), vec![ramp, last]).await?;
+    let mut acts = trial.cast(demand.funding(test_cluster.shards()), vec![ramp, last]).await?;
     trial.begin(false).await?;
 
     let slow = |shard| FaultRequest {
         hold_ms: Some(SYNC_DELAY_MS),
         ..FaultRequest::new(Action::SlowDisk, shard)
     };
-    try_join_all(sources.clone().map(|shard| arena.cluster.fault_with(slow(shard)))).await?;
+    try_join_all(sources.clone().map(|shard| test_cluster.cluster.fault_with(slow(shard)))).await?;
     trial.tell(&format!("syncs take {SYNC_DELAY_MS} ms longer on all shards but {DESTINATION}"));
-    if arena.apart_from(DESTINATION).len() < sources.len() {
+    if test_cluster.apart_from(DESTINATION).len() < sources.len() {
         trial.tell(&format!("shard {DESTINATION} shares disks with them, and so is slowed too"));
     }
     trial.tell(&format!("instant demand rises to {peak_rate} a second on each of them"));
@@ -73,9 +73,9 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     trial.strand_leader(VICTIM).await?;
     let last = trial.play(acts.remove(0)).await?;
     shown = shown.max(shown_while_sending(&trial, &last, counts[1]).await?);
-    let statuses = arena.statuses(arena.cluster.cluster().nodes()).await;
+    let statuses = test_cluster.statuses(test_cluster.cluster.cluster().nodes()).await;
     trial.fault(Action::KillLeader, VICTIM).await?;
-    try_join_all(sources.map(|shard| arena.cluster.fault(Action::Heal, shard))).await?;
+    try_join_all(sources.map(|shard| test_cluster.cluster.fault(Action::Heal, shard))).await?;
     trial.tell("healed every shard");
     let last = trial.end(last, &mut report.verdict).await?;
 
@@ -141,15 +141,15 @@ async fn shown_while_sending(trial: &Trial<'_>, load: &Load, count: usize) -> Re
     let look = async || {
         let is_last = load.meter.sent.load(Relaxed) >= count as u64;
         sleep(Duration::from_millis(100)).await;
-        if let Ok(Reply::Lots(lots)) = trial.rig.client.ask(DESTINATION, Request::Lots).await {
+        if let Ok(Reply::Lots(lots)) = trial.context.client.ask(DESTINATION, Request::Lots).await {
             peak = peak.max(lots.iter().map(|lot| lot.transfer.amount.0).sum());
         }
         is_last.then_some(())
     };
-    trial.arena.until("the load to be sent", look).await.map(|()| peak)
+    trial.test_cluster.until("the load to be sent", look).await.map(|()| peak)
 }
 
-fn peaks(caps: Caps, statuses: &[ReplicaStatus], shown: u64, report: &mut Report) {
+fn peaks(caps: Caps, statuses: &[ReplicaStatus], shown: u64, report: &mut DrillReport) {
     let peak = |of: fn(&ReplicaStatus) -> u64| statuses.iter().map(of).max().unwrap_or(0);
     let peaks = [
         ("exposure", "value exposed", peak(|it| it.counters.exposure_peak.0), caps.total.0),

@@ -14,7 +14,7 @@ use tollgate_local::Action;
 use tollgate_wire::Settings;
 
 use super::{
-    Arena, Needs, Report,
+    DrillReport, Needs, TestCluster,
     memory::{Growth, MemoryWatch, Reading},
     sized,
     trial::{Crowd, Trial},
@@ -34,19 +34,19 @@ pub fn needs(small: bool) -> Needs {
     Needs { shards: sized(small, 16, 3), replicas: sized(small, 5, 3), settings }
 }
 
-pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
-    let (small, mut trial) = (arena.args.small, Trial::new(arena, 0)?);
-    let apart = arena.apart_from(VICTIM);
+pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Result<()> {
+    let (small, mut trial) = (test_cluster.args.small, Trial::new(test_cluster, 0)?);
+    let apart = test_cluster.apart_from(VICTIM);
     ensure!(
         !apart.is_empty(),
         "this drill needs shards that keep their majority while the merchant's has none; pass \
          --machines {} or more",
-        2 * arena.cluster.cluster().seat_count(),
+        2 * test_cluster.cluster.cluster().seat_count(),
     );
     let (crowd, others) = (trial.crowd().await?, trial.crowd().await?);
     trial.begin(true).await?;
     let rate = sized(small, 8_000.0, 400.0);
-    let usual = Mix::usual(rate / 4.0, arena.shards());
+    let usual = Mix::usual(rate / 4.0, test_cluster.shards());
     let elsewhere = Mix { merchant: 0.0, among: apart.clone(), ..usual.clone() };
     let sales = trial.offer(&crowd, &Mix { rate, merchant: 1.0, ..usual }).await?;
     let bystanders = trial.offer(&others, &elsewhere).await?;
@@ -65,12 +65,12 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
     );
 
     let second =
-        || (trial.rig.clock.now_us().saturating_sub(bystanders.start_us) / 1_000_000) as usize;
+        || (trial.context.clock.now_us().saturating_sub(bystanders.start_us) / 1_000_000) as usize;
     let lost = second();
     outage(&trial, &apart, report).await?;
     let (returned, back) = (Instant::now(), second());
     trial.fault(Action::Heal, VICTIM).await?;
-    let resolved_ms = arena.escrow_resolved(returned, &mut report.verdict).await?;
+    let resolved_ms = test_cluster.escrow_resolved(returned, &mut report.verdict).await?;
     trial.tell("all escrow from before the majority's return is resolved, with the load still on");
     report.figure("escrow_resolved_ms", "from the majority's return until then, ms", resolved_ms);
     report.aim("escrow resolved within 2 s of the majority's return", resolved_ms <= 2_000);
@@ -92,9 +92,9 @@ async fn stall(
     crowd: &Crowd,
     action: Action,
     rest: Duration,
-    report: &mut Report,
+    report: &mut DrillReport,
 ) -> Result<u64> {
-    let rate = sized(trial.arena.args.small, 1_000.0, 100.0);
+    let rate = sized(trial.test_cluster.args.small, 1_000.0, 100.0);
     let fast =
         Mix { merchant: 0.0, tiers: [0.0, 1.0, 0.0], among: vec![VICTIM], ..Mix::usual(rate, 1) };
     let probe = trial.offer(crowd, &fast).await?;
@@ -103,25 +103,29 @@ async fn stall(
     sleep(rest / 2).await;
     let probe = trial.end(probe, &mut report.verdict).await?;
     trial.fault(Action::Heal, VICTIM).await?;
-    trial.arena.whole(VICTIM).await?;
+    trial.test_cluster.whole(VICTIM).await?;
     sleep(rest / 2).await;
     Ok(probe.stalls_us[usize::from(VICTIM)] / 1_000)
 }
 
 /// Takes the majority away, for as long as asked and at least until a window is full.
-async fn outage(trial: &Trial<'_>, sources: &[ShardId], report: &mut Report) -> Result<()> {
-    let arena = trial.arena;
-    let length = arena.args.duration.unwrap_or(Duration::from_secs(sized(arena.args.small, 30, 1)));
-    let window = u64::from(arena.cluster.cluster().settings.window(arena.shards()));
+async fn outage(trial: &Trial<'_>, sources: &[ShardId], report: &mut DrillReport) -> Result<()> {
+    let test_cluster = trial.test_cluster;
+    let length = test_cluster.args.duration.unwrap_or(Duration::from_secs(sized(
+        test_cluster.args.small,
+        30,
+        1,
+    )));
+    let window = u64::from(test_cluster.cluster.cluster().settings.window(test_cluster.shards()));
     let backlog = async || {
-        let leaders = arena.leaders(sources.iter().copied()).await?;
+        let leaders = test_cluster.leaders(sources.iter().copied()).await?;
         leaders.iter().map(|leader| leader.escrow_count_max).max()
     };
-    let memory_mib = || arena.resident_mib(sources.iter().copied());
+    let memory_mib = || test_cluster.resident_mib(sources.iter().copied());
     let (start, memory_before) = (Instant::now(), memory_mib());
     trial.fault(Action::LoseMajority, VICTIM).await?;
     let full = async || backlog().await.filter(|&receipts| receipts >= window);
-    let mut peak = arena.until("a window to fill", full).await?;
+    let mut peak = test_cluster.until("a window to fill", full).await?;
     trial.tell(&format!("a channel's window of {window} receipts is full"));
     let memory_full = memory_mib();
     let end = (start + length).max(Instant::now() + length / 4);
@@ -130,7 +134,7 @@ async fn outage(trial: &Trial<'_>, sources: &[ShardId], report: &mut Report) -> 
     while Instant::now() < end || readings < READINGS_MIN {
         sleep(pause).await;
         peak = peak.max(backlog().await.unwrap_or(0));
-        read_memory(arena, sources, &mut watch).await;
+        read_memory(test_cluster, sources, &mut watch).await;
         readings += 1;
     }
     judge_memory(&watch, report);
@@ -150,13 +154,13 @@ async fn outage(trial: &Trial<'_>, sources: &[ShardId], report: &mut Report) -> 
 
 /// Looks once at every server of the `sources`. Its first replica stands for it in the watch, with
 /// the events of all.
-async fn read_memory(arena: &Arena<'_>, sources: &[ShardId], watch: &mut MemoryWatch) {
-    let mut servers = arena.servers();
+async fn read_memory(test_cluster: &TestCluster<'_>, sources: &[ShardId], watch: &mut MemoryWatch) {
+    let mut servers = test_cluster.servers();
     servers.retain(|nodes| nodes.iter().any(|node| sources.contains(&node.shard)));
-    let statuses = join_all(servers.iter().map(|nodes| arena.statuses(nodes.clone()))).await;
+    let statuses = join_all(servers.iter().map(|nodes| test_cluster.statuses(nodes.clone()))).await;
     for (nodes, statuses) in servers.iter().zip(statuses) {
         if statuses.len() == nodes.len()
-            && let Some(resident_bytes) = arena.heap_bytes(nodes[0])
+            && let Some(resident_bytes) = test_cluster.heap_bytes(nodes[0])
         {
             let last_event = statuses.iter().map(|status| status.last_event).sum();
             watch.record(nodes[0], Reading { resident_bytes, last_event });
@@ -165,7 +169,7 @@ async fn read_memory(arena: &Arena<'_>, sources: &[ShardId], watch: &mut MemoryW
 }
 
 /// Once the windows are full, further payments to the merchant must cost no memory.
-fn judge_memory(watch: &MemoryWatch, report: &mut Report) {
+fn judge_memory(watch: &MemoryWatch, report: &mut DrillReport) {
     let Some(Growth { node, bytes, allowed_bytes }) = watch.worst() else {
         return report.verdict.add(Rule::Bounded, "no replica's memory could be read".into());
     };
@@ -180,7 +184,12 @@ fn judge_memory(watch: &MemoryWatch, report: &mut Report) {
 }
 
 /// Compares the traffic between other shards before any fault and during the outage.
-fn unaffected(tally: &Tally, calm: usize, outage: std::ops::Range<usize>, report: &mut Report) {
+fn unaffected(
+    tally: &Tally,
+    calm: usize,
+    outage: std::ops::Range<usize>,
+    report: &mut DrillReport,
+) {
     let p99_ms =
         |skip, take| Score::sum(tally.seconds.iter().skip(skip).take(take)).waits.quantile_ms(0.99);
     let (usual_ms, during_ms) =

@@ -5,16 +5,16 @@
 //! the machine, so they are reported against their aims and fail nothing; the one exception is the
 //! ten seconds that escrow is promised, in a drill of full size.
 
-mod arena;
 mod blackout;
 mod cascade;
 mod exposure;
+mod hostile_client;
 mod hot_merchant;
 mod memory;
-mod mischief;
-mod onlooker;
+mod observer;
 mod random;
 mod report;
+mod test_cluster;
 mod trial;
 
 use std::{path::PathBuf, time::Duration};
@@ -23,7 +23,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 use tollgate_wire::Settings;
 
-use self::{arena::Arena, report::Report};
+use self::{report::DrillReport, test_cluster::TestCluster};
 use crate::bench::args::duration;
 
 /// The flags of `tollgate drill`.
@@ -97,17 +97,17 @@ pub async fn run(args: &Args, adjust: impl FnOnce(Settings) -> Result<Settings>)
     };
     let needs =
         Needs { shards: args.shards.unwrap_or(shards), replicas, settings: adjust(settings)? };
-    let arena = Arena::start(args, needs).await?;
+    let test_cluster = TestCluster::start(args, needs).await?;
     let name = args.drill.to_possible_value().expect("none is hidden");
-    let mut report = Report::new(name.get_name(), &arena);
+    let mut report = DrillReport::new(name.get_name(), &test_cluster);
     let ran = match args.drill {
-        Drill::Cascade => cascade::run(&arena, &mut report).await,
-        Drill::HotMerchant => hot_merchant::run(&arena, &mut report).await,
-        Drill::Exposure => exposure::run(&arena, &mut report).await,
-        Drill::Blackout => blackout::run(&arena, &mut report).await,
-        Drill::Random => random::run(&arena, &mut report).await,
+        Drill::Cascade => cascade::run(&test_cluster, &mut report).await,
+        Drill::HotMerchant => hot_merchant::run(&test_cluster, &mut report).await,
+        Drill::Exposure => exposure::run(&test_cluster, &mut report).await,
+        Drill::Blackout => blackout::run(&test_cluster, &mut report).await,
+        Drill::Random => random::run(&test_cluster, &mut report).await,
     };
-    arena.close(ran, &mut report).await?;
+    test_cluster.close(ran, &mut report).await?;
     crate::print(args.json, &report)?;
     Ok(report.verdict.count == 0)
 }

@@ -20,7 +20,7 @@ use tollgate_ledger::ShardId;
 use tollgate_local::{Action, FaultRequest};
 use tollgate_wire::{Node, Settings};
 
-use super::{Arena, Needs, Report, mischief, sized, trial::Trial};
+use super::{DrillReport, Needs, TestCluster, hostile_client, sized, trial::Trial};
 use crate::load::{Counts, Mix, Tally};
 
 const ROUND_MAX: Duration = Duration::from_secs(60);
@@ -29,7 +29,7 @@ const ROUND_MAX: Duration = Duration::from_secs(60);
 enum Trouble {
     /// One of the dev cluster's own faults.
     Plain(Action),
-    /// A leader stays in office while cut off, and then dies.
+    /// A leader keeps leading while cut off, and then dies.
     Stranded,
     /// A leader dies, and so does the next.
     TwoFailovers,
@@ -65,13 +65,17 @@ pub fn needs(small: bool) -> Needs {
     Needs { shards: sized(small, 6, 3), replicas: 5, settings }
 }
 
-pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
-    let mut left =
-        arena.args.duration.unwrap_or(Duration::from_secs(sized(arena.args.small, 60, 5)));
-    let (mut faults, mut tallies) = (Counts::new(), [(); 2].map(|()| Tally::new(arena.shards())));
+pub async fn run(test_cluster: &TestCluster<'_>, report: &mut DrillReport) -> Result<()> {
+    let mut left = test_cluster.args.duration.unwrap_or(Duration::from_secs(sized(
+        test_cluster.args.small,
+        60,
+        5,
+    )));
+    let (mut faults, mut tallies) =
+        (Counts::new(), [(); 2].map(|()| Tally::new(test_cluster.shards())));
     for number in 0.. {
         let length = left.min(ROUND_MAX);
-        let (made, found) = round(arena, number, length, report).await?;
+        let (made, found) = round(test_cluster, number, length, report).await?;
         made.into_iter().for_each(|name| *faults.entry(name.into()).or_default() += 1);
         for (all, tally) in tallies.iter_mut().zip(found) {
             *all = std::mem::take(all).merged(tally);
@@ -92,18 +96,21 @@ pub async fn run(arena: &Arena<'_>, report: &mut Report) -> Result<()> {
 
 /// Gives the faults that it made, and the tallies of the ordinary and the awkward traffic.
 async fn round(
-    arena: &Arena<'_>,
+    test_cluster: &TestCluster<'_>,
     number: u64,
     length: Duration,
-    report: &mut Report,
+    report: &mut DrillReport,
 ) -> Result<(Vec<&'static str>, [Tally; 2])> {
-    let (mut trial, rate) = (Trial::new(arena, number)?, sized(arena.args.small, 1_500, 200));
+    let (mut trial, rate) =
+        (Trial::new(test_cluster, number)?, sized(test_cluster.args.small, 1_500, 200));
     let (crowd, grid) = (trial.crowd().await?, trial.grid(0)?);
     let length_us = length.as_micros() as u64;
-    let (funding, orders) = mischief::plot(&grid, arena.shards(), rate, length_us, trial.seed());
+    let (funding, orders) =
+        hostile_client::plot(&grid, test_cluster.shards(), rate, length_us, trial.seed());
     let awkward = trial.cast(funding, vec![orders]).await?.remove(0);
     trial.begin(true).await?;
-    let mix = Mix { onward: 0.2, onward_hops: 3, ..Mix::usual(2.0 * rate as f64, arena.shards()) };
+    let mix =
+        Mix { onward: 0.2, onward_hops: 3, ..Mix::usual(2.0 * rate as f64, test_cluster.shards()) };
     let (ordinary, awkward) = (trial.offer(&crowd, &mix).await?, trial.play(awkward).await?);
 
     let end = Instant::now() + length;
@@ -111,8 +118,9 @@ async fn round(
         let draws = SmallRng::seed_from_u64(trial.seed());
         Saboteur { trial: &trial, shard: domain[0], domain, draws }.run(end)
     };
-    let made = try_join_all(arena.failure_domains().into_iter().map(saboteur)).await?.concat();
-    let resolved_ms = arena.escrow_resolved(Instant::now(), &mut report.verdict).await?;
+    let made =
+        try_join_all(test_cluster.failure_domains().into_iter().map(saboteur)).await?.concat();
+    let resolved_ms = test_cluster.escrow_resolved(Instant::now(), &mut report.verdict).await?;
     let ordinary = trial.end(ordinary, &mut report.verdict).await?;
     let awkward = trial.end(awkward, &mut report.verdict).await?;
     trial.tell(&format!(
@@ -134,9 +142,9 @@ struct Saboteur<'a> {
 
 impl Saboteur<'_> {
     async fn run(mut self, end: Instant) -> Result<Vec<&'static str>> {
-        let (arena, mut made) = (self.trial.arena, Vec::new());
+        let (test_cluster, mut made) = (self.trial.test_cluster, Vec::new());
         loop {
-            self.wait(sized(arena.args.small, 3_000, 500)).await;
+            self.wait(sized(test_cluster.args.small, 3_000, 500)).await;
             if Instant::now() >= end {
                 return Ok(made);
             }
@@ -146,11 +154,11 @@ impl Saboteur<'_> {
             let &(name, trouble) = TROUBLES.choose(&mut self.draws).expect("there are some");
             self.note(name);
             self.make(trouble).await.with_context(|| format!("{name} on shard {}", self.shard))?;
-            self.wait(sized(arena.args.small, 2_000, 700)).await;
+            self.wait(sized(test_cluster.args.small, 2_000, 700)).await;
             self.note("heal");
-            arena.cluster.fault(Action::Heal, self.shard).await?;
+            test_cluster.cluster.fault(Action::Heal, self.shard).await?;
             for &shard in &self.domain {
-                arena.whole(shard).await.with_context(|| format!("after {name}"))?;
+                test_cluster.whole(shard).await.with_context(|| format!("after {name}"))?;
             }
             made.push(name);
         }
@@ -158,8 +166,8 @@ impl Saboteur<'_> {
 
     fn note(&self, what: &str) {
         let text = format!("shard {}: {what}", self.shard);
-        self.trial.rig.note(&text);
-        self.trial.arena.mention(&text);
+        self.trial.context.note(&text);
+        self.trial.test_cluster.mention(&text);
     }
 
     async fn wait(&mut self, most_ms: u64) {
@@ -167,8 +175,8 @@ impl Saboteur<'_> {
     }
 
     async fn make(&mut self, trouble: Trouble) -> Result<()> {
-        let (cluster, shard) = (&self.trial.arena.cluster, self.shard);
-        let nodes = self.trial.arena.nodes(shard);
+        let (cluster, shard) = (&self.trial.test_cluster.cluster, self.shard);
+        let nodes = self.trial.test_cluster.nodes(shard);
         let anyone = *nodes.choose(&mut self.draws).expect("a shard has replicas");
         let fault = |action| cluster.fault(action, shard);
         match trouble {
@@ -199,7 +207,7 @@ impl Saboteur<'_> {
 
     /// Brings a replica back on an old copy just as the leader, who knows better, goes away.
     async fn roll_back(&mut self, node: Node) -> Result<()> {
-        let cluster = &self.trial.arena.cluster;
+        let cluster = &self.trial.test_cluster.cluster;
         let dir = cluster.server_dir_of(node);
         let copy = dir.with_added_extension("old");
         let (from, to) = (dir.clone(), copy.clone());

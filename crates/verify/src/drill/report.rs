@@ -6,14 +6,14 @@ use serde::{Serialize, Serializer};
 use serde_json::Value;
 use tollgate_ledger::Tier;
 
-use super::Arena;
+use super::TestCluster;
 use crate::{
     check::Verdict,
     load::{Score, Tally, named_counts},
 };
 
 #[derive(Serialize)]
-pub struct Report {
+pub struct DrillReport {
     drill: String,
     small: bool,
     shards: u16,
@@ -46,15 +46,15 @@ fn by_name<S: Serializer>(figures: &[Figure], to: S) -> Result<S::Ok, S::Error> 
     to.collect_map(figures.iter().map(|figure| (&figure.name, &figure.value)))
 }
 
-impl Report {
-    pub fn new(drill: &str, arena: &Arena) -> Self {
+impl DrillReport {
+    pub fn new(drill: &str, test_cluster: &TestCluster) -> Self {
         Self {
             drill: drill.into(),
-            small: arena.args.small,
-            shards: arena.shards(),
-            replicas: arena.cluster.cluster().seat_count(),
-            machines: arena.args.machines,
-            seed: arena.seed,
+            small: test_cluster.args.small,
+            shards: test_cluster.shards(),
+            replicas: test_cluster.cluster.cluster().seat_count(),
+            machines: test_cluster.args.machines,
+            seed: test_cluster.seed,
             story: Vec::new(),
             figures: Vec::new(),
             aims: Vec::new(),
@@ -111,7 +111,7 @@ impl Report {
     }
 }
 
-impl fmt::Display for Report {
+impl fmt::Display for DrillReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { drill, shards, replicas, machines, seed, .. } = self;
         let on = machines.map(|count| format!(" on {count} machines")).unwrap_or_default();

@@ -7,12 +7,13 @@ use tollgate_client::{Options, new_key};
 use tollgate_ledger::{Amount, Kind, ShardId, Transfer, TransferId, WalletId};
 use tollgate_local::{Action, FaultRequest};
 
-use super::{Arena, onlooker::Onlooker};
+use super::{TestCluster, observer::Observer};
 use crate::{
     check::{Rule, Verdict},
     history::{Header, Record, Recorder, Recording},
     load::{
-        Accounts, Grid, Listed, Load, Mix, Order, Rig, Scoring, Script, Tally, Traffic, Workload,
+        Accounts, Grid, Listed, Load, LoadContext, Mix, Order, Scoring, Script, Tally, Traffic,
+        Workload,
     },
 };
 
@@ -34,30 +35,34 @@ pub struct Act {
 }
 
 pub struct Trial<'a> {
-    pub arena: &'a Arena<'a>,
-    pub rig: Rig,
+    pub test_cluster: &'a TestCluster<'a>,
+    pub context: LoadContext,
     recording: Recording,
     accounts: Vec<Arc<Accounts>>,
-    onlooker: Option<Onlooker>,
+    observer: Option<Observer>,
     next_number: u64,
     next_seed: Cell<u64>,
 }
 
 impl<'a> Trial<'a> {
     /// Begins the cluster's history with this number, from 0.
-    pub fn new(arena: &'a Arena<'a>, round: u64) -> Result<Self> {
-        let (recorder, recording) = Recorder::start(arena.args.history.as_deref(), true)?;
+    pub fn new(test_cluster: &'a TestCluster<'a>, round: u64) -> Result<Self> {
+        let (recorder, recording) = Recorder::start(test_cluster.args.history.as_deref(), true)?;
         // The feeds may yet say that an earlier round's receipts were settled.
-        let header = Header::new(arena.shards(), &arena.cluster.cluster().settings, round == 0);
+        let header = Header::new(
+            test_cluster.shards(),
+            &test_cluster.cluster.cluster().settings,
+            round == 0,
+        );
         recorder.record(|| Record::Header(header));
         Ok(Self {
-            arena,
-            rig: Rig::new(arena.cluster.client(), Options::default(), recorder),
+            test_cluster,
+            context: LoadContext::new(test_cluster.cluster.client(), Options::default(), recorder),
             recording,
             accounts: Vec::new(),
-            onlooker: None,
+            observer: None,
             next_number: round * 100 * NUMBERS_PER_CROWD,
-            next_seed: Cell::new(arena.seed.wrapping_add(round << 32)),
+            next_seed: Cell::new(test_cluster.seed.wrapping_add(round << 32)),
         })
     }
 
@@ -69,12 +74,12 @@ impl<'a> Trial<'a> {
     /// Numbers for this many wallets that nobody has used.
     pub fn grid(&mut self, wallets: u64) -> Result<Grid> {
         self.next_number += NUMBERS_PER_CROWD;
-        Grid::new(self.arena.shards(), self.next_number, wallets, (0, 1))
+        Grid::new(self.test_cluster.shards(), self.next_number, wallets, (0, 1))
     }
 
     /// Opens and funds wallets for drawn traffic.
     pub async fn crowd(&mut self) -> Result<Crowd> {
-        let grid = self.grid(CUSTOMERS_PER_SHARD * u64::from(self.arena.shards()))?;
+        let grid = self.grid(CUSTOMERS_PER_SHARD * u64::from(self.test_cluster.shards()))?;
         let accounts = self.admit(Accounts::new(Arc::new(grid.clone()))).await?;
         Ok(Crowd { grid, accounts })
     }
@@ -92,17 +97,17 @@ impl<'a> Trial<'a> {
     }
 
     async fn admit(&mut self, accounts: Arc<Accounts>) -> Result<Arc<Accounts>> {
-        assert!(self.onlooker.is_none(), "the feeds would tell of funding that nobody recorded");
-        accounts.prepare(&self.rig, true).await?;
-        accounts.touch_all(&self.rig.recorder);
+        assert!(self.observer.is_none(), "the feeds would tell of funding that nobody recorded");
+        accounts.prepare(&self.context, true).await?;
+        accounts.touch_all(&self.context.recorder);
         self.accounts.push(accounts.clone());
         Ok(accounts)
     }
 
     /// Ends the set-up. From now on the feeds are read, and what they name is looked into.
     pub async fn begin(&mut self, audits: bool) -> Result<()> {
-        self.rig.audit().await;
-        self.onlooker = Some(Onlooker::start(&self.rig, audits).await?);
+        self.context.audit().await;
+        self.observer = Some(Observer::start(&self.context, audits).await?);
         Ok(())
     }
 
@@ -118,7 +123,7 @@ impl<'a> Trial<'a> {
     }
 
     async fn start(&self, accounts: &Arc<Accounts>, lanes: Vec<Box<dyn Traffic>>) -> Result<Load> {
-        Load::start(&self.rig, accounts, &Scoring::default(), lanes, None).await
+        Load::start(&self.context, accounts, &Scoring::default(), lanes, None).await
     }
 
     /// Stops a load, and waits for its outcomes.
@@ -133,35 +138,35 @@ impl<'a> Trial<'a> {
 
     /// Tells what is happening, in the history too.
     pub fn tell(&self, text: &str) {
-        self.rig.note(text);
-        self.arena.tell(text);
+        self.context.note(text);
+        self.test_cluster.tell(text);
     }
 
     pub async fn fault(&self, action: Action, shard: ShardId) -> Result<()> {
-        self.arena.cluster.fault(action, shard).await.map(|done| self.tell(&done))
+        self.test_cluster.cluster.fault(action, shard).await.map(|done| self.tell(&done))
     }
 
-    /// Cuts a leader from its followers, and keeps it in office until it is killed.
+    /// Cuts a leader from its followers, and keeps it leading until it is killed.
     pub async fn strand_leader(&self, shard: ShardId) -> Result<()> {
         let hold_ms = Some(Duration::from_secs(600).as_millis() as u64);
         let fault = FaultRequest { hold_ms, ..FaultRequest::new(Action::IsolateLeader, shard) };
-        self.arena.cluster.fault_with(fault).await.map(|done| self.tell(&done))
+        self.test_cluster.cluster.fault_with(fault).await.map(|done| self.tell(&done))
     }
 
     /// With every load ended and every shard healed: reads all wallets, audits, and checks.
     pub async fn judge(self, verdict: &mut Verdict) -> Result<()> {
-        let Self { arena, rig, recording, accounts, onlooker, .. } = self;
-        for shard in 0..arena.shards() {
-            arena.whole(shard).await?;
+        let Self { test_cluster, context, recording, accounts, observer, .. } = self;
+        for shard in 0..test_cluster.shards() {
+            test_cluster.whole(shard).await?;
         }
-        if let Some(onlooker) = onlooker {
-            onlooker.finish().await?;
+        if let Some(observer) = observer {
+            observer.finish().await?;
         }
         for accounts in accounts {
             // The checker goes through the same reads, so they are not counted here.
-            verdict.include(Verdict { reads: 0, ..accounts.compare(&rig).await? });
+            verdict.include(Verdict { reads: 0, ..accounts.compare(&context).await? });
         }
-        if let Some((shard, error)) = rig.audit().await.unreachable.first() {
+        if let Some((shard, error)) = context.audit().await.unreachable.first() {
             verdict.add(Rule::Conservation, format!("shard {shard} could not be audited: {error}"));
         }
         verdict.include(recording.finish().await?.verdict.expect("a trial is checked"));

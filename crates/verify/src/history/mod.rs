@@ -20,7 +20,6 @@ use tollgate_wire::{Balance, Caps, Settings};
 /// One line of a history.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "documented with their types")]
 pub enum Record {
     Header(Header),
     /// A wallet's balance before the history touched it. Without one, a wallet starts at zero.
@@ -223,7 +222,7 @@ pub struct Event {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum News {
-    /// A new leader took office.
+    /// A new leader took the lead.
     Term(Term),
     /// A transfer took a step.
     Step(Step, #[serde(with = "spelling::transfer")] Transfer),
@@ -232,7 +231,6 @@ pub enum News {
 /// A step in a transfer's life, as the feed names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "documented with the ledger's steps")]
 pub enum Step {
     Completed,
     Debited,
@@ -298,7 +296,6 @@ pub struct Outcome {
 /// A status without its reason.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-#[allow(missing_docs, reason = "documented with the ledger's statuses")]
 pub enum Stage {
     Tentative,
     Debited,

@@ -23,7 +23,7 @@ use tollgate_client::{Client, Progress};
 use tollgate_ledger::{Amount, Status, Tier, Transfer, WalletId};
 use tollgate_wire::Balance;
 
-use super::{Rig, bounds::Bounds, cores};
+use super::{LoadContext, bounds::Bounds, cores};
 use crate::{
     check::{Rule, Verdict},
     history::{Read, Record, Recorder},
@@ -191,12 +191,12 @@ impl Accounts {
     }
 
     /// Reads every balance, having first opened and funded what needs it if `set_up` allows.
-    pub async fn prepare(self: &Arc<Self>, rig: &Rig, set_up: bool) -> Result<()> {
-        let prepared = self.in_chunks(rig, async move |this, rig, places| {
+    pub async fn prepare(self: &Arc<Self>, context: &LoadContext, set_up: bool) -> Result<()> {
+        let prepared = self.in_chunks(context, async move |this, context, places| {
             let wallets: Vec<_> = places.clone().map(|at| this.population.wallet(at)).collect();
-            let mut balances = rig.client.balances(wallets.clone()).await?;
-            if this.provide(&rig.client, &wallets, &balances, set_up).await? {
-                balances = rig.client.balances(wallets).await?;
+            let mut balances = context.client.balances(wallets.clone()).await?;
+            if this.provide(&context.client, &wallets, &balances, set_up).await? {
+                balances = context.client.balances(wallets).await?;
             }
             this.prepared.fetch_add(places.len() as u64, Relaxed);
             for (place, balance) in places.zip(balances) {
@@ -240,20 +240,22 @@ impl Accounts {
     }
 
     /// Reads each wallet that was touched, and compares it with what the clients were told.
-    pub async fn compare(self: &Arc<Self>, rig: &Rig) -> Result<Verdict> {
+    pub async fn compare(self: &Arc<Self>, context: &LoadContext) -> Result<Verdict> {
         let verdict = Arc::<Mutex<Verdict>>::default();
         let findings = verdict.clone();
-        let compared = self.in_chunks(rig, async move |this, rig, places| {
+        let compared = self.in_chunks(context, async move |this, context, places| {
             let touched = places.filter(|&place| this.is_touched(place));
             let mut wallets: Vec<_> = touched.map(|place| this.population.wallet(place)).collect();
             wallets.retain(|wallet| !this.shared.contains(wallet));
-            let asked_us = rig.clock.now_us();
-            let balances = rig.client.balances(wallets.clone()).await?;
-            let at_us = rig.clock.now_us();
+            let asked_us = context.clock.now_us();
+            let balances = context.client.balances(wallets.clone()).await?;
+            let at_us = context.clock.now_us();
             let mut verdict = findings.lock().expect("nothing panics with it");
             for (wallet, balance) in wallets.into_iter().zip(balances) {
                 let (balance, due) = (balance.unwrap_or_default(), this.expected(wallet));
-                rig.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
+                context
+                    .recorder
+                    .record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
                 verdict.reads += 1;
                 if balance.r#final.0 != due {
                     let detail = format!("wallet {wallet} has {}, not {due}", balance.r#final);
@@ -269,22 +271,23 @@ impl Accounts {
     /// Does `work` for every chunk of places, on several threads.
     async fn in_chunks(
         self: &Arc<Self>,
-        rig: &Rig,
-        work: impl AsyncFn(&Self, &Rig, Range<usize>) -> Result<()> + Clone + Send + 'static,
+        context: &LoadContext,
+        work: impl AsyncFn(&Self, &LoadContext, Range<usize>) -> Result<()> + Clone + Send + 'static,
     ) -> Result<()> {
-        let size = (CHUNK_PER_SHARD * usize::from(rig.shards())).clamp(CHUNK_MIN, CHUNK_MAX);
+        let size = (CHUNK_PER_SHARD * usize::from(context.shards())).clamp(CHUNK_MIN, CHUNK_MAX);
         let threads = cores().min(THREADS_MAX).min(self.len().div_ceil(size * CHUNKS_PER_THREAD));
         let taken = Arc::new(AtomicUsize::new(0));
         let spawn = |_| {
             let (this, work, taken) = (self.clone(), work.clone(), taken.clone());
-            rig.spawn("wallets", async move |rig: Rig| {
-                let rig = Rig { client: rig.client.with_deadline(CHUNK_TIME_MAX), ..rig };
+            context.spawn("wallets", async move |context: LoadContext| {
+                let context =
+                    LoadContext { client: context.client.with_deadline(CHUNK_TIME_MAX), ..context };
                 let worker = async |_| loop {
                     let start = taken.fetch_add(size, Relaxed);
                     if start >= this.len() {
                         return anyhow::Ok(());
                     }
-                    work(&this, &rig, start..this.len().min(start + size)).await?;
+                    work(&this, &context, start..this.len().min(start + size)).await?;
                 };
                 try_join_all((0..CHUNKS_PER_THREAD).map(worker)).await
             })

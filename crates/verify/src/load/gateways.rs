@@ -18,7 +18,7 @@ use tollgate_ledger::ShardId;
 use tollgate_wire::Hint;
 
 use super::{
-    Rig,
+    LoadContext,
     pool::{Pool, Unanswered},
 };
 
@@ -42,15 +42,15 @@ pub struct Answered {
 }
 
 impl Gateways {
-    pub fn new(rig: &Rig) -> Result<Self> {
-        let pools = rig
+    pub fn new(context: &LoadContext) -> Result<Self> {
+        let pools = context
             .gateways
             .iter()
-            .map(|url| Pool::new(url, rig.http_version, &rig.options).map(Arc::new));
+            .map(|url| Pool::new(url, context.http_version, &context.options).map(Arc::new));
         Ok(Self {
             pools: pools.collect::<Result<_>>()?,
-            follows_hints: rig.follows_hints,
-            choice: Choice::new(rig.shards(), rig.gateways.len()).into(),
+            follows_hints: context.follows_hints,
+            choice: Choice::new(context.shards(), context.gateways.len()).into(),
         })
     }
 

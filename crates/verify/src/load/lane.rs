@@ -17,11 +17,11 @@ use tollgate_ledger::{Tier, TransferId};
 use tollgate_wire::Balance;
 
 use super::{
-    Accounts, Meter, Order, ReadOrder, Rig, Scoring, Tally, Traffic,
+    Accounts, LoadContext, Meter, Order, ReadOrder, Scoring, Tally, Traffic,
     bounds::{Bounds, Known},
     pacer::Pacer,
     tally::{Acknowledgment, Ending},
-    via::{News, Via},
+    via::{LoadEvent, Via},
 };
 use crate::{
     check::Rule,
@@ -69,7 +69,7 @@ struct Reading {
 }
 
 pub struct Lane {
-    rig: Rig,
+    context: LoadContext,
     accounts: Arc<Accounts>,
     scoring: Scoring,
     meter: Arc<Meter>,
@@ -77,7 +77,7 @@ pub struct Lane {
     start_us: u64,
     via: Via,
     /// Holds at most three items for each flight, and one for each read.
-    news: mpsc::UnboundedReceiver<News>,
+    news: mpsc::UnboundedReceiver<LoadEvent>,
     flights: Slab<Flight>,
     readings: Slab<Reading>,
     /// The orders that were kept for a funding which has just been answered.
@@ -94,8 +94,8 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(
-        rig: Rig,
-        (via, news): (Via, mpsc::UnboundedReceiver<News>),
+        context: LoadContext,
+        (via, news): (Via, mpsc::UnboundedReceiver<LoadEvent>),
         accounts: Arc<Accounts>,
         scoring: Scoring,
         meter: Arc<Meter>,
@@ -103,15 +103,15 @@ impl Lane {
         start_us: u64,
     ) -> Self {
         Self {
-            waiting_since_us: vec![None; rig.shards().into()],
-            tally: Tally::new(rig.shards()),
+            waiting_since_us: vec![None; context.shards().into()],
+            tally: Tally::new(context.shards()),
             flights: Slab::new(),
             readings: Slab::new(),
             released: VecDeque::new(),
             in_doubt: VecDeque::new(),
             resending: 0,
             unmetered: [0; 3],
-            rig,
+            context,
             accounts,
             scoring,
             meter,
@@ -132,7 +132,7 @@ impl Lane {
         let (mut pacer, mut is_set) = (Pacer::new()?, false);
         let (mut next, mut next_read) = (self.traffic.next(), self.traffic.next_read());
         while !self.meter.stop.load(Relaxed) {
-            let now_us = self.rig.clock.now_us();
+            let now_us = self.context.clock.now_us();
             let start_us = self.start_us;
             for _ in 0..SENDS_PER_TURN_MAX {
                 let Some(order) = next.take_if(|it| start_us + it.due_us <= now_us) else { break };
@@ -155,9 +155,10 @@ impl Lane {
                 continue;
             }
             if !is_set {
-                let wake_us = due_us.max(now_us + self.rig.tick_us).min(now_us + SLEEP_MAX_US);
-                pacer
-                    .set(Duration::from_micros(wake_us.saturating_sub(self.rig.clock.now_us())))?;
+                let wake_us = due_us.max(now_us + self.context.tick_us).min(now_us + SLEEP_MAX_US);
+                pacer.set(Duration::from_micros(
+                    wake_us.saturating_sub(self.context.clock.now_us()),
+                ))?;
                 is_set = true;
             }
             tokio::select! {
@@ -169,13 +170,13 @@ impl Lane {
     }
 
     async fn settle(&mut self) {
-        let mut progress = (self.flights.len(), self.rig.clock.now_us());
-        while self.is_waiting() && self.rig.clock.now_us() < progress.1 + PATIENCE_US {
+        let mut progress = (self.flights.len(), self.context.clock.now_us());
+        while self.is_waiting() && self.context.clock.now_us() < progress.1 + PATIENCE_US {
             while self.resending < RESENDS_MAX
                 && let Some(slot) = self.in_doubt.pop_front()
             {
                 self.resending += 1;
-                self.call(slot, self.rig.clock.now_us());
+                self.call(slot, self.context.clock.now_us());
             }
             let listen = async {
                 while self.is_waiting()
@@ -187,10 +188,10 @@ impl Lane {
             };
             let _ = timeout(RESEND_GAP, listen).await;
             if self.flights.len() != progress.0 {
-                progress = (self.flights.len(), self.rig.clock.now_us());
+                progress = (self.flights.len(), self.context.clock.now_us());
             }
         }
-        let at_us = self.rig.clock.now_us();
+        let at_us = self.context.clock.now_us();
         let abandoned = Failed { at_us, call: 0, code: "timeout".into(), no_effect: false };
         for flight in std::mem::take(&mut self.flights).drain() {
             self.tally.unresolved += 1;
@@ -212,7 +213,7 @@ impl Lane {
         if self.readings.len() >= FLIGHTS_MAX {
             return self.tally.score_read(&self.scoring, order, 0, Some("backlog"));
         }
-        self.accounts.touch(order.wallet, &self.rig.recorder);
+        self.accounts.touch(order.wallet, &self.context.recorder);
         let known = self.accounts.bounds(Some(order.wallet)).map(Bounds::known).unwrap_or_default();
         self.via.read(self.readings.insert(Reading { order, asked_us, known }), order.wallet);
     }
@@ -225,7 +226,7 @@ impl Lane {
         };
         self.tally.score_read(&self.scoring, order, at_us.saturating_sub(self.start_us), failure);
         let (Ok((_, balance)), wallet) = (answer, order.wallet) else { return };
-        self.rig.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
+        self.context.recorder.record(|| Record::Read(Read::new(asked_us, at_us, wallet, &balance)));
         let Some(bounds) = self.accounts.bounds(Some(wallet)) else { return };
         let verdict = &mut self.tally.verdict;
         verdict.reads += 1;
@@ -247,7 +248,7 @@ impl Lane {
             self.release(&order.transfer.id, now_us);
             return self.score(&order, now_us, &Ending::Failed(&full));
         }
-        let shards = self.rig.shards();
+        let shards = self.context.shards();
         let shard = order.transfer.id.wallet.shard(shards);
         let is_local = order.transfer.payee().is_none_or(|payee| payee.shard(shards) == shard);
         // Declines and dependent spends wait for other shards too.
@@ -255,7 +256,7 @@ impl Lane {
         if waits_alone && (is_local || order.tier == Tier::Fast) {
             self.waiting_since_us[usize::from(shard)].get_or_insert(now_us);
         }
-        order.wallets().for_each(|wallet| self.accounts.touch(wallet, &self.rig.recorder));
+        order.wallets().for_each(|wallet| self.accounts.touch(wallet, &self.context.recorder));
         self.accounts.claim(order.transfer.payer(), order.transfer.amount);
         let funded = !order.is_payer_shared && self.accounts.is_solvent(order.transfer.id.wallet);
         let payer = self.accounts.bounds(order.transfer.payer());
@@ -281,7 +282,7 @@ impl Lane {
         let Order { ref transfer, tier, downgrade, ref after, from_other_client, .. } =
             flight.order;
         let tier = if flight.written_off { Tier::Safe } else { tier };
-        flight.call = self.rig.recorder.next_call();
+        flight.call = self.context.recorder.next_call();
         let sent = Sent {
             at_us,
             call: flight.call,
@@ -290,7 +291,7 @@ impl Lane {
             downgrade,
             after: after.as_deref().into_iter().cloned().collect(),
         };
-        self.rig.recorder.record(|| Record::Sent(sent.clone()));
+        self.context.recorder.record(|| Record::Sent(sent.clone()));
         self.via.send(slot, sent, from_other_client);
     }
 
@@ -299,7 +300,7 @@ impl Lane {
             self.hear(news);
         }
         while let Some(order) = self.released.pop_front() {
-            self.send(order, self.rig.clock.now_us());
+            self.send(order, self.context.clock.now_us());
         }
         let Meter { sent, answered, prompt, .. } = &*self.meter;
         for (meter, count) in [sent, answered, prompt].into_iter().zip(&mut self.unmetered) {
@@ -312,10 +313,10 @@ impl Lane {
         self.released.extend(self.traffic.answered(id, at_us.saturating_sub(self.start_us), false));
     }
 
-    fn hear(&mut self, news: News) {
+    fn hear(&mut self, news: LoadEvent) {
         match news {
-            News::Transfer(slot, answer) => self.hear_transfer(slot, answer),
-            News::Read(slot, answer) => self.hear_read(slot, answer),
+            LoadEvent::Transfer(slot, answer) => self.hear_transfer(slot, answer),
+            LoadEvent::Read(slot, answer) => self.hear_read(slot, answer),
         }
     }
 
@@ -324,18 +325,18 @@ impl Lane {
         match news {
             Ok(told) => {
                 self.told(slot, &told);
-                self.rig.recorder.record(|| Record::Told(Told { call, ..told }));
+                self.context.recorder.record(|| Record::Told(Told { call, ..told }));
             }
             Err(failed) => {
                 self.failed(slot, &failed);
-                self.rig.recorder.record(|| Record::Failed(Failed { call, ..failed }));
+                self.context.recorder.record(|| Record::Failed(Failed { call, ..failed }));
             }
         }
     }
 
     fn told(&mut self, slot: usize, told: &Told) {
         let (flight, stage) = (&self.flights[slot], told.outcome.status);
-        let shard = usize::from(flight.order.transfer.id.wallet.shard(self.rig.shards()));
+        let shard = usize::from(flight.order.transfer.id.wallet.shard(self.context.shards()));
         if stage != Stage::Tentative
             && let Some(since_us) = self.waiting_since_us[shard].take()
             && told.at_us >= self.start_us + self.scoring.warmup_us
@@ -406,7 +407,7 @@ impl Lane {
         match self.traffic.onward(order, at_us) {
             Some(onward) => {
                 let is_dependent = told.outcome.status != Stage::Completed;
-                self.send(Order { is_dependent, ..onward }, self.rig.clock.now_us());
+                self.send(Order { is_dependent, ..onward }, self.context.clock.now_us());
             }
             None if chain.begun_us < self.scoring.warmup_us => {}
             None => self.tally.chains.record(at_us.saturating_sub(chain.begun_us)),

@@ -7,13 +7,13 @@
 
 mod accounts;
 mod bounds;
+mod context;
 mod gateways;
 mod grid;
 mod lane;
 mod latencies;
 mod pacer;
 mod pool;
-mod rig;
 mod script;
 mod tally;
 #[cfg(test)]
@@ -31,10 +31,10 @@ use std::{
 
 pub use accounts::{Accounts, Population, Provision};
 use anyhow::{Context, Result};
+pub use context::{Clock, LoadContext, Task, cores};
 use futures::future::try_join_all;
 pub use grid::Grid;
 pub use latencies::Latencies;
-pub use rig::{Clock, Rig, Task, cores};
 pub use script::{Dealer, Listed, Script};
 pub use tally::{Counts, Network, Score, Scoring, Tally, named_counts};
 use tokio::sync::{mpsc, watch};
@@ -156,7 +156,7 @@ pub struct Meter {
 
 /// Traffic on its way.
 pub struct Load {
-    /// When it began, on the rig's clock.
+    /// When it began, on the load context's clock.
     pub start_us: u64,
     pub meter: Arc<Meter>,
     lanes: Vec<Task<Tally>>,
@@ -165,7 +165,7 @@ pub struct Load {
 impl Load {
     /// Starts a lane for each kind of traffic, once all are connected or at the time given.
     pub async fn start(
-        rig: &Rig,
+        context: &LoadContext,
         accounts: &Arc<Accounts>,
         scoring: &Scoring,
         traffic: Vec<Box<dyn Traffic>>,
@@ -177,13 +177,15 @@ impl Load {
         let spawn = |traffic: Box<dyn Traffic>| {
             let (accounts, scoring, meter) = (accounts.clone(), scoring.clone(), meter.clone());
             let (connecting, mut start) = (connecting.clone(), start.clone());
-            rig.spawn("lane", async move |rig: Rig| {
-                let (via, news) = Via::new(&rig, traffic.needs_other_client())?;
+            context.spawn("lane", async move |context: LoadContext| {
+                let (via, news) = Via::new(&context, traffic.needs_other_client())?;
                 let _ = tokio::time::timeout(CONNECT_MAX, via.connect()).await;
                 drop(connecting);
                 start.changed().await?;
                 let start_us = *start.borrow();
-                Lane::new(rig, (via, news), accounts, scoring, meter, traffic, start_us).run().await
+                Lane::new(context, (via, news), accounts, scoring, meter, traffic, start_us)
+                    .run()
+                    .await
             })
         };
         let lanes = traffic.into_iter().map(spawn).collect::<Result<_>>()?;
@@ -192,7 +194,7 @@ impl Load {
 
         let wait = at.map_or(Ok(HEAD_START), |at| at.duration_since(SystemTime::now()));
         let wait = wait.context("--start-at has passed; leave more time, or set up beforehand")?;
-        let start_us = rig.clock.now_us() + wait.as_micros() as u64;
+        let start_us = context.clock.now_us() + wait.as_micros() as u64;
         go.send_replace(start_us);
         Ok(Self { start_us, meter, lanes })
     }

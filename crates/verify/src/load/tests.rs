@@ -145,11 +145,11 @@ async fn run(lie: Lie, traffic: impl Fn(&Grid) -> Vec<Box<dyn Traffic>>) -> (Tal
     let first = FIRST_WALLET.fetch_add(1_000_000, Ordering::Relaxed);
     let toy = Arc::new(Mutex::new(Toy { lie, ..Toy::default() }));
     let client = Client::new(cluster(&toy).await, Options::default()).unwrap();
-    let rig = Rig::new(client, Options::default(), Recorder::default());
+    let context = LoadContext::new(client, Options::default(), Recorder::default());
     let grid = Grid::new(SHARDS, first, 100, (0, 1)).unwrap();
     let accounts = Accounts::with_bounds(Arc::new(grid.clone()));
-    accounts.prepare(&rig, true).await.unwrap();
-    let load = Load::start(&rig, &accounts, &Scoring::default(), traffic(&grid), None).await;
+    accounts.prepare(&context, true).await.unwrap();
+    let load = Load::start(&context, &accounts, &Scoring::default(), traffic(&grid), None).await;
     let tally = load.unwrap().finish().await.unwrap();
     (tally, toy.lock().unwrap().hurries)
 }
@@ -228,10 +228,10 @@ async fn a_spend_from_another_client_does_not_hurry_its_funding() {
 async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
     let (recorder, recording) = Recorder::start_keeping(None, false, true).unwrap();
     let client = Client::new(cluster(&Arc::default()).await, Options::default()).unwrap();
-    let mut rig = Rig::new(client, Options::default(), recorder);
+    let mut context = LoadContext::new(client, Options::default(), recorder);
     for _ in 0..2 {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        rig.gateways.push(format!("http://{}", listener.local_addr().unwrap()));
+        context.gateways.push(format!("http://{}", listener.local_addr().unwrap()));
         tokio::spawn(async move {
             while let Ok((mut socket, _)) = listener.accept().await {
                 tokio::spawn(async move { socket.read_u8().await });
@@ -239,22 +239,22 @@ async fn a_resend_to_a_second_gateway_is_a_call_of_its_own() {
         });
     }
     let (id, kind) = ("1:a".parse().unwrap(), Kind::Payment("2".parse().unwrap()));
-    let (transfer, call) = (Transfer { id, kind, amount: Amount(5) }, rig.recorder.next_call());
+    let (transfer, call) = (Transfer { id, kind, amount: Amount(5) }, context.recorder.next_call());
     let sent =
         Sent { at_us: 0, call, transfer, tier: Tier::Instant, downgrade: true, after: vec![] };
-    rig.recorder.record(|| Record::Header(Header::new(SHARDS, &Settings::default(), false)));
-    rig.recorder.record(|| Record::Sent(sent.clone()));
-    let (via, mut news) = Via::new(&rig, false).unwrap();
+    context.recorder.record(|| Record::Header(Header::new(SHARDS, &Settings::default(), false)));
+    context.recorder.record(|| Record::Sent(sent.clone()));
+    let (via, mut news) = Via::new(&context, false).unwrap();
     via.connect().await;
     via.send(0, sent, false);
     news.recv().await.unwrap();
 
     for (outcome, ticket_term) in [(Stage::Tentative.into(), Some(1)), (Outcome::SUPERSEDED, None)]
     {
-        let (at_us, depends_on) = (rig.clock.now_us(), Vec::new());
+        let (at_us, depends_on) = (context.clock.now_us(), Vec::new());
         let told =
             Told { at_us, call, outcome, downgraded: None, ticket_term, depends_on, resent: false };
-        rig.recorder.record(|| Record::Told(told));
+        context.recorder.record(|| Record::Told(told));
     }
     let verdict = check(recording.finish().await.unwrap().records);
     assert_eq!(verdict.count, 0, "{verdict}");

@@ -12,14 +12,14 @@ use tollgate_ledger::{Amount, ShardId, Tier, TransferId, WalletId};
 use tollgate_wire::{Balance, Refusal, Ticket};
 
 use super::{
-    Clock, Rig,
+    Clock, LoadContext,
     gateways::{Answered, Gateways},
     pool::Unanswered,
 };
 use crate::history::{Failed, Outcome, Record, Recorder, Sent, Stage, Told, spelling};
 
 /// What was heard of the request in a slot. The lane fills in a call's number.
-pub enum News {
+pub enum LoadEvent {
     Transfer(usize, Result<Told, Failed>),
     /// With when it was answered. A wallet that was never opened is empty.
     Read(usize, Result<(u64, Balance), Failed>),
@@ -36,7 +36,7 @@ pub struct Via {
     /// With none, transfers go straight to the leaders.
     gateways: Option<Arc<Gateways>>,
     other: Option<OtherClient>,
-    news: mpsc::UnboundedSender<News>,
+    news: mpsc::UnboundedSender<LoadEvent>,
 }
 
 /// A client with connections of its own, which behaves as if it were in another process.
@@ -50,10 +50,10 @@ struct OtherClient {
 }
 
 impl OtherClient {
-    fn new(rig: &Rig) -> Result<Self> {
-        let client = |options| Client::new((*rig.client.cluster()).clone(), options);
-        let forgetful = client(Options { outstanding_max: 0, ..rig.options.clone() })?;
-        Ok(Self { client: client(rig.options.clone())?, forgetful })
+    fn new(context: &LoadContext) -> Result<Self> {
+        let client = |options| Client::new((*context.client.cluster()).clone(), options);
+        let forgetful = client(Options { outstanding_max: 0, ..context.options.clone() })?;
+        Ok(Self { client: client(context.options.clone())?, forgetful })
     }
 
     fn for_sending(&self, sent: &Sent) -> &Client {
@@ -64,17 +64,17 @@ impl OtherClient {
 
 impl Via {
     pub fn new(
-        rig: &Rig,
+        context: &LoadContext,
         needs_other_client: bool,
-    ) -> Result<(Self, mpsc::UnboundedReceiver<News>)> {
+    ) -> Result<(Self, mpsc::UnboundedReceiver<LoadEvent>)> {
         let gateways =
-            if rig.gateways.is_empty() { None } else { Some(Gateways::new(rig)?.into()) };
+            if context.gateways.is_empty() { None } else { Some(Gateways::new(context)?.into()) };
         // Over HTTP the gateways are the clients, and a request goes to whichever is best for it.
         let has_other = needs_other_client && gateways.is_none();
-        let other = has_other.then(|| OtherClient::new(rig)).transpose()?;
+        let other = has_other.then(|| OtherClient::new(context)).transpose()?;
         let (news, arrivals) = mpsc::unbounded_channel();
-        let (client, recorder) = (rig.client.clone(), rig.recorder.clone());
-        Ok((Self { client, clock: rig.clock, recorder, gateways, other, news }, arrivals))
+        let (client, recorder) = (context.client.clone(), context.recorder.clone());
+        Ok((Self { client, clock: context.clock, recorder, gateways, other, news }, arrivals))
     }
 
     /// Opens its connections, so that no transfer has to wait for a handshake.
@@ -91,7 +91,8 @@ impl Via {
         let Some(gateways) = self.gateways.clone() else {
             let other = self.other.as_ref().filter(|_| from_other_client);
             let client = other.map_or(&self.client, |other| other.for_sending(&sent));
-            let tell = move |step| _ = news.send(News::Transfer(slot, heard(step, clock.now_us())));
+            let tell =
+                move |step| _ = news.send(LoadEvent::Transfer(slot, heard(step, clock.now_us())));
             return submit(client, sent, tell);
         };
         let (client, recorder) = (self.client.clone(), self.recorder.clone());
@@ -104,14 +105,14 @@ impl Via {
                 }
             };
             let goes_on = answer.as_ref().is_ok_and(|told| !told.outcome.status.is_terminal());
-            let _ = news.send(News::Transfer(slot, answer));
+            let _ = news.send(LoadEvent::Transfer(slot, answer));
             if goes_on {
                 let phase_us =
                     FOLLOW_UP_GAP_US * u64::from(shard) / u64::from(client.shard_count());
                 let due_us = (clock.now_us() + phase_us).next_multiple_of(FOLLOW_UP_GAP_US);
                 clock.sleep_until(due_us - phase_us).await;
                 let end = follow_up(&client, sent.transfer.id, ticket).await;
-                let _ = news.send(News::Transfer(slot, heard(end, clock.now_us())));
+                let _ = news.send(LoadEvent::Transfer(slot, heard(end, clock.now_us())));
             }
         });
     }
@@ -132,7 +133,7 @@ impl Via {
                 Ok(balance) => Ok((at_us, balance.unwrap_or_default())),
                 Err(code) => Err(Failed { at_us, call: 0, code, no_effect: true }),
             };
-            let _ = news.send(News::Read(slot, answer));
+            let _ = news.send(LoadEvent::Read(slot, answer));
         });
     }
 }

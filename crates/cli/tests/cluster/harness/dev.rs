@@ -118,7 +118,7 @@ impl Dev {
         std::array::from_fn(|index| balances[index].as_ref().unwrap().r#final.0)
     }
 
-    /// Cuts a shard's leader from its followers, and keeps it in office until it is killed or
+    /// Cuts a shard's leader from its followers, and keeps it leading until it is killed or
     /// healed: whatever it acknowledges meanwhile stays tentative.
     pub async fn strand_leader(&self, shard: ShardId) {
         let hold_ms = Some(3_600_000);

@@ -30,7 +30,7 @@ pub(super) struct Line {
     /// During a step of a review, the line seems to end at the waiter that is being visited.
     is_in_step: bool,
     /// The claims of the first so many waiters.
-    claims: Claims,
+    reservations: Reservations,
     pub fundings: Fundings,
     /// Whether something has happened since the last review that may free a waiter.
     pub has_news: bool,
@@ -41,14 +41,14 @@ pub(super) struct Line {
 
 /// A sum of claims, with the range of expected money for which it holds. Payments that leave the
 /// claims alone stay within that range, so they do not cost a walk along the line each.
-struct Claims {
+struct Reservations {
     counted: usize,
     total: u128,
     holds_from: u128,
     holds_below: u128,
 }
 
-impl Claims {
+impl Reservations {
     const NONE: Self = Self { counted: 0, total: 0, holds_from: 0, holds_below: u128::MAX };
 
     fn count(&mut self, waiter: &Waiter, expected: u128) {
@@ -71,7 +71,7 @@ impl Line {
             rest: VecDeque::with_capacity(1),
             unvisited: 0,
             is_in_step: false,
-            claims: Claims::NONE,
+            reservations: Reservations::NONE,
             fundings: Fundings::default(),
             has_news: false,
             due: None,
@@ -85,7 +85,7 @@ impl Line {
 
     pub fn remove(&mut self, id: &TransferId) -> Option<Waiter> {
         let is_it = |waiter: &Waiter| waiter.submission.transfer.id == *id;
-        self.claims = Claims::NONE;
+        self.reservations = Reservations::NONE;
         if let Some(place) = self.visited.iter().position(is_it) {
             return self.visited.remove(place);
         }
@@ -95,19 +95,19 @@ impl Line {
     }
 
     /// The sum of the claims, given the wallet's `expected` money.
-    pub fn claimed(&mut self, expected: Amount) -> Amount {
+    pub fn reserved(&mut self, expected: Amount) -> Amount {
         let expected = u128::from(expected.0);
-        if !(self.claims.holds_from..self.claims.holds_below).contains(&expected) {
-            self.claims = Claims::NONE;
+        if !(self.reservations.holds_from..self.reservations.holds_below).contains(&expected) {
+            self.reservations = Reservations::NONE;
         }
         let rest = self.rest.range(..if self.is_in_step { 0 } else { self.rest.len() });
-        for waiter in self.visited.iter().chain(rest).skip(self.claims.counted) {
-            self.claims.count(waiter, expected);
+        for waiter in self.visited.iter().chain(rest).skip(self.reservations.counted) {
+            self.reservations.count(waiter, expected);
         }
         if planted::bug("no-claims") {
             return Amount::ZERO;
         }
-        Amount(u64::try_from(self.claims.total).unwrap_or(u64::MAX))
+        Amount(u64::try_from(self.reservations.total).unwrap_or(u64::MAX))
     }
 
     /// Goes on with the review under way, or begins one. If there is news, every waiter is due in it.
@@ -119,7 +119,7 @@ impl Line {
             }
         }
         self.is_in_step = true;
-        self.claims = Claims::NONE;
+        self.reservations = Reservations::NONE;
     }
 
     pub fn visit(&mut self) -> Option<Waiter> {

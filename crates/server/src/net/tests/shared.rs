@@ -282,5 +282,5 @@ fn all_the_processes_of_a_large_cluster_can_greet_one_at_once() {
         network.wait(Instant::now()).unwrap();
         network.receive(Instant::now(), 0).for_each(drop);
     }
-    assert_eq!(network.strangers.len(), 320);
+    assert_eq!(network.unauthenticated_callers.len(), 320);
 }

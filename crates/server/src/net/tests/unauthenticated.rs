@@ -117,13 +117,14 @@ fn silent_connections_do_not_displace_a_handshake_under_way() {
     let mut stream = secure.connect();
     stream.conn.write_tls(&mut stream.sock).unwrap();
     secure.all.run_until(|_| stream.sock.peek(&mut [0]).is_ok());
-    let _silent: Vec<_> = (0..STRANGERS_MAX + 20).map(|_| secure.all.connect(&[])).collect();
+    let _silent: Vec<_> =
+        (0..UNAUTHENTICATED_CALLERS_MAX + 20).map(|_| secure.all.connect(&[])).collect();
     let network = &mut secure.all.networks[0];
-    while network.last_id <= STRANGERS_MAX as u64 + 20 {
+    while network.last_id <= UNAUTHENTICATED_CALLERS_MAX as u64 + 20 {
         network.wait(Instant::now()).unwrap();
         network.receive(Instant::now(), 0).for_each(drop);
     }
-    assert!(network.strangers.contains(&1));
+    assert!(network.unauthenticated_callers.contains(&1));
 }
 
 #[test]

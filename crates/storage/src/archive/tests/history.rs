@@ -18,8 +18,8 @@ use uuid::Builder;
 use super::*;
 use crate::archive::{
     disk::Disk,
-    gulps::Pacing,
     store::{Floor, PARTS, Store, Writer},
+    write_chunks::Pacing,
 };
 
 /// The date of the key of each event.

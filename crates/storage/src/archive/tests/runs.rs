@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use super::*;
-use crate::archive::{gulps::Pacing, run::Entry, runs::Runs};
+use crate::archive::{run::Entry, runs::Runs, write_chunks::Pacing};
 
 fn open(server: &Server, writes: Option<u64>) -> Result<Runs> {
     Runs::open(&server.dir(0), writes, Pacing::new(&server.pool.shared, &Arc::default()))

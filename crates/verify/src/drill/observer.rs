@@ -16,7 +16,7 @@ use tollgate_wire::{Cursor, Feed, FeedItem, Refusal};
 
 use crate::{
     history::{Event, Found, Lookup, Read, Record},
-    load::{Rig, Task},
+    load::{LoadContext, Task},
 };
 
 /// The rest between two pages of a feed: this much for each shard, within limits.
@@ -25,33 +25,34 @@ const PAGE_GAP_MAX: Duration = Duration::from_millis(100);
 
 const AUDIT_GAP: Duration = Duration::from_millis(700);
 
-/// A shard that is away holds an onlooker up for this long at a time.
+/// A shard that is away holds an observer up for this long at a time.
 const ASK_MAX: Duration = Duration::from_secs(2);
 
 /// How long a feed may fail once all is healed.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub struct Onlooker {
+pub struct Observer {
     stop: oneshot::Sender<()>,
     task: Task<()>,
 }
 
-impl Onlooker {
-    pub async fn start(rig: &Rig, audits: bool) -> Result<Self> {
-        let cursors = try_join_all((0..rig.shards()).map(async |shard| {
-            let cursor = rig.client.feed(shard, None, None).await?.cursor;
-            let (at_us, after) = (rig.clock.now_us(), cursor.event);
-            rig.recorder.record(|| Record::Following { at_us, reader: 0, shard, after });
+impl Observer {
+    pub async fn start(context: &LoadContext, audits: bool) -> Result<Self> {
+        let cursors = try_join_all((0..context.shards()).map(async |shard| {
+            let cursor = context.client.feed(shard, None, None).await?.cursor;
+            let (at_us, after) = (context.clock.now_us(), cursor.event);
+            context.recorder.record(|| Record::Following { at_us, reader: 0, shard, after });
             anyhow::Ok(cursor)
         }));
         let (cursors, (stop, stopped)) = (cursors.await?, oneshot::channel());
-        let task = rig.spawn("onlooker", async move |rig: Rig| {
-            let rig = &Rig { client: rig.client.with_deadline(ASK_MAX), ..rig };
+        let task = context.spawn("observer", async move |context: LoadContext| {
+            let context = &LoadContext { client: context.client.with_deadline(ASK_MAX), ..context };
             let ended = &Cell::new(None);
-            let feeds = (0..).zip(cursors).map(|(shard, cursor)| follow(rig, shard, cursor, ended));
+            let feeds =
+                (0..).zip(cursors).map(|(shard, cursor)| follow(context, shard, cursor, ended));
             let auditor = async {
                 while audits && ended.get().is_none() {
-                    rig.audit().await;
+                    context.audit().await;
                     sleep(AUDIT_GAP).await;
                 }
             };
@@ -69,23 +70,23 @@ impl Onlooker {
 }
 
 async fn follow(
-    rig: &Rig,
+    context: &LoadContext,
     shard: ShardId,
     mut cursor: Cursor,
     ended: &Cell<Option<Instant>>,
 ) -> Result<()> {
-    let gap = (PAGE_GAP_PER_SHARD * rig.shards().into()).min(PAGE_GAP_MAX);
+    let gap = (PAGE_GAP_PER_SHARD * context.shards().into()).min(PAGE_GAP_MAX);
     loop {
-        let (asked_us, quiet_since) = (rig.clock.now_us(), ended.get());
-        match (rig.client.feed(shard, Some(cursor), None).await, quiet_since) {
+        let (asked_us, quiet_since) = (context.clock.now_us(), ended.get());
+        match (context.client.feed(shard, Some(cursor), None).await, quiet_since) {
             (Ok(feed), Some(_)) if feed.items.is_empty() => {
-                rig.recorder.record(|| Record::CaughtUp { asked_us, reader: 0, shard });
+                context.recorder.record(|| Record::CaughtUp { asked_us, reader: 0, shard });
                 return Ok(());
             }
             (Ok(feed), _) => {
                 cursor = feed.cursor;
-                if let Some(transfer) = record(rig, shard, &feed) {
-                    look_into(rig, transfer).await;
+                if let Some(transfer) = record(context, shard, &feed) {
+                    look_into(context, transfer).await;
                 }
             }
             (Err(error), Some(since)) if since.elapsed() > PATIENCE => {
@@ -98,15 +99,16 @@ async fn follow(
 }
 
 /// Records a page's events, and gives the last transfer that it names.
-fn record<'a>(rig: &Rig, shard: ShardId, feed: &'a Feed) -> Option<&'a Transfer> {
-    let (at_us, mut latest) = (rig.clock.now_us(), None);
+fn record<'a>(context: &LoadContext, shard: ShardId, feed: &'a Feed) -> Option<&'a Transfer> {
+    let (at_us, mut latest) = (context.clock.now_us(), None);
     for item in &feed.items {
         match *item {
             FeedItem::Notice(_, ref transfer) => latest = Some(transfer),
             FeedItem::NoticesLost => {}
             FeedItem::Event(number, ref event) => {
                 let news = event.into();
-                rig.recorder
+                context
+                    .recorder
                     .record(|| Record::Event(Event { at_us, reader: 0, shard, number, news }));
                 if let Fact::Transfer { transfer, .. } = &event.fact {
                     latest = Some(transfer);
@@ -117,25 +119,26 @@ fn record<'a>(rig: &Rig, shard: ShardId, feed: &'a Feed) -> Option<&'a Transfer>
     latest
 }
 
-async fn look_into(rig: &Rig, transfer: &Transfer) {
+async fn look_into(context: &LoadContext, transfer: &Transfer) {
     let lookup = async {
-        let (asked_us, id) = (rig.clock.now_us(), transfer.id.clone());
-        let found = match rig.client.lookup(id.clone(), None, Tier::Instant).await {
+        let (asked_us, id) = (context.clock.now_us(), transfer.id.clone());
+        let found = match context.client.lookup(id.clone(), None, Tier::Instant).await {
             Ok(found) => Some(Found { outcome: (&found.status).into(), transfer: found.transfer }),
             Err(error) if error.refusal() == Some(&Refusal::NotFound) => None,
             Err(_) => return,
         };
-        rig.recorder
-            .record(|| Record::Lookup(Lookup { asked_us, at_us: rig.clock.now_us(), id, found }));
+        context.recorder.record(|| {
+            Record::Lookup(Lookup { asked_us, at_us: context.clock.now_us(), id, found })
+        });
     };
     let wallets = transfer.payer().into_iter().chain(transfer.payee());
-    tokio::join!(lookup, join_all(wallets.map(|wallet| read(rig, wallet))));
+    tokio::join!(lookup, join_all(wallets.map(|wallet| read(context, wallet))));
 }
 
-async fn read(rig: &Rig, wallet: WalletId) {
-    let asked_us = rig.clock.now_us();
-    if let Ok(Some(balance)) = rig.client.balance(wallet).await {
-        let read = Read::new(asked_us, rig.clock.now_us(), wallet, &balance);
-        rig.recorder.record(|| Record::Read(read));
+async fn read(context: &LoadContext, wallet: WalletId) {
+    let asked_us = context.clock.now_us();
+    if let Ok(Some(balance)) = context.client.balance(wallet).await {
+        let read = Read::new(asked_us, context.clock.now_us(), wallet, &balance);
+        context.recorder.record(|| Record::Read(read));
     }
 }

@@ -38,7 +38,7 @@ const SMALL_BODY_BYTES: usize = 4 << 10;
 const SMALL_ANSWER_BYTES: u64 = 128 << 10;
 
 /// The way in.
-pub struct Door {
+pub struct Middleware {
     pub gateway: Arc<Gateway>,
     pub router: Router,
 }
@@ -56,7 +56,7 @@ impl<T: AsRef<[u8]>> AsRef<[u8]> for Charged<T> {
     }
 }
 
-impl Handler for Door {
+impl Handler for Middleware {
     async fn handle(&self, request: Request<Incoming>) -> Response {
         let response = self.answer(request).await.unwrap_or_else(Problem::into_response);
         if let Some(&code) = response.extensions().get() {
@@ -79,7 +79,7 @@ impl Handler for Door {
     }
 }
 
-impl Door {
+impl Middleware {
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, Problem> {
         let (parts, body) = request.into_parts();
         let body = self.admit(&parts, body).await.map_err(|why| turned_away(&parts.method, why))?;

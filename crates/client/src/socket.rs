@@ -16,14 +16,14 @@ use crate::{dial::Transport, router::Loss};
 /// The most that one read takes.
 const READ_BYTES: usize = 32 << 10;
 
-enum Socket {
+enum SocketIo {
     Dialing(BoxFuture<'static, Result<Transport, Loss>>),
     Open(Transport),
 }
 
 /// It takes output at once, and opens as it is polled.
-pub(crate) struct Strand {
-    socket: Socket,
+pub(crate) struct Socket {
+    socket: SocketIo,
     pub input: Buffer,
     pub output: Buffer,
     /// How much the socket has brought. `input` may have had some of it from elsewhere first.
@@ -32,9 +32,9 @@ pub(crate) struct Strand {
     unflushed: bool,
 }
 
-impl Strand {
+impl Socket {
     pub fn new(hello: &Hello, dialing: BoxFuture<'static, Result<Transport, Loss>>) -> Self {
-        let (socket, mut output) = (Socket::Dialing(dialing), Buffer::default());
+        let (socket, mut output) = (SocketIo::Dialing(dialing), Buffer::default());
         output.push_frame(hello);
         Self { socket, input: Buffer::default(), output, read_bytes: 0, unflushed: false }
     }
@@ -75,7 +75,7 @@ impl Strand {
     }
 }
 
-impl Socket {
+impl SocketIo {
     fn poll_open(&mut self, cx: &mut Context<'_>) -> Poll<Result<Pin<&mut Transport>, Loss>> {
         match self {
             Self::Open(stream) => Poll::Ready(Ok(Pin::new(stream))),

@@ -1,14 +1,14 @@
 //! Transfers under way, and who is waiting to hear of each.
 //!
-//! An ID is either in the books, on the desk, or new. Only a new one is ever submitted, so a resend
+//! An ID is either in the books, in the in-flight table, or new. Only a new one is ever submitted, so a resend
 //! can do no more than join those who are waiting. And because a deposed leader does not know that
 //! it is, anyone but a transfer's first sender hears a status that could still change only after a
-//! barrier.
+//! read index.
 
 use std::time::{Duration, Instant};
 
 use foldhash::{HashSet, fast::RandomState};
-use indexmap::{IndexMap, map::Entry};
+use indexmap::{IndexMap, map};
 use smallvec::SmallVec;
 use tollgate_ledger::{Amount, Kind, Op, Reason, Status, Tier, Transfer, TransferId, WalletId};
 use tollgate_speculation::Cap;
@@ -26,19 +26,19 @@ use crate::{Caller, Context, Haste};
 
 /// How long an acknowledged transfer is followed before its client is told to ask again.
 const FOLLOW_UP: Duration = Duration::from_secs(10);
-/// The same for one in escrow, while the desk is crowded. That outlasts a healthy shard's credit.
+/// The same for one in escrow, while the in-flight table is crowded. That outlasts a healthy shard's credit.
 const FOLLOW_UP_CROWDED: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
-pub(super) struct Desk {
+pub(super) struct InFlightTable {
     /// Packed together, so that they stay in the processor's cache.
-    files: IndexMap<TransferId, File, RandomState>,
+    entries: IndexMap<TransferId, Entry, RandomState>,
     /// The lost transfers whose reverts as superseded have been proposed, and have not committed.
     superseding: HashSet<Transfer>,
 }
 
 /// A transfer that is not in the books, or one in escrow that somebody is waiting for.
-struct File {
+struct Entry {
     /// Set while it is tentative: what it depends on.
     tentative: Option<Box<(Transfer, Vec<TransferId>)>>,
     /// Set while its debit is accepted and uncommitted: whom it pays, and how much.
@@ -57,7 +57,7 @@ pub(super) struct Watcher {
     /// The least status worth telling.
     pub wait: Tier,
     pub downgraded: Option<Cap>,
-    pub claim: Claim,
+    pub interest: Interest,
     /// Whether it has had its first answer. Only senders stay after that.
     told: bool,
     /// Held by all but a transfer's first sender, for as long as they wait.
@@ -65,7 +65,7 @@ pub(super) struct Watcher {
 }
 
 /// What a client says the ID stands for.
-pub(super) enum Claim {
+pub(super) enum Interest {
     /// It sent the transfer first.
     Sender,
     /// It sent this under an ID that was already known, with this `downgrade` and `after`.
@@ -75,8 +75,8 @@ pub(super) enum Claim {
 }
 
 impl Watcher {
-    pub fn new(now: Instant, caller: Caller, wait: Tier, claim: Claim) -> Self {
-        Self { caller, since: now, wait, downgraded: None, claim, told: false, permit: None }
+    pub fn new(now: Instant, caller: Caller, wait: Tier, interest: Interest) -> Self {
+        Self { caller, since: now, wait, downgraded: None, interest, told: false, permit: None }
     }
 
     pub fn with_permit(self, permit: Permit) -> Self {
@@ -86,7 +86,7 @@ impl Watcher {
     /// Whether it has repeated an instant request that allows a downgrade. It is told the cap that
     /// the books record, because the answer that named it may have been lost.
     fn inherits_downgrade(&self) -> bool {
-        self.wait == Tier::Instant && matches!(self.claim, Claim::Resender(_, true, _))
+        self.wait == Tier::Instant && matches!(self.interest, Interest::Resender(_, true, _))
     }
 
     /// Takes the downgrade of a decided ID from the books.
@@ -99,30 +99,34 @@ impl Watcher {
     /// Tells what it is waiting to hear of this, if anything. Says whether it waits for more.
     fn tell(&mut self, cx: &mut Context, transfer: &Transfer, news: &Answer) -> bool {
         let mut answer = Answer { downgraded: self.downgraded, ..news.clone() };
-        match &self.claim {
+        match &self.interest {
             // An uncommitted transfer may yet be lost, and leave the ID to this one.
-            Claim::Resender(other, ..) if **other != *transfer => {
+            Interest::Resender(other, ..) if **other != *transfer => {
                 let decided = news.status != Status::Tentative;
                 decided.then(|| cx.out.answer(self.caller, Err(Refusal::Conflict)));
                 return !decided;
             }
             // Its revert must be committed first, which `lookup` sees to when it is shown again.
-            Claim::Ticket(ticket) if ticket.transfer.is_superseded_by(transfer, &news.status) => {
+            Interest::Ticket(ticket)
+                if ticket.transfer.is_superseded_by(transfer, &news.status) =>
+            {
                 cx.out.answer(self.caller, Err(Refusal::Undecided));
                 return false;
             }
-            Claim::Ticket(ticket) if ticket.transfer != *transfer => return true,
-            Claim::Ticket(_) | Claim::None => answer.transfer = Some(Box::new(transfer.clone())),
-            Claim::Sender | Claim::Resender(..) => {}
+            Interest::Ticket(ticket) if ticket.transfer != *transfer => return true,
+            Interest::Ticket(_) | Interest::None => {
+                answer.transfer = Some(Box::new(transfer.clone()))
+            }
+            Interest::Sender | Interest::Resender(..) => {}
         }
         if !answer.status.satisfies(self.wait) {
             return true;
         }
-        if matches!(self.claim, Claim::Sender) && !self.told {
+        if matches!(self.interest, Interest::Sender) && !self.told {
             cx.counters.latency[self.wait as usize]
                 .record((cx.now - self.since).as_micros() as u64);
         }
-        let follows = matches!(self.claim, Claim::Sender | Claim::Resender(..));
+        let follows = matches!(self.interest, Interest::Sender | Interest::Resender(..));
         let stays = follows && !answer.status.is_terminal();
         let haste =
             if self.told && answer.status.reason().is_none() { Haste::Soon } else { Haste::Now };
@@ -133,17 +137,17 @@ impl Watcher {
 
     /// Whether it asks about this very transfer, and would be content to hear of its debit.
     fn awaits_only_debit_of(&self, transfer: &Transfer) -> bool {
-        let is_same = match &self.claim {
-            Claim::Resender(resent, ..) => **resent == *transfer,
-            Claim::Ticket(ticket) => ticket.transfer == *transfer,
-            Claim::Sender | Claim::None => true,
+        let is_same = match &self.interest {
+            Interest::Resender(resent, ..) => **resent == *transfer,
+            Interest::Ticket(ticket) => ticket.transfer == *transfer,
+            Interest::Sender | Interest::None => true,
         };
         is_same && self.wait < Tier::Safe
     }
 
     /// Whether it has sent another transfer under the ID of this one.
     fn conflicts(&self, transfer: &Transfer) -> bool {
-        matches!(&self.claim, Claim::Resender(resent, ..) if **resent != *transfer)
+        matches!(&self.interest, Interest::Resender(resent, ..) if **resent != *transfer)
     }
 
     fn awaits(&self, tier: Tier) -> bool {
@@ -151,34 +155,34 @@ impl Watcher {
     }
 }
 
-impl Desk {
+impl InFlightTable {
     /// How many transfers are under way. Those who join one, by a lookup or a resend, have budgets
     /// of their own.
     pub fn len(&self) -> usize {
-        self.files.len()
+        self.entries.len()
     }
 
     /// The IDs that have been taken, and are not in the books.
     pub fn undecided(&self) -> impl Iterator<Item = &TransferId> {
-        self.files.iter().filter(|(_, file)| !file.debited).map(|(id, _)| id)
+        self.entries.iter().filter(|(_, entry)| !entry.debited).map(|(id, _)| id)
     }
 
     /// Whether this ID is taken by a transfer that has not been accepted.
     fn is_unaccepted(&self, id: &TransferId) -> bool {
-        self.files.get(id).is_some_and(|file| file.credit.is_none() && !file.debited)
+        self.entries.get(id).is_some_and(|entry| entry.credit.is_none() && !entry.debited)
     }
 
-    fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut File {
-        let new = || File {
+    fn attach(&mut self, id: TransferId, debited: bool, watcher: Option<Watcher>) -> &mut Entry {
+        let new = || Entry {
             tentative: None,
             credit: None,
             awaited: false,
             debited,
             watchers: SmallVec::new(),
         };
-        let file = self.files.entry(id).or_insert_with(new);
-        file.watchers.extend(watcher);
-        file
+        let entry = self.entries.entry(id).or_insert_with(new);
+        entry.watchers.extend(watcher);
+        entry
     }
 
     /// Takes the ID for a transfer whose debit has been proposed.
@@ -194,15 +198,15 @@ impl Desk {
 
     /// Drops a transfer that waited in vain, or whose debit is in the books. Hands back its watchers.
     pub fn abandon(&mut self, id: &TransferId) -> impl Iterator<Item = Watcher> + use<> {
-        self.files.swap_remove(id).into_iter().flat_map(|file| file.watchers)
+        self.entries.swap_remove(id).into_iter().flat_map(|entry| entry.watchers)
     }
 
     /// The fundings that are named by the resends which have joined this transfer.
     pub fn named_by_resends(&self, transfer: &Transfer) -> impl Iterator<Item = &TransferId> {
-        let watchers = self.files.get(&transfer.id).into_iter().flat_map(|file| &file.watchers);
-        watchers.flat_map(move |watcher| match &watcher.claim {
-            Claim::Resender(resent, _, after) if **resent == *transfer => &after[..],
-            Claim::Resender(..) | Claim::Sender | Claim::Ticket(_) | Claim::None => &[],
+        let watchers = self.entries.get(&transfer.id).into_iter().flat_map(|entry| &entry.watchers);
+        watchers.flat_map(move |watcher| match &watcher.interest {
+            Interest::Resender(resent, _, after) if **resent == *transfer => &after[..],
+            Interest::Resender(..) | Interest::Sender | Interest::Ticket(_) | Interest::None => &[],
         })
     }
 
@@ -213,10 +217,10 @@ impl Desk {
         id: &TransferId,
         payee: WalletId,
     ) -> Option<(Amount, Vec<TransferId>)> {
-        let file = self.files.get_mut(id)?;
-        let (_, amount) = file.credit.filter(|&(to, _)| to == payee)?;
-        let was_awaited = std::mem::replace(&mut file.awaited, true);
-        Some(match file.tentative.as_deref() {
+        let entry = self.entries.get_mut(id)?;
+        let (_, amount) = entry.credit.filter(|&(to, _)| to == payee)?;
+        let was_awaited = std::mem::replace(&mut entry.awaited, true);
+        Some(match entry.tentative.as_deref() {
             Some((_, depends_on)) if !was_awaited => (Amount::ZERO, depends_on.clone()),
             Some(_) => (Amount::ZERO, Vec::new()),
             None => (amount, Vec::new()),
@@ -226,9 +230,9 @@ impl Desk {
     /// Passes the downgrade of a transfer that has just been decided to the resends that joined it.
     pub fn note_downgrade(&mut self, id: &TransferId, downgraded: Option<Cap>) {
         if downgraded.is_some()
-            && let Some(file) = self.files.get_mut(id)
+            && let Some(entry) = self.entries.get_mut(id)
         {
-            for watcher in file.watchers.iter_mut().filter(|it| it.inherits_downgrade()) {
+            for watcher in entry.watchers.iter_mut().filter(|it| it.inherits_downgrade()) {
                 watcher.downgraded = downgraded;
             }
         }
@@ -236,34 +240,34 @@ impl Desk {
 
     /// Takes note that a transfer's debit has committed, and tells nobody yet.
     fn note_debit(&mut self, id: &TransferId) {
-        if let Some(file) = self.files.get_mut(id) {
-            (file.tentative, file.credit, file.debited) = (None, None, true);
+        if let Some(entry) = self.entries.get_mut(id) {
+            (entry.tentative, entry.credit, entry.debited) = (None, None, true);
         }
     }
 
     /// Tells a committed status to those waiting. Says whether somebody awaits its credit.
     pub fn tell(&mut self, cx: &mut Context, transfer: &Transfer, status: Status) -> bool {
-        let Entry::Occupied(mut entry) = self.files.entry(transfer.id.clone()) else {
+        let map::Entry::Occupied(mut slot) = self.entries.entry(transfer.id.clone()) else {
             return false;
         };
-        let (file, news) = (entry.get_mut(), Answer::from(status));
-        (file.tentative, file.credit, file.debited) = (None, None, true);
-        file.watchers.retain(|watcher| watcher.tell(cx, transfer, &news));
+        let (entry, news) = (slot.get_mut(), Answer::from(status));
+        (entry.tentative, entry.credit, entry.debited) = (None, None, true);
+        entry.watchers.retain(|watcher| watcher.tell(cx, transfer, &news));
         let awaited =
-            file.awaited || file.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
-        if file.watchers.is_empty() {
-            entry.swap_remove();
+            entry.awaited || entry.watchers.iter().any(|watcher| watcher.awaits(Tier::Safe));
+        if entry.watchers.is_empty() {
+            slot.swap_remove();
         }
         awaited
     }
 
-    /// Tells those who have waited long enough to ask again. If the desk `is_crowded`, the senders of
+    /// Tells those who have waited long enough to ask again. If the in-flight table `is_crowded`, the senders of
     /// debits in escrow soon make room for new transfers. They come back under a budget of their own.
     pub fn expire(&mut self, cx: &mut Context, is_crowded: bool) {
         let mut expired = Vec::new();
-        self.files.retain(|_, file| {
-            file.watchers.retain(|watcher| {
-                let patience = if is_crowded && file.debited && watcher.permit.is_none() {
+        self.entries.retain(|_, entry| {
+            entry.watchers.retain(|watcher| {
+                let patience = if is_crowded && entry.debited && watcher.permit.is_none() {
                     FOLLOW_UP_CROWDED
                 } else if watcher.told {
                     FOLLOW_UP
@@ -274,16 +278,16 @@ impl Desk {
                 expired.extend((!stays).then_some(watcher.caller));
                 stays
             });
-            !file.debited || !file.watchers.is_empty()
+            !entry.debited || !entry.watchers.is_empty()
         });
         // A burst must not leave a table that outgrows the cache.
-        self.files.shrink_to(2 * self.files.len() + 256);
+        self.entries.shrink_to(2 * self.entries.len() + 256);
         expired.sort_unstable();
         expired.into_iter().for_each(|caller| cx.out.answer(caller, Err(Refusal::Undecided)));
     }
 
     pub fn into_callers(self) -> Vec<Caller> {
-        let watchers = self.files.into_values().flat_map(|file| file.watchers);
+        let watchers = self.entries.into_values().flat_map(|entry| entry.watchers);
         let mut callers: Vec<Caller> = watchers.map(|watcher| watcher.caller).collect();
         callers.sort_unstable();
         callers
@@ -304,12 +308,14 @@ impl Leader {
         flaw.map_or(Ok(()), |flaw| Err(Refusal::Invalid(flaw.into())))?;
         check_wallets(cx.books, &[transfer.id.wallet])?;
         let tier = if matches!(transfer.kind, Kind::Payment(_)) { tier } else { Tier::Safe };
-        if self.desk.files.contains_key(&transfer.id) || cx.books.knows(&transfer.id, cx.archive) {
+        if self.inflight.entries.contains_key(&transfer.id)
+            || cx.books.knows(&transfer.id, cx.archive)
+        {
             let id = transfer.id.clone();
             let bytes = FOLLOW_UP_BYTES + NAME_BYTES * after.len();
             let payee = transfer.payee();
-            let claim = Claim::Resender(Box::new(transfer), downgrade, after.into());
-            let mut watcher = Watcher::new(cx.now, caller, tier, claim);
+            let interest = Interest::Resender(Box::new(transfer), downgrade, after.into());
+            let mut watcher = Watcher::new(cx.now, caller, tier, interest);
             if !tell_if_terminal(cx, &id, &mut watcher) {
                 let permit = self.admit_follow_up(cx, caller, payee, bytes);
                 // Refusing a resend as overloaded would suggest that the transfer did not happen.
@@ -322,7 +328,7 @@ impl Leader {
         if self.is_overloaded(cx) {
             return Err(Refusal::Overloaded);
         }
-        let sender = Watcher::new(cx.now, caller, tier, Claim::Sender);
+        let sender = Watcher::new(cx.now, caller, tier, Interest::Sender);
         self.admit(cx, Submission { transfer, downgrade, after, sender });
         Ok(())
     }
@@ -360,34 +366,34 @@ impl Leader {
             return Ok(());
         }
         let id = transfer.id.clone();
-        if !self.desk.files.contains_key(&id) || self.desk.is_unaccepted(&id) {
+        if !self.inflight.entries.contains_key(&id) || self.inflight.is_unaccepted(&id) {
             self.check_key(cx.books, &id)?;
             if self.is_overloaded(cx) {
                 return Err(Refusal::Overloaded);
             }
         }
         let joined = self.interrupt(cx.now, &id);
-        if !self.desk.files.contains_key(&id) {
-            self.desk.open(id.clone(), None);
+        if !self.inflight.entries.contains_key(&id) {
+            self.inflight.open(id.clone(), None);
             self.propose(Op::Reject(transfer, Reason::Cancelled, None));
         }
         joined.into_iter().flatten().for_each(|it| self.answer_inquiry(cx, id.clone(), it));
-        self.rounds.hurry();
+        self.rounds.mark_urgent();
         Err(Refusal::Undecided)
     }
 
     /// Frees the ID of a transfer that is merely waiting, for a ticket or a cancel that steady resends
     /// could otherwise put off for ever. Gives all who waited for it, with its sender as a resender.
     fn interrupt(&mut self, now: Instant, id: &TransferId) -> Option<Vec<Watcher>> {
-        if !self.desk.is_unaccepted(id) {
+        if !self.inflight.is_unaccepted(id) {
             return None;
         }
         let Submission { transfer, downgrade, after, sender } = self.waiting.remove(now, id)?;
-        let claim = Claim::Resender(Box::new(transfer), downgrade, after.into());
+        let interest = Interest::Resender(Box::new(transfer), downgrade, after.into());
         // It will hear of another decision, which names no downgrade.
         let wait = if sender.downgraded.is_some() { Tier::Instant } else { sender.wait };
-        let resender = Watcher { claim, wait, downgraded: None, ..sender };
-        Some(self.desk.abandon(id).chain([resender]).collect())
+        let resender = Watcher { interest, wait, downgraded: None, ..sender };
+        Some(self.inflight.abandon(id).chain([resender]).collect())
     }
 
     pub(super) fn lookup(
@@ -399,21 +405,21 @@ impl Leader {
         wait: Tier,
     ) -> Result<(), Refusal> {
         check_wallets(cx.books, &[id.wallet])?;
-        let claim = match ticket {
+        let interest = match ticket {
             Some(ticket) if ticket.transfer.id == id && ticket.is_genuine(&self.secret) => {
                 if cx.books.is_superseded(&ticket.transfer, cx.archive) {
                     return self.supersede(cx, permit.caller, ticket.transfer);
                 }
-                Claim::Ticket(ticket)
+                Interest::Ticket(ticket)
             }
             Some(_) => return Err(Refusal::ForgedTicket),
-            None => Claim::None,
+            None => Interest::None,
         };
-        let mut watcher = Watcher::new(cx.now, permit.caller, wait, claim);
+        let mut watcher = Watcher::new(cx.now, permit.caller, wait, interest);
         // If no payment has been accepted under a ticket's ID, its answer will be terminal, and needs
-        // no barrier. While it waited for one, a resend could be rejected and take the ID.
-        if matches!(watcher.claim, Claim::Ticket(_))
-            && self.desk.files.get(&id).is_none_or(|file| file.credit.is_none())
+        // no read index. While it waited for one, a resend could be rejected and take the ID.
+        if matches!(watcher.interest, Interest::Ticket(_))
+            && self.inflight.entries.get(&id).is_none_or(|entry| entry.credit.is_none())
             && cx.books.outcome(&id, cx.archive).is_none()
         {
             self.answer_inquiry(cx, id, watcher.with_permit(permit));
@@ -437,9 +443,9 @@ impl Leader {
             cx.out.answer(caller, Ok(Reply::Answer(answer)));
             return Ok(());
         }
-        if !self.is_overloaded(cx) && self.desk.superseding.insert(transfer.clone()) {
+        if !self.is_overloaded(cx) && self.inflight.superseding.insert(transfer.clone()) {
             self.propose(Op::Supersede(transfer));
-            self.rounds.hurry();
+            self.rounds.mark_urgent();
         }
         Err(Refusal::Undecided)
     }
@@ -452,7 +458,7 @@ impl Leader {
         mut watcher: Watcher,
     ) {
         // A ticket for an ID that is merely waiting is from a lost attempt. Its verdict comes first.
-        if let Claim::Ticket(_) = watcher.claim
+        if let Interest::Ticket(_) = watcher.interest
             && let Some(joined) = self.interrupt(cx.now, &id)
         {
             self.answer_for_unknown(cx, id.clone(), watcher);
@@ -478,16 +484,16 @@ impl Leader {
                 // shard would use up the budget that every ticket needs.
                 cx.out.answer(watcher.caller, Err(Refusal::Undecided));
             } else if waits {
-                self.desk.attach(id, true, Some(watcher));
+                self.inflight.attach(id, true, Some(watcher));
             }
-        } else if let Some(file) = self.desk.files.get(&id).filter(|file| !file.debited) {
+        } else if let Some(entry) = self.inflight.entries.get(&id).filter(|entry| !entry.debited) {
             // A debit that the books do not know is past the retention, and has lost its details.
-            let waits = file.tentative.as_deref().is_none_or(|(transfer, depends_on)| {
+            let waits = entry.tentative.as_deref().is_none_or(|(transfer, depends_on)| {
                 watcher.tell(cx, transfer, &self.tentative(transfer, depends_on.clone()))
             });
             if waits {
-                self.desk.attach(id, false, Some(watcher));
-                self.rounds.hurry();
+                self.inflight.attach(id, false, Some(watcher));
+                self.rounds.mark_urgent();
             }
         } else {
             self.answer_for_unknown(cx, id, watcher);
@@ -495,41 +501,44 @@ impl Leader {
     }
 
     fn answer_for_unknown(&mut self, cx: &mut Context, id: TransferId, watcher: Watcher) {
-        let verdict = match watcher.claim {
-            Claim::Resender(..) => self.check_key(cx.books, &id),
+        let verdict = match watcher.interest {
+            Interest::Resender(..) => self.check_key(cx.books, &id),
             _ => self.check_unexpired(cx.books, &id),
         };
         if let Err(refusal) = verdict {
             return cx.out.answer(watcher.caller, Err(refusal));
         }
-        match &watcher.claim {
-            Claim::Ticket(ticket) if planted::bug("no-tombstone") => {
+        match &watcher.interest {
+            Interest::Ticket(ticket) if planted::bug("no-tombstone") => {
                 let lost = Status::Reverted { reason: Reason::LeaderLost, cause: None };
                 let transfer = ticket.transfer.clone();
                 { watcher }.tell(cx, &transfer, &lost.into());
             }
             // The attempt died with an earlier leader. That is committed before it is told.
-            Claim::Ticket(ticket) => {
+            Interest::Ticket(ticket) => {
                 let cause = ticket.seal.funder.clone().filter(|funder| is_lost(cx, funder));
                 self.propose(Op::Revert(ticket.transfer.clone(), Reason::LeaderLost, cause));
-                self.desk.open(id, Some(watcher));
-                self.rounds.hurry();
+                self.inflight.open(id, Some(watcher));
+                self.rounds.mark_urgent();
             }
             // What it had joined has been refused since.
-            Claim::Resender(transfer, downgrade, after) => {
+            Interest::Resender(transfer, downgrade, after) => {
                 let (transfer, downgrade) = (Transfer::clone(transfer), *downgrade);
                 let after = after.to_vec();
-                let sender = Watcher { claim: Claim::Sender, ..watcher };
+                let sender = Watcher { interest: Interest::Sender, ..watcher };
                 self.admit(cx, Submission { transfer, downgrade, after, sender });
             }
-            Claim::None | Claim::Sender => cx.out.answer(watcher.caller, Err(Refusal::NotFound)),
+            Interest::None | Interest::Sender => {
+                cx.out.answer(watcher.caller, Err(Refusal::NotFound))
+            }
         }
     }
 
     fn tentative(&self, transfer: &Transfer, depends_on: Vec<TransferId>) -> Answer {
         // A leader's death takes the end of its log, so the last is the likeliest to be lost.
         // One that was never acknowledged is not reverted, but sent again, and so is no cause.
-        let is_tentative = |id| self.desk.files.get(id).is_some_and(|it| it.tentative.is_some());
+        let is_tentative =
+            |id| self.inflight.entries.get(id).is_some_and(|it| it.tentative.is_some());
         let funder = depends_on.iter().rfind(|&id| is_tentative(id));
         let seal = Some(Seal::new(&self.secret, self.term, transfer, funder));
         Answer { seal, depends_on, ..Status::Tentative.into() }
@@ -543,10 +552,10 @@ impl Leader {
         depends_on: Vec<TransferId>,
     ) {
         let news = self.tentative(&transfer, depends_on);
-        let file = self.desk.attach(transfer.id.clone(), false, Some(sender));
-        file.watchers.retain(|watcher| watcher.tell(cx, &transfer, &news));
-        file.credit = transfer.payee().map(|payee| (payee, transfer.amount));
-        file.tentative = Some(Box::new((transfer, news.depends_on)));
+        let entry = self.inflight.attach(transfer.id.clone(), false, Some(sender));
+        entry.watchers.retain(|watcher| watcher.tell(cx, &transfer, &news));
+        entry.credit = transfer.payee().map(|payee| (payee, transfer.amount));
+        entry.tentative = Some(Box::new((transfer, news.depends_on)));
 
         let (exposure, counters) = (self.speculation.exposure(), &mut *cx.counters);
         counters.exposure_peak = counters.exposure_peak.max(exposure.total);
@@ -556,16 +565,16 @@ impl Leader {
     /// A debit has committed. Says whether somebody is waiting for its credit.
     pub(super) fn posted(&mut self, cx: &mut Context, transfer: &Transfer) -> bool {
         match transfer.payee().and_then(|payee| cx.books.remote(payee)) {
-            None => self.desk.tell(cx, transfer, Status::Completed),
+            None => self.inflight.tell(cx, transfer, Status::Completed),
             Some(peer) if self.peers[usize::from(peer)].awaits_first_contact() => {
-                self.desk.note_debit(&transfer.id);
+                self.inflight.note_debit(&transfer.id);
                 true
             }
             Some(peer) => {
-                let awaited = self.desk.tell(cx, transfer, Status::Debited);
+                let awaited = self.inflight.tell(cx, transfer, Status::Debited);
                 // Payments to a dead shard must not keep out those to all the others.
                 if self.is_crowded() && !self.can_answer(peer) {
-                    for watcher in self.desk.abandon(&transfer.id) {
+                    for watcher in self.inflight.abandon(&transfer.id) {
                         cx.out.answer(watcher.caller, Err(Refusal::Undecided));
                     }
                 }
@@ -576,26 +585,26 @@ impl Leader {
 
     /// Whether over half of the room for transfers under way is taken.
     pub(super) fn is_crowded(&self) -> bool {
-        self.desk.len() > self.budgets.in_flight_max() / 2
+        self.inflight.len() > self.budgets.in_flight_max() / 2
     }
 
     /// A rejection or a revert has committed.
     pub(super) fn undone(&mut self, cx: &mut Context, op: &Op) {
         match op {
             Op::Reject(transfer, reason, downgraded) => {
-                self.desk.note_downgrade(&transfer.id, *downgraded);
+                self.inflight.note_downgrade(&transfer.id, *downgraded);
                 cx.counters.rejected += 1;
-                self.desk.tell(cx, transfer, Status::Rejected(*reason));
+                self.inflight.tell(cx, transfer, Status::Rejected(*reason));
             }
             Op::Revert(transfer, reason, cause) => {
                 count_revert(cx.counters, transfer, *reason);
                 let status = Status::Reverted { reason: *reason, cause: cause.clone() };
-                self.desk.tell(cx, transfer, status);
+                self.inflight.tell(cx, transfer, status);
             }
             // Whoever showed its ticket is asking again.
             Op::Supersede(transfer) => {
                 count_revert(cx.counters, transfer, Reason::Superseded);
-                self.desk.superseding.remove(transfer);
+                self.inflight.superseding.remove(transfer);
             }
             _ => unreachable!("{op:?} undoes nothing"),
         }
@@ -611,7 +620,7 @@ fn count_revert(counters: &mut Counters, transfer: &Transfer, reason: Reason) {
     }
 }
 
-/// Answers at once if the answer can never change, and says whether it did. Any other needs a barrier.
+/// Answers at once if the answer can never change, and says whether it did. Any other needs a read index.
 fn tell_if_terminal(cx: &mut Context, id: &TransferId, watcher: &mut Watcher) -> bool {
     match cx.books.outcome(id, cx.archive) {
         Some((transfer, status, _)) if status.is_terminal() || watcher.conflicts(&transfer) => {

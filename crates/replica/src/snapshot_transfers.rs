@@ -4,7 +4,7 @@
 //! slice in each step, and events that are only on disk are read in the background, so that the
 //! donor's part in its shard's rounds never waits for it.
 //!
-//! A joiner's shard is whole, so its loan is not urgent. It is paced, and its pieces are small enough
+//! A joiner's shard is whole, so its snapshot transfer is not urgent. It is paced, and its pieces are small enough
 //! not to delay the other traffic on their connection. What the shard writes meanwhile comes on top of
 //! the pace, so that the copy gains at any rate.
 
@@ -29,22 +29,22 @@ const PIECE_BYTES_MIN: usize = 256;
 const EVENT_BYTES: usize = 32;
 const SLICES_PER_PIECE: usize = 16;
 const PACED_PIECE_BYTES: usize = 32 << 10;
-/// What a paced loan may send beyond its pace for each new event. That is more than the event and
+/// What a paced snapshot transfer may send beyond its pace for each new event. That is more than the event and
 /// its part of the log take, so a copy of the books also outruns the log.
 const BONUS_BYTES_PER_EVENT: usize = 4 * EVENT_BYTES;
 /// The most pieces that are sent and not yet taken. About 3 MB, which a connection's queue holds.
 const WINDOW_PIECES: u32 = 8;
 /// How long a donor keeps books frozen for an asker that has gone quiet.
-const LOAN_LIFE: Duration = Duration::from_secs(5);
+const SNAPSHOT_TRANSFER_LIFE: Duration = Duration::from_secs(5);
 /// How often a donor that waits for its disk says so. It is well within the asker's timeout.
 const READING_NOTICE_GAP: Duration = Duration::from_millis(250);
 
-pub(crate) struct Loans {
+pub(crate) struct SnapshotTransfers {
     slice_bytes: usize,
-    by_asker: BTreeMap<Seat, Loan>,
+    by_asker: BTreeMap<Seat, SnapshotTransfer>,
 }
 
-struct Loan {
+struct SnapshotTransfer {
     lent: Snapshot,
     /// What the asker will lack once it has all that was sent. None after the last piece.
     rest: Option<Ask>,
@@ -74,7 +74,7 @@ struct Draft {
     read_ahead: VecDeque<Event>,
 }
 
-impl Loans {
+impl SnapshotTransfers {
     pub fn new(piece_bytes: usize) -> Self {
         let slice_bytes = piece_bytes.clamp(PIECE_BYTES_MIN, PIECE_BYTES) / SLICES_PER_PIECE;
         Self { slice_bytes, by_asker: BTreeMap::new() }
@@ -83,23 +83,25 @@ impl Loans {
     /// Holds the stream of `asker` to so many MiB a second.
     pub fn pace(&mut self, asker: Seat, mib_per_s: u32) {
         let bytes_per_s = f64::from(mib_per_s.max(1)) * f64::from(1 << 20);
-        if let Some(loan) = self.by_asker.get_mut(&asker) {
-            loan.slice_time = Some(Duration::from_secs_f64(self.slice_bytes as f64 / bytes_per_s));
+        if let Some(snapshot_transfer) = self.by_asker.get_mut(&asker) {
+            snapshot_transfer.slice_time =
+                Some(Duration::from_secs_f64(self.slice_bytes as f64 / bytes_per_s));
         }
     }
 
     /// How many streams are unfinished, and at least this urgent.
     pub fn count(&self, least: Urgency) -> usize {
-        let unfinished = self.by_asker.values().filter_map(|loan| loan.rest.as_ref());
+        let unfinished =
+            self.by_asker.values().filter_map(|snapshot_transfer| snapshot_transfer.rest.as_ref());
         unfinished.filter(|rest| rest.urgency >= least).count()
     }
 
-    /// Whether `asker` may have a stream. One that has a loan may go on with it.
+    /// Whether `asker` may have a stream. One that has a snapshot transfer may go on with it.
     pub fn has_room(&self, asker: Seat, urgency: Urgency, allowance: &Allowance) -> bool {
         let most = match urgency {
-            Urgency::Routine => allowance.loans,
-            Urgency::Needed => allowance.needed_loans,
-            Urgency::Stalled => allowance.stalled_loans,
+            Urgency::Routine => allowance.snapshot_transfers,
+            Urgency::Needed => allowance.needed_snapshot_transfers,
+            Urgency::Stalled => allowance.stalled_snapshot_transfers,
         };
         self.by_asker.contains_key(&asker) || self.count(urgency) < most
     }
@@ -118,17 +120,18 @@ impl Loans {
             let refusal = Piece { stream, number: 0, seam, position, last_event, content };
             return Some(CatchUp::Piece(refusal));
         };
-        let draft = earlier.as_mut().and_then(|loan| loan.take_draft_for(&ask));
+        let draft =
+            earlier.as_mut().and_then(|snapshot_transfer| snapshot_transfer.take_draft_for(&ask));
         // An asker that has some pages of the earlier books goes on with those.
         let is_begun = |lent: &Snapshot| {
             lent.position.index >= ask.least_index
                 && ask.bound.is_some_and(|(bound, _)| bound == lent.position)
         };
         let lent = earlier
-            .map(|loan| loan.lent)
+            .map(|snapshot_transfer| snapshot_transfer.lent)
             .filter(is_begun)
             .unwrap_or_else(|| Snapshot { position, books: books.clone() });
-        let loan = Loan {
+        let snapshot_transfer = SnapshotTransfer {
             lent,
             rest: Some(ask),
             sent: 0,
@@ -140,7 +143,7 @@ impl Loans {
             bonus_spent: books.last_event(),
             draft,
         };
-        self.by_asker.insert(asker, loan);
+        self.by_asker.insert(asker, snapshot_transfer);
         None
     }
 
@@ -155,11 +158,12 @@ impl Loans {
         (stream, count): (u32, u32),
         urgency: Urgency,
     ) {
-        let is_current = |it: &&mut Loan| it.rest.as_ref().is_none_or(|it| it.stream == stream);
-        if let Some(loan) = self.by_asker.get_mut(&asker).filter(is_current) {
-            loan.taken = count.clamp(loan.taken, loan.sent);
-            loan.heard_at = now;
-            loan.rest.iter_mut().for_each(|rest| rest.urgency = urgency);
+        let is_current =
+            |it: &&mut SnapshotTransfer| it.rest.as_ref().is_none_or(|it| it.stream == stream);
+        if let Some(snapshot_transfer) = self.by_asker.get_mut(&asker).filter(is_current) {
+            snapshot_transfer.taken = count.clamp(snapshot_transfer.taken, snapshot_transfer.sent);
+            snapshot_transfer.heard_at = now;
+            snapshot_transfer.rest.iter_mut().for_each(|rest| rest.urgency = urgency);
         }
     }
 
@@ -173,28 +177,40 @@ impl Loans {
         mut send: impl FnMut(Seat, CatchUp),
     ) {
         let Some(books) = books else { return self.by_asker.clear() };
-        self.by_asker.retain(|_, loan| now < loan.heard_at + LOAN_LIFE);
-        self.by_asker.values_mut().flat_map(|loan| &mut loan.draft).for_each(Draft::take_read);
-        let is_due = |loan: &Loan| loan.can_advance() && loan.slice_at <= now;
-        for (&asker, loan) in self.by_asker.iter_mut().filter(|(_, loan)| is_due(loan)) {
+        self.by_asker.retain(|_, snapshot_transfer| {
+            now < snapshot_transfer.heard_at + SNAPSHOT_TRANSFER_LIFE
+        });
+        self.by_asker
+            .values_mut()
+            .flat_map(|snapshot_transfer| &mut snapshot_transfer.draft)
+            .for_each(Draft::take_read);
+        let is_due = |snapshot_transfer: &SnapshotTransfer| {
+            snapshot_transfer.can_advance() && snapshot_transfer.slice_at <= now
+        };
+        for (&asker, snapshot_transfer) in
+            self.by_asker.iter_mut().filter(|(_, snapshot_transfer)| is_due(snapshot_transfer))
+        {
             let bonus_needed = self.slice_bytes.div_ceil(BONUS_BYTES_PER_EVENT) as u64;
-            match loan.slice_time {
-                Some(_) if loan.bonus_spent + bonus_needed <= books.1.last_event() => {
-                    loan.bonus_spent += bonus_needed;
+            match snapshot_transfer.slice_time {
+                Some(_) if snapshot_transfer.bonus_spent + bonus_needed <= books.1.last_event() => {
+                    snapshot_transfer.bonus_spent += bonus_needed;
                 }
                 // Timers are late by up to a millisecond, which the next slice may make up for.
-                time => loan.slice_at = (loan.slice_at + time.unwrap_or_default()).max(now),
+                time => {
+                    snapshot_transfer.slice_at =
+                        (snapshot_transfer.slice_at + time.unwrap_or_default()).max(now)
+                }
             }
-            if let Some(piece) = loan.advance(books, archive, self.slice_bytes) {
-                loan.sent_at = now;
+            if let Some(piece) = snapshot_transfer.advance(books, archive, self.slice_bytes) {
+                snapshot_transfer.sent_at = now;
                 send(asker, CatchUp::Piece(piece));
             }
         }
-        for (&asker, loan) in &mut self.by_asker {
-            if loan.notice_at().is_some_and(|at| at <= now)
-                && let Some(Draft { piece, .. }) = &loan.draft
+        for (&asker, snapshot_transfer) in &mut self.by_asker {
+            if snapshot_transfer.notice_at().is_some_and(|at| at <= now)
+                && let Some(Draft { piece, .. }) = &snapshot_transfer.draft
             {
-                loan.sent_at = now;
+                snapshot_transfer.sent_at = now;
                 let notice = Piece { seam: Seam::default(), content: Content::Reading, ..*piece };
                 send(asker, CatchUp::Piece(notice));
             }
@@ -202,13 +218,18 @@ impl Loans {
     }
 
     pub fn next_wake(&self) -> Option<Instant> {
-        let wake =
-            |loan: &Loan| if loan.can_advance() { Some(loan.slice_at) } else { loan.notice_at() };
+        let wake = |snapshot_transfer: &SnapshotTransfer| {
+            if snapshot_transfer.can_advance() {
+                Some(snapshot_transfer.slice_at)
+            } else {
+                snapshot_transfer.notice_at()
+            }
+        };
         self.by_asker.values().filter_map(wake).min()
     }
 }
 
-impl Loan {
+impl SnapshotTransfer {
     fn is_reading(&self) -> bool {
         self.draft.as_ref().is_some_and(|draft| draft.reading.is_some())
     }
@@ -360,12 +381,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_paced_loan_keeps_to_its_rate_in_small_pieces() {
+    fn a_paced_snapshot_transfer_keeps_to_its_rate_in_small_pieces() {
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
         let wallets = (1..500_000).filter_map(WalletId::new).collect();
         books.apply(&Op::Open(wallets), 0, &mut archive).unwrap();
         let (start, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
-        let (mut loans, lent) = (Loans::new(PIECE_BYTES), Some((position, &books)));
+        let (mut snapshot_transfers, lent) =
+            (SnapshotTransfers::new(PIECE_BYTES), Some((position, &books)));
         let ask = Ask {
             stream: 1,
             least_index: 1,
@@ -375,15 +397,17 @@ mod tests {
             bound: None,
             urgency: Urgency::Routine,
         };
-        loans.lend(start, (1, ask), lent);
-        loans.pace(1, 1);
+        snapshot_transfers.lend(start, (1, ask), lent);
+        snapshot_transfers.pace(1, 1);
 
         let mut sizes = Vec::new();
-        while let Some(now) = loans.next_wake().filter(|&at| at < start + Duration::from_secs(1)) {
-            loans.poll(now, lent, &archive, |_, piece| {
+        while let Some(now) =
+            snapshot_transfers.next_wake().filter(|&at| at < start + Duration::from_secs(1))
+        {
+            snapshot_transfers.poll(now, lent, &archive, |_, piece| {
                 sizes.push(postcard::to_stdvec(&piece).unwrap().len());
             });
-            loans.handle_taken(now, 1, (1, sizes.len() as u32), Urgency::Routine);
+            snapshot_transfers.handle_taken(now, 1, (1, sizes.len() as u32), Urgency::Routine);
         }
         let bytes: usize = sizes.iter().sum();
         assert!((900 << 10..1_200 << 10).contains(&bytes), "{bytes}");
@@ -391,7 +415,7 @@ mod tests {
     }
 
     #[test]
-    fn a_paced_loan_gains_on_a_shard_that_writes_faster_than_its_pace() {
+    fn a_paced_snapshot_transfer_gains_on_a_shard_that_writes_faster_than_its_pace() {
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
         let (start, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
         books.apply(&Op::Open(WalletId::new(1).into_iter().collect()), 0, &mut archive).unwrap();
@@ -403,7 +427,7 @@ mod tests {
             }
         };
         issue(&mut books, &mut archive, 50_000);
-        let mut loans = Loans::new(PIECE_BYTES);
+        let mut snapshot_transfers = SnapshotTransfers::new(PIECE_BYTES);
         let (last_event, bound, urgency) = (0, None, Urgency::Routine);
         let ask = Ask {
             stream: 1,
@@ -414,8 +438,8 @@ mod tests {
             bound,
             urgency,
         };
-        loans.lend(start, (1, ask), Some((position, &books)));
-        loans.pace(1, 1);
+        snapshot_transfers.lend(start, (1, ask), Some((position, &books)));
+        snapshot_transfers.pace(1, 1);
 
         // The pace allows 32,768 events a second, and the shard makes 50,000.
         let mut pieces = 0;
@@ -423,12 +447,17 @@ mod tests {
             let now = start + tick * Duration::from_millis(50);
             issue(&mut books, &mut archive, 2_500);
             let end = now + Duration::from_millis(50);
-            while let Some(at) = loans.next_wake().filter(|&at| at < end) {
-                loans.poll(at.max(now), Some((position, &books)), &archive, |_, _| pieces += 1);
-                loans.handle_taken(now, 1, (1, pieces), urgency);
+            while let Some(at) = snapshot_transfers.next_wake().filter(|&at| at < end) {
+                snapshot_transfers
+                    .poll(at.max(now), Some((position, &books)), &archive, |_, _| pieces += 1);
+                snapshot_transfers.handle_taken(now, 1, (1, pieces), urgency);
             }
         }
-        assert_eq!(loans.count(urgency), 0, "the copy has not ended after {pieces} pieces");
+        assert_eq!(
+            snapshot_transfers.count(urgency),
+            0,
+            "the copy has not ended after {pieces} pieces"
+        );
     }
 
     /// An asker opens a new stream whenever its log skips ahead.
@@ -437,7 +466,8 @@ mod tests {
         let (mut books, mut archive) = (Books::new(0, 1), MemoryArchive::default());
         books.apply(&Op::Begin(1, [0; 32], 0), 0, &mut archive).unwrap();
         let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
-        let (mut loans, lent) = (Loans::new(PIECE_BYTES), Some((position, &books)));
+        let (mut snapshot_transfers, lent) =
+            (SnapshotTransfers::new(PIECE_BYTES), Some((position, &books)));
         let ask = |stream| Ask {
             stream,
             least_index: 1,
@@ -447,16 +477,16 @@ mod tests {
             bound: None,
             urgency: Urgency::Needed,
         };
-        loans.lend(now, (1, ask(1)), lent);
+        snapshot_transfers.lend(now, (1, ask(1)), lent);
         let (disk, pending) = std::sync::mpsc::channel();
-        let loan = loans.by_asker.get_mut(&1).unwrap();
-        let draft = Draft::new(&loan.lent, &archive, &ask(1), 0);
-        loan.draft = Some(Draft { reading: Some(pending), ..draft });
+        let snapshot_transfer = snapshot_transfers.by_asker.get_mut(&1).unwrap();
+        let draft = Draft::new(&snapshot_transfer.lent, &archive, &ask(1), 0);
+        snapshot_transfer.draft = Some(Draft { reading: Some(pending), ..draft });
 
-        loans.lend(now, (1, ask(2)), lent);
+        snapshot_transfers.lend(now, (1, ask(2)), lent);
         disk.send(vec![archive.read(1, 10)]).expect("the read is still awaited");
         let mut sent = Vec::new();
-        loans.poll(now, lent, &MemoryArchive::default(), |_, piece| sent.push(piece));
+        snapshot_transfers.poll(now, lent, &MemoryArchive::default(), |_, piece| sent.push(piece));
         let [CatchUp::Piece(Piece { stream: 2, number: 0, content, .. })] = &sent[..] else {
             panic!("{sent:?}")
         };
@@ -472,7 +502,8 @@ mod tests {
         assert!(books.page(1).len() > PIECE_BYTES_MIN);
 
         let (now, position) = (Instant::now(), Position { term: 1, index: 1, nonce: 0 });
-        let (mut loans, mut sent) = (Loans::new(PIECE_BYTES_MIN), Vec::new());
+        let (mut snapshot_transfers, mut sent) =
+            (SnapshotTransfers::new(PIECE_BYTES_MIN), Vec::new());
         let (last_event, bound) = (books.last_event(), Some((position, 1)));
         let lent = Some((position, &books));
         let ask = Ask {
@@ -484,9 +515,9 @@ mod tests {
             bound,
             urgency: Urgency::Routine,
         };
-        loans.lend(now, (1, ask), lent);
+        snapshot_transfers.lend(now, (1, ask), lent);
         while sent.is_empty() {
-            loans.poll(now, lent, &archive, |_, piece| sent.push(piece));
+            snapshot_transfers.poll(now, lent, &archive, |_, piece| sent.push(piece));
         }
         let CatchUp::Piece(Piece { content: Content::Pages { pages, .. }, .. }) = &sent[0] else {
             panic!("{sent:?}")

@@ -32,7 +32,7 @@ pub type Task<T> = BoxFuture<'static, Result<T>>;
 
 /// A run's way to its cluster.
 #[derive(Clone)]
-pub struct Rig {
+pub struct LoadContext {
     pub client: Client,
     /// For the clients of other threads.
     pub options: Options,
@@ -47,7 +47,7 @@ pub struct Rig {
     pub recorder: Recorder,
 }
 
-impl Rig {
+impl LoadContext {
     /// At most a fiftieth of the tightest budget, and half of that on average.
     pub const TICK_US: u64 = 100;
 
@@ -75,11 +75,12 @@ impl Rig {
         name: &str,
         work: impl AsyncFnOnce(Self) -> Result<T> + Send + 'static,
     ) -> Result<Task<T>> {
-        let (rig, (done, result)) = (self.clone(), oneshot::channel());
+        let (context, (done, result)) = (self.clone(), oneshot::channel());
         let run = move || {
             runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-                let client = Client::new((*rig.client.cluster()).clone(), rig.options.clone())?;
-                work(Self { client, ..rig }).await
+                let client =
+                    Client::new((*context.client.cluster()).clone(), context.options.clone())?;
+                work(Self { client, ..context }).await
             })
         };
         thread::Builder::new().name(name.into()).spawn(move || done.send(run()).ok())?;

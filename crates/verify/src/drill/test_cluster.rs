@@ -16,7 +16,7 @@ use tollgate_ledger::ShardId;
 use tollgate_local::{Config, LocalCluster};
 use tollgate_wire::{LeaderStatus, Node, ReplicaStatus, Reply, Request, Role};
 
-use super::{Args, Needs, Report};
+use super::{Args, DrillReport, Needs};
 use crate::check::{Rule, Verdict};
 
 /// How long a drill waits for anything. Only a broken cluster takes this long.
@@ -33,7 +33,7 @@ const ESCROW_PROMISE: Duration = Duration::from_secs(10);
 /// What a server logs when one of its replicas breaks an invariant.
 const ALARMS: [&str; 3] = ["panicked", "diverged", "its books differ"];
 
-pub struct Arena<'a> {
+pub struct TestCluster<'a> {
     pub args: &'a Args,
     pub seed: u64,
     pub cluster: LocalCluster,
@@ -45,7 +45,7 @@ pub struct Arena<'a> {
     scratch: Option<TempDir>,
 }
 
-impl<'a> Arena<'a> {
+impl<'a> TestCluster<'a> {
     pub async fn start(
         args: &'a Args,
         Needs { shards, replicas, settings }: Needs,
@@ -211,7 +211,7 @@ impl<'a> Arena<'a> {
     }
 
     /// Stops the cluster. Its folder stays if anything went wrong.
-    pub async fn close(self, ran: Result<()>, report: &mut Report) -> Result<()> {
+    pub async fn close(self, ran: Result<()>, report: &mut DrillReport) -> Result<()> {
         self.check_health(&mut report.verdict).await;
         let Self { cluster, story, mut scratch, seed, .. } = self;
         let kept =

@@ -1,6 +1,6 @@
-//! The pace at which the archive's files reach the disk: a gulp at a time.
+//! The pace at which the archive's files reach the disk: a write chunk at a time.
 //!
-//! The rest that goes with a gulp is taken in short naps, so that a waking event loop never finds
+//! The rest that goes with a write chunk is taken in short naps, so that a waking event loop never finds
 //! its core long taken.
 
 use std::{
@@ -14,10 +14,10 @@ use std::{
 };
 
 use super::{JOB_CANCELLED, pool::Pool};
-use crate::{background::rest_for, files::GULP_BYTES};
+use crate::{background::rest_for, files::WRITE_CHUNK_BYTES};
 
 /// A few hundred entries of the index, which take about 200 µs.
-const SIP_BYTES: usize = GULP_BYTES / 32;
+const SIP_BYTES: usize = WRITE_CHUNK_BYTES / 32;
 /// A shorter rest is saved up.
 const NAP_MIN: Duration = Duration::from_micros(500);
 /// How many times longer a compaction rests, at first: it comes only once in so many batches. That
@@ -32,7 +32,7 @@ struct Beat {
     /// How many batches have filled, and when the last did.
     batches: u32,
     filled_at: Instant,
-    /// For each gulp.
+    /// For each write chunk.
     rest: Duration,
 }
 
@@ -58,7 +58,7 @@ impl Tempo {
 #[derive(Clone)]
 pub(super) struct Pacing {
     pub pool: Arc<Pool>,
-    /// Set when the archive has failed or been dropped. Its writing then ends at the next gulp.
+    /// Set when the archive has failed or been dropped. Its writing then ends at the next write chunk.
     pub is_stopped: Arc<AtomicBool>,
     /// Whether compaction is falling behind, and must take no rests.
     pub is_pressed: Arc<AtomicBool>,
@@ -78,7 +78,7 @@ impl Pacing {
 
 pub(super) struct Rests {
     pacing: Pacing,
-    /// Since the last gulp ended.
+    /// Since the last write chunk ended.
     bytes: usize,
     leisure: u32,
     first_batch: u32,
@@ -86,14 +86,14 @@ pub(super) struct Rests {
 }
 
 impl Rests {
-    /// So many bytes are being written. Says whether that ends a gulp, which the caller must sync.
+    /// So many bytes are being written. Says whether that ends a write chunk, which the caller must sync.
     pub fn take(&mut self, bytes: usize) -> io::Result<bool> {
         let sips = (self.bytes + bytes) / SIP_BYTES - self.bytes / SIP_BYTES;
         self.bytes += bytes;
         if sips > 0 {
             self.nap(sips as u32);
         }
-        if self.bytes < GULP_BYTES {
+        if self.bytes < WRITE_CHUNK_BYTES {
             return Ok(false);
         }
         if self.pacing.is_stopped.load(Relaxed) {
@@ -108,7 +108,7 @@ impl Rests {
         let Beat { batches, rest, .. } = *pool.tempo.lock();
         let leisure = self.leisure.unbounded_shr(batches.wrapping_sub(self.first_batch));
         if !is_pressed.load(Relaxed) {
-            self.owed += rest * leisure * sips / (GULP_BYTES / SIP_BYTES) as u32;
+            self.owed += rest * leisure * sips / (WRITE_CHUNK_BYTES / SIP_BYTES) as u32;
         }
         if self.owed >= NAP_MIN {
             let rest = std::mem::take(&mut self.owed);

@@ -1,8 +1,8 @@
-//! Wallets that have something under way. A wallet at rest has no purse.
+//! Wallets that have something under way. A wallet at rest has no wallet overlay.
 //!
-//! Nearly every transfer makes two purses and ends them a moment later, so that must be cheap. They
+//! Nearly every transfer makes two wallet overlays and ends them a moment later, so that must be cheap. They
 //! are packed together, to stay in the processor's cache, and an ordinary one allocates nothing:
-//! the credits of all purses share one queue, since they commit in the order proposed.
+//! the credits of all wallet overlays share one queue, since they commit in the order proposed.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -17,7 +17,7 @@ use crate::{Speculation, lots::LotId};
 
 /// The most transfers named in one `depends_on`.
 pub const DEPENDS_ON_MAX: usize = 64;
-/// Room for this many purses and credits is never given back.
+/// Room for this many wallet overlays and credits is never given back.
 const ROOM_KEPT: usize = 256;
 
 /// Value that may still be withdrawn. It does not add to an [`Amount`].
@@ -44,14 +44,14 @@ impl ops::SubAssign for Pending {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Purse {
+pub(crate) struct WalletOverlay {
     /// The balance once everything proposed has committed. A deposed leader can be paid money that
     /// it thinks it still has, so this may be more than exists.
     ahead: u128,
-    /// The part of `ahead` that held debits have been promised.
+    /// The part of `ahead` that dependent debits have been promised.
     pub reserved: Amount,
-    /// How many debits are held.
-    pub held: u32,
+    /// How many debits are dependent.
+    pub dependent: u32,
     /// The sum of the debits proposed. The same money can pass through many times.
     debits: u128,
     /// The numbers of the first and the last of the credits proposed.
@@ -60,17 +60,17 @@ pub(crate) struct Purse {
     pub lots: BTreeSet<LotId>,
     /// Their unspent parts.
     pub pending: Pending,
-    /// What held debits have drawn from lots that are still shown. A revert would give it back.
+    /// What dependent debits have drawn from lots that are still shown. A revert would give it back.
     pub drawn: Pending,
 }
 
-impl Purse {
+impl WalletOverlay {
     pub fn ahead(&self) -> Amount {
         Amount(u64::try_from(self.ahead).unwrap_or(u64::MAX))
     }
 
     pub fn only_shows_lots(&self) -> bool {
-        self.held == 0 && self.debits == 0 && self.credits.is_none()
+        self.dependent == 0 && self.debits == 0 && self.credits.is_none()
     }
 
     /// The part of the final `balance` that no uncommitted debit has been promised.
@@ -91,16 +91,16 @@ pub(crate) struct Credit {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Purses {
-    by_wallet: IndexMap<WalletId, Purse, RandomState>,
+pub(crate) struct WalletOverlays {
+    by_wallet: IndexMap<WalletId, WalletOverlay, RandomState>,
     /// In log order.
     credits: VecDeque<Credit>,
     /// How many credits have committed, which is the number of the first that has not.
     credited: u64,
 }
 
-impl Purses {
-    pub fn get(&self, id: WalletId) -> Option<&Purse> {
+impl WalletOverlays {
+    pub fn get(&self, id: WalletId) -> Option<&WalletOverlay> {
         self.by_wallet.get(&id)
     }
 
@@ -109,42 +109,42 @@ impl Purses {
         self.credits.shrink_to(4 * self.credits.len() + ROOM_KEPT);
     }
 
-    /// A purse's credits, in log order.
-    pub fn credits(&self, purse: &Purse) -> impl Iterator<Item = &Credit> {
+    /// A wallet overlay's credits, in log order.
+    pub fn credits(&self, overlay: &WalletOverlay) -> impl Iterator<Item = &Credit> {
         let credit = |number: u64| &self.credits[(number - self.credited) as usize];
-        let first = purse.credits.map(|(first, _)| credit(first));
+        let first = overlay.credits.map(|(first, _)| credit(first));
         iter::successors(first, move |earlier| earlier.next.map(credit))
     }
 
-    /// Changes a wallet's purse, which exists for just as long as it has something to say.
-    pub fn change(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut Purse)) {
+    /// Changes a wallet's wallet overlay, which exists for just as long as it has something to say.
+    pub fn change(&mut self, books: &Books, id: WalletId, change: impl FnOnce(&mut WalletOverlay)) {
         match self.by_wallet.entry(id) {
-            Entry::Occupied(mut purse) => {
-                change(purse.get_mut());
-                if purse.get().only_shows_lots() && purse.get().lots.is_empty() {
-                    purse.swap_remove();
+            Entry::Occupied(mut overlay) => {
+                change(overlay.get_mut());
+                if overlay.get().only_shows_lots() && overlay.get().lots.is_empty() {
+                    overlay.swap_remove();
                 }
             }
             Entry::Vacant(place) => {
                 let ahead = books.wallet(id).map_or(0, |wallet| wallet.balance.0.into());
-                change(place.insert(Purse { ahead, ..Purse::default() }));
+                change(place.insert(WalletOverlay { ahead, ..WalletOverlay::default() }));
             }
         }
     }
 
     pub fn debit(&mut self, books: &Books, id: WalletId, amount: Amount) {
-        self.change(books, id, |purse| {
-            purse.ahead -= u128::from(amount.0);
-            purse.debits += u128::from(amount.0);
+        self.change(books, id, |overlay| {
+            overlay.ahead -= u128::from(amount.0);
+            overlay.debits += u128::from(amount.0);
         });
     }
 
     pub fn credit(&mut self, books: &Books, id: WalletId, transfer: &Transfer, depth: u8) {
         let (number, mut before) = (self.credited + self.credits.len() as u64, None);
-        self.change(books, id, |purse| {
-            purse.ahead += u128::from(transfer.amount.0);
-            before = purse.credits;
-            purse.credits = Some((before.map_or(number, |(first, _)| first), number));
+        self.change(books, id, |overlay| {
+            overlay.ahead += u128::from(transfer.amount.0);
+            before = overlay.credits;
+            overlay.credits = Some((before.map_or(number, |(first, _)| first), number));
         });
         if let Some((_, last)) = before {
             self.credits[(last - self.credited) as usize].next = Some(number);
@@ -153,16 +153,16 @@ impl Purses {
     }
 
     pub fn debited(&mut self, books: &Books, id: WalletId, amount: Amount) {
-        self.change(books, id, |purse| purse.debits -= u128::from(amount.0));
+        self.change(books, id, |overlay| overlay.debits -= u128::from(amount.0));
     }
 
     pub fn credited(&mut self, books: &Books, id: WalletId) {
         let (number, credit) = (self.credited, self.credits.pop_front().expect("it was proposed"));
         self.credited += 1;
-        self.change(books, id, |purse| {
-            let (first, last) = purse.credits.expect("it was proposed for this wallet");
+        self.change(books, id, |overlay| {
+            let (first, last) = overlay.credits.expect("it was proposed for this wallet");
             assert_eq!(first, number, "credits commit in the order proposed");
-            purse.credits = credit.next.map(|next| (next, last));
+            overlay.credits = credit.next.map(|next| (next, last));
         });
     }
 }
@@ -182,14 +182,14 @@ impl Speculation {
     /// How a wallet whose final balance is `balance` looks from here, naming at most
     /// `depends_on_max` of the transfers behind its pending value.
     pub fn view(&self, id: WalletId, balance: Amount, depends_on_max: usize) -> View {
-        let Some(purse) = self.purses.get(id) else { return View::default() };
-        let unpromised = purse.unpromised(balance);
-        let proposed = purse.ahead() - purse.reserved - unpromised;
-        let credits = self.purses.credits(purse).filter(|_| !proposed.is_zero());
-        let lots = purse.lots.iter().map(|lot| &self.lots[lot].transfer.id);
+        let Some(overlay) = self.overlays.get(id) else { return View::default() };
+        let unpromised = overlay.unpromised(balance);
+        let proposed = overlay.ahead() - overlay.reserved - unpromised;
+        let credits = self.overlays.credits(overlay).filter(|_| !proposed.is_zero());
+        let lots = overlay.lots.iter().map(|lot| &self.lots[lot].transfer.id);
         View {
             reserved: balance - unpromised,
-            pending: Pending(Amount(proposed.0.saturating_add(purse.pending.0.0))),
+            pending: Pending(Amount(proposed.0.saturating_add(overlay.pending.0.0))),
             depends_on: credits
                 .map(|credit| &credit.id)
                 .chain(lots)
